@@ -20,4 +20,4 @@ while nothing can be saved, and every station that played it restarts on the nex
 
 **Tests.** `tests/web/test_report_downloads.py`, which holds random periods against the truth, and
 `test_a_stations_folder_knows_the_interval_of_each_download`. The earlier tests of the guess now save the rounds of 0.2.0,
-for which it [remains](report-on-released-rounds-open.md). No attempt failed.
+for which it [remains](report-on-released-rounds.md). No attempt failed.

@@ -13,3 +13,5 @@ within a minute. Availability is now lower for periods with such a loss.
 Half of 100 sensors in a row are a gap too, as one span of a long bridge is under 5% of any channel.
 
 **Test.** `tests/web/test_report_truth.py`.
+
+**Later.** Rejecting that was wrong: half of a bridge that was blind in two rounds of three had no gap. [Every blind round now counts](../false-comfort.md).

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import oddspan
-from harness.sites import edit_site, with_cells, write_site
+from harness.sites import edit_site, write_site
 from harness.web.fake import START, decide, served
-from harness.web.helpers import http, small_site
+from harness.web.helpers import http, small_site, without
 from oddspan.api.downloads import note_of
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
@@ -112,11 +112,12 @@ def test_rounds_in_which_nothing_could_be_judged_are_not_monitored(tmp_path, rea
 
 def test_one_blind_channel_is_a_gap_but_one_that_never_had_enough_sensors_is_only_named(tmp_path, read):
     with served(small_site(tmp_path / "two"), tmp_path / "two") as two:
+        two.edit(toml={"k = 3\nthreshold = 0.5": "k = 20\nthreshold = 0.5"})
         two.save(too_few=[1], times=6)
         two.save(too_few=[1], unreached=[(1, 2)], times=2)
         page = read(source=two.urls[0])
         assert figures(page)[1] == "100%"
-        expect(page.locator("#opening")).to_contain_text("Too few sensors read vibration")
+        expect(page.locator("p.warning")).to_contain_text("Channel vibration cannot alarm")
         two.edit(toml={"top = 5": "top = 6"})
         two.save(too_few=[0], unreached=[(0, 36)], times=2)
         assert figures(read(source=two.urls[0]))[1] == "80.00%"
@@ -158,9 +159,12 @@ def test_it_opens_in_plain_words_and_says_where_each_alarm_is(cluster, read):
     page = read()
     expect(page.locator("#opening p").first).to_have_text(
         "At the end of this period, 2 alarms were active. 2 had not been acknowledged. "
-        "The gravest is S10, at x 100, y 0, z 10 m, in alarm since 2027-03-02 08:32:00."
+        "The gravest is S10, at x 100, y 0, z 10 m, in alarm since 2027-03-02 08:32:00. "
+        "It last lay 40.8 times the threshold from the other readings."
     )
-    expect(page.locator("#opening")).to_contain_text("3 sensors went missing at times, and 93.75% of all")
+    expect(page.locator("#opening")).to_contain_text(
+        "3 sensors gave no reading, the first of them since 2027-03-02 08:31:00. 93.75% of all"
+    )
     expect(page.locator(".case h3")).to_contain_text("at x 100, y 0, z 10 m")
     expect(page.locator("td", has_text="3 sensors unreached")).to_contain_text(
         "at x 300 to 320, y 0, z 10 to 12 m"
@@ -182,19 +186,19 @@ def test_an_uncertain_outlier_and_a_hidden_one_say_so(cluster, read):
     cluster.save(values=[Value(4, 5000, 1), Value(6, 5001, 1)], times=10)
     cluster.save(outliers=[10], certain=False, unreached=[(11, 15)], times=3)
     page = read()
-    expect(page.locator(".case p:first-of-type")).to_contain_text(["now reads like S6", "Uncertain"])
+    expect(page.locator(".case p:first-of-type")).to_contain_text(
+        ["Uncertain", "until an engineer resets it"]
+    )
     expect(page.locator("#opening")).to_contain_text(
-        "1 may be due only to missing readings. The gravest is S4"
+        "1 may be due only to missing readings. The gravest is S10"
     )
 
 
 def test_works_and_a_revisions_author_and_ended_alarms_are_on_record(cluster, read):
-    cluster.save(outliers=[3], times=3)
+    cluster.save(charges=[(3, PARTS)], times=3)
     url, signed = f"{cluster.urls[0]}/api/works", {"operator": "crew", "comment": "New bearings"}
     http.post(url, json={"sensors": ["S1", "S2"], "seconds": 3600, **signed}).raise_for_status()
-    edited = edit_site(
-        cluster.site.folder, cluster.site.folder / "edited", sensors=with_cells("zero", S3="400")
-    )
+    edited = edit_site(cluster.site.folder, cluster.site.folder / "edited", **without("S3"))
     Remote(cluster.urls[0]).revise(load_site(edited, need_readings=False).files, 0, "", "Ana")
     cluster.save(times=12)
     http.post(f"{url}/end", json={"id": 1, "operator": "crew", "comment": "Done"}).raise_for_status()
@@ -209,8 +213,7 @@ def test_works_and_a_revisions_author_and_ended_alarms_are_on_record(cluster, re
 
 @pytest.mark.parametrize("released", [False, True])
 def test_hourly_records_have_no_standstill_between_them(cluster, read, released):
-    if not released:
-        cluster.save_note(note_of(Download(0, unix_ms(START), 3600.0)))
+    cluster.save_note(note_of(Download(0, unix_ms(START), 3600.0)))
     for hour in 0, 1, 2, 3, 5:
         save_from(cluster, 60 * hour, 1, released)
     assert [row[:3] for row in rows(read(), "#gaps")] == [
@@ -220,7 +223,9 @@ def test_hourly_records_have_no_standstill_between_them(cluster, read, released)
 
 def test_an_alarm_has_its_trend_its_neighbours_and_its_comments_as_text(cluster, read):
     cluster.save(outliers=[30], times=3)
-    cluster.save(times=17)
+    cluster.save(times=10)
+    act(cluster, "outlier-30-2", "", "reset")
+    cluster.save(times=7)
     for number in range(40):
         cluster.save(outliers={10: (6000 - number, 90)}, values=[Value(9, 6400, None)])
     act(cluster, "outlier-10-22", MARKUP)
@@ -240,7 +245,7 @@ def test_an_alarm_has_its_trend_its_neighbours_and_its_comments_as_text(cluster,
     assert twin["y"] < own["y"] and twin["height"] < own["height"] and own["width"] > 200
     assert page.locator("img, script, link, [src], [href]:not([href^='#'])").count() == 0
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
-    expect(read().locator(".case").first).to_contain_text("Cleared 2027-03-02 08:36:00, not acknowledged")
+    expect(read().locator(".case").last).to_contain_text("Cleared 2027-03-02 08:36:00")
 
 
 def test_a_flood_is_cut_short_but_no_comment_is_left_out(cluster, read, monkeypatch):

@@ -53,8 +53,10 @@ def test_a_download_with_another_interval_hides_no_gap_before_it(cluster, interv
     assert "1 gap, 40 min in all" in words(cluster)
 
 
-@pytest.mark.parametrize(("slow", "fast", "gaps"), [([2], [], "1 gap, 60 min in all"), ([], [2], "0 gaps")])
-def test_whether_a_loss_lasted_goes_by_its_own_downloads_interval(cluster, slow, fast, gaps):
+@pytest.mark.parametrize(
+    ("slow", "fast", "gaps"), [([2], [], "1 gap, 60 min in all"), ([], [2], "1 gap, 60 s in all")]
+)
+def test_one_blind_round_is_a_gap_of_its_own_downloads_interval(cluster, slow, fast, gaps):
     download(cluster, 0, 60, 5, blind=slow)
     download(cluster, 300, 1, 5, blind=fast)
     assert gaps in words(cluster)
@@ -95,12 +97,14 @@ def test_downloads_of_one_record_keep_their_intervals(cluster):
     assert "Availability 66.66% 1 gap, 50 min in all" in words(cluster)
 
 
-@pytest.mark.parametrize("released", [False, True])
-@pytest.mark.parametrize(("following", "available"), [(190, 68.42), (300, 62.06)])
+@pytest.mark.parametrize(
+    ("released", "following", "available"),
+    [(False, 190, 68.42), (False, 300, 62.06), (True, 190, 0.78), (True, 300, 0.51)],
+)
 def test_a_period_that_ends_on_a_slow_record_counts_it_for_its_own_time(
     cluster, following, available, released
 ):
-    """The next download cuts it short, or a standstill follows."""
+    """The next download cuts it short, or a standstill follows. Of 0.2.0's rounds only 30 s are known."""
     if not released:
         cluster.save_note(note_of(Download(0, unix_ms(START), 3600.0)))
     for minute in 0, 60, 120, 180:

@@ -1,5 +1,6 @@
 """The owner's report agrees with the roster and the alarms, whatever the period."""
 
+import json
 import re
 from dataclasses import replace
 from html import unescape
@@ -9,15 +10,16 @@ import numpy as np
 import pytest
 
 import oddspan
-from harness.known import known_issue
 from harness.sites import write_site
-from harness.web.fake import START, served
+from harness.web.fake import START, decide_exactly, served
 from harness.web.helpers import small_site, with_sensor, without
 from oddspan.api.models import Status
+from oddspan.client import StationSource
 from oddspan.errors import UserError
 from oddspan.log.decision import ranges
 from oddspan.report.page import report
 from oddspan.web import service
+from oddspan.web.sources import write_run
 from tests.web import dashboard
 from tests.web.test_report import act, http, save_from
 
@@ -40,11 +42,57 @@ def test_a_lasting_loss_of_a_part_is_a_gap_with_its_place_and_time(cluster, how)
     assert "had not resumed" not in text
 
 
-def test_passing_losses_and_a_few_dead_sensors_are_no_gap_but_are_told(cluster):
-    for number in range(12):
-        cluster.save(unreached=[(0, 2), (4 + number % 4 * 8, 12 + number % 4 * 8)])
+def test_a_few_dead_sensors_are_no_gap_but_are_told(cluster):
+    cluster.save(unreached=[(9, 10)], times=2)
+    cluster.save(unreached=[(0, 2)], times=10)
     text = words(cluster)
     assert "Availability 100% 0 gaps" in text and "all the time" not in text
+    assert "At the end, 2 sensors gave no reading , the first of them since 2027-03-02 08:31:00." in text
+    assert "1 other sensor went missing at times" in text
+
+
+def test_a_half_that_is_blind_in_two_rounds_of_every_three_is_monitored_for_a_third(cluster):
+    for number in range(12):
+        cluster.save(unreached=[(20, 40)] * (number % 3 < 2))
+    assert "Availability 33.33% 4 gaps" in words(cluster)
+
+
+@pytest.mark.parametrize("outage", [{"unreached": [(20, 40)]}, {"status": "refused"}])
+def test_a_period_that_ends_two_rounds_into_an_outage_has_a_gap(cluster, outage):
+    cluster.save(times=8)
+    cluster.save(**outage, times=20)
+    assert "Availability 80.00% 1 gap, 60 s in all" in words(cluster, end="2027-03-02T08:34:30")
+
+
+def test_a_site_that_cannot_alarm_is_not_called_free_of_alarms(cluster):
+    cluster.save(times=2)
+    cluster.edit(toml={"threshold = 4.0": ""})
+    cluster.save(times=2)
+    assert "Under revision 1, this site (channel strain) cannot alarm" in words(cluster)
+    text = words(cluster, "2027-03-02T08:31")
+    assert "This site (channel strain) cannot alarm on any reading" in text
+    assert "There was no alarm" not in text and "monitored all the time" not in text
+    assert "cannot alarm" not in words(cluster, end="2027-03-02T08:30:30")
+
+
+def test_a_low_battery_is_dead_once_its_sensor_alone_is_no_longer_heard(cluster):
+    cluster.save(charges=[(3, 9400), (5, 9500), (7, 2000)])
+    cluster.save(unreached=[(3, 4), (7, 8)], times=3)
+    cluster.save(status="refused")
+    text = words(cluster)
+    assert "1 sensor has a dead battery. 1 other sensor has reported a low battery." in text
+    assert "S3 Dead – 2027-03-02 08:30:00 Unreached from 2027-03-02 08:30:30" in text and "6.00%" not in text
+    assert "S7 80.00% 1600 2027-03-02 08:30:00 Unreached from" in text
+
+
+def test_the_gravest_is_the_one_that_lies_furthest_out_at_the_periods_end(cluster):
+    cluster.save(outliers={20: (900, 300)}, times=3)
+    for distance in range(303, 360, 3):
+        cluster.save(outliers={10: (5000, 330), 20: (600 + distance, distance)})
+    assert re.search(r"The gravest is S20.*last lay 8.9 times", words(cluster))
+    assert "The gravest is S10" in words(cluster, end="2027-03-02T08:34")
+    cluster.save(outliers={10: (5000, 330)}, unreached=[(20, 21)], times=12)
+    assert "The gravest is S20" in words(cluster)
 
 
 def test_a_small_channel_is_no_gap_while_another_lacks_a_sensor(tmp_path):
@@ -54,14 +102,7 @@ def test_a_small_channel_is_no_gap_while_another_lacks_a_sensor(tmp_path):
         cluster.edit(toml={f"k = {site.channels[1].k}": f"k = {size}"})
         cluster.save(too_few=[1], unreached=[(1, 2)], times=6)
         text = words(cluster)
-    assert "Availability 100%" in text and "Too few sensors read vibration" in text
-
-
-def test_one_round_of_slow_records_stands_for_their_interval(cluster):
-    for hours in range(0, 96, 12):
-        save_from(cluster, 60 * hours, 1, released=True)
-    for end in "2027-03-03T12:00", "2027-03-03":
-        assert "Availability 100%" in words(cluster, "2027-03-03", end)
+    assert "Availability 100%" in text and "too few sensors for k = 20" in text
 
 
 def play(cluster, minutes, interval_minutes, *period):
@@ -73,57 +114,27 @@ def play(cluster, minutes, interval_minutes, *period):
         return words(cluster, *period)
 
 
-@pytest.mark.parametrize("period", [(), (None, "2027-03-02T12:30"), ("2027-03-02T09:30", "2027-03-02T10:20")])
-def test_a_download_with_a_shorter_interval_makes_no_gaps_in_the_one_before(cluster, period):
-    assert "Availability 100%" in play(cluster, [*range(0, 300, 60), *range(300, 350, 10)], 10, *period)
-
-
-@pytest.mark.parametrize(
-    "interval_minutes",
-    [
-        2,
-        60,
-        pytest.param(0.5, marks=known_issue("0.2.0 saved no intervals, so slow records pass for outages")),
-    ],
-)
-def test_a_download_with_another_interval_hides_no_gap_before_it(cluster, interval_minutes):
-    later = [120 + number * interval_minutes for number in range(4)]
-    assert "1 gap, 40 min in all" in play(
-        cluster, [0, 10, 20, 30, 80, 90, 100, 110, *later], interval_minutes
+@pytest.mark.parametrize("interval_minutes", [0.5, 2, 60])
+def test_the_intervals_that_version_0_2_0_did_not_save_are_called_unknown(cluster, interval_minutes):
+    text = play(cluster, [0, 10, 20, 30, 80, 90, 99.5], interval_minutes)
+    assert "monitored for at least 3.50% of the time" in text and "Of 96.5 min it is not known" in text
+    assert "No rounds were made" not in text and "had not resumed" not in words(
+        cluster, end="2027-03-02T09:30"
     )
 
 
-def test_a_period_that_begins_within_a_slower_downloads_last_record_has_no_gap(cluster):
-    text = play(cluster, [*range(0, 300, 60), *range(300, 350, 10)], 10, "2027-03-02T12:40")
-    assert "Availability 100%" in text and "The record begins later" not in text
+def test_rounds_of_version_0_2_0_that_lie_the_sites_own_interval_apart_have_no_gap(cluster):
+    assert "Availability 100%" in play(cluster, range(0, 300, 60), 60)
 
 
-def test_one_that_begins_in_a_standstill_after_it_has(cluster):
-    assert "1 gap, 50 min in all" in play(cluster, [0, 60, 120, 300, 310, 320], 10, "2027-03-02T12:40")
-
-
-@pytest.mark.parametrize(("blind_minute", "gaps"), [(120, "1 gap, 60 min in all"), (302, "0 gaps")])
-def test_whether_a_loss_lasted_goes_by_its_own_downloads_interval(cluster, blind_minute, gaps):
-    for minute in *range(0, 300, 60), *range(300, 305):
-        save_from(cluster, minute, 1, released=True, no_reading=[(20, 40)] * (minute == blind_minute))
-    assert gaps in play(cluster, [], 1)
-
-
-@known_issue("0.2.0 saved no intervals, so two equal outages look like a slower download")
 def test_equal_outages_around_a_download_of_one_record_are_gaps(cluster):
     assert "2 gaps" in play(cluster, [0, 60, 120, 600, 1080, 1140, 1200], 60)
-
-
-def test_a_standstill_as_long_as_the_next_downloads_interval_is_a_gap(cluster):
-    """A download begins with a refused round, in which the nodes start."""
-    for minute in 0, 10, 20, 80:
-        save_from(cluster, minute, 1, released=True, status="refused" if minute == 80 else None)
-    assert "1 gap, 110 min in all" in play(cluster, [140, 200, 260], 60)
 
 
 def test_alarms_from_before_the_logs_time_went_back_count_by_their_rounds(cluster):
     save_from(cluster, 600, 3, outliers=[10, 20])
     save_from(cluster, 602, 12, outliers=[10])
+    act(cluster, "outlier-20-2", "", "reset")
     save_from(cluster, 0, 8, outliers=[10])
     for end in None, "2027-03-02T08:33":
         text = words(cluster, "2027-03-02T08:31", end)
@@ -135,6 +146,7 @@ def test_an_alarm_that_came_and_went_between_two_stretches_of_the_period_is_not_
     save_from(cluster, 0, 10, outliers=[10])
     save_from(cluster, 5, 4, outliers=[10, 20])
     save_from(cluster, 7, 12, outliers=[10])
+    act(cluster, "outlier-20-12", "", "reset")
     save_from(cluster, 2, 4, outliers=[10])
     text = words(cluster, end="2027-03-02T08:34")
     assert "The gravest is S10" in text and "S20" not in text and "S20" in words(cluster)
@@ -220,6 +232,7 @@ def test_a_sensor_is_credited_only_with_rounds_in_which_it_was_in_the_roster(clu
 def test_the_gravest_goes_by_the_alarms_that_stand(cluster):
     cluster.save(outliers={10: (9000, 3000)}, times=3)
     cluster.save(times=12)
+    act(cluster, "outlier-10-2", "", "reset")
     cluster.save(outliers={20: (900, 330)}, times=3)
     cluster.save(outliers={10: (600, 41), 20: (900, 330)}, times=3)
     text = words(cluster)
@@ -244,9 +257,9 @@ def test_a_shared_alarm_names_only_the_sensors_that_keep_it_active(cluster):
 
 
 def test_an_alarm_that_was_only_acknowledged_in_the_period_did_not_clear_in_it(cluster):
-    cluster.save(outliers=[10], times=3)
-    cluster.save(times=27)
-    act(cluster, "outlier-10-2", "Seen late")
+    cluster.save(unreached=[(10, 11)], times=10)
+    cluster.save(times=20)
+    act(cluster, "unreached-9", "Seen late")
     text = words(cluster, "2027-03-02T08:42")
     assert "There was no alarm in this period." in text and "0 alarms in the period" in text
     assert "Seen late" in text and "1 alarm cleared during it" in words(cluster)
@@ -331,28 +344,37 @@ def test_a_station_that_no_gateway_reaches_is_no_outage_while_rounds_come(
         assert ("had not resumed" in words(cluster)) == stopped
 
 
-def test_in_an_earlier_versions_run_a_round_outside_the_period_shows_that_a_channel_is_small(tmp_path):
+def test_an_earlier_versions_run_does_not_say_whether_a_channel_was_small_or_blind(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:
-        cluster.save(too_few=[1], times=2)
         cluster.save(too_few=[1], unreached=[(0, 1)], times=6)
-        with patch.object(oddspan.Results, "layout", return_value=None):
-            assert "Availability 100%" in words(cluster, "2027-03-02T08:31")
+        write_run(StationSource(cluster.urls[0]), out := tmp_path / "out")
+    (out / "layouts.jsonl").unlink()
+    revision = json.loads((out / "revisions.jsonl").read_bytes())
+    del revision["channel_sensors"]
+    (out / "revisions.jsonl").write_text(json.dumps(revision))
+    assert "Availability 0.00%" in words(out) and "may never have had enough" in words(out)
 
 
-@known_issue("an earlier version's run has no roster, from which to tell a small channel from a blind one")
-def test_a_small_channel_is_no_gap_in_an_earlier_versions_run(tmp_path):
-    site = small_site(tmp_path)
-    with served(site, tmp_path) as cluster:
-        cluster.edit(toml={f"k = {site.channels[1].k}": "k = 20"})
-        cluster.save(too_few=[1], unreached=[(0, 1)], times=6)
-        with patch.object(oddspan.Results, "layout", return_value=None):
-            assert "Availability 100%" in words(cluster)
-
-
-@pytest.mark.parametrize(
-    "released", [False, pytest.param(True, marks=known_issue("0.2.0 saved slow records in the same way"))]
-)
-def test_nor_are_exactly_even_outages_without_the_true_time(cluster, released):
+@pytest.mark.parametrize("released", [False, True])
+def test_exactly_even_outages_are_not_taken_for_the_interval(cluster, released):
     for minute in 0, 2.5, 5, 7.5:
         save_from(cluster, minute, 1, released)
     assert "Availability 25.00%" in words(cluster)
+    assert ("it is not known" in words(cluster)) == released
+
+
+def test_a_small_channel_with_limits_is_monitored_and_its_alarm_is_the_gravest(tmp_path):
+    channels = {"strain": {"k": 2, "threshold": 50}, "tilt": {"k": 9, "top": 1, "high": 100}}
+    site = write_site(tmp_path / "site", np.zeros((1, 12)), [(0, 12)], channels=channels)
+    with served(site, tmp_path) as cluster:
+
+        def save(steps, times):
+            for _ in range(times):
+                cluster.save(decide_exactly(site, cluster.tip.rounds, steps))
+
+        save([900, 150, 0, 170] + [0] * 8, 4)
+        text = words(cluster)
+        assert "The gravest is 2 sensors of tilt beyond a limit" in text and "Availability 100%" in text
+        assert "2 beyond high = 100. S3 read 170" in text and "cannot alarm" not in text
+        save([900] + [0] * 11, 12)
+        assert "The gravest is S0" in words(cluster) and "until an engineer resets it" in words(cluster)

@@ -19,6 +19,7 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.runs import Run
 from oddspan.alarms.severity import absence_severity
+from oddspan.alarms.stretches import overlay
 from oddspan.alarms.works import works_name
 from oddspan.api import models
 from oddspan.api.times import unix_ms
@@ -271,19 +272,34 @@ class AlarmViews(Views):
         return self._times.of_record(0, time_ms)
 
     def batteries(self, episodes: Episodes) -> models.Batteries:
-        timers = episodes.progress.tracker.timers.get("low_battery", [])
+        timers, views = episodes.progress.tracker.timers.get("low_battery", []), self.of(episodes.site)
+        cut = overlay([(start, stop, True) for start, stop, _ in timers], views._fallen_silent(episodes))
         return models.Batteries(
             reported=episodes.progress.charged,
             low=sum(stop - start for start, stop, _ in timers),
             low_share=(PARTS - LOW_PARTS) / PARTS,
-            lowest=list(map(self.of(episodes.site).battery, episodes.lowest_charges(LOWEST_BATTERIES))),
+            lowest=[views.battery(each, episodes) for each in episodes.lowest_charges(LOWEST_BATTERIES)],
+            dead=sum(stop - start for start, stop, low, since in cut if low and since is not None),
         )
 
-    def battery(self, charge: Charge) -> models.Battery:
+    def battery(self, charge: Charge, episodes: Episodes) -> models.Battery:
         share = (PARTS - charge.parts) / PARTS
         left_mah = round(share * self._site.battery.capacity_mah, 9)
         place = self.places([charge.sensor])[0]
-        return models.Battery(place, share, left_mah, charge.round, self.time(charge.round))
+        firsts = (
+            first for start, stop, first in self._fallen_silent(episodes) if start <= charge.sensor < stop
+        )
+        since = next(map(self.time, firsts), None)
+        dead = since is not None and charge.parts >= LOW_PARTS
+        return models.Battery(place, share, left_mah, charge.round, self.time(charge.round), since, dead)
+
+    def _fallen_silent(self, episodes: Episodes) -> list[tuple[int, int, int]]:
+        """The unreached stretches, and since which round. An outage of all says nothing of any one sensor."""
+        unreached = episodes.progress.tracker.listed("unreached")
+        if sum(stop - start for start, stop, _ in unreached) < self.sensors:
+            return unreached
+        outage = max(first for _, _, first in unreached)
+        return [(start, stop, first) for start, stop, first in unreached if first < outage]
 
     def _reading(self, origin: Rise) -> tuple[models.ChannelInfo | None, models.Reading | None]:
         if origin.excursion:

@@ -558,23 +558,32 @@ class Run:
 
 @dataclass(frozen=True)
 class Battery:
-    """The charge that a sensor had left when it last reported by radio, in `round`."""
+    """The charge that a sensor had left when it last reported by radio, in `round`.
+
+    An empty battery cannot report. So a low one whose sensor is now unreached counts as `dead`.
+    """
 
     place: Place
     left_share: float
     left_mah: float
     round: int
     time: str
+    unreached_since: str | None = None
+    dead: bool = False
 
 
 @dataclass(frozen=True)
 class Batteries:
-    """`reported` sensors have ever reported. The last reports of `low` of them leave `low_share` or less."""
+    """`reported` sensors have ever reported. The last reports of `low` of them leave `low_share` or less.
+
+    `dead` counts those of the low ones that are dead.
+    """
 
     reported: int
     low: int
     low_share: float
     lowest: list[Battery]
+    dead: int = 0
 
 
 @dataclass(frozen=True)

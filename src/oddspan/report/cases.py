@@ -6,11 +6,15 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from math import inf
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from oddspan.api.models import Alarm, Event, Period, Place, Round, Works
+from oddspan.report.listings import Listing, Listings
 from oddspan.report.losses import Roster
 from oddspan.report.service import seconds
+
+_GRAVER_KINDS: Final = {"limit": 2, "outlier": 1}
+"""An engineer has set a limit as a danger, while an outlier is only unusual."""
 
 
 class Group(NamedTuple):
@@ -27,6 +31,24 @@ class Case:
     """Up to the period's end, of the alarms that were active in it or changed in it."""
     wanting: Group | None = None
     """Of an active alarm that sensors share, those that keep it so at the period's end, if that is known."""
+    listing: Listing | None = None
+    """Of an outlier's active alarm, the period's last."""
+    still_listed: bool = False
+
+    @property
+    def awaits_reset(self) -> Event | None:
+        """If it is active only because nobody has reset it, the event that says why."""
+        hidden = [each for each in self.events if each.change == "hidden" and each.alarm == self.latest.alarm]
+        return hidden[-1] if hidden and not (self.cleared or self.still_listed) else None
+
+    @property
+    def about_readings(self) -> bool:
+        return self.worst.kind in _GRAVER_KINDS
+
+    @property
+    def thresholds(self) -> float:
+        """How far out an outlier last lay, in multiples of d. Without a listing, its severity tells."""
+        return self.listing.thresholds if self.listing else 2.0 ** (self.shown.severity - 1)
 
     @cached_property
     def rises(self) -> list[Event]:
@@ -43,7 +65,7 @@ class Case:
     @property
     def shown(self) -> Event:
         """The rise that gives its severity: that of the alarm that stands, if one does."""
-        return self.worst if self.cleared else self.rises[-1]
+        return self.worst if self.cleared and self.worst.reading else self.rises[-1]
 
     @cached_property
     def cleared(self) -> Event | None:
@@ -94,8 +116,10 @@ class Case:
         return list({each.action: each for each in self.events if each.action}.values())
 
 
-def cases(events: Iterable[Event], rounds: range, selected: Sequence[int], start_s: float) -> list[Case]:
-    """The gravest first, the uncertain last. `events` must run from the log's start to the period's end.
+def cases(
+    events: Iterable[Event], rounds: range, selected: Sequence[int], start_s: float, listings: Listings
+) -> list[Case]:
+    """The gravest first. `events` must run from the log's start to the period's end.
 
     `selected` are the period's own among `rounds`. The others lie outside it, where the log's times go back.
     """
@@ -113,6 +137,14 @@ def cases(events: Iterable[Event], rounds: range, selected: Sequence[int], start
         if stands or (_lies_in(own[-1], rounds, start_s) and not passed):
             by_subject[own[0].kind, own[0].reading.sensor if own[0].reading else alarm] += own
     found = [Case(sorted(own, key=lambda each: each.number)) for own in by_subject.values()]
+    for case in found:
+        if (reading := case.worst.reading) and not case.cleared:
+            case.listing, case.still_listed = (
+                listings.latest.get(reading.sensor),
+                reading.sensor in listings.lasting,
+            )
+        elif case.worst.kind == "limit":
+            case.still_listed = case.latest.channel in listings.beyond.values()
     return sorted(found, key=_gravity)
 
 
@@ -129,10 +161,15 @@ def _lies_in(event: Event, rounds: range, start_s: float) -> bool:
     return event.round >= rounds.start or acted_s(event, rounds.start) >= start_s
 
 
-def _gravity(case: Case) -> tuple[int | str, ...]:
-    """Among equals the order is the dashboard's: new, standing, shelved, and then the newest first."""
-    state = bool(case.cleared), case.shelved, case.acknowledged
-    return case.uncertain, -case.shown.severity, *state, -case.since.round, case.since.alarm
+def _gravity(case: Case) -> tuple[float | str, ...]:
+    """Active before cleared, readings before absences, and proved before doubtful. Then the furthest out.
+
+    Among equals the order is the dashboard's: new, standing, shelved, and then the newest first.
+    """
+    kind = _GRAVER_KINDS.get(case.worst.kind, 0)
+    doubt = bool(case.cleared), not kind, bool(case.awaits_reset), case.uncertain
+    heed = case.shelved, case.acknowledged
+    return *doubt, -kind, -case.thresholds, *heed, -case.since.round, case.since.alarm
 
 
 def wanting(rise: Event, listed: Alarm | None, last_heard: Round | None, roster: Roster) -> Group | None:

@@ -12,18 +12,12 @@ from oddspan.api.models import ChannelInfo, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
 from oddspan.report.cases import Case, acted_s, cases, wanting, works_in
+from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis, Plot, Tick, plot
-from oddspan.report.service import (
-    Beat,
-    Pace,
-    Period,
-    Service,
-    intervals_s,
-    seconds,
-    usual_interval_s,
-)
+from oddspan.report.service import Beat, Pace, Period, Service, intervals_s, seconds
 from oddspan.results import Results, When, moment
+from oddspan.site.alarming import cannot_alarm_under
 
 MOST_TRENDS: Final = 20
 MOST_ROWS: Final = 300
@@ -31,9 +25,6 @@ MOST_ROWS: Final = 300
 _PLAYED_OUT: Final = "the readings have ended"
 """A station's reason for making no more rounds that is no outage: the site's own time has ended."""
 _POINTS: Final = 150
-_PACING_ROUNDS: Final = 50
-"""So many rounds on each side of a period help to tell its usual interval, as it may hold only one."""
-_MOST_PACING_ROUNDS: Final = 1000
 _NO_ROUND: Final = "no saved round lies in that period"
 _SLICES: Final = 120
 _LEAST_MARGIN_ROUNDS: Final = 20
@@ -70,41 +61,35 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         present,
         Beat.of(last),
     )
-    near = whole[max(0, judged.start - _PACING_ROUNDS) : judged.stop + _PACING_ROUNDS]
-    former = (
-        range(near.start, min(near.stop, overview.intervals.former_rounds)) if overview.intervals else near
-    )
-    usual_s = usual_interval_s(results.rounds(former[:_MOST_PACING_ROUNDS]), overview, status)
+    near = whole[max(0, judged.start - 1) : judged.stop + 1]
     before, after = (
         list(map(Beat.of, results.rounds(side))) if side else []
         for side in (range(near.start, judged.start), range(judged.stop, near.stop))
     )
 
     def intervals(own: list[Beat]) -> Pace:
-        around_s, at = intervals_s([*before, *own, *after], usual_s, overview, status), len(before)
-        lead = (before[-1].time_s, float(around_s[at - 1])) if before else None
-        return Pace(around_s[at:][: len(own)], lead, after[0].time_s if after else None)
+        (around_s, stated), at = intervals_s([*before, *own, *after], overview), len(before)
+        lead = (before[-1].time_s, float(around_s[0])) if before else None
+        stated = (stated if before else [True, *stated])[: 1 + len(own)]
+        return Pace(around_s[at:][: len(own)], lead, after[0].time_s if after else None, stated)
 
     revisions = results.revisions(judged)
-    losses = Losses(revisions, results.layout)
-    if selected != whole and not losses.roster(last.revision).places:
-        # An earlier version's run has no layout. Any round that misses nobody shows the small channels.
-        for each in results.rounds(whole):
-            if revisions[0].revision <= each.revision <= last.revision:
-                losses.note_small(each)
-    service = Service.of(results.rounds(selected), losses, intervals, period)
+    losses, listings = Losses(revisions, results.layout), Listings(revisions)
+    service = Service.of(map(listings.take, results.rounds(selected)), losses, intervals, period)
+    criteria = losses.criteria or {last.revision: losses.roster(last.revision).criteria}
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
     earlier = results.events(range(rounds.stop))
     events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
-    found = cases(events, rounds, selected, service.start_s)
-    if shared := [case for case in found if not (case.cleared or case.worst.reading)]:
+    found = cases(events, rounds, selected, service.start_s, listings)
+    if shared := [case for case in found if not (case.cleared or case.about_readings)]:
         now = results.alarms() if rounds.stop == whole.stop else ()
         listed, roster = {each.id: each for each in now if not each.cleared}, losses.roster(last.revision)
         for case in shared:
             case.wanting = wanting(case.since, listed.get(case.since.alarm), losses.last_heard, roster)
     outliers = [case for case in found if case.worst.reading]
     values = lru_cache(1)(lambda span: list(results.round_values(span)))
+    usual_s = service.last_interval_s
     trends = [(case, _trend(case, rounds, values, revisions, usual_s)) for case in outliers[:MOST_TRENDS]]
     longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
@@ -112,6 +97,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         rounds=selected,
         service=service,
         losses=losses,
+        cannot_alarm=cannot_alarm_under({number: list(own.values()) for number, own in criteria.items()}),
+        sizes_unknown=any(each.sensors is None for own in criteria.values() for each in own.values()),
         slices=service.slices(_SLICES),
         times=service.axis.ticks(service.start_s, service.end_s),
         gaps=sorted(longest[:MOST_ROWS], key=lambda gap: gap.start_s),
@@ -123,7 +110,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         alarms=sum(case.active_in(rounds) for case in found),
         trends=trends,
         lesser=_listed(outliers[MOST_TRENDS:]),
-        others=_listed([case for case in found if not case.worst.reading]),
+        limits=_listed([case for case in found if case.worst.kind == "limit"]),
+        others=_listed([case for case in found if not case.about_readings]),
         revisions=revisions,
         subjects={each.alarm: each for each in events if each.change == "raised"},
         works=works_in(events, overview.works, rounds, service.start_s),
@@ -152,7 +140,8 @@ def _trend(
     if not span:
         return None
     names, samples = [*latest.sensors.names, *latest.neighbours], values(span)
-    unit = latest.settings.unit if latest.settings else ""
+    last_settings = case.listing.settings if case.listing else latest.settings
+    unit = last_settings.unit if last_settings else ""
 
     under = [[one for one in revisions if (one.round or 0) <= each.round][-1] for each in samples]
     named = {
@@ -205,6 +194,7 @@ def _template() -> jinja2.Template:
         figure="{:,.12g}".format,
         plural=_plural,
         where=_where,
+        sentence=lambda words: f"{words[0].upper()}{words[1:]}.",
     )
     return environment.get_template("page.html")
 

@@ -2,6 +2,7 @@
 
 Each round stands for the time up to the next one or, before a standstill, for its own interval. Both
 availability and coverage are means over the period's time, in which a standstill counts as nothing.
+Nor does time of which the log cannot tell whether it was a standstill.
 Starts and ends are places on an `Axis`, as a log's times can go back.
 """
 
@@ -15,22 +16,20 @@ from typing import Final, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.api.models import Intervals, Overview, Round, Status
+from oddspan.api.models import Overview, Round, Status
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis
-from oddspan.site import limits
+from oddspan.site.alarming import Criteria
 
 _STANDSTILL: Final = 1.5
 """Two rounds that lie so many usual intervals apart have a standstill between them."""
-_EVEN_SHARE: Final = 0.75
-"""Of the steps between slow records. An earlier version may have dated some rounds otherwise."""
 _ROUNDING_MS: Final = 1.5
 
-Lack = Literal["standstill", "refused", "incomplete", "blind", "part"]
+Lack = Literal["standstill", "unknown", "refused", "incomplete", "blind", "part"]
 
 
 class Gap(NamedTuple):
-    """A time without an exact verdict on the whole structure. `rounds` is empty for a standstill."""
+    """A time without an exact verdict on the whole structure. `rounds` is empty between two rounds."""
 
     start_s: float
     end_s: float
@@ -52,11 +51,10 @@ class Beat(NamedTuple):
 
     round: int
     time_s: float
-    refused: bool
 
     @classmethod
     def of(cls, round: Round) -> "Beat":
-        return cls(round.round, seconds(round.time), round.status == "refused")
+        return cls(round.round, seconds(round.time))
 
 
 class Pace(NamedTuple):
@@ -67,6 +65,8 @@ class Pace(NamedTuple):
     """The time and the interval of the round before."""
     next_s: float | None
     """The time of the round after."""
+    stated: list[bool]
+    """Whether the log has the interval of the round before, and of each of the period's own."""
 
 
 class Period(NamedTuple):
@@ -76,7 +76,7 @@ class Period(NamedTuple):
     until_s: float | None = None
     present: Status | None = None
     """The station's, if the last round is its newest."""
-    before: Beat = Beat(0, 0, False)
+    before: Beat = Beat(0, 0)
     """The round before it, for a period that has none of its own."""
 
 
@@ -89,7 +89,6 @@ class _Tally(NamedTuple):
     missing: int
     revision: int
     too_few: tuple[str, ...]
-    channels: int
 
     @property
     def exact(self) -> bool:
@@ -100,66 +99,31 @@ def seconds(time: str) -> float:
     return datetime.fromisoformat(time).timestamp()
 
 
-def usual_interval_s(rounds: Iterable[Round], site: Overview, status: Status | None) -> float:
-    """The site's own. Records that were logged by the hour are played one a round.
+def intervals_s(beats: Sequence[Beat], site: Overview) -> tuple[NDArray[np.float64], list[bool]]:
+    """How long each round stands for, and whether that is on record. If not, it is the least that it can be.
 
-    A source without the readings does not know that, but such rounds are then exactly one step apart, as
-    outages seldom are.
+    A round has the interval of the download that dated it. Two can give it the same time, and then the last
+    that has a record for it counts. Versions up to 0.2.0 saved no downloads. One of their rounds has the
+    site's own interval if the next is just that much later.
     """
-    if status and status.now:
-        return site.round_seconds
-    if (stated_s := max(site.interval_seconds or 0, site.round_seconds)) > site.round_seconds:
-        return stated_s
-    steps = Counter(np.diff([seconds(each.time) for each in rounds]).round(3).tolist())
-    step_s = min(steps, key=lambda each: -steps[each], default=0)
-    share = _EVEN_SHARE if step_s > limits.MAX_ROUND_SECONDS else 1
-    return max(step_s, stated_s) if steps[step_s] >= max(2, share * steps.total()) else stated_s
-
-
-def intervals_s(
-    beats: Sequence[Beat], usual_s: float, site: Overview, status: Status | None
-) -> NDArray[np.float64]:
-    """Each round's own, as a logger's earlier downloads may have had other intervals."""
-    own_s = _guessed_s(beats, usual_s, site, status)
-    return own_s if site.intervals is None else _stated_s(beats, own_s, site.intervals, site.round_seconds)
-
-
-def _stated_s(
-    beats: Sequence[Beat], guessed_s: NDArray[np.float64], stated: Intervals, round_seconds: float
-) -> NDArray[np.float64]:
-    """Two downloads can give a round the same time. The last that has a record for it counts."""
-    rounds, times_s, _ = map(np.array, zip(*beats, strict=True))
-    own_s = np.where(rounds < stated.former_rounds, guessed_s, round_seconds)
+    rounds, times_s = map(np.array, zip(*beats, strict=True))
+    steps_s, own_s = np.diff(times_s), np.full(len(beats), float(site.round_seconds))
+    if site.intervals is None:  # Only the folder of a `run` lacks them, and a run never stands still.
+        return np.append(steps_s, steps_s[-1]) if len(steps_s) else own_s, [True] * len(beats)
+    former = rounds < site.intervals.former_rounds
+    stated = ~former
+    if site.interval_seconds:
+        fits = former & np.append(1000 * np.abs(steps_s - site.interval_seconds) <= _ROUNDING_MS, False)
+        own_s[fits], stated = site.interval_seconds, stated | fits
     recorded = np.zeros(len(beats), bool)
-    for each in stated.downloads:
+    for each in site.intervals.downloads:
         records = rounds - each.first_round
         fits = np.abs(each.start_ms + 1000 * (records * each.interval_seconds - times_s)) <= _ROUNDING_MS
+        fits &= (records >= 0) | ~former
         own_s[fits & ((records >= 0) | ~recorded)] = each.interval_seconds
         recorded |= fits & (records >= 0)
-    return own_s
-
-
-def _guessed_s(
-    beats: Sequence[Beat], usual_s: float, site: Overview, status: Status | None
-) -> NDArray[np.float64]:
-    """For the rounds of earlier versions, which saved no intervals.
-
-    The rounds of one download are exactly one step apart, even in an outage. So a step that repeats is an
-    interval, and holds until another does. Unless the site's records are slow, a long one may instead be
-    a run of outages, and counts as that. A later download begins with a refused round, so the step into one
-    starts no run.
-    """
-    if status and status.now:
-        return np.full(len(beats), usual_s)
-    slow = (site.interval_seconds or 0) > site.round_seconds
-    _, times_s, refused = map(np.array, zip(*beats, strict=True))
-    steps_s = np.diff(times_s, append=times_s[-1] + usual_s).round(3)
-    same = steps_s[1:] == steps_s[:-1]
-    starts = same & (refused[:-1] | ~refused[1:])
-    repeats = (np.append(False, same) | np.append(starts, False)) & (steps_s > 0)
-    shown = repeats & (slow | (steps_s <= usual_s))
-    latest = np.maximum.accumulate(np.where(shown, np.arange(len(steps_s)), -1))
-    return np.where(latest < 0, usual_s, np.maximum(steps_s[latest], site.round_seconds))
+        stated |= fits
+    return own_s, stated.tolist()
 
 
 @dataclass
@@ -172,8 +136,6 @@ class Service:
     statuses: Counter[str]
     gaps: list[Gap]
     thinnest: _Tally | None
-    small_channels: list[str]
-    """Those with too few sensors to be judged even when none is missing. That is no gap."""
     _edges_s: NDArray[np.float64]
     _totals_s: NDArray[np.float64]
     """The time that was available, and that was covered, up to each edge."""
@@ -192,9 +154,9 @@ class Service:
             tallies.append(_tally(each))
             losses.take(each, tallies[-1].time_s)
         times_s = [each.time_s for each in tallies]
-        beats = [Beat(each.round, each.time_s, each.status == "refused") for each in tallies]
-        own_s, before, next_s = intervals(beats or [period.before])
-        losses.close(own_s[[at for at, each in enumerate(tallies) if each.exact]])
+        beats = [Beat(each.round, each.time_s) for each in tallies]
+        own_s, before, next_s, stated = intervals(beats or [period.before])
+        losses.close()
         first_s, usual_s = max(float(own_s[0]), before[1] if before else 0), float(own_s[-1])
         axis = Axis(times_s, np.roll(own_s, 1))
         starts_s = axis.places_s
@@ -215,7 +177,10 @@ class Service:
             for each, lack in zip(tallies, lacks, strict=True)
         ]
         totals_s = np.cumsum([(0, 0), *(np.reshape(shares, (-1, 2)) * (ends_s - starts_s)[:, None])], axis=0)
-        gaps = [*_runs(tallies, lacks, starts_s, ends_s), *_standstills(starts_s, ends_s, start_s, end_s)]
+        # After its newest round, a station knows by itself whether it stands still.
+        known = [*stated[: len(tallies)], stated[-1] or next_s is None]
+        between = _standstills(starts_s, ends_s, start_s, end_s, known)
+        gaps = [*_runs(tallies, lacks, starts_s, ends_s), *between]
         return cls(
             axis,
             start_s,
@@ -225,7 +190,6 @@ class Service:
             Counter(each.status for each in tallies),
             sorted(gaps, key=lambda gap: gap.start_s),
             max((each for each in tallies if each.exact), key=lambda each: each.missing, default=None),
-            sorted(set().union(*losses.small.values())),
             np.concatenate([[start_s], np.column_stack([starts_s, ends_s]).ravel(), [end_s]]),
             totals_s.repeat(2, axis=0).T,
         )
@@ -241,11 +205,16 @@ class Service:
         return sum(gap.end_s - gap.start_s for gap in self.gaps)
 
     @property
+    def unknown_s(self) -> float:
+        return sum(gap.end_s - gap.start_s for gap in self.gaps if gap.what == "unknown")
+
+    @property
     def stopped_s(self) -> float:
         """When the gaps began that lead without a break up to the period's end, but for those of a part."""
         start_s = self.end_s
         for gap in reversed(self.gaps):
-            start_s = gap.start_s if gap.end_s >= start_s and gap.what != "part" else start_s
+            if gap.end_s >= start_s and gap.what not in ("part", "unknown"):
+                start_s = gap.start_s
         return start_s
 
     @property
@@ -265,18 +234,21 @@ def _tally(round: Round) -> _Tally:
     counts = round.covered, len(round.unreached) + len(round.no_reading)
     too_few = tuple(name for name, verdict in round.channels.items() if verdict.too_few)
     head = round.round, seconds(round.time), round.status, round.reason
-    return _Tally(*head, *counts, round.revision, too_few, len(round.channels))
+    return _Tally(*head, *counts, round.revision, too_few)
 
 
 def _lack(tally: _Tally, losses: Losses) -> tuple[Lack, tuple[str, ...]] | None:
     if not tally.exact:
-        return "refused" if tally.status == "refused" else "incomplete", (
-            tally.reason,
-        ) if tally.reason else ()
-    nothing_judged = len(tally.too_few) == tally.channels
-    blind = tuple(
-        name for name in tally.too_few if nothing_judged or name not in losses.small[tally.revision]
-    )
+        reasons = (tally.reason,) if tally.reason else ()
+        return "refused" if tally.status == "refused" else "incomplete", reasons
+    criteria = losses.criteria[tally.revision]
+    has_limits = any(each.has_limit for each in criteria.values())
+    nothing_judged = len(tally.too_few) == len(criteria) and not (has_limits and tally.covered)
+
+    def needs_distances(channel: Criteria) -> bool:
+        return not channel.too_small and (channel.has_threshold or not channel.has_limit)
+
+    blind = tuple(name for name in tally.too_few if nothing_judged or needs_distances(criteria[name]))
     if losses.lacks_a_part(tally.round) and not nothing_judged:
         return "part", blind
     return ("blind", blind) if blind else None
@@ -332,8 +304,13 @@ def _runs(
 
 
 def _standstills(
-    starts_s: NDArray[np.float64], ends_s: NDArray[np.float64], start_s: float, end_s: float
+    starts_s: NDArray[np.float64],
+    ends_s: NDArray[np.float64],
+    start_s: float,
+    end_s: float,
+    known: list[bool],
 ) -> Iterator[Gap]:
-    for from_s, to_s in zip([start_s, *ends_s.tolist()], [*starts_s.tolist(), end_s], strict=True):
+    edges_s = [start_s, *ends_s.tolist()], [*starts_s.tolist(), end_s]
+    for from_s, to_s, is_known in zip(*edges_s, known, strict=True):
         if to_s > from_s:
-            yield Gap(from_s, to_s, range(0), "standstill", [])
+            yield Gap(from_s, to_s, range(0), "standstill" if is_known else "unknown", [])

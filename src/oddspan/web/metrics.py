@@ -88,6 +88,7 @@ async def exposition(station: Service) -> bytes:
 def _add_batteries(scrape: _Scrape, batteries: Batteries) -> None:
     scrape.gauge("batteries_reported", "Sensors that have reported their charge", batteries.reported)
     scrape.gauge("batteries_low", "Sensors whose last report was of a low battery", batteries.low)
+    scrape.gauge("batteries_dead", "Those of them that are no longer heard", batteries.dead)
     least = batteries.lowest[0].left_share if batteries.lowest else None
     scrape.gauge("least_charge_ratio", "The least charge left in any sensor's last report", least)
 

@@ -134,7 +134,7 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
                 [views.run(run) for run in runs],
                 runs[-1].first if more else None,
                 [views.alarm(episode) for episode in index.alarms_of(number, _SENSOR_ALARMS)],
-                views.battery(charge) if (charge := index.charge_of(number)) else None,
+                views.battery(charge, index) if (charge := index.charge_of(number)) else None,
                 not site.in_use([number])[0],
             )
         )

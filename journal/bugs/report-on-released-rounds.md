@@ -1,4 +1,4 @@
-# Open: a report cannot tell everything from what 0.2.0 saved
+# A report cannot tell everything from what 0.2.0 saved
 
 **Found by** a model testing the report.
 
@@ -20,3 +20,5 @@
 `test_in_an_earlier_versions_run_a_round_outside_the_period_shows_that_a_channel_is_small`.
 
 **Tests.** The three `known_issue` cases of `tests/web/test_report_truth.py`.
+
+**Closed.** The report no longer infers either. It calls that time unknown, counts it as a gap, and says why: see [false comfort](../false-comfort.md).
