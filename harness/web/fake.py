@@ -10,15 +10,20 @@ import asyncio
 import secrets
 import socket
 import threading
+import time
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import numpy as np
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from harness.sites import edit_site
+from oddspan.alarms.findings import Started, decoded
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.notes import Action
 from oddspan.api.backend import Conflict, WebOptions
 from oddspan.api.models import Status
 from oddspan.detect import exact
@@ -39,6 +44,7 @@ from oddspan.log.late import is_late, late_body, late_id, verdict_digest
 from oddspan.log.record import Tip
 from oddspan.log.revisions import notes_of
 from oddspan.log.values import Value, encode_values
+from oddspan.migration.convert import Conversion
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.web.server import serve
@@ -170,6 +176,20 @@ class Log:
     def save_late(self, decision):
         self.save_note(late_body(decision.encode()), late_id(verdict_digest(decision)))
 
+    def notes_of(self, kind):
+        """The contents of the notes of one class, such as `Action` or `Findings`."""
+        decoder = msgpack.Decoder(kind)
+        return [content for note in list(self.notes) if (content := decoded(decoder, note.body))]
+
+    @property
+    def actions(self):
+        return self.notes_of(Action)
+
+    def note_start(self):
+        """Both stations of the pair have just started."""
+        for name in "ab":
+            self.save_note(msgpack.encode(Started(name, time.time_ns() // 1000)))
+
     def wake(self):
         for loop, listener in list(self.listeners):
             with suppress(RuntimeError):
@@ -290,6 +310,15 @@ class FakeBackend:
         self.log.listeners.append((asyncio.get_running_loop(), wake))
 
 
+def indexed(log, path=None, history=None):
+    """The whole log's index, as one who cannot write to the log makes it. It goes on from `path`."""
+    index, backend = AlarmIndex(path, lambda: history or log.history, Conversion()), FakeBackend(log)
+    index.read_through(backend, log.tip.rounds, log.tip.notes)
+    while index.histories.rounds < log.tip.rounds:
+        index.file_histories(backend)
+    return index
+
+
 class Cluster(Log):
     """Stations a, b, …, each serving on a thread of its own and, if `apart`, at an address of its own."""
 
@@ -309,6 +338,8 @@ class Cluster(Log):
 
     def start(self, index):
         options = self.options[index]
+        if options.webhook:
+            self.note_start()
         listener = self._listeners.pop(index, None) or socket.create_server((options.host, options.port))
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         stop = threading.Event()

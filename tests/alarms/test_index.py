@@ -12,7 +12,7 @@ import pytest
 from harness.web.fake import Log, served
 from harness.web.helpers import answered, eventually, get, http, small_site
 from oddspan.alarms import indexer
-from oddspan.alarms.episodes import VALUE_BLOCK
+from oddspan.alarms.histories import VALUE_BLOCK
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.api.models import ActionKind

@@ -62,7 +62,7 @@ def test_each_trouble_with_the_derived_file_is_logged_once_and_so_is_its_end(
 ):
     path = cluster.options[0].folder / "derived.sqlite"
     for _ in range(2):
-        fail_for_a_while(cluster, monkeypatch, AlarmIndex, "take", error)
+        fail_for_a_while(cluster, monkeypatch, AlarmIndex, "advance", error)
     began, ended, *again = caplog.messages
     assert began.startswith(line.format(path))
     assert (ended, again) == (f"{path} is up to date again, and alarms are served", [began, ended])

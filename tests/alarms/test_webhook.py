@@ -10,8 +10,9 @@ from harness.sites import edit_site, with_cells
 from harness.web.fake import Cluster, decide, served
 from harness.web.helpers import eventually, get, http, small_site, with_sensor
 from oddspan.alarms import indexer, webhook
+from oddspan.alarms.findings import Started
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.notes import Numbering, encode_note
+from oddspan.alarms.notes import encode_note
 from oddspan.api.watch import StatusWatch
 from oddspan.log.decision import LACKS_REVISION, Withheld, refused
 from oddspan.web import stalls
@@ -420,7 +421,8 @@ def test_a_crack_is_told_while_the_index_is_rebuilt(tmp_path, hook, impatient, m
 def test_keys_tell_deliveries_apart_where_a_clock_ran_ahead_before_a_restore(tmp_path, hook):
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
         eventually(lambda: cluster.notes)
-        cluster.save_note(encode_note(Numbering(2**52)))
+        for name in "ab":
+            cluster.save_note(encode_note(Started(name, 2**52)))
         backup = cluster.tip
         for sensor in 4, 6:
             hook.status, refusals = 500, len(hook.refused)

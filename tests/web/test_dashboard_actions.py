@@ -92,7 +92,7 @@ def test_a_blank_name_is_not_sent(cluster, visit):
     page = visit(cluster.urls[0])
     send_note(page, "Acknowledge S3", "Seen", operator="  ")
     expect(page.locator("#note-operator:invalid")).to_be_focused()
-    assert cluster.notes == []
+    assert cluster.actions == []
 
 
 def test_each_shelving_starts_from_the_usual_period(cluster, visit):
@@ -123,7 +123,7 @@ def test_acknowledge_all_leaves_out_an_alarm_that_rose_while_the_dialog_was_open
     page.click("#note-send")
     expect(alarms(page, "standing").locator(".remark")).to_contain_text(["Acknowledged by night shift"] * 2)
     expect(alarms(page, "new").locator(".name")).to_have_text(["S12"])
-    assert len(cluster.notes) == 1
+    assert len(cluster.actions) == 1
 
 
 def test_a_returned_alarm_shows_the_reading_that_raised_it(cluster, visit):

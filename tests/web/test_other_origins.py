@@ -56,7 +56,7 @@ def test_a_page_on_another_origin_cannot_acknowledge_an_alarm(tmp_path, browser,
                 page.evaluate(script, argument)
             assert answer.value.status == 403
         page.wait_for_url(url)
-        assert (cluster.notes, get(f"{station}/api/alarms")["alarms"][0]["state"]) == ([], "new")
+        assert (cluster.actions, get(f"{station}/api/alarms")["alarms"][0]["state"]) == ([], "new")
 
         page.goto(station)
         assert page.evaluate(FETCH, [url, BODY, AS_JSON]) == 200

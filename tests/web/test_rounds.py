@@ -173,8 +173,8 @@ def test_many_clients_share_one_reading_of_each_round(cluster):
             cluster.save()
             assert [next(events)[0] for events in clients] == [number] * 30
         assert "oddspan_stream_clients 30.0" in http.get(f"{url}/metrics").text
-    # Once each for the streams and the alarms, and the last round once for the metrics.
-    assert cluster.backends[0].rounds_read == 3 + 3 + 1
+    # Once each for the streams and the alarms, the first for its version, and the last for the metrics.
+    assert cluster.backends[0].rounds_read == 3 + 3 + 1 + 1
     eventually(lambda: "oddspan_stream_clients 0.0" in http.get(f"{url}/metrics").text)
 
 

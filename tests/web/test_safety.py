@@ -60,7 +60,7 @@ def test_a_token_guards_all_data_and_works_in_a_streams_url(tmp_path):
             for params in ({}, {"token": ""}, {"token": TOKEN + "é"}):
                 assert http.get(url + path.replace("{number}", "0"), params=params).status_code == 401
         assert http.post(f"{url}/api/alarms/acknowledge", json=ACK).status_code == 401
-        assert not cluster.notes
+        assert not cluster.actions
         assert http.get(f"{url}/api/rounds", headers={"Authorization": f"Bearer {TOKEN}"}).is_success
         with stream(other, token=TOKEN) as events:
             assert next(events)[0] == 0
@@ -86,9 +86,9 @@ def test_a_token_guards_all_data_and_works_in_a_streams_url(tmp_path):
     ids=str,
 )
 def test_another_page_cannot_acknowledge(open_cluster, headers, status):
-    before = len(open_cluster.notes)
+    before = len(open_cluster.actions)
     response = http.post(f"{open_cluster.urls[0]}/api/alarms/acknowledge", json=ACK, headers=headers)
-    assert (response.status_code, len(open_cluster.notes)) == (status, before)
+    assert (response.status_code, len(open_cluster.actions)) == (status, before)
     assert "access-control-allow-origin" not in response.headers
 
 

@@ -21,9 +21,8 @@ def station(tmp_path, monkeypatch):
     monkeypatch.setattr(indexer, "RETRY_S", 0.01)
     monkeypatch.setattr(indexer, "STALL_S", 0.05)
     monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.01)
-    return Service(
-        FakeBackend(Log(small_site(tmp_path))), WebOptions(tmp_path, webhook="http://127.0.0.1:1/")
-    )
+    (log := Log(small_site(tmp_path))).note_start()
+    return Service(FakeBackend(log), WebOptions(tmp_path, webhook="http://127.0.0.1:1/"))
 
 
 @asynccontextmanager
@@ -46,7 +45,7 @@ def test_a_stall_is_named_while_it_lasts(station, monkeypatch, fault, cause):
     released = threading.Event()
     owner, name, error = {
         "the log": (station.backend, "rounds", DamagedRecordError("round", 0)),
-        "a hang": (AlarmIndex, "take", None),
+        "a hang": (AlarmIndex, "advance", None),
         "the feed": (AlarmIndex, "next_changes", Untrusted("a row is missing")),
     }[fault]
     sound = getattr(owner, name)

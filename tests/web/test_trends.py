@@ -8,7 +8,7 @@ import pytest
 import oddspan
 from harness.web.fake import served
 from harness.web.helpers import eventually, get, http, small_site, with_sensor
-from oddspan.alarms.episodes import VALUE_BLOCK
+from oddspan.alarms.histories import VALUE_BLOCK
 from oddspan.log.store import connect
 from oddspan.log.values import Value
 from oddspan.web import sensor_values
@@ -121,7 +121,7 @@ def test_pins_and_alarms_decide_whom_every_station_wants_watched(cluster):
 
 def test_a_pin_is_saved_once_and_one_too_many_is_refused(cluster):
     assert [pin(cluster, "S1", station, "key").status_code for station in (0, 1)] == [200, 200]
-    assert (pin(cluster, "S2", key="key").status_code, len(cluster.notes)) == (422, 1)
+    assert (pin(cluster, "S2", key="key").status_code, len(cluster.actions)) == (422, 1)
     assert pin(cluster, "S99").status_code == 404
     assert [pin(cluster, f"S{number}").status_code for number in range(10)] == [200] * 9 + [422]
     assert pin(cluster, "S8", comment="Again").json()[-1]["pin"]["comment"] == "Again"

@@ -1,17 +1,22 @@
-"""The tables of alarms, their events and sensors' runs, and the questions that they answer."""
+"""The questions that the saved findings and the judge's memory answer."""
 
+import heapq
 import sqlite3
+import sys
 from collections.abc import Iterator
 from itertools import chain
-from typing import Any, Final, NamedTuple, get_args
+from typing import Any, Final, NamedTuple
 
 import msgspec
 from msgspec import Struct, field
 
 from oddspan.alarms.events import Alarm, Deed, Event
-from oddspan.alarms.panel import Panel
+from oddspan.alarms.findings import Mark, WorksEvent
+from oddspan.alarms.histories import Histories
+from oddspan.alarms.judge import Charge, Memory, Planned, Unsaved
+from oddspan.alarms.ledger import SPACING, STATES, Filed
 from oddspan.alarms.rules import LATCHED, Tracker
-from oddspan.alarms.runs import Run, RunKind, blocks_holding
+from oddspan.alarms.runs import Run, Runs, blocks_holding
 from oddspan.alarms.works import Booking
 from oddspan.api.models import AlarmState
 from oddspan.log.decision import Ranges
@@ -21,58 +26,10 @@ from oddspan.site.model import Site
 FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
 SHOWN_ACTIONS: Final = 20
-UNFOUNDED: Final = 0
-"""The severity of an action's event, if the rounds do not raise the alarm that it names."""
-VALUE_BLOCK: Final = 256
-"""Rounds. A longer block makes the file smaller, and a sensor's scattered values slower to find."""
-STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned", "closed")
-RUN_KINDS: Final[tuple[RunKind, ...]] = get_args(RunKind)
-
-SCHEMA: Final = """
-CREATE TABLE progress (basis TEXT PRIMARY KEY, body BLOB);
-CREATE TABLE acts (
-    note INTEGER PRIMARY KEY, nonce BLOB UNIQUE, body BLOB,
-    deed BLOB,             -- its Deed, if it took effect
-    refusal TEXT           -- why it took none
-);
-CREATE TABLE alarms (
-    id TEXT PRIMARY KEY, tag TEXT, raised INTEGER, cleared INTEGER, ended_by INTEGER,
-    state INTEGER,         -- a place in STATES
-    body BLOB              -- its Alarm
-);
-CREATE INDEX listed ON alarms (state, raised DESC, tag) WHERE state < 4;
-CREATE INDEX by_tag ON alarms (tag, raised);
-CREATE INDEX by_ender ON alarms (ended_by, cleared) WHERE ended_by NOT NULL;
-CREATE TABLE events (
-    number INTEGER PRIMARY KEY, sequence INTEGER, round INTEGER, change TEXT, alarm TEXT,
-    act INTEGER,
-    body BLOB,             -- its Event
-    works INTEGER,         -- those that it is about, in place of an alarm
-    time_ms INTEGER,       -- if that is not its round's
-    revision INTEGER       -- its round's
-);
-CREATE INDEX by_sequence ON events (sequence);
-CREATE INDEX by_round ON events (round);
-CREATE INDEX by_time ON events (time_ms) WHERE time_ms NOT NULL;
-CREATE INDEX by_alarm ON events (alarm);
-CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WITHOUT ROWID;
-CREATE TABLE runs (
-    block INTEGER, first INTEGER, kind INTEGER, more INTEGER, PRIMARY KEY (block, first, kind)
-) WITHOUT ROWID;
-CREATE TABLE valued (sensor INTEGER, block INTEGER, PRIMARY KEY (sensor, block)) WITHOUT ROWID;
-CREATE TABLE works (
-    id INTEGER PRIMARY KEY,
-    planned INTEGER, ended INTEGER,  -- by these acts
-    booking BLOB,          -- as it was planned
-    placed BLOB            -- the same, under the last revision that it met
-);
-CREATE TABLE charges (sensor INTEGER PRIMARY KEY, round INTEGER, parts INTEGER);  -- the latest reports
-CREATE INDEX by_parts ON charges (parts DESC);
-"""
 _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
 _ALARM: Final = msgspec.msgpack.Decoder(Alarm)
 _EVENT: Final = msgspec.msgpack.Decoder(Event)
-_BOOKING: Final = msgspec.msgpack.Decoder(Booking)
+_WORKS: Final = msgspec.msgpack.Decoder(WorksEvent)
 _DEED: Final = msgspec.msgpack.Decoder(Deed)
 
 
@@ -111,48 +68,21 @@ class Episode(NamedTuple):
     """The last round's while it is active, and then the one under which it rose."""
 
 
-class Planned(NamedTuple):
-    """Works, with the acts that planned them and that ended them early."""
-
-    id: int
-    booking: Booking
-    planned: Deed
-    ended: Deed | None
-
-
-class Charge(NamedTuple):
-    """A sensor's latest report of the parts of its battery that it has spent."""
-
-    sensor: int
-    round: int
-    parts: int
-
-
 class Progress(Struct):
-    """How far the log has been taken, and what must be remembered to go on."""
+    """What a snapshot holds besides the tables."""
 
     basis: str
-    panel: Panel = field(default_factory=Panel)
-    round_digest: bytes = b""
-    notes: int = 0
-    note_digest: bytes = b""
-    sequence: int = -1
-    """The number that a delivery of the last record would have."""
-    numbered: bool = False
-    """The log has a `Numbering`."""
-    delivered: int | None = None
-    charged: int = 0
-    """How many sensors have a `Charge`. Counting the rows would be slow on a large site."""
-    inexact: int = 0
-    """How many rounds were incomplete or refused."""
-    pins: dict[int, int] = field(default_factory=dict)
-    """By sensor, the act that pinned it."""
-    saved_revision: int = 0
-    """The latest among the notes that have been taken. It may not be in force yet."""
-
-    @property
-    def tracker(self) -> Tracker:
-        return self.panel.tracker
+    filed: Filed = field(default_factory=Filed)
+    memory: Memory = field(default_factory=Memory)
+    unsaved: list[Unsaved] = field(default_factory=list)
+    began: Mark = Mark()
+    """The checkpoint from which the judge has come."""
+    overruled: bool = False
+    """The saved alarms have overruled its own since the last checkpoint."""
+    runs: Runs = field(default_factory=Runs)
+    """Of the histories."""
+    last_read: tuple[int, bytes] = 0, b""
+    """How many rounds there are up to the last that was read, and its digest."""
 
 
 class Episodes:
@@ -160,21 +90,48 @@ class Episodes:
         self._db = db
         self._history = history
         self.progress = progress
+        self.histories = Histories(db, progress.runs)
+
+    @property
+    def memory(self) -> Memory:
+        return self.progress.memory
+
+    @property
+    def tracker(self) -> Tracker:
+        return self.memory.panel.tracker
 
     @property
     def site(self) -> Site:
         """Under the last round's revision."""
-        return self._history.sites[self.progress.tracker.revision]
+        return self._history.sites[self.tracker.revision]
+
+    @property
+    def settled(self) -> Mark:
+        """The place up to which all findings are saved. Alarms and events are served as of it."""
+        return self.progress.unsaved[0].before if self.progress.unsaved else self.memory.mark
 
     @property
     def rounds(self) -> int:
-        return self.progress.tracker.rounds
+        return self.settled.rounds
+
+    @property
+    def next_sequence(self) -> int:
+        """No delivery of findings that are still to be saved will have a lower number."""
+        return self.progress.filed.sequence + SPACING
 
     def act(self, nonce: bytes) -> tuple[bytes, str | None] | None:
         """The note that was saved with this nonce, and why it took no effect, if so."""
         query = "SELECT body, refusal FROM acts WHERE nonce = ?"
         row: tuple[bytes, str | None] | None = self._db.execute(query, (nonce,)).fetchone()
         return row
+
+    def first_with(self, nonce: bytes) -> int | None:
+        note: int | None = self._value("SELECT min(note) FROM acts WHERE nonce = ?", nonce)
+        return note
+
+    def act_in(self, note: int) -> bytes | None:
+        body: bytes | None = self._value("SELECT body FROM acts WHERE note = ?", note)
+        return body
 
     def ended_by(self, revision: int) -> list[str]:
         query = "SELECT id FROM alarms WHERE ended_by = ? ORDER BY cleared, rowid"
@@ -183,9 +140,16 @@ class Episodes:
     def has_alarm(self, alarm: str) -> bool:
         return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))
 
-    def alarm(self, name: str) -> Alarm | None:
-        body = self._value("SELECT body FROM alarms WHERE id = ?", name)
+    def alarm(self, name: str, events: int = sys.maxsize) -> Alarm | None:
+        """As it was last saved, if it is in the first so many events."""
+        query = """SELECT body FROM alarms
+            WHERE id = ?1 AND EXISTS (SELECT 1 FROM events WHERE alarm = ?1 AND number <= ?2)"""
+        body = self._value(query, name, events)
         return _ALARM.decode(body) if body else None
+
+    def open_alarms(self) -> list[Alarm]:
+        query = "SELECT body FROM alarms WHERE state < 4 ORDER BY raised, id"
+        return [_ALARM.decode(body) for (body,) in self._db.execute(query)]
 
     def counts(self) -> dict[str, int]:
         counts = dict(self._db.execute("SELECT state, count(*) FROM alarms WHERE state < 4 GROUP BY state"))
@@ -204,7 +168,7 @@ class Episodes:
         wanted = "" if state is None else f"AND state = {STATES.index(state)}"
         if resettable is not None:
             wanted += f" AND (id IN (SELECT value FROM json_each(:ready))) = {resettable}"
-        ready = msgspec.json.encode(self.progress.tracker.resettable()).decode()
+        ready = msgspec.json.encode(self.tracker.resettable()).decode()
         clauses = f"state < 4 {wanted} {order} LIMIT :limit OFFSET :offset"
         return list(self._episodes(clauses, limit=limit, offset=offset, after=after, ready=ready))
 
@@ -214,50 +178,39 @@ class Episodes:
         for whose in ("id = tag", "id != tag"):
             clauses = f"{whose} AND id IN {_OF_SENSOR} {order}"
             found += self._episodes(clauses, blocks=self._blocks(sensor), limit=limit)
+        risen = (each for each in found if each.alarm.severity and not each.alarm.same_as)
         return sorted(
-            found, key=lambda episode: (episode.alarm.cleared is not None, -episode.alarm.origin.alarm.raised)
+            risen, key=lambda episode: (episode.alarm.cleared is not None, -episode.alarm.origin.alarm.raised)
         )
 
     def runs_of(self, sensor: int, before: int, limit: int) -> tuple[list[Run], bool]:
-        """About `limit` runs that began before that round, the newest first, and whether more remain."""
-        runs = [run for run in self.progress.tracker.open_runs(sensor) if run.first < before]
-        query = "SELECT kind, first, more FROM runs WHERE block = ? AND first < ? ORDER BY first DESC LIMIT ?"
-        for block in blocks_holding(sensor, self.site.sensors):
-            for kind, first, more in self._db.execute(query, (block, before, limit + len(RUN_KINDS))):
-                runs.append(Run(RUN_KINDS[kind], sensor, sensor + 1, first, first + more))
-        runs.sort(key=lambda run: (-run.first, run.kind))
-        # The next page begins at a round, so this one must not end between two runs of the same round.
-        page = [run for run in runs if run.first >= runs[:limit][-1].first]
-        return page, len(page) < len(runs)
+        self.histories.require(self.tracker.rounds)
+        return self.histories.runs_of(sensor, self.site.sensors, before, limit)
 
     def rounds_with_values(self, sensor: int, first: int) -> list[range]:
-        """The stretches of rounds, from `first` on, outside which no value of the sensor is saved."""
-        first, query = min(first, self.rounds), "SELECT block FROM valued WHERE sensor = ? AND block >= ?"
-        starts = (block * VALUE_BLOCK for (block,) in self._db.execute(query, (sensor, first // VALUE_BLOCK)))
-        return [range(max(start, first), min(start + VALUE_BLOCK, self.rounds)) for start in sorted(starts)]
+        self.histories.require(self.tracker.rounds)
+        return self.histories.rounds_with_values(sensor, first)
 
     def pins(self) -> dict[int, Deed]:
-        return {sensor: self._deed(note) for sensor, note in self.progress.pins.items()}
+        return self.memory.pins
 
     def works(self, offset: int, limit: int) -> list[Planned]:
-        live = str(list(self.progress.tracker.schedule.bookings))
-        order = "ORDER BY id IN (SELECT value FROM json_each(?)) DESC, id DESC LIMIT ? OFFSET ?"
-        return self._works(order, live, limit, offset)
+        live = self.tracker.schedule.bookings
+        ordered = sorted(self.memory.works.values(), key=lambda each: (each.id not in live, -each.id))
+        return ordered[offset:][:limit]
 
     def works_with(self, works_id: int) -> list[Planned]:
-        return self._works("WHERE id = ?", works_id)
+        return [self.memory.works[works_id]] if works_id in self.memory.works else []
 
     def works_id(self, nonce: bytes) -> int:
         """Of the works that were planned with this nonce."""
-        return self._works("WHERE planned = (SELECT note FROM acts WHERE nonce = ?)", nonce)[0].id
+        return {each.nonce: each.id for each in self.memory.works.values()}[nonce]
 
     def charge_of(self, sensor: int) -> Charge | None:
-        row = self._db.execute("SELECT * FROM charges WHERE sensor = ?", (sensor,)).fetchone()
-        return Charge(*row) if row else None
+        return self.memory.charges.get(sensor)
 
     def lowest_charges(self, limit: int) -> list[Charge]:
-        query = "SELECT * FROM charges ORDER BY parts DESC, sensor LIMIT ?"
-        return [Charge(*row) for row in self._db.execute(query, (limit,))]
+        return heapq.nsmallest(limit, self.memory.charges.values(), lambda each: (-each.parts, each.sensor))
 
     def events(
         self,
@@ -269,7 +222,7 @@ class Episodes:
         alarm: str | None = None,
     ) -> list[Happening | WorksHappening]:
         """The first `limit` that match or, with `before`, the last. Either way they are in order."""
-        stop = self._first_event(self.rounds + 1)  # Actions before round 0 have that round.
+        stop = self.progress.filed.mark.events + 1
         bindings: dict[str, Any] = {"alarm": alarm, "limit": limit, "after": after}
         bindings["before"] = stop if before is None else min(before, stop)
         clauses = "number > :after AND number < :before"
@@ -300,7 +253,7 @@ class Episodes:
         """The first delivery after the one with that number: its own number, and its events."""
         if after is None:
             query = "SELECT sequence FROM events WHERE round >= ? ORDER BY round, number LIMIT 1"
-            sequence = self._value(query, self.rounds - FIRST_DELIVERY_ROUNDS)
+            sequence = self._value(query, (self.progress.filed.hooked_round or 0) - FIRST_DELIVERY_ROUNDS)
         else:
             sequence = self._value("SELECT min(sequence) FROM events WHERE sequence > ?", after)
         if sequence is None:
@@ -326,12 +279,13 @@ class Episodes:
         return number
 
     def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
-        panel = self.progress.panel
+        panel = self.memory.panel
+        as_converted = panel.tracker.rounds == self.memory.converted_rounds
         wanting = panel.tracker.wanting()
         actions = """SELECT act FROM events WHERE alarm = ? AND act NOT NULL AND change != 'cleared'
             ORDER BY number DESC LIMIT ?"""
         for (body,) in self._db.execute(f"SELECT body FROM alarms WHERE {clauses}", bindings):
-            alarm = panel.now(_ALARM.decode(body))
+            alarm = _ALARM.decode(body) if as_converted else panel.now(_ALARM.decode(body))
             name, active, shelf = alarm.origin.alarm, alarm.cleared is None, alarm.shelf
             yield Episode(
                 alarm,
@@ -343,27 +297,13 @@ class Episodes:
             )
 
     def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening | WorksHappening]:
-        query = f"SELECT number, round, act, works, revision, body FROM events WHERE {clauses}"
-        for number, round, act, works, revision, body in self._db.execute(query, bindings):
-            if works:
-                bookings = "SELECT iif(planned = ?, booking, placed) FROM works WHERE id = ?"
-                booking = _BOOKING.decode(self._value(bookings, act, works))
+        query = f"SELECT number, act, change, body FROM events WHERE {clauses}"
+        for number, act, change, body in self._db.execute(query, bindings):
+            if change:
+                yield Happening(number, _EVENT.decode(body), None if act is None else self._deed(act))
+            else:
+                round, revision, works, booking, _ = _WORKS.decode(body)
                 yield WorksHappening(number, round, works, booking, self._deed(act), revision)
-                continue
-            yield Happening(number, _EVENT.decode(body), None if act is None else self._deed(act))
-
-    def _works(self, clauses: str, *bindings: Any) -> list[Planned]:
-        return [
-            Planned(
-                works_id,
-                _BOOKING.decode(booking),
-                self._deed(planned),
-                None if ended is None else self._deed(ended),
-            )
-            for works_id, planned, booking, ended in self._db.execute(
-                f"SELECT id, planned, placed, ended FROM works {clauses}", bindings
-            )
-        ]
 
     def _deed(self, note: int) -> Deed:
         return _DEED.decode(self._value("SELECT deed FROM acts WHERE note = ?", note))

@@ -1,4 +1,4 @@
-"""Keeps the index abreast of the log, on a thread of its own.
+"""Keeps the index abreast of the log, on a thread of its own, and saves in the log what it finds.
 
 Trouble with the index never stops rounds from being served. A damaged or stale one is rebuilt, and meanwhile
 questions about alarms are refused, since an old list would look like calm. A snapshot that cannot be written
@@ -11,15 +11,18 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
+from operator import methodcaller
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final, NamedTuple, TypeVar
 
-from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.snapshot import Untrusted
+from oddspan.alarms.findings import Mark, as_notes
+from oddspan.alarms.index import AlarmIndex, Conversion
+from oddspan.alarms.snapshot import FILE, Untrusted
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
 from oddspan.log.store import StoreError
 from oddspan.log.trouble import Trouble, failed_write
+from oddspan.net.process import together
 
 T = TypeVar("T")
 
@@ -27,6 +30,9 @@ PATIENCE_S: Final = 2.0
 RETRY_S: Final = 2.0
 STALL_S: Final = 15.0
 """Half a usual round. Less would let a busy disk move the lead; more delays the alarms of a stuck leader."""
+GRACE_S: Final = 0.5
+"""Other stations leave the leader so long to save findings. Less makes the log hold more of them twice."""
+SAVE_TIMEOUT_S: Final = 10.0
 SNAPSHOT_S: Final = 3600.0
 """A kill costs this much of the log taken again. Each snapshot writes the whole index."""
 _BEHIND: Final = "its alarms are behind its log"
@@ -55,11 +61,30 @@ class Delay:
         return waiting[1] if waiting and time.monotonic() - waiting[0] > STALL_S else None
 
 
+class _Place(NamedTuple):
+    """How far the index has got, for the event loop. Each pair counts rounds and notes."""
+
+    taken: tuple[int, int] = 0, 0
+    settled: tuple[int, int] = 0, 0
+    saved: Mark = Mark()
+    """The end of the findings in the log."""
+    owes: bool = False
+    history_rounds: int = 0
+
+    @classmethod
+    def of(cls, index: AlarmIndex) -> "_Place":
+        settled, saved = (Mark(), Mark()) if index.converted else (index.settled, index.progress.filed.mark)
+        return cls(index.taken, settled[:2], saved, index.owes, index.histories.rounds)
+
+
 class AlarmIndexer:
-    def __init__(self, backend: Backend, watch: StatusWatch, folder: Path) -> None:
+    def __init__(
+        self, backend: Backend, watch: StatusWatch, folder: Path, conversion: Callable[[Path], Conversion]
+    ) -> None:
+        self._conversion = conversion
         self._backend = backend
         self._watch = watch
-        self._path = folder / "derived.sqlite"
+        self._path = folder / FILE
         self._thread = ThreadPoolExecutor(1, "index")
         self._yielding = asyncio.Lock()
         self._index: AlarmIndex | None = None
@@ -70,11 +95,10 @@ class AlarmIndexer:
         """When the next is due."""
         self._suspect = False
         """The snapshot is not to be read until it has been written anew."""
-        self._kept = 0, 0
-        """The rounds and notes that the snapshot holds."""
+        self._kept = _Place()
+        """That of the snapshot."""
         self._advanced = Signal()
-        self.rounds = 0
-        self.notes = 0
+        self._place = _Place()
         self._opened = False
         self._indexing = Delay()
         self.feeding = Delay()
@@ -93,19 +117,32 @@ class AlarmIndexer:
         """It has been behind the log for `STALL_S`, as in a long rebuild."""
         return self._indexing.stall is not None
 
-    async def ask(self, question: Callable[[AlarmIndex], T], yielding: bool = False) -> T:
-        """Asks an index that holds all that is saved so far.
+    @property
+    def owes(self) -> bool:
+        """It has found something that is not saved yet."""
+        return self._place.owes
 
-        Those that are `yielding` reach its thread one at a time, so no other work waits for more than one.
+    async def ask(
+        self, question: Callable[[AlarmIndex], T], yielding: bool = False, settled: bool = True
+    ) -> T:
+        """Asks an index that has judged all that is saved so far.
+
+        If `settled`, the findings are saved too, unless the station cannot save. Those that are `yielding`
+        reach its thread one at a time, so no other work waits for more than one.
         """
         rounds, notes = self._watch.rounds, self._watch.status.notes
+
+        def is_ready() -> bool:
+            place = self._place.settled if settled and self._can_save else self._place.taken
+            return self._opened and sum(place) >= rounds + notes
+
         try:
             async with asyncio.timeout(PATIENCE_S):
-                while not self._opened or self.rounds < rounds or self.notes < notes:
+                while not is_ready():
                     await self._advanced.wait()
         except TimeoutError:
             raise Unavailable(
-                f"alarms are worked out for {self.rounds:,} of {rounds:,} rounds so far"
+                f"alarms are known for {self._place.settled[0]:,} of {rounds:,} rounds so far"
             ) from None
         try:
             async with self._yielding if yielding else nullcontext():
@@ -117,16 +154,52 @@ class AlarmIndexer:
 
     async def run(self) -> None:
         try:
-            while True:
-                try:
-                    await self._follow()
-                except Exception as error:
-                    await self._recover(error)
+            await together(self._keep_up(), self._save_findings())
         finally:
             with self._thread:
                 with suppress(*_DAMAGE):  # The next start goes on from the earlier snapshot.
                     self._thread.submit(self._save).result()
                 self._thread.submit(self._close).result()
+
+    async def _keep_up(self) -> None:
+        while True:
+            try:
+                await self._follow()
+            except Exception as error:
+                await self._recover(error)
+
+    async def _save_findings(self) -> None:
+        while True:
+            while not (self._place.owes and self._can_save):
+                await self._advanced.wait()
+            saved = self._place.saved
+            if self._watch.status.leader != self._watch.status.name:
+                await asyncio.sleep(GRACE_S)
+            try:
+                await self._submit(saved)
+            except (TimeoutError, Unavailable, StoreError):
+                await asyncio.sleep(GRACE_S)
+
+    async def _submit(self, saved: Mark) -> None:
+        """Returns once the log has findings beyond these, from whichever station."""
+
+        def notes(index: AlarmIndex) -> list[bytes]:
+            findings = index.owed() if _Place.of(index).saved == saved else None
+            return as_notes(findings) if findings else []
+
+        if not (owed := await self._use(notes)):
+            return
+        for note in owed:
+            if self._place.saved == saved:
+                async with asyncio.timeout(SAVE_TIMEOUT_S):
+                    await self._backend.submit(note)
+        async with asyncio.timeout(SAVE_TIMEOUT_S):
+            while self._place.saved == saved:
+                await self._advanced.wait()
+
+    @property
+    def _can_save(self) -> bool:
+        return self._watch.serving and self._watch.status.saving
 
     @property
     def _wanted(self) -> bool:
@@ -143,21 +216,28 @@ class AlarmIndexer:
             if self._damage:
                 raise self._damage
             rounds, notes = self._watch.rounds, self._watch.status.notes
-            if self._wanted and (self.rounds < rounds or self.notes < notes):
-                await self._advance(rounds, notes)
-            elif time.monotonic() >= self._snapshot_s and self._kept != (self.rounds, self.notes):
+            if self._wanted and sum(self._place.taken) < rounds + notes:
+                self._indexing.begin(_BEHIND)
+                await self._advance(methodcaller("advance", self._backend, rounds, notes))
+                if self._place.taken == (rounds, notes):
+                    self._indexing.end()
+            elif self._wanted and self._place.history_rounds < self._place.taken[0]:
+                self._indexing.end()
+                await self._advance(lambda index: index.file_histories(self._backend))
+            elif time.monotonic() >= self._snapshot_s and self._kept != self._place and not self._place.owes:
                 self._snapshot_s = time.monotonic() + SNAPSHOT_S
                 await self._on_thread(self._save)
             else:
                 self._indexing.end()
                 if self._watch.serving:
                     self._trouble.end()
+                self._advanced.fire()  # It may have become able to save, or unable.
                 await self._watch.changed.wait()
 
     async def _start(self) -> None:
         """Opens the index, and makes sure that it was made from a beginning of this log."""
         await self._on_thread(self._open)
-        rounds, notes = await self._use(_place)
+        rounds, notes = await self._use(lambda index: (index.taken[0], index.progress.filed.notes))
         try:
             async with asyncio.timeout(PATIENCE_S):
                 while rounds > self._watch.rounds or notes > self._watch.status.notes:
@@ -168,29 +248,26 @@ class AlarmIndexer:
             raise Untrusted("it was made from a longer log") from None
         if not await self._use(lambda index: index.follows(self._backend)):
             raise Untrusted("it was made from another log")
-        self.rounds, self.notes, self._opened = rounds, notes, True
+        self._place, self._opened = await self._use(_Place.of), True
         self._advanced.fire()
 
-    async def _advance(self, rounds: int, notes: int) -> None:
-        def advance(index: AlarmIndex) -> tuple[int, int]:
+    async def _advance(self, step: Callable[[AlarmIndex], None]) -> None:
+        def advance(index: AlarmIndex) -> _Place:
             try:
-                index.advance(self._backend, rounds, notes)
+                step(index)
             except Exception:
                 # It may hold part of a round, and a question may be waiting on this thread.
                 self._close()
                 raise
-            return _place(index)
+            return _Place.of(index)
 
-        self._indexing.begin(_BEHIND)
-        self.rounds, self.notes = await self._use(advance)
-        if (self.rounds, self.notes) == (rounds, notes):
-            self._indexing.end()
+        self._place = await self._use(advance)
         self._advanced.fire()
 
     async def _recover(self, error: Exception) -> None:
         error = self._damage or error
         self._opened = False
-        self.rounds = self.notes = 0
+        self._place = _Place()
         self._indexing.blame(f"{_BEHIND}: {str(error) or type(error).__name__}")
         await self._on_thread(self._close)
         self._damage = None
@@ -222,11 +299,14 @@ class AlarmIndexer:
         return await self._on_thread(use)
 
     def _open(self) -> None:
-        self._index = AlarmIndex(None if self._suspect else self._path, self._backend.history)
-        self._kept = _place(self._index)
+        self._index = AlarmIndex(
+            None if self._suspect else self._path, self._backend.history, self._conversion(self._path)
+        )
+        self._kept = _Place.of(self._index)
 
     def _save(self) -> None:
-        if self._index is None or self._kept == _place(self._index):
+        """An earlier release's snapshot stays until the log has what it holds."""
+        if self._index is None or self._index.converted or self._kept == _Place.of(self._index):
             return
         try:
             self._path.parent.mkdir(parents=True, exist_ok=True)
@@ -234,7 +314,7 @@ class AlarmIndexer:
         except (OSError, sqlite3.OperationalError) as error:
             self._unwritten.report(failed_write(self._path, error), "the next start will take longer")
         else:
-            self._kept, self._suspect = _place(self._index), False
+            self._kept, self._suspect = _Place.of(self._index), False
             self._unwritten.end()
 
     def _close(self) -> None:
@@ -244,7 +324,3 @@ class AlarmIndexer:
 
     async def _on_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._thread, work)
-
-
-def _place(index: AlarmIndex) -> tuple[int, int]:
-    return index.rounds, index.progress.notes

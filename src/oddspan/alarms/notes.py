@@ -57,15 +57,6 @@ class Delivered(Struct, frozen=True, array_like=True, tag=2):
     sequence: int
 
 
-class Numbering(Struct, frozen=True, array_like=True, tag=3):
-    """Later deliveries are numbered above this: a station's clock, in microseconds since 1970.
-
-    So their numbers go on rising in a new log, and in one that was restored from a backup.
-    """
-
-    floor: int
-
-
 class Pin(Struct, frozen=True, array_like=True, tag=8):
     """A sensor is to be watched whatever its alarms or, unless `pinned`, no longer."""
 
@@ -107,7 +98,7 @@ class EndWorks(Struct, frozen=True, array_like=True, tag=10):
 
 
 Action = Act | Pin | Works | EndWorks
-Content = Action | Delivered | Numbering
+Content = Action | Delivered
 _DECODER: msgspec.msgpack.Decoder[Content] = msgspec.msgpack.Decoder(Content)
 
 

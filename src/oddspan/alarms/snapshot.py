@@ -12,6 +12,7 @@ from typing import Final
 
 from oddspan.log.store import sync
 
+FILE: Final = "derived.sqlite"
 _KEPT_DIGESTS: Final = 8
 """The last sound copy stays believed through so many snapshots in a row that fail at their last step."""
 
@@ -22,7 +23,7 @@ class Untrusted(Exception):
 
 def load(path: Path | None) -> sqlite3.Connection:
     """A private database with the copy's content, or an empty one if there is no copy."""
-    db = sqlite3.connect(":memory:")
+    db = sqlite3.connect(":memory:", check_same_thread=False)
     db.executescript("PRAGMA temp_store = MEMORY; PRAGMA journal_mode = OFF")
     if path is None or not path.exists():
         return db

@@ -1,6 +1,6 @@
 """Alarms that cannot wait for the index: those of pending rounds, and those that rise during a rebuild.
 
-Nothing of this is stored. Once the index has taken the rounds, they raise their alarms in the usual way.
+Once the rounds are saved and judged, they raise their alarms in the usual way.
 """
 
 import asyncio
@@ -13,9 +13,11 @@ from typing import Final, NamedTuple
 from msgspec import structs
 
 from oddspan.alarms.episodes import Happening
+from oddspan.alarms.events import Event
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.indexer import AlarmIndexer
 from oddspan.alarms.notes import Delivered, decode_note
+from oddspan.alarms.paging import Page
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.views import AlarmViews
@@ -29,6 +31,12 @@ from oddspan.site.history import History
 _BATCH: Final = 256
 RECENT_ROUNDS: Final = 1000
 """The most that are told of in a rebuild, and how many before them show what was in alarm already."""
+
+
+class Ahead(NamedTuple):
+    change: Change
+    page: Page | None = None
+    """Unless the log is known to have its alarm."""
 
 
 class _Loan(NamedTuple):
@@ -56,16 +64,16 @@ class UnsavedAlarms:
         self._saved: tuple[int, int, int] | None = None
         """The rounds, notes and recounts on which the rest is built."""
         self._panel = Panel()
-        self._raised: list[Change] = []
+        self._raised: list[Ahead] = []
         self._loan: _Loan | None = None
         self._unlent: set[bytes] = set()
         """The seals of the verdicts that were passed over, as a start forgets what was borrowed."""
 
-    async def raised(self) -> list[Change]:
+    async def raised(self) -> list[Ahead]:
         """In order. Empty while rounds are being saved."""
         async with self._lock:
             status = self._watch.status
-            if status.saving or not status.pending:
+            if status.saving or not (status.pending or self._indexer.owes):
                 self._saved, self._raised = None, []
                 return []
             # Until the work is whole, an error or a cancellation must make the next call begin again.
@@ -79,12 +87,17 @@ class UnsavedAlarms:
 
     async def _go_on(self, afresh: bool) -> None:
         if afresh:
-            self._panel, self._raised = await self._indexer.ask(_state), []
+            self._panel, self._raised = await self._indexer.ask(self._state)
             self._loan, self._unlent = None, set()
         while decisions := await self._backend.pending(_BATCH, self._panel.tracker.rounds):
             self._raised += await asyncio.to_thread(self._take, decisions)
 
-    def _take(self, decisions: Sequence[Decision]) -> list[Change]:
+    def _state(self, index: AlarmIndex) -> tuple[Panel, list[Ahead]]:
+        """Saving may have stopped between a round and its findings."""
+        events = [event for each in index.progress.unsaved for event in each.finding.events]
+        return deepcopy(index.memory.panel), _ahead(events, self._backend.history(), self._views)
+
+    def _take(self, decisions: Sequence[Decision]) -> list[Ahead]:
         """A withheld verdict counts, as it is true under the revision that the gateways go by."""
         changes, logged, first = [], self._backend.history(), self._backend.first_unsaved()
         for decision in decisions:
@@ -123,9 +136,9 @@ class RecentAlarms:
         self._recounts = 0
         self._first = 0
         """The rounds before it are taken to be delivered."""
-        self._raised: list[Change] = []
+        self._raised: list[Ahead] = []
 
-    async def raised(self, rounds: int, notes: int, pending: bool) -> list[Change]:
+    async def raised(self, rounds: int, notes: int, pending: bool) -> list[Ahead]:
         """By a log of so many rounds and notes and, if `pending`, by the rounds that wait."""
         # Until the work is whole, an error or a cancellation must make the next call begin again.
         panel, self._panel = self._panel, None
@@ -141,7 +154,7 @@ class RecentAlarms:
                 break
             history, first = await asyncio.to_thread(self._backend.history), self._backend.first_unsaved()
             rises = await asyncio.to_thread(_rises, history, first, self._views, panel, decisions)
-            self._raised += (each for each in rises if each.round >= self._first)
+            self._raised += (each for each in rises if each.change.round >= self._first)
         self._panel = panel
         return list(self._raised)
 
@@ -169,7 +182,7 @@ def _rises(
     views: AlarmViews,
     panel: Panel,
     decisions: Sequence[Decision],
-) -> list[Change]:
+) -> list[Ahead]:
     changes, sites = [], history.sites
     for decision in decisions:
         # Other stations have most likely judged these. A verdict is true even on an old disk, so it counts.
@@ -177,12 +190,19 @@ def _rises(
         if missed or decision.reason == LACKS_REVISION:
             panel.tracker.rounds = decision.round + 1
             continue
-        for event in panel.take_round(decision, sites[decision.revision]):
-            if event.change == "raised":
-                change = views.change(Happening(0, event, None))
-                changes.append(replace(change, change="unsaved_raised", time=views.pending_time(decision)))
+        events = panel.take_round(decision, sites[decision.revision])
+        changes += _ahead(events, history, views, decision)
     return changes
 
 
-def _state(index: AlarmIndex) -> Panel:
-    return deepcopy(index.progress.panel)
+def _ahead(
+    events: list[Event], history: History, views: AlarmViews, pending: Decision | None = None
+) -> list[Ahead]:
+    found = []
+    for event in events:
+        if event.change == "raised":
+            change, rise = views.change(Happening(0, event, None)), event.alarm.origin
+            time = views.pending_time(pending) if pending else change.time
+            page = Page(rise, history.digests[rise.revision])
+            found.append(Ahead(replace(change, change="unsaved_raised", time=time), page))
+    return found

@@ -7,15 +7,14 @@ from itertools import islice
 from typing import Final, Literal, TypedDict
 
 from oddspan.alarms.episodes import (
-    Charge,
     Episode,
     Episodes,
     Happening,
-    Planned,
     WorksHappening,
 )
 from oddspan.alarms.events import Alarm, Deed, Rise, Sample
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.judge import Charge, Planned
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.runs import Run
 from oddspan.alarms.severity import absence_severity
@@ -221,7 +220,7 @@ class AlarmViews(Views):
         return models.Absences(round, longest(unreached), longest(no_reading), whole)
 
     def watched(self, index: AlarmIndex) -> list[models.Watched]:
-        pins, tracker = index.pins(), index.progress.tracker
+        pins, tracker = index.pins(), index.tracker
         alarmed = {*tracker.outliers.cases, *(each.shown for each in tracker.limits.incidents.values())}
         views, latest, wanted = self.of(index.site), self.under(), index.wanted().sensors
 
@@ -242,7 +241,7 @@ class AlarmViews(Views):
         ]
 
     def works(self, episodes: Episodes, listed: Iterable[Planned], now_ms: int | None) -> list[models.Works]:
-        schedule, latest = episodes.progress.tracker.schedule, self.under()
+        schedule, latest = episodes.tracker.schedule, self.under()
 
         def state(works: Planned) -> Literal["planned", "active", "over"]:
             earliest_ms = schedule.earliest_ms(episodes.rounds, episodes.site, now_ms)
@@ -272,10 +271,10 @@ class AlarmViews(Views):
         return self._times.of_record(0, time_ms)
 
     def batteries(self, episodes: Episodes) -> models.Batteries:
-        timers, views = episodes.progress.tracker.timers.get("low_battery", []), self.of(episodes.site)
+        timers, views = episodes.tracker.timers.get("low_battery", []), self.of(episodes.site)
         cut = overlay([(start, stop, True) for start, stop, _ in timers], views._fallen_silent(episodes))
         return models.Batteries(
-            reported=episodes.progress.charged,
+            reported=len(episodes.memory.charges),
             low=sum(stop - start for start, stop, _ in timers),
             low_share=(PARTS - LOW_PARTS) / PARTS,
             lowest=[views.battery(each, episodes) for each in episodes.lowest_charges(LOWEST_BATTERIES)],
@@ -295,7 +294,7 @@ class AlarmViews(Views):
 
     def _fallen_silent(self, episodes: Episodes) -> list[tuple[int, int, int]]:
         """The unreached stretches, and since which round. An outage of all says nothing of any one sensor."""
-        unreached = episodes.progress.tracker.listed("unreached")
+        unreached = episodes.tracker.listed("unreached")
         if sum(stop - start for start, stop, _ in unreached) < self.sensors:
             return unreached
         outage = max(first for _, _, first in unreached)

@@ -1,6 +1,6 @@
 """Posts the changes of alarms, in order and at least once, whichever station leads.
 
-Each round or note that changes an alarm makes one delivery, numbered by its place in the log, so every
+Each round or note that changes an alarm makes one delivery, numbered by its saved events, so every
 station would send the same. The leader posts each until it is accepted, and saves its progress as a note.
 Whoever leads next goes on from that note, and may repeat what was accepted just before it took over.
 
@@ -21,11 +21,12 @@ import msgspec
 
 from oddspan.alarms.episodes import Happening
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.indexer import AlarmIndexer, Delay
-from oddspan.alarms.notes import Content, Delivered, Numbering, encode_note
+from oddspan.alarms.indexer import SAVE_TIMEOUT_S, AlarmIndexer, Delay
+from oddspan.alarms.notes import Delivered, encode_note
 from oddspan.alarms.outage import Outage
+from oddspan.alarms.paging import Paging
 from oddspan.alarms.receiver import Receiver, Undelivered
-from oddspan.alarms.unsaved import RecentAlarms, UnsavedAlarms
+from oddspan.alarms.unsaved import Ahead, RecentAlarms, UnsavedAlarms
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Change, Delivery, Status
@@ -33,7 +34,7 @@ from oddspan.api.watch import StatusWatch
 from oddspan.log.store import StoreError
 from oddspan.log.trouble import Trouble
 
-SAVE_TIMEOUT_S: Final = 10.0
+WRITE_TIMEOUT_S: Final = 1.0
 FIRST_RETRY_S: Final = 0.25
 LAST_RETRY_S: Final = 30.0
 HANDOVER_S: Final = 5.0
@@ -62,7 +63,7 @@ class Webhook:
         self._unsaved = unsaved
         self._views = views
         self._recent = RecentAlarms(backend, views)
-        self._numbered_term: int | None = None
+        self._paging = Paging(options.folder)
         self._posted: int | None = None
         self._unnoted = 0
         self._outage = Outage(options.folder, views)
@@ -113,7 +114,7 @@ class Webhook:
         if not _leads(status):
             self._indexer.feeding.end()
         self._outage.follow(status, _leads(status))
-        for job in self._tell_of_outage, self._send_saved, self._send_ahead:
+        for job in self._tell_of_outage, self._save_pages, self._send_saved, self._send_ahead:
             deliveries = self.deliveries
             try:
                 done = await job(status)
@@ -153,6 +154,14 @@ class Webhook:
             self._outage.accepted(notice)
         return notice is not None
 
+    async def _save_pages(self, status: Status) -> bool:
+        """Tells the log what went ahead, once it has the rounds. Sending does not wait for the next step."""
+        if self._paging.kept and status.serving and status.saving and not status.pending:
+            for note in await asyncio.to_thread(lambda: self._paging.notes(self._backend.history())):
+                await self._save(note)
+            await asyncio.to_thread(self._paging.forget)
+        return False
+
     async def _send_saved(self, status: Status) -> bool:
         if _leads(status):
             return await self._lead(status)
@@ -167,13 +176,9 @@ class Webhook:
     async def _lead(self, status: Status) -> bool:
         """Returns whether there was anything to do."""
         self._indexer.feeding.begin(_HELD_UP)
-        if self._numbered_term != status.term:
-            await self._save(Numbering(time.time_ns() // 1000))
-            self._numbered_term = status.term
-            return True
         due = await self._indexer.ask(self._due)
         if self._posted is not None and self._unnoted >= (UNNOTED if due else 1):
-            await self._save(Delivered(self._posted))
+            await self._save(encode_note(Delivered(self._posted)))
             self._unnoted = 0
             return True
         self._indexer.feeding.end()
@@ -183,7 +188,7 @@ class Webhook:
 
     async def _send_ahead(self, status: Status) -> bool:
         """Alarms that were refused together are tried in turn, so that none can hold up another."""
-        ahead = {(each.alarm, each.round): each for each in await self._ahead(status)}
+        ahead = {(each.change.alarm, each.change.round): each for each in await self._ahead(status)}
         if not (ahead or self._outage.begun):
             self._told.clear()
             self._tries.clear()
@@ -194,11 +199,14 @@ class Webhook:
         else:
             keys = [min(untold, key=self._tries.__getitem__)]
         self._tries.update(keys)
-        await self._post_unsaved([ahead[key] for key in keys])
+        kept = self._paging.keep(filter(None, (ahead[key].page for key in keys)))
+        with suppress(TimeoutError):  # A station whose disk hangs must still call for help.
+            await asyncio.wait_for(asyncio.to_thread(self._paging.write, kept), WRITE_TIMEOUT_S)
+        await self._post_unsaved([ahead[key].change for key in keys])
         self._told.update(keys)
         return True
 
-    async def _ahead(self, status: Status) -> list[Change]:
+    async def _ahead(self, status: Status) -> list[Ahead]:
         standing_in = self._stands_in(status)
         if not (standing_in or _leads(status)):
             return []
@@ -208,23 +216,25 @@ class Webhook:
         held_up = await self._indexer.ask(self._held_up) if self._refusals.stall else []
         return held_up + (await self._unsaved.raised() if standing_in else [])
 
-    def _held_up(self, index: AlarmIndex) -> list[Change]:
-        rises, sequence = list[Change](), self._accepted(index)
+    def _held_up(self, index: AlarmIndex) -> list[Ahead]:
+        rises, sequence = list[Ahead](), self._accepted(index)
         while found := index.next_changes(sequence):
             sequence, happenings = found
             raised = (
                 each for each in happenings if isinstance(each, Happening) and each.event.change == "raised"
             )
-            rises += (replace(self._views.change(each), change="unsaved_raised") for each in raised)
+            rises += (Ahead(replace(self._views.change(each), change="unsaved_raised")) for each in raised)
         return rises
 
     def _accepted(self, index: AlarmIndex) -> int | None:
-        return max((n for n in (index.progress.delivered, self._posted) if n is not None), default=None)
+        return max((n for n in (index.progress.filed.delivered, self._posted) if n is not None), default=None)
 
     def _due(self, index: AlarmIndex) -> Delivery | None:
         accepted = self._accepted(index)
-        # Until a log has either, a `Numbering` will change the numbers.
-        found = index.next_changes(accepted) if index.progress.numbered or accepted is not None else None
+        # Until a log has either, the stations' starts will change the numbers.
+        found = (
+            index.next_changes(accepted) if index.progress.filed.numbered or accepted is not None else None
+        )
         if found is None:
             return None
         sequence, happenings = found
@@ -254,10 +264,10 @@ class Webhook:
         await self._receiver.post(msgspec.json.encode(delivery))
         self.deliveries += 1
 
-    async def _save(self, note: Content) -> None:
+    async def _save(self, note: bytes) -> None:
         try:
             async with asyncio.timeout(SAVE_TIMEOUT_S):
-                await self._backend.submit(encode_note(note))
+                await self._backend.submit(note)
         except TimeoutError:
             raise Unavailable("the webhook's progress was not saved") from None
 

@@ -4,8 +4,6 @@ Works go by the times of the rounds, not by their numbers, since a standstill mo
 Like every action they count from their place in the log, so they never reach back into a saved round.
 """
 
-import math
-from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -71,49 +69,14 @@ class Schedule(Struct, omit_defaults=True):
     """The true time of the last action, if no round has come since."""
     leap: Leap | None = None
     """The one that the last round made."""
-    timed: bool = False
-    """The last round has a time of its own."""
-    former_rounds: int = 0
-    """Up to the last that an earlier version saved."""
 
-    def change_clock(self, stamp: Stamp, site: Site) -> Callable[[int], int] | None:
-        """Earlier versions counted untimed rounds by the readings' interval, which is not how they are shown.
-
-        The first action with a step ends that, and open works keep their rounds. Returns how times move.
-        """
-        new_ms, old_ms = stamp.step_ms, self.step(site)
-        if not (self.dated and new_ms) or self.timed or self.step_ms or new_ms == old_ms:
-            return None
-        origin_ms = self.dated[1]
-
-        def moved(time_ms: int) -> int:
-            return origin_ms + math.ceil((time_ms - origin_ms) * new_ms / old_ms)
-
-        self.bookings = {
-            works_id: each._replace(start_ms=moved(each.start_ms), end_ms=moved(each.end_ms))
-            for works_id, each in self.bookings.items()
-        }
-        return moved
-
-    def date(self, first_round_ms: int, stamp: Stamp | None, site: Site) -> None:
-        """Makes `time_ms` known, even if no round has a time of its own.
-
-        Earlier versions saved no step, and took it from the readings' own times. The file may have changed
-        since, so the rounds count where they show it.
-        """
-        self.dated = self.dated or (0, first_round_ms)
-        self.step_ms, self.clock_ms = (stamp.step_ms, stamp.now_ms) if stamp else (None, None)
-        by_readings = len(set(self.gaps_ms)) == 1 and not (stamp and stamp.now_ms)
-        # Rounds that are `round_seconds` apart may hide the interval of readings without dates.
-        undated = not site.start and site.interval_s != site.round_seconds
-        hidden = undated and self.gaps_ms[:1] == [round(1000 * site.round_seconds)]
-        if self.step_ms is None and by_readings and not hidden:
-            self.step_ms = self.gaps_ms[0]
-        elif self.step_ms is None and site.numbered:
-            self.step_ms = 1000 * site.round_seconds
+    def date(self, stamp: Stamp) -> None:
+        """Makes `time_ms` known, even if no round has a time of its own."""
+        self.dated = self.dated or (0, stamp.first_round_ms)
+        self.step_ms, self.clock_ms = stamp.step_ms, stamp.now_ms
 
     def book(self, works_id: int, works: Works, next_round: int, site: Site) -> Booking:
-        self.date(works.first_round_ms, works.stamp, site)
+        self.date(works.stamp or Stamp(works.first_round_ms, None))
         period = works.period(self.earliest_ms(next_round, site, works.stamp and works.stamp.now_ms))
         booking = Booking(*period, works.sensors, works.region, []).placed(site)
         self.bookings[works_id] = booking
@@ -125,9 +88,6 @@ class Schedule(Struct, omit_defaults=True):
     def take(self, decision: Decision, site: Site) -> Ranges:
         """Returns the sensors that are out of service in this round."""
         self.leap, self.clock_ms = self._leap(decision, site), None
-        self.timed = decision.time_ms is not None
-        if keeps_stated_ends(decision):
-            self.former_rounds = decision.round + 1
         if self.leap:
             leap, step_ms = self.leap, self.step(site)
             self.bookings = {works_id: each.after(leap, step_ms) for works_id, each in self.bookings.items()}
@@ -144,7 +104,7 @@ class Schedule(Struct, omit_defaults=True):
         return self.out_of_service(decision.round, site)
 
     def _leap(self, decision: Decision, site: Site) -> Leap | None:
-        if decision.time_ms is None or not self.dated or keeps_stated_ends(decision):
+        if decision.time_ms is None or not self.dated:
             return None
         due_ms = self.earliest_ms(decision.round, site, self.clock_ms)
         if decision.time_ms >= self.time_ms(decision.round - 1, site):
@@ -169,12 +129,7 @@ class Schedule(Struct, omit_defaults=True):
 
     def step(self, site: Site) -> float:
         """In milliseconds."""
-        return self.step_ms or 1000 * site.interval_s
-
-
-def keeps_stated_ends(decision: Decision) -> bool:
-    """Before 0.3.0, shelves and works awaited their ends, however far the time had gone back."""
-    return decision.version < 4
+        return self.step_ms or 1000 * site.round_seconds
 
 
 def works_name(works_id: int) -> str:

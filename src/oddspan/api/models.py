@@ -14,7 +14,7 @@ AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 Part = Literal["rounds", "log", "alarms", "webhook"]
 ActionKind = Literal["acknowledged", "shelved", "unshelved", "reset"]
 WorksKind = Literal["works_planned", "works_ended"]
-ChangeKind = Literal["raised", "confirmed", "hidden", "cleared", ActionKind, WorksKind]
+ChangeKind = Literal["raised", "confirmed", "hidden", "cleared", "merged", ActionKind, WorksKind]
 UnsavedKind = Literal["not_saving", "unsaved_raised", "saving_again"]
 Position = tuple[float, float, float]
 

@@ -30,6 +30,7 @@ from oddspan.migration.notes import (
     EndWorks,
     Numbering,
     Pin,
+    Stamp,
     Works,
     decode_note,
 )
@@ -179,12 +180,15 @@ class FormerIndex:
             first = self._value(query, self.rounds - FIRST_DELIVERY_ROUNDS)
             progress.delivered = (self.next_sequence if first is None else first) - SPACING
 
-    def _take_act(self, note: Note, act: Action) -> None:
-        """Whether it can take effect is judged here: several requests can pass an earlier check at once."""
-        if act.stamp and (moved := self.progress.tracker.schedule.change_clock(act.stamp, self.site)):
+    def change_clock(self, stamp: Stamp) -> None:
+        if moved := self.progress.tracker.schedule.change_clock(stamp, self.site):
             self._file_bookings()
             for tag, shelf in self.progress.shelves.items():
                 self.progress.shelves[tag] = shelf._replace(until_ms=shelf.until_ms and moved(shelf.until_ms))
+
+    def _take_act(self, note: Note, act: Action) -> None:
+        if act.stamp:
+            self.change_clock(act.stamp)
         deed, refusal = self._as_deed(note, act), self._refusal(act)
         row = note.number, act.nonce, note.body, None if refusal else _encoded(deed), refusal
         self.db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?)", row)

@@ -9,7 +9,9 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from oddspan.alarms.notes import Numbering, encode_note
+import msgspec
+
+from oddspan.alarms.findings import Started
 from oddspan.api.backend import Unavailable, Wanted, WebOptions
 from oddspan.api.models import Part, Status
 from oddspan.log.decision import Decision, time_of
@@ -45,14 +47,14 @@ def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
     )
 
 
-def lift_deliveries(pair: ReplicaThread) -> None:
+def note_start(pair: ReplicaThread, name: str, has_webhook: bool) -> None:
     """Call this before the replica's first step, so that whoever hears from it also hears this.
 
-    A log that goes back, as to a backup, does so only as stations start. What is saved next is then numbered
-    above all that the webhook has had.
+    The note ends an earlier release's part of the log. It also lifts the numbers of later deliveries above
+    all that the webhook has had, as the log may have gone back to a backup.
     """
-    floor = time.time_ns() // 1000
-    pair.replica_node.submit(f"{OPENING}{floor}", encode_note(Numbering(floor)))
+    clock_us = time.time_ns() // 1000 if has_webhook else None
+    pair.replica_node.submit(f"{OPENING}{name}-{clock_us}", msgspec.msgpack.encode(Started(name, clock_us)))
 
 
 class StationBackend:

@@ -68,15 +68,14 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run]
     # In lockstep the other stations only keep the log, and the rest would be most of their cost.
     if name == names[0] or not cluster.lockstep:
-        from oddspan.station.backend import StationBackend, lift_deliveries, web_options
+        from oddspan.station.backend import StationBackend, note_start, web_options
         from oddspan.station.desk_thread import DeskThread
         from oddspan.web.server import serve
 
         desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
         handlers[cluster.peer_role] = desk.handler
         parts += [desk.run, lambda endpoint: serve(StationBackend(pair, desk, endpoint.troubles), options)]
-        if cluster.webhook:
-            lift_deliveries(pair)
+        note_start(pair, name, bool(cluster.webhook))
 
     gc.freeze()
     endpoint = Endpoint(cluster, name, site.round_slots, handlers)

@@ -63,11 +63,11 @@ async def exposition(station: Service) -> bytes:
             _add_round(scrape, msgspec.json.decode(body, type=RoundView))
     with suppress(Unavailable):
         scrape.gauges("alarms", "Alarms by state", "state", await station.ask(AlarmIndex.counts))
-        excused = await station.ask(lambda index: index.progress.tracker.excused(index.site))
+        excused = await station.ask(lambda index: index.tracker.excused(index.site))
         scrape.gauge(
             "excused_sensors", "The last round's unreached sensors that were out of service", excused
         )
-        inexact = await station.ask(lambda index: index.progress.inexact)
+        inexact = await station.ask(lambda index: index.memory.inexact)
         scrape.counter("inexact_rounds", "The log's incomplete and refused rounds", inexact)
         _add_batteries(scrape, await station.ask(station.views.batteries))
     if webhook := station.webhook:

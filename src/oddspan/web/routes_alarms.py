@@ -114,7 +114,7 @@ async def events(
 async def pending_alarms(station: Station) -> Response:
     """While rounds cannot be saved, the last 1,000 alarms that this station's pending rounds raise."""
     station.watch.refresh()
-    return answer((await station.unsaved.raised())[-MAX_PAGE:])
+    return answer([each.change for each in await station.unsaved.raised()][-MAX_PAGE:])
 
 
 @router.get("/sensor", response_model=SensorHistory, responses=UNKNOWN)
@@ -154,8 +154,8 @@ async def _list(
         listed = [
             station.views.alarm(episode) for episode in index.listed(state, offset, limit, after, resettable)
         ]
-        ready = len(index.progress.tracker.resettable())
-        return answer(AlarmList(_last_round(index), index.progress.notes, index.counts(), listed, ready))
+        ready = len(index.tracker.resettable())
+        return answer(AlarmList(_last_round(index), index.settled.notes, index.counts(), listed, ready))
 
     return await station.ask(listing)
 

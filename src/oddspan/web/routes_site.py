@@ -32,7 +32,7 @@ async def site(station: Station, revision: Revision = None) -> Response:
 @router.get("/api/intervals", response_model=Intervals)
 async def intervals(station: Station) -> Response:
     """How long each saved round stands for."""
-    former_rounds = await station.ask(lambda index: index.progress.tracker.schedule.former_rounds)
+    former_rounds = await station.ask(lambda index: index.memory.former_rounds)
     downloads = await asyncio.to_thread(station.downloads.saved, station.backend.site)
     return answer(Intervals(former_rounds, downloads))
 
@@ -55,7 +55,7 @@ async def absences(
     if round is not None:
         await require_saved(station, round)
         return answer(await absences_in(station, round))
-    return answer(await station.ask(lambda index: station.views.absences(index.progress.tracker)))
+    return answer(await station.ask(lambda index: station.views.absences(index.tracker)))
 
 
 @router.get("/api/health", response_model=MeshHealth)

@@ -8,8 +8,8 @@ from fastapi import APIRouter, HTTPException, Response
 from pydantic import BaseModel, ConfigDict, Field, FiniteFloat
 
 from oddspan.alarms import notes
-from oddspan.alarms.episodes import Planned
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.judge import Planned
 from oddspan.alarms.works import sensors_in
 from oddspan.api.models import Region, Works
 from oddspan.api.times import unix_ms

@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from oddspan.alarms.episodes import VALUE_BLOCK
+from oddspan.alarms.histories import VALUE_BLOCK
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import SensorValue
 from oddspan.api.trends import saved_entries

@@ -28,6 +28,7 @@ from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import UserError
 from oddspan.log.store import StoreError
+from oddspan.migration.convert import Conversion
 from oddspan.net.health import HostHealth
 from oddspan.net.process import together
 from oddspan.site.history import History, Revision
@@ -67,7 +68,7 @@ class Service:
         self.downloads = Downloads(backend.notes)
         self.previews = Previews()
         self.revisions = RevisionViews(self.views, backend.rounds)
-        self.indexer = AlarmIndexer(backend, self.watch, options.folder)
+        self.indexer = AlarmIndexer(backend, self.watch, options.folder, Conversion)
         self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
         self.webhook = None
         if options.webhook:
@@ -173,7 +174,9 @@ class Service:
                 # A station that has not caught up may conduct rounds too.
                 with suppress(Unavailable, StoreError):
                     outdated = not self.watch.serving
-                    wanted = (await self.indexer.ask(AlarmIndex.wanted))._replace(outdated=outdated)
+                    wanted = (await self.indexer.ask(AlarmIndex.wanted, settled=False))._replace(
+                        outdated=outdated
+                    )
                     known = saved
             if wanted:
                 self.backend.set_wanted(wanted)

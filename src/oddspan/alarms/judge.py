@@ -1,0 +1,264 @@
+"""Puts each round and note to the rules, in the log's order, and keeps what they find until it is saved.
+
+The same memory and the same records give the same findings, so every station can do this, and any can save.
+"""
+
+import math
+import zlib
+from functools import partial
+from typing import Final, NamedTuple, Protocol
+
+import msgspec
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from oddspan.alarms.events import Alarm, Deed, Event, Rise, Shelf
+from oddspan.alarms.findings import Finding, Mark, Outcome, Paged, WorksEvent, decoded
+from oddspan.alarms.notes import Act, Action, EndWorks, Pin, Works
+from oddspan.alarms.panel import Find, Panel
+from oddspan.alarms.stretches import is_among
+from oddspan.alarms.works import Booking
+from oddspan.api.models import WorksKind
+from oddspan.log.decision import Decision
+from oddspan.log.late import is_late, verdict_of
+from oddspan.log.record import Note, is_placeholder
+from oddspan.log.revisions import revision_id
+from oddspan.site.history import History
+from oddspan.site.model import Site
+
+_WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
+_NOTE: Final[msgspec.msgpack.Decoder[Action | Paged]] = msgspec.msgpack.Decoder(Action | Paged)
+
+
+class Planned(NamedTuple):
+    """Works, under the last revision that they met, with the acts that planned them and ended them early."""
+
+    id: int
+    nonce: bytes
+    booking: Booking
+    planned: Deed
+    ended: Deed | None
+
+
+class Charge(NamedTuple):
+    """A sensor's latest report of the parts of its battery that it has spent."""
+
+    sensor: int
+    round: int
+    parts: int
+
+
+class Memory(Struct, omit_defaults=True):
+    """All that it takes to go on from a place in the log. Checkpoints store it: add fields with defaults."""
+
+    mark: Mark = Mark()
+    panel: Panel = field(default_factory=Panel)
+    pins: dict[int, Deed] = field(default_factory=dict)
+    """By sensor."""
+    works: dict[int, Planned] = field(default_factory=dict)
+    charges: dict[int, Charge] = field(default_factory=dict)
+    inexact: int = 0
+    """How many rounds were incomplete or refused."""
+    saved_revision: int = 0
+    """The latest among the notes. It may not be in force yet."""
+    converted_rounds: int = 0
+    """How many rounds an earlier release had judged."""
+    former_rounds: int = 0
+    """How many of them a release before 0.3.0 had saved."""
+
+    def checkpoint(self) -> bytes:
+        return zlib.compress(msgspec.msgpack.encode(self))
+
+    @staticmethod
+    def at(checkpoint: bytes) -> "Memory":
+        return msgspec.msgpack.decode(zlib.decompress(checkpoint), type=Memory)
+
+
+class Unsaved(NamedTuple):
+    before: Mark
+    finding: Finding
+
+
+class Facts(Protocol):
+    """What is saved. It may be ahead of the judge."""
+
+    def act_in(self, note: int) -> bytes | None: ...
+
+    def first_with(self, nonce: bytes) -> int | None: ...
+
+    def alarm(self, name: str, events: int) -> Alarm | None: ...
+
+
+class Judge:
+    def __init__(self, memory: Memory, unsaved: list[Unsaved], facts: Facts, history: History) -> None:
+        self._memory = memory
+        self._unsaved = unsaved
+        self._facts = facts
+        self._history = history
+        self._panel = memory.panel
+        self._schedule = memory.panel.tracker.schedule
+
+    @property
+    def _site(self) -> Site:
+        """Under the last round's revision."""
+        return self._history.sites[self._panel.tracker.revision]
+
+    @property
+    def _latest_site(self) -> Site:
+        """Under the last revision that is saved before this place."""
+        return self._history.sites[max(self._memory.saved_revision, self._panel.tracker.revision)]
+
+    def take_round(self, decision: Decision) -> None:
+        memory, site = self._memory, self._history.sites[decision.revision]
+        if revised := decision.revision != self._panel.tracker.revision:
+            memory.charges = {s: charge for s, charge in memory.charges.items() if is_among(s, site.roster)}
+        events = self._panel.take_round(decision, site)
+        if revised or self._schedule.leap:
+            for works_id, booking in self._schedule.bookings.items():
+                memory.works[works_id] = memory.works[works_id]._replace(booking=booking)
+        memory.inexact += decision.status in ("incomplete", "refused")
+        for sensor, parts in decision.charges:
+            memory.charges[sensor] = Charge(sensor, decision.round, parts)
+        self._go_past(Finding(events), rounds=1)
+
+    def take_note(self, note: Note) -> None:
+        if note.id == revision_id(self._memory.saved_revision + 1):
+            self._memory.saved_revision += 1
+        if is_placeholder(note) and (body := self._facts.act_in(note.number)):
+            note = replace(note, body=body)
+        content = decoded(_NOTE, note.body)
+        if is_late(note):
+            verdict = verdict_of(note)
+            finding = Finding(self._panel.take_late(verdict, self._history.sites[verdict.revision]))
+        elif isinstance(content, Paged):
+            finding = self._take_paged(content)
+        else:
+            finding = self._take_act(note, content) if content else Finding()
+        self._go_past(finding, notes=1)
+
+    def _go_past(self, finding: Finding, rounds: int = 0, notes: int = 0) -> None:
+        before = self._memory.mark
+        events, checksum = before.events, before.checksum
+        if finding.events or finding.outcome:
+            finding.restated, self._panel.quiet = self._panel.quiet, []
+            self._unsaved.append(Unsaved(before, finding))
+            events += len(finding.events) + bool(finding.works)
+            checksum = zlib.crc32(msgspec.msgpack.encode(finding), checksum)
+        self._memory.mark = Mark(before.rounds + rounds, before.notes + notes, events, checksum)
+
+    def _finder(self) -> Find:
+        findings = [each.finding for each in self._unsaved]
+        return partial(self._find, {e.alarm.id: e.alarm for finding in findings for e in finding.events})
+
+    def _find(self, unsaved: dict[str, Alarm], name: str) -> Alarm | None:
+        """The alarm with this name, as it is at the judge's place in the log."""
+        mark = self._memory.mark
+        if listed := self._panel.alarms.get(name):
+            return listed
+        if (closed := unsaved.get(name) or self._facts.alarm(name, mark.events)) is None:
+            return None
+        if closed.same_as:
+            return self._find(unsaved, closed.same_as)
+        if closed.acknowledged is not None and closed.acknowledged >= mark.notes:
+            closed = replace(closed, acknowledged=None)
+        return replace(closed, shelf=None)
+
+    def _take_paged(self, paged: Paged) -> Finding:
+        """An id that the saved rounds have not raised rises now, unless its sensors have another alarm."""
+        find, events = self._finder(), list[Event]()
+        for rise in paged.rises:
+            if find(str(rise.alarm)) is None:
+                site = self._history.sites[max(rise.revision, self._site.revision)]
+                events += self._panel.adopt(rise, site) or [self._merged(rise)]
+        return Finding(events)
+
+    def _merged(self, rise: Rise) -> Event:
+        round, other = max(self._memory.mark.rounds - 1, 0), self._panel.covering(rise)
+        alarm = Alarm(rise, rise.severity, cleared=round, replaced=True)
+        if other is None:
+            return Event(
+                "cleared", round, self._site.revision, replace(alarm, reason="its sensors are retired")
+            )
+        alarm = replace(alarm, same_as=str(other), reason=f"it is another name of the alarm {other}")
+        return Event("merged", round, self._site.revision, alarm)
+
+    def _take_act(self, note: Note, act: Action) -> Finding:
+        """Whether it can take effect is judged here: several requests can pass an earlier check at once."""
+        if self._is_repeated(act.nonce, note.number):
+            return Finding()
+        deed = self._as_deed(note.number, act)
+        if refusal := self._refusal(act):
+            return Finding(outcome=Outcome(note.number, act.nonce, note.body, None, refusal))
+        finding = Finding(outcome=Outcome(note.number, act.nonce, note.body, deed, None))
+        if isinstance(act, Act):
+            finding.events = self._panel.take_act(act, note.number, deed, self._finder())
+        elif isinstance(act, Pin):
+            self._take_pin(act, deed)
+        else:
+            finding.works = self._take_works(note.number, act, deed)
+        return finding
+
+    def _is_repeated(self, nonce: bytes, note: int) -> bool:
+        first = self._facts.first_with(nonce)
+        outcomes = filter(None, (each.finding.outcome for each in self._unsaved))
+        return (first is not None and first < note) or any(each.nonce == nonce for each in outcomes)
+
+    def _as_deed(self, note: int, act: Action) -> Deed:
+        round, schedule = self._memory.mark.rounds - 1, self._schedule
+        time_ms = shelf = None
+        if isinstance(act, Act) and act.rounds:
+            shelf = Shelf(note, round + act.rounds, None)
+        if act.stamp:
+            schedule.date(act.stamp)
+            round_ms = schedule.time_ms(round, self._site)
+            time_ms = act.stamp.now_ms and max(act.stamp.now_ms, round_ms)
+            if isinstance(act, Act) and act.lasts_ms:
+                until_ms = (time_ms or round_ms) + act.lasts_ms
+                rounds = math.ceil((until_ms - round_ms) / schedule.step(self._site))
+                shelf = Shelf(note, round + rounds, until_ms)
+        change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
+        return Deed(round, time_ms, act.operator, act.comment, change, shelf)
+
+    def _refusal(self, act: Action) -> str | None:
+        site, pins = self._latest_site, self._memory.pins
+        if isinstance(act, Act):
+            return self._panel.refusal(act, site, self._finder())
+        if isinstance(act, Pin) and act.pinned and act.sensor not in pins:
+            if len(pins) - len(self._retired_pins()) >= (most := site.alarms.watched_sensors):
+                return f"at most {most} sensors are watched, and all of them are pinned"
+        elif isinstance(act, EndWorks) and self._are_over(act):
+            works = self._memory.works.get(act.id)
+            if works and works.ended and works.ended.operator:
+                return f"works {act.id} have already been ended by {works.ended.operator}"
+            return f"works {act.id} are already over"
+        return None
+
+    def _are_over(self, act: EndWorks) -> bool:
+        """In a standstill they run out by the clock."""
+        booking, now_ms = self._schedule.bookings.get(act.id), act.stamp.now_ms if act.stamp else None
+        return booking is None or (now_ms is not None and booking.end_ms <= now_ms)
+
+    def _retired_pins(self) -> list[int]:
+        site = self._latest_site
+        return [s for s in self._memory.pins if s < site.sensors and not site.in_use([s])[0]]
+
+    def _take_pin(self, pin: Pin, deed: Deed) -> None:
+        pins = self._memory.pins
+        pins.pop(pin.sensor, None)
+        if pin.pinned:
+            # A retired sensor's pin gives way. If the sensor were put back, it would oust a later one.
+            excess = len(pins) + 1 - self._latest_site.alarms.watched_sensors
+            for sensor in self._retired_pins()[: max(excess, 0)]:
+                del pins[sensor]
+            pins[pin.sensor] = deed
+
+    def _take_works(self, note: int, act: Works | EndWorks, deed: Deed) -> WorksEvent:
+        works = self._memory.works
+        if isinstance(act, Works):
+            works_id = max(works, default=0) + 1
+            booking = self._schedule.book(works_id, act, self._memory.mark.rounds, self._site)
+            works[works_id] = Planned(works_id, act.nonce, booking, deed, None)
+        else:
+            del self._schedule.bookings[works_id := act.id]
+            works[works_id] = works[works_id]._replace(ended=deed)
+        return WorksEvent(max(deed.round, 0), self._site.revision, works_id, works[works_id].booking, note)

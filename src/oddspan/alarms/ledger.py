@@ -1,0 +1,188 @@
+"""Files the saved findings in tables. It reads notes alone, and knows no rule."""
+
+import sqlite3
+from typing import Final
+
+import msgspec
+from msgspec import Struct, field
+
+from oddspan.alarms.events import Alarm
+from oddspan.alarms.findings import Finding, Findings, Mark, Part, Started, decoded
+from oddspan.alarms.notes import Delivered
+from oddspan.alarms.runs import blocks_tiling
+from oddspan.alarms.works import works_name
+from oddspan.api.models import AlarmState
+from oddspan.log.decision import Ranges
+from oddspan.log.record import Note
+
+SPACING: Final = 1000
+"""Each event takes the delivery numbers so much further. Unsaved deliveries go between."""
+STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned", "closed")
+SCHEMA: Final = """
+CREATE TABLE acts (note INTEGER PRIMARY KEY, nonce BLOB, body BLOB, deed BLOB, refusal TEXT);
+CREATE INDEX by_nonce ON acts (nonce);
+CREATE TABLE alarms (
+    id TEXT PRIMARY KEY, tag TEXT, raised INTEGER, cleared INTEGER, ended_by INTEGER,
+    state INTEGER,         -- a place in STATES
+    body BLOB              -- the Alarm, as of its last change
+);
+CREATE INDEX listed ON alarms (state, raised DESC, tag) WHERE state < 4;
+CREATE INDEX by_ender ON alarms (ended_by, cleared) WHERE ended_by NOT NULL;
+CREATE TABLE events (
+    number INTEGER PRIMARY KEY, sequence INTEGER,
+    time_ms INTEGER,       -- if that is not its round's
+    round INTEGER, revision INTEGER, alarm TEXT, act INTEGER,
+    change TEXT,           -- null if the body is a WorksEvent, and no Event
+    body BLOB
+);
+CREATE INDEX by_sequence ON events (sequence);
+CREATE INDEX by_round ON events (round);
+CREATE INDEX by_time ON events (time_ms) WHERE time_ms NOT NULL;
+CREATE INDEX by_alarm ON events (alarm);
+CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WITHOUT ROWID;
+"""
+_Entry = Findings | Part | Delivered | Started
+_ENTRY: Final[msgspec.msgpack.Decoder[_Entry]] = msgspec.msgpack.Decoder(_Entry)
+_FINDING: Final = msgspec.msgpack.Decoder(Finding)
+_encode: Final = msgspec.msgpack.encode
+
+
+class Filed(Struct):
+    """How far the notes have been read, and what they say besides the tables' rows."""
+
+    notes: int = 0
+    note_digest: bytes = b""
+    mark: Mark = Mark()
+    """The findings of every record up to here are filed."""
+    checkpoint: tuple[Mark, bytes] | None = None
+    parts: dict[bytes, dict[int, bytes]] = field(default_factory=dict)
+    blocked: Mark | None = None
+    """Where the next note's findings begin, if those before them were given up. It waits for the gap's."""
+    sequence: int = 0
+    """No delivery so far has a higher number."""
+    numbered: bool = False
+    """The deliveries so far have their final numbers."""
+    clocks_us: dict[str, int] = field(default_factory=dict)
+    hooked_round: int | None = None
+    """The round before which the log got a webhook."""
+    delivered: int | None = None
+
+
+class Ledger:
+    def __init__(self, db: sqlite3.Connection, filed: Filed) -> None:
+        self._db = db
+        self._filed = filed
+        self._events: list[tuple[object, ...]] = []
+        self._acts: list[tuple[object, ...]] = []
+        self._alarms: dict[str, Alarm] = {}
+        self._members: list[tuple[str, Ranges]] = []
+
+    def take_note(self, note: Note) -> Findings | None:
+        """Returns the findings that it completes, whether or not they count."""
+        filed, findings = self._filed, None
+        entry = decoded(_ENTRY, note.body)
+        if isinstance(entry, Delivered):
+            filed.delivered = max(entry.sequence, filed.delivered or 0)
+        elif isinstance(entry, Started):
+            self._take_start(entry, note.rounds_before)
+        else:
+            findings = self._take_part(entry) if isinstance(entry, Part) else entry
+        if findings and findings.start == filed.mark:
+            self.take(findings)
+            filed.parts = {}
+        elif findings and findings.start.records > filed.mark.records:
+            filed.blocked = findings.start
+            return None
+        filed.notes, filed.note_digest = note.number + 1, note.digest
+        return findings
+
+    def take(self, findings: Findings) -> None:
+        """They begin at the mark. The tables have them after the next `commit`."""
+        filed, number, lifted = self._filed, findings.start.events, self._filed.sequence
+        for body in findings.found:
+            number += self._file(_FINDING.decode(body), number + 1)
+        filed.sequence += SPACING * (findings.end.events - number)
+        filed.mark = findings.end
+        if findings.checkpoint:
+            filed.checkpoint = findings.end, findings.checkpoint
+        if findings.sequence is not None:
+            filed.sequence, filed.numbered = findings.sequence, findings.delivered is not None
+            if findings.delivered is not None:
+                filed.delivered = max(findings.delivered, filed.delivered or 0)
+            if filed.hooked_round is not None:
+                self._lift(lifted)
+
+    def commit(self) -> None:
+        """An alarm that has changed several times since the last commit is written once."""
+        db, alarms = self._db, self._alarms
+        db.executemany("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", self._events)
+        db.executemany("INSERT INTO acts VALUES (?, ?, ?, ?, ?)", self._acts)
+        db.executemany("REPLACE INTO alarms VALUES (?, ?, ?, ?, ?, ?, ?)", map(_row, alarms, alarms.values()))
+        self._members += ((name, alarm.last_rise.sensors) for name, alarm in alarms.items())
+        db.executemany(
+            "INSERT OR IGNORE INTO members VALUES (?, ?)",
+            (
+                (block, name)
+                for name, spans in self._members
+                for span in spans
+                for block in blocks_tiling(*span)
+            ),
+        )
+        db.commit()
+        self._events, self._acts, self._alarms, self._members = [], [], {}, []
+
+    def _file(self, finding: Finding, first: int) -> int:
+        """Returns how many events it has."""
+        rows: list[tuple[object, ...]] = []
+        time_ms = None
+        if outcome := finding.outcome:
+            time_ms = outcome.deed and outcome.deed.time_ms
+            self._acts.append((*outcome[:3], outcome.deed and _encode(outcome.deed), outcome.refusal))
+        for event in finding.events:
+            name = event.alarm.id
+            rows.append((event.round, event.revision, name, event.act, event.change, _encode(event)))
+            self._alarms[name] = event.alarm
+        if works := finding.works:
+            rows.append((works.round, works.revision, works_name(works.id), works.act, None, _encode(works)))
+            self._members.append((works_name(works.id), works.booking.sensors))
+        for alarm in finding.restated:
+            self._alarms[alarm.id] = alarm
+        self._filed.sequence += SPACING * len(rows)
+        sequence = self._filed.sequence if finding.sequence is None else finding.sequence
+        self._events += [(number, sequence, time_ms, *row) for number, row in enumerate(rows, first)]
+        return len(rows)
+
+    def _take_part(self, part: Part) -> Findings | None:
+        parts = self._filed.parts.setdefault(part.digest, {})
+        parts[part.place] = part.data
+        if len(parts) < part.count:
+            return None
+        return msgspec.msgpack.decode(b"".join(parts[place] for place in range(part.count)), type=Findings)
+
+    def _take_start(self, start: Started, rounds: int) -> None:
+        """Lifts the delivery numbers to a time that two stations' clocks have reached.
+
+        A log goes back, as to a backup, only while its stations are down, and nothing in it tells how far it
+        had got. The time of the next start does, as time outruns the events. One fast clock is outvoted.
+        """
+        filed = self._filed
+        if start.clock_us is None:
+            return
+        filed.clocks_us[start.station] = start.clock_us
+        if len(filed.clocks_us) > 1:
+            self._lift(sorted(filed.clocks_us.values())[-2])
+            filed.hooked_round = rounds if filed.hooked_round is None else filed.hooked_round
+
+    def _lift(self, floor: int) -> None:
+        filed = self._filed
+        rise = max(floor - filed.sequence, 0)
+        if not filed.numbered:
+            # Nothing has been sent yet, so the events so far are lifted above any earlier log's too.
+            self.commit()
+            self._db.execute("UPDATE events SET sequence = sequence + ?", (rise,))
+        filed.sequence, filed.numbered = filed.sequence + rise, True
+
+
+def _row(name: str, alarm: Alarm) -> tuple[object, ...]:
+    state = STATES.index(alarm.state)
+    return name, alarm.tag, alarm.origin.alarm.raised, alarm.cleared, alarm.ended_by, state, _encode(alarm)

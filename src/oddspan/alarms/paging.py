@@ -1,0 +1,66 @@
+"""The alarms that a station has paged ahead of the log, kept until the log has heard of them.
+
+A station knows only its own rounds, so the saved ones may raise such an alarm under another id, or never.
+"""
+
+import hashlib
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+
+from oddspan.alarms.events import Rise
+from oddspan.alarms.findings import Paged
+from oddspan.net.files import write_whole
+from oddspan.site.history import History
+
+_PREFIX: Final = "paged-"
+_IN_A_NOTE: Final = 1000
+
+
+class Page(NamedTuple):
+    rise: Rise
+    revision_digest: bytes
+    """Its numbers mean nothing without that revision, which a restore can lose."""
+
+
+class Paging:
+    """Each delivery has a file. That is named after its content, so a damaged one is passed over."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self.kept: dict[Path, list[Page]] = {}
+        for path in sorted(folder.glob(f"{_PREFIX}*")):
+            with suppress(OSError):
+                if path == self._path(body := path.read_bytes()):
+                    self.kept[path] = msgspec.msgpack.decode(body, type=list[Page])
+
+    def keep(self, pages: Iterable[Page]) -> list[Page]:
+        """Returns those that are new. `write` them before they are posted."""
+        known = {page.rise.alarm for kept in self.kept.values() for page in kept}
+        if new := [page for page in pages if page.rise.alarm not in known]:
+            self.kept[self._path(msgspec.msgpack.encode(new))] = new
+        return new
+
+    def write(self, pages: list[Page]) -> None:
+        if pages:
+            with suppress(OSError):  # A station whose disk has failed must still call for help.
+                self._folder.mkdir(exist_ok=True)
+                write_whole(self._path(body := msgspec.msgpack.encode(pages)), body)
+
+    def notes(self, history: History) -> list[bytes]:
+        pages = (page for kept in self.kept.values() for page in kept)
+        rises = {rise.alarm: rise for rise, digest in pages if history.has(rise.revision, digest)}
+        ordered = sorted(rises.values(), key=lambda rise: (rise.alarm.raised, rise.alarm))
+        starts = range(0, len(ordered), _IN_A_NOTE)
+        return [msgspec.msgpack.encode(Paged(ordered[start : start + _IN_A_NOTE])) for start in starts]
+
+    def forget(self) -> None:
+        while self.kept:
+            with suppress(OSError):  # To tell the log again does no harm.
+                self.kept.popitem()[0].unlink()
+
+    def _path(self, body: bytes) -> Path:
+        return self._folder / f"{_PREFIX}{hashlib.sha256(body).hexdigest()}"

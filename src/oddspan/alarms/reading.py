@@ -1,0 +1,53 @@
+"""Reads the log's rounds and notes in their one order, a batch at a time."""
+
+from collections.abc import Iterator, Sequence
+from heapq import merge
+from itertools import accumulate
+from typing import Final, Protocol, TypeVar
+
+from oddspan.api.backend import Unavailable
+from oddspan.log.record import Entry, LogRecord, Note
+
+T = TypeVar("T")
+
+_BATCH: Final = 256
+_BATCH_BYTES: Final = 256 * 1024
+"""Stopping the station waits for a batch, and rounds with long lists are slow to take."""
+
+
+class Log(Protocol):
+    def rounds(self, first: int, limit: int) -> Sequence[Entry]: ...
+
+    def notes(self, first: int, limit: int) -> Sequence[Note]: ...
+
+
+def first_rounds(log: Log, rounds: range) -> Sequence[Entry]:
+    entries = _some(log.rounds(rounds.start, min(_BATCH, len(rounds)))) if rounds else ()
+    sizes = accumulate(len(entry.body) for entry in entries)
+    return entries[: 1 + sum(size < _BATCH_BYTES for size in sizes)]
+
+
+def first_notes(log: Log, notes: range, most: int = _BATCH) -> Sequence[Note]:
+    return _some(log.notes(notes.start, min(most, len(notes)))) if notes else ()
+
+
+def first_records(log: Log, rounds: range, notes: range) -> Iterator[LogRecord]:
+    """The next batch of a stretch of the log."""
+    batch = first_notes(log, notes)
+    if len(batch) < len(notes):
+        entries = first_rounds(log, range(rounds.start, min(rounds.stop, batch[-1].rounds_before)))
+    else:
+        entries = first_rounds(log, rounds)
+    due: Iterator[LogRecord] = (note for note in batch if note.rounds_before <= rounds.start + len(entries))
+    return iter(merge(due, entries, key=_place))
+
+
+def _place(record: LogRecord) -> int:
+    return record.rounds_before if isinstance(record, Note) else record.round
+
+
+def _some(records: Sequence[T]) -> Sequence[T]:
+    """A store that has just been set aside holds less than the station's status still says."""
+    if not records:
+        raise Unavailable("this station is copying its log again")
+    return records

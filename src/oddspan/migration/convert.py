@@ -1,0 +1,65 @@
+"""Runs the frozen rules to the end of what an earlier release wrote."""
+
+import sqlite3
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from oddspan.alarms import snapshot
+from oddspan.alarms.findings import Findings, Started, decoded
+from oddspan.alarms.reading import Log, first_notes, first_records, first_rounds
+from oddspan.log.record import Entry, LogRecord
+from oddspan.migration.handover import findings_of
+from oddspan.migration.index import FormerIndex
+from oddspan.site.history import History
+
+_LAST_DECISION: Final = 5
+_LAST_SNAPSHOT: Final = 34
+"""The versions that 0.3.0 wrote."""
+_STARTED: Final = msgspec.msgpack.Decoder(Started)
+
+
+class Conversion:
+    """`derived` is a station's `derived.sqlite`. If 0.3.0 left it, only the records after it are judged."""
+
+    def __init__(self, derived: Path | None = None) -> None:
+        self._derived = derived
+        self._index: FormerIndex | None = None
+
+    def is_former(self, record: LogRecord) -> bool:
+        if isinstance(record, Entry):
+            return record.body[0] <= _LAST_DECISION
+        return decoded(_STARTED, record.body) is None
+
+    def advance(self, log: Log, history: History, rounds: int, notes: int) -> Findings | None:
+        self._index = self._index or self._kept(log, history, rounds, notes) or FormerIndex(history, None)
+        index = self._index
+        index.history = history
+        for record in first_records(log, range(index.rounds, rounds), range(index.progress.notes, notes)):
+            if not self.is_former(record):
+                return findings_of(index)
+            index.take(record)
+        return findings_of(index) if (index.rounds, index.progress.notes) == (rounds, notes) else None
+
+    def _kept(self, log: Log, history: History, rounds: int, notes: int) -> FormerIndex | None:
+        """What 0.3.0 had worked out, if that is sound and is of a beginning of this log."""
+        with suppress(snapshot.Untrusted, sqlite3.DatabaseError):
+            db = snapshot.load(self._derived)
+            basis = f"{_LAST_SNAPSHOT} {history.sites[0].fingerprint!r} {history.sites[0].alarms!r}"
+            if db.execute("SELECT basis FROM progress").fetchall() != [(basis,)]:
+                return None
+            index = FormerIndex(history, db)
+            progress = index.progress
+            if index.rounds > rounds or progress.notes > notes:
+                return None
+            last: list[LogRecord] = [
+                *first_rounds(log, range(index.rounds)[-1:]),
+                *first_notes(log, range(progress.notes)[-1:]),
+            ]
+            next_notes = first_notes(log, range(progress.notes, notes), 1)
+            is_same = all(each.digest in (progress.round_digest, progress.note_digest) for each in last)
+            if is_same and all(note.rounds_before >= index.rounds for note in next_notes):
+                return index
+        return None
