@@ -21,7 +21,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from harness.sites import edit_site
-from oddspan.alarms.findings import Started, decoded
+from oddspan.alarms.findings import Started, as_notes, decoded
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Action
 from oddspan.api.backend import Conflict, WebOptions
@@ -317,6 +317,18 @@ def indexed(log, path=None, history=None):
     while index.histories.rounds < log.tip.rounds:
         index.file_histories(backend)
     return index
+
+
+def save_findings(log):
+    """Does what a leader does that starts without a snapshot. Returns its index."""
+    index = AlarmIndex(None, lambda: log.history, Conversion())
+    while True:
+        while index.taken != (log.tip.rounds, log.tip.notes):
+            index.advance(FakeBackend(log), log.tip.rounds, log.tip.notes)
+        if not index.owes:
+            return index
+        for note in as_notes(index.owed()):
+            log.save_note(note)
 
 
 class Cluster(Log):

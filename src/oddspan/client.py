@@ -7,6 +7,7 @@ import socket
 import sys
 import threading
 import time
+from bisect import bisect_left
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from fractions import Fraction
@@ -19,6 +20,7 @@ import msgspec
 from oddspan.api.models import (
     Alarm,
     AlarmList,
+    Event,
     Intervals,
     MeshHealth,
     Overview,
@@ -212,8 +214,17 @@ class StationSource:
     def late(self) -> Iterator[bytes]:
         return self._pages("late", -1, self.status().late)
 
-    def events(self) -> Iterator[bytes]:
-        return self._pages("events", 0, sys.maxsize)
+    def events(self, first_round: int = 0) -> Iterator[bytes]:
+        with self._reading() as client:
+
+            def is_wanted(after: int) -> bool:
+                return self._page(client, "events", list[Event], after=after, limit=1)[0].round >= first_round
+
+            newest = self._page(client, "events", list[Event], before=2**62, limit=1) if first_round else []
+            after = bisect_left(range(newest[0].number if newest else 0), True, key=is_wanted)
+            while page := self._page(client, "events", list[msgspec.Raw], after=after, limit=_PAGE):
+                yield from map(bytes, page)
+                after = decode(bytes(page[-1]), Event).number
 
     def alarms(self) -> Iterator[bytes]:
         """They are fetched by id, as an action between two pages would shift the list's own order."""

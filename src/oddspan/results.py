@@ -125,7 +125,7 @@ class Results:
     def events(self, rounds: Rounds | None = None) -> Iterator[Event]:
         """Every change of every alarm, in order."""
         rounds = self._within(rounds)
-        events = (decode(body, Event) for body in self._source.events())
+        events = (decode(body, Event) for body in self._source.events(rounds.start))
         return (each for each in takewhile(lambda e: e.round < rounds.stop, events) if each.round in rounds)
 
     def alarms(self, rounds: Rounds | None = None) -> Iterator[Alarm]:

@@ -1,70 +1,84 @@
-"""What is known to go wrong around a damaged round."""
+"""Events keep their numbers, and alarms their ids, when a damaged record is given up."""
 
 from contextlib import closing, suppress
 
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
-from harness.sites import write_site
-from harness.web.fake import START, Log, as_watched, decide, decide_exactly
+from harness.web.fake import START, Log, decide, indexed, save_findings
 from harness.web.helpers import small_site
-from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.notes import Act, encode_note
+from oddspan.alarms.notes import Act, Pin, encode_note
 from oddspan.errors import UserError
 from oddspan.log.decision import refused
-from oddspan.log.record import Identity, Tip
+from oddspan.log.record import Identity, Tip, placeholder
 from oddspan.log.replica import State
 from oddspan.log.salvage import LOST
 from oddspan.log.store import Store, Write
 from oddspan.web.stored import StoreSource
-from tests.alarms.test_proof import SLACK, bridge
 from tests.log.test_store import execute
 
 
-@known_issue("alarms are worked out again without a round that was given up")
-def test_an_alarm_keeps_its_id_when_one_of_its_rounds_is_given_up(tmp_path):
-    site = small_site(tmp_path)
-
-    def events(given_up):
-        log = Log(site)
-        for number in range(12):
-            log.save(outliers=[7], status="refused" if number == given_up else None)
-        with closing(AlarmIndex(tmp_path / f"{given_up}.sqlite", lambda: log.history)) as index:
-            index.take(log.entries, log.notes)
-            return index.events(0, 99)
-
-    assert events(given_up=1) == events(given_up=None)
+def give_up_round(log, number):
+    entry = log.entries[number]
+    log.entries[number] = placeholder(
+        structs.replace(entry, body=refused(number, LOST).encode()), entry.digest
+    )
 
 
-def test_no_rule_could_keep_the_ids_as_logs_with_other_alarms_differ_only_in_the_lost_round(tmp_path):
-    site, logs, raised = small_site(tmp_path), [], []
-    for quiet in None, 1:
-        logs.append(log := Log(site))
-        for number in range(12):
-            log.save(outliers=[7] * (number != quiet))
-        with closing(AlarmIndex(None, lambda: logs[0].history)) as index:
-            index.take(log.entries, log.notes)
-            raised += (str(each.rise.alarm) for each in index.events(0, 99))
-    pairs = zip(logs[0].entries, logs[1].entries, strict=True)
-    assert [one.round for one, other in pairs if one.body != other.body] == [1]
-    assert raised == ["outlier-7-2", "outlier-7-4"]
+def give_up_note(log, number):
+    note, earliest = log.notes[number], log.notes[number - 1].rounds_before if number else 0
+    lost = structs.replace(note, body=b"", id=f"lost-{number}", rounds_before=earliest)
+    log.notes[number] = placeholder(lost, note.digest)
 
 
-@pytest.mark.parametrize("given_up", [None, 6])
-def test_a_reset_finds_its_alarm_under_another_id(tmp_path, given_up):
-    rows = bridge(45)
-    rows[5:, SLACK], rows[12:, SLACK] = 4000, 1550
-    links = [(sensor, rows.shape[1]) for sensor in range(rows.shape[1])]
-    log = Log(site := write_site(tmp_path, rows[:1], links, channels={"strain": {"k": 5, "threshold": 200}}))
-    for number, row in enumerate(rows):
-        decision = as_watched(site, decide_exactly(site, number, row), row, [SLACK])
-        log.save(refused(number, LOST) if number == given_up else decision)
-        if number == 30:
-            log.save_note(encode_note(Act(b"1", (f"outlier-{SLACK}-7",), "day shift", "", reset=True)))
-    with closing(AlarmIndex(None, lambda: log.history)) as index:
-        index.take(log.entries, log.notes)
-        assert [each.change for each in index.events(0, 99)[-3:]] == ["hidden", "reset", "cleared"]
+def changes(index):
+    return [(each.number, each.event.change, each.event.alarm.id) for each in index.events(0, 99)]
+
+
+@pytest.fixture
+def log(tmp_path):
+    """S7 rises in round 2, and is acknowledged and pinned. S9 rises in round 5. Both are then mended."""
+    log = Log(small_site(tmp_path))
+    log.save(outliers=[7], times=3)
+    save_findings(log)
+    for action in Act(b"1", ("outlier-7-2",), "day shift", ""), Pin(b"2", 7, True, "day shift", ""):
+        log.save_note(encode_note(action))
+        save_findings(log)
+    for outliers, times in ([7, 9], 3), ([], 10):
+        log.save(outliers=outliers, times=times)
+        save_findings(log)
+    return log
+
+
+@pytest.mark.parametrize(
+    ("give_up", "number"),
+    [*((give_up_round, number) for number in (1, 2, 5, 9, 15)), *((give_up_note, n) for n in range(7))],
+)
+def test_events_stay_and_go_on_whichever_record_is_given_up(log, give_up, number):
+    before = indexed(log).events(0, 99)
+    give_up(log, number)
+    assert indexed(log).events(0, 99) == save_findings(log).events(0, 99) == before
+    log.save(outliers=[11], times=3)
+    log.save_note(encode_note(Act(b"3", ("outlier-7-2",), "day shift", "", reset=True)))
+    index = save_findings(log)
+    assert changes(index)[5:] == [
+        (6, "raised", "outlier-11-18"),
+        (7, "reset", "outlier-7-2"),
+        (8, "cleared", "outlier-7-2"),
+    ]
+    assert (list(index.pins()), changes(indexed(log))) == ([7], changes(index))
+
+
+def test_an_event_that_is_given_up_with_its_round_leaves_a_gap_and_moves_no_other(log):
+    before = changes(indexed(log))
+    give_up_round(log, 1)
+    give_up_note(log, 0)
+    index = save_findings(log)
+    assert changes(index) == before[1:]
+    assert [(each.id, each.state) for each in index.open_alarms()] == [
+        ("outlier-7-2", "standing"),
+        ("outlier-9-5", "new"),
+    ]
 
 
 def test_a_damaged_round_does_not_stop_the_export_of_another_period(tmp_path):

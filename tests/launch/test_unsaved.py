@@ -90,7 +90,7 @@ def test_a_crack_is_told_while_all_disks_are_full(tmp_path, processes):
 
 
 def test_rounds_that_waited_for_a_start_are_numbered_above_all_deliveries_before_it(tmp_path, processes):
-    """No station can tell whether its log has gone back to a backup, and lacks the last numbers."""
+    """Stations that have all been down cannot tell whether their log has gone back to a backup."""
     site = opening_crack(tmp_path)
 
     def told(change):
@@ -101,8 +101,10 @@ def test_rounds_that_waited_for_a_start_are_numbered_above_all_deliveries_before
         until(lambda: told("raised"))
         kill(cluster["b"])
         waited = until(lambda: told("unsaved_raised"))[0]["changes"][-1]["round"]
+        kill(cluster["a"])
         started_us = time.time_ns() // 1000
-        processes.spawn(cluster["b"]["argv"])
+        for name in "ab":
+            processes.spawn(cluster[name]["argv"])
         (saved, *_) = until(
             lambda: [each for each in told("raised") if each["changes"][0]["round"] >= waited]
         )

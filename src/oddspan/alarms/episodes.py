@@ -231,7 +231,7 @@ class Episodes:
             own = "time_ms >= :since AND time_ms < :until"
             bindings.update(since=window.since_ms, until=window.until_ms)
             query = f"SELECT min(number), max(number) + 1 FROM events INDEXED BY by_time WHERE {own}"
-            spans = [(self._first_event(each.start), self._first_event(each.stop)) for each in window.rounds]
+            spans = [(self.first_event(each.start), self.first_event(each.stop)) for each in window.rounds]
             ends = list(filter(None, chain(self._db.execute(query, bindings).fetchone(), *spans))) or [0]
             inside = """SELECT 1 FROM json_each(:spans)
                 WHERE number >= json_extract(value, '$[0]') AND number < json_extract(value, '$[1]')"""
@@ -270,7 +270,7 @@ class Episodes:
         (value,) = self._db.execute(query, bindings).fetchone() or (None,)
         return value
 
-    def _first_event(self, round: int) -> int:
+    def first_event(self, round: int) -> int:
         """The number that the first event of that round or a later one has, or will have."""
         query = """SELECT coalesce(
             (SELECT number FROM events WHERE round >= ? ORDER BY round, number LIMIT 1),

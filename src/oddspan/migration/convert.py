@@ -1,5 +1,6 @@
 """Runs the frozen rules to the end of what an earlier release wrote."""
 
+import logging
 import sqlite3
 from contextlib import suppress
 from pathlib import Path
@@ -11,9 +12,13 @@ from oddspan.alarms import snapshot
 from oddspan.alarms.findings import Findings, Started, decoded
 from oddspan.alarms.reading import Log, first_notes, first_records, first_rounds
 from oddspan.log.record import Entry, LogRecord
+from oddspan.migration.former import has_former_actions
 from oddspan.migration.handover import findings_of
 from oddspan.migration.index import FormerIndex
+from oddspan.migration.notes import Act, Works, decode_note
 from oddspan.site.history import History
+
+log = logging.getLogger(__name__)
 
 _LAST_DECISION: Final = 5
 _LAST_SNAPSHOT: Final = 34
@@ -39,9 +44,9 @@ class Conversion:
         index.history = history
         for record in first_records(log, range(index.rounds, rounds), range(index.progress.notes, notes)):
             if not self.is_former(record):
-                return findings_of(index)
+                return _finished(index)
             index.take(record)
-        return findings_of(index) if (index.rounds, index.progress.notes) == (rounds, notes) else None
+        return _finished(index) if (index.rounds, index.progress.notes) == (rounds, notes) else None
 
     def _kept(self, log: Log, history: History, rounds: int, notes: int) -> FormerIndex | None:
         """What 0.3.0 had worked out, if that is sound and is of a beginning of this log."""
@@ -63,3 +68,19 @@ class Conversion:
             if is_same and all(note.rounds_before >= index.rounds for note in next_notes):
                 return index
         return None
+
+
+def _finished(index: FormerIndex) -> Findings:
+    has_no_readings = index.site.recording is None and "sensors.csv" in index.site.files.packed
+    if has_no_readings and not index.progress.tracker.schedule.timed and _has_lengths_without_a_step(index):
+        log.warning(
+            "the rounds in which this log's shelves and works of version 0.2.0 ended are unknown if its"
+            " readings had elapsed times: name the site's folder, with those readings, by --site"
+        )
+    return findings_of(index)
+
+
+def _has_lengths_without_a_step(index: FormerIndex) -> bool:
+    acts = (decode_note(body) for (body,) in index.db.execute("SELECT body FROM acts"))
+    lasting = (act for act in acts if isinstance(act, Works) or (isinstance(act, Act) and act.lasts_ms))
+    return any(has_former_actions(act.stamp) for act in lasting)
