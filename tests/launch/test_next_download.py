@@ -2,22 +2,18 @@
 
 import re
 from datetime import UTC, datetime, timedelta
-from unittest.mock import patch
 
 import pytest
 
-from harness.processes import oddspan, until
+from harness.deployment import HOST, Deployment
+from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
-from oddspan.launch import resume
-from oddspan.launch.cluster import earlier_cluster
 from oddspan.launch.ports import Ports
 from oddspan.launch.up import UpOptions, serving
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader
 from oddspan.net.config import load_cluster
-from oddspan.sim.host import placing
-from oddspan.site.history import History
 from oddspan.site.load import load_site
 from tests.upgrade.archives import unpack
 from tests.web.test_report_truth import words
@@ -37,8 +33,14 @@ def download(site, records, stamp=str, heading="time"):
     (site.folder / "readings.csv").write_text(header + "".join(rows))
 
 
-def play(processes, site, data, enough):
-    launcher, cluster = processes.up(site, data, "--no-spare", "--speed", 60)
+def play(processes, site, data, enough, answer=None):
+    """With an `answer`, `up` must first ask, and offer that record."""
+    options = ["--no-spare", "--speed", 60]
+    if answer is not None:
+        with pytest.raises(UserError, match=f"add --from {answer} to this command"):
+            serving(load_site(site.folder, lenient=True), data, UpOptions(), print).__enter__()
+        options += ["--from", answer]
+    launcher, cluster = processes.up(site, data, *options)
     rounds = until(lambda: (saved := processes.rounds(cluster["a"]["url"])) and enough(saved[-1]) and saved)
     launcher.terminate()
     launcher.wait(60)
@@ -63,13 +65,15 @@ def site(tmp_path):
 
 @pytest.fixture
 def up_to(tmp_path, processes, site):
-    return lambda time: play(processes, site, tmp_path / "data", lambda last: date_of(last) >= time)
+    return lambda time, answer=None: play(
+        processes, site, tmp_path / "data", lambda last: date_of(last) >= time, answer
+    )
 
 
 def test_a_misspelt_name_in_the_next_download_is_noted_by_up_and_by_the_host(tmp_path, site, up_to):
     download(site, records := times(DAY, 3))
     up_to(records[-1])
-    download(site, times(DAY, 6))
+    download(site, times(NEXT_DAY, 6))
     path, told = site.folder / "readings.csv", []
     path.write_text(path.read_text().replace(f",{site.names[1]},", ",Misspelt,"))
     note, data = "no revision has these names: 1 ('Misspelt')", tmp_path / "data"
@@ -104,7 +108,8 @@ def test_every_record_of_three_downloads_is_played_once_at_its_time(site, up_to,
     for each in times(DAY, 4), later, times(NEXT_DAY, 3):
         download(site, each)
         records += [time for time in each if not records or time > records[-1]]
-        rounds = up_to(each[-1])
+        lacks_the_last_record = each == times(DAY, 4, 600)
+        rounds = up_to(each[-1], answer=1 if lacks_the_last_record else None)
     assert [*map(date_of, rounds)] == sorted([*records, NEXT_DAY - timedelta(seconds=30)])
     assert judged(site, rounds) == records[:4] + records[5:] and rounds[4]["status"] == "refused"
 
@@ -117,12 +122,19 @@ def test_a_stations_folder_knows_the_interval_of_each_download(tmp_path, site, u
     assert "Availability 100%" in text and "00:00:00 to 2027-03-01 00:39:30" in text
 
 
+def test_a_run_saves_how_its_readings_date_the_rounds(tmp_path, site):
+    download(site, times(DAY, 4, 600))
+    assert oddspan("run", site.folder, "--out", tmp_path / "out").returncode == 0
+    text = words(tmp_path / "out")
+    assert "Availability 100%" in text and "00:40:00" in text
+
+
 def test_a_download_of_elapsed_times_is_played_from_its_new_start_time(site, up_to):
     toml = (site.folder / "site.toml").read_text()
     for day in DAY, NEXT_DAY:
         download(site, times(day, 4), lambda time, day=day: (time - day).seconds, "time (s)")
         (site.folder / "site.toml").write_text(f'{toml}\n[readings]\nstart_time = "{day}"\n')
-        rounds = up_to(times(day, 4)[-1])
+        rounds = up_to(times(day, 4)[-1], answer=None if day == DAY else 0)
     assert judged(site, rounds) == times(DAY, 4) + times(NEXT_DAY, 4)
 
 
@@ -142,9 +154,9 @@ def test_a_download_of_elapsed_times_may_overlap_the_log(site, up_to):
 
 def test_a_download_that_begins_where_the_first_did_plays_no_record_again(site, up_to):
     records = times(DAY, 16)
-    for part in records[:4], records[6:10], records:
+    for part, answer in (records[:4], None), (records[6:10], 0), (records, None):
         elapsed(site, part, part[0])
-        rounds = up_to(part[-1])
+        rounds = up_to(part[-1], answer)
     assert judged(site, rounds) == sorted({*judged(site, rounds)})
     assert judged(site, rounds) == records[:4] + records[6:10] + records[11:]
     assert judged(site, rounds) == [date_of(each) for each in rounds if each["status"] == "complete"]
@@ -155,17 +167,21 @@ def test_a_start_time_that_comes_back_undoes_no_other_revision(site, up_to):
     for part, k in (records[:4], 3), (records[6:10], 2), (records, 3):
         (site.folder / "site.toml").write_text(toml.replace("k = 3", f"k = {k}"))
         elapsed(site, part, part[0])
-        rounds = up_to(part[-1])
+        rounds = up_to(part[-1], answer=0 if k == 2 else None)
     history = read_history(Reader(site.folder.parent / "data" / "a"), load_site(site.folder))
     assert [each.channels[0].k for each in history.sites] == [3, 2, 2]
     assert judged(site, rounds)[-1] == date_of(rounds[-1]) == records[-1]
 
 
-def test_an_older_download_leaves_no_start_time_behind(site, up_to):
-    for records in times(NEXT_DAY, 4), times(DAY, 3), times(NEXT_DAY, 8):
-        elapsed(site, records, records[0])
-        rounds = up_to(records[-1])
+def test_an_older_download_leaves_no_start_time_behind(site, up_to, tmp_path):
+    elapsed(site, records := times(NEXT_DAY, 4), NEXT_DAY)
+    up_to(records[-1])
+    elapsed(site, times(DAY, 3), DAY)
+    assert_refused(oddspan("up", site.folder, "--data", tmp_path / "data"), "--from")
+    elapsed(site, records := times(NEXT_DAY, 8), NEXT_DAY)
+    rounds = up_to(records[-1])
     assert [*map(date_of, rounds)] == records and judged(site, rounds)[-1] == records[-1]
+    assert rounds[-1]["revision"] == 0
 
 
 def test_a_download_with_dates_may_follow_one_that_needed_a_start_time(site, up_to):
@@ -173,10 +189,10 @@ def test_a_download_with_dates_may_follow_one_that_needed_a_start_time(site, up_
     download(site, records[:4])
     up_to(records[3])
     elapsed(site, records[6:9], records[6])
-    up_to(records[8])
+    up_to(records[8], answer=0)
     (site.folder / "site.toml").write_text(toml)
     download(site, records[12:])
-    assert judged(site, up_to(records[-1])) == records[:4] + records[6:9] + records[12:]
+    assert judged(site, up_to(records[-1], answer=0)) == records[:4] + records[6:9] + records[12:]
 
 
 def stating(site, line):
@@ -221,7 +237,7 @@ def test_up_does_not_guess_whether_revised_settings_are_for_the_next_download(
     with pytest.raises(UserError, match=r"revision 1 differ in \[readings\] start_time"):
         serving(load_site(site.folder), tmp_path / "data", UpOptions(), print).__enter__()
     elapsed(site, records, NEXT_DAY)
-    assert NEXT_DAY in judged(site, up_to(records[2]))
+    assert NEXT_DAY in judged(site, up_to(records[2], answer=0))
 
 
 def test_a_mended_start_time_plays_no_record_again(site, up_to):
@@ -229,7 +245,7 @@ def test_a_mended_start_time_plays_no_record_again(site, up_to):
         elapsed(site, records, start)
         file = site.folder / "readings.csv"
         file.write_text(file.read_text(), newline="\n" if start == DAY else "\r\n")
-        rounds = up_to(records[-1] + (start - DAY))
+        rounds = up_to(records[-1] + (start - DAY), answer=None if start == DAY else 4)
     assert judged(site, rounds) == records[:4] + records[5:]
 
 
@@ -237,7 +253,7 @@ def test_a_download_that_begins_as_the_last_did_is_played_whole(site, up_to):
     for start, records in (DAY, times(DAY, 4)), (NEXT_DAY, [DAY, *times(DAY + timedelta(hours=1), 5)]):
         elapsed(site, records, start)
         download(site, records, lambda time, records=records: 30 * records.index(time), "time (s)")
-        rounds = up_to(times(start, len(records))[-1])
+        rounds = up_to(times(start, len(records))[-1], answer=None if start == DAY else 0)
     assert judged(site, rounds) == times(DAY, 4) + records
 
 
@@ -246,25 +262,12 @@ def test_the_log_knows_where_a_download_began_without_the_cluster_file(site, up_
     toml, later = (site.folder / "site.toml").read_text(), times(NEXT_DAY, 8)
     for records in times(DAY, 4), later[:4]:
         elapsed(site, records, records[0])
-        up_to(records[-1])
+        up_to(records[-1], answer=None if records[0] == DAY else 0)
     (tmp_path / "data" / "cluster.toml").unlink()
     elapsed(site, later, NEXT_DAY)
     (site.folder / "site.toml").write_text(toml)
-    rounds = play(processes, site, tmp_path / "data", lambda last: last["round"] >= 12)
+    rounds = play(processes, site, tmp_path / "data", lambda last: last["round"] >= 12, answer=4)
     assert judged(site, rounds) == times(DAY, 4) + later[:4] + later[5:]
-
-
-def test_numbered_rounds_go_on_by_number_though_the_log_has_other_times(site, up_to, tmp_path):
-    """So has a log of 0.2.0, which went by the clock in spite of a `start_time`."""
-    records, data = times(DAY, 4), tmp_path / "data"
-    with (site.folder / "site.toml").open("a") as file:
-        file.write(f'\n[readings]\nstart_time = "{DAY}"\n')
-    download(site, records, records.index, "round")
-    up_to(records[-1])
-    history = History.begin(load_site(site.folder))
-    with patch.object(placing, "time_of", return_value=NEXT_DAY.timestamp() * 1000):
-        download(site, records := times(DAY, 8), records.index, "round")
-        assert resume.first_round(history, data, earlier_cluster(data), pytest.fail) == 0
 
 
 def test_a_dated_file_that_was_put_there_by_mistake_costs_a_numbered_one_nothing(site, processes, tmp_path):
@@ -272,9 +275,9 @@ def test_a_dated_file_that_was_put_there_by_mistake_costs_a_numbered_one_nothing
     download(site, records[:4])
     play(processes, site, data, lambda last: last["round"] == 3)
     download(site, records[:50], lambda time: time.replace(year=2020))
-    play(processes, site, data, bool)
+    play(processes, site, data, bool, answer=50)
     download(site, records, records.index, "round")
-    rounds = play(processes, site, data, lambda last: last["round"] >= 7 and last["status"] == "complete")
+    rounds = play(processes, site, data, lambda last: last["round"] >= 7 and last["status"] == "complete", 4)
     assert judged(site, rounds)[-1] == records[rounds[-1]["round"]]
 
 
@@ -283,7 +286,7 @@ def test_a_new_time_zone_skips_no_record_of_a_later_download(site, up_to):
     for records, hours in (times(DAY, 2), 0), (times(NEXT_DAY, 2), 0), (times(NEXT_DAY, 5), -1):
         download(site, records, lambda time: time.replace(tzinfo=None))
         (site.folder / "site.toml").write_text(f'{toml}\n[readings]\ntime_zone = "{hours:+03}:00"\n')
-        rounds = up_to(records[-1] - timedelta(hours=hours))
+        rounds = up_to(records[-1] - timedelta(hours=hours), answer=2 if hours else None)
     assert judged(site, rounds) == times(DAY, 2) + records[:2] + records[3:] and len(rounds) == 8
 
 
@@ -299,19 +302,19 @@ def test_the_folder_can_state_the_interval_of_a_logger_that_changed_its_rate(sit
     assert [*map(date_of, rounds)] == slow + later and judged(site, rounds)[-1] == later[-1]
 
 
-def test_an_older_download_is_not_played_and_costs_the_next_nothing(site, up_to, processes):
-    for records in times(NEXT_DAY, 2), times(DAY, 9), times(NEXT_DAY, 4):
+def test_an_older_download_is_not_played_and_costs_the_next_nothing(site, up_to):
+    for records, answer in (times(NEXT_DAY, 2), None), (times(DAY, 9), 9), (times(NEXT_DAY, 4), None):
         download(site, records)
-        rounds = up_to(records[-1])
+        rounds = up_to(records[-1], answer)
     assert [*map(date_of, rounds)] == records and judged(site, rounds)[-1] == records[-1]
-    assert processes.log.read_text().count("the readings end before the log") == 1
 
 
 def test_the_first_start_on_a_log_without_revisions_plays_another_download_whole(tmp_path, processes):
     site = load_site(unpack("06183f1.tar.xz", tmp_path) / "site")
     download(site, records := times(DAY, 6))
-    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
-    assert "these are played from the first" in processes.log.read_text()
+    assert_refused(oddspan("up", site.folder, "--data", tmp_path / "data"), "are new, add --from 0")
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60, "--from", 0)
+    assert "played from their first record" in processes.log.read_text()
     until(lambda: date_of(processes.rounds(cluster["a"]["url"])[-1]) == records[-1])
     assert [*map(date_of, processes.rounds(cluster["a"]["url"])[-6:])] == records
 
@@ -334,17 +337,35 @@ def test_processes_that_are_started_by_hand_skip_and_repeat_no_record_of_the_nex
     file.write_text(re.sub(r"127\.0\.0\.1:\d+", lambda _: str(ports.prefer("127.0.0.1")), file.read_text()))
     url = load_cluster(file).stations[0].local_url
     download(site, records)
-    started = [processes.spawn(process["argv"]) for process in cluster.values()]
-    until(lambda: f"set first_round = {first} " in (processes.status(url).get("reason") or ""))
-    for process in started:
-        process.terminate()
-        process.wait(60)
-    file.write_text(f"first_round = {first}\n{file.read_text()}")
     for process in cluster.values():
         processes.spawn(process["argv"])
     until(lambda: (saved := processes.rounds(url)) and date_of(saved[-1]) >= records[-1])
     spare = [NEXT_DAY - timedelta(seconds=30)] * (first > 0)
     assert [*map(date_of, processes.rounds(url))] == earlier + spare + [t for t in records if t > earlier[-1]]
+
+
+def test_hosts_that_are_started_by_hand_ask_about_each_file_without_dates_and_the_answer_works(
+    site, tmp_path, processes
+):
+    """The stations run on. The second answer is the first again, for the same file with a mended value."""
+    first, second = times(DAY, 4), times(NEXT_DAY, 8)
+    download(site, first, first.index, "round")
+    cluster = Deployment(tmp_path, processes, site, "ab")
+    processes.rounds(cluster.url(), at_least=4)
+    text, mended = cluster.file.read_text(), [*second[:3], DAY, *second[4:]]
+    for records, case, answer in (
+        (second[:4], "all its records are new", "first_round = 5"),
+        (mended, "with other times or values", "first_round = 5 and answer = 1"),
+    ):
+        cluster.stop(HOST)
+        download(site, records, records.index, "round")
+        cluster.start(HOST)
+        cluster.says("b", f"{case}, set {answer} in the cluster file")
+        cluster.stop(HOST)
+        cluster.file.write_text("\n".join([*answer.split(" and "), text]))
+        cluster.start(HOST)
+        rounds = processes.rounds(cluster.url(), at_least=5 + len(records))
+    assert judged(site, rounds) == first + second[:4] + second[5:]
 
 
 def test_up_says_that_an_edit_back_is_not_in_force(tmp_path, processes):

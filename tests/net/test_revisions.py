@@ -86,7 +86,11 @@ def test_a_station_that_may_only_be_behind_takes_nothing_away(site, whole, secon
 def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s, kept):
     """Its status still says that it leads, while the other two go on and save a revision."""
     log, peer, replies = History.begin(site), history_of(site, 1), []
-    node = SimpleNamespace(status=Status("a", pair=("a", "b"), duty=Duty(3, 0)))
+    node = SimpleNamespace(
+        status=Status("a", pair=("a", "b"), duty=Duty(3, 0)),
+        reader=SimpleNamespace(note=lambda _: None),
+        submit=None,
+    )
     known = SimpleNamespace(tend=lambda *_: log, behind=False)
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=busy_s)
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
@@ -105,7 +109,9 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
 
     monkeypatch.setattr("oddspan.station.revisions.read_revisions", unreadable)
     reader = SimpleNamespace(note=lambda _: None)
-    node = SimpleNamespace(status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)), reader=reader)
+    node = SimpleNamespace(
+        status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)), reader=reader, submit=None
+    )
     known, replies = Revisions(node, site), []
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0)
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)

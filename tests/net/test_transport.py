@@ -256,16 +256,6 @@ def test_a_peer_with_another_site_is_refused_and_told_why(cluster, caplog):
     play(scenario)
 
 
-def test_a_peer_with_another_first_round_is_refused(cluster, caplog):
-    async def scenario(start):
-        station = await start(cluster, "a")
-        host = await start(structs.replace(cluster, first_round=21), "host-0", dial="a")
-        await until(lambda: host.events or "a has another length of round, cluster file" in caplog.text)
-        assert station.events == host.events == []
-
-    play(scenario)
-
-
 def test_a_process_cannot_answer_under_anothers_name(cluster, caplog):
     a, b = cluster.stations
     swapped = structs.replace(cluster, stations=(Station("a", b.address), Station("b", a.address)))

@@ -229,7 +229,12 @@ def test_a_follower_tells_a_host_that_was_started_anew_neither_its_old_clock_nor
 
 @pytest.mark.parametrize("order", [(0, 1), (1, 0)])
 def test_a_new_leader_does_not_skip_to_the_numbers_that_its_log_has_given_up(site, monkeypatch, order):
-    node = SimpleNamespace(status=Status("a", rounds=40, duty=Duty(0, 40)), decide=(decisions := []).append)
+    node = SimpleNamespace(
+        status=Status("a", rounds=40, duty=Duty(0, 40)),
+        reader=SimpleNamespace(note=lambda _: None),
+        submit=None,
+        decide=(decisions := []).append,
+    )
     log = History.begin(site)
     known = SimpleNamespace(tend=lambda *_: log, behind=False)
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0, wake=lambda: None)

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 
 from harness.web.fake import START, served
-from harness.web.helpers import eventually, small_site
+from harness.web.helpers import small_site
 from oddspan.api.downloads import note_of
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
 from oddspan.site.load import load_site
 from oddspan.web import service
-from tests.alarms.test_actions import hourly_site, save_at
+from tests.alarms.test_actions import hourly_site
 from tests.web import dashboard
 from tests.web.test_report import save_from
 from tests.web.test_report_truth import words
@@ -36,13 +36,6 @@ def availability(cluster, start=None, end=None):
     """Of a period whose end is not included."""
     text = words(cluster, start and at(start), end and at(end) - timedelta(milliseconds=1))
     return float(re.search(r"Availability ([\d.]+)%", text)[1])
-
-
-def test_a_station_saves_how_its_readings_date_the_rounds(tmp_path):
-    with served(site := hourly_site(tmp_path), tmp_path) as cluster:
-        save_at(cluster, site.start.timestamp())
-        eventually(lambda: cluster.notes)
-        assert [note.body for note in cluster.notes] == [note_of(Download(0, unix_ms(site.start), 3600.0))]
 
 
 @pytest.mark.parametrize("interval", [0.5, 2, 60])

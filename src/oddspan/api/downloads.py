@@ -1,6 +1,6 @@
 """The log's record of how each readings file dated its rounds, as a round holds its time but no interval.
 
-Each station saves its file's as a note. The same note is saved only once.
+A placing says that. A `run` places nothing and saves a note of its own, as every station of 0.3.0 did.
 """
 
 from collections.abc import Callable, Sequence
@@ -12,6 +12,8 @@ from msgspec import Struct
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
 from oddspan.log.record import Note
+from oddspan.net.downloads import Placing
+from oddspan.site.dating import Dating
 from oddspan.site.model import Site
 
 _PAGE: Final = 256
@@ -21,12 +23,24 @@ class _Note(Struct, frozen=True, array_like=True, tag="download"):
     download: Download
 
 
-_HEAD: Final = msgspec.msgpack.encode(["download", None])[:-1]
+_HEADS: Final = tuple(msgspec.msgpack.encode(tag) for tag in ("download", "placing"))
+"""Each follows a note's first byte."""
 
 
-def download_of(site: Site) -> Download | None:
-    """None if its readings have no dates. It may block."""
-    return Download(site.first_round, unix_ms(site.start), float(site.interval_s)) if site.start else None
+def download_of(dating: Dating) -> Download | None:
+    """None if the readings have no dates."""
+    if dating.start is None:
+        return None
+    return Download(dating.first_round, unix_ms(dating.start), float(dating.interval_s))
+
+
+def _downloads_in(note: Note) -> list[Download | None]:
+    if not note.body.startswith(_HEADS, 1):
+        return []
+    said = msgspec.msgpack.decode(note.body, type=_Note | Placing)
+    if isinstance(said, _Note):
+        return [said.download]
+    return [download_of(dating) for _, dating in said.file.datings]
 
 
 def note_of(download: Download) -> bytes:
@@ -38,14 +52,13 @@ class Downloads:
 
     def __init__(self, notes: Callable[[int, int], Sequence[Note]]) -> None:
         self._notes = notes
-        self._read: tuple[int, tuple[Download, ...]] = 0, ()
+        self._read: tuple[int, tuple[Download | None, ...]] = 0, ()
 
     def saved(self, site: Site) -> list[Download]:
         """In order. The site's own counts too, as its note may be on its way."""
         count, found = self._read
         while page := self._notes(count, _PAGE):
-            bodies = (note.body for note in page if note.body.startswith(_HEAD))
-            found += tuple(msgspec.msgpack.decode(body, type=_Note).download for body in bodies)
+            found += tuple(download for note in page for download in _downloads_in(note))
             count += len(page)
         self._read = count, found
-        return list(dict.fromkeys(filter(None, (*found, download_of(site)))))
+        return list(dict.fromkeys(filter(None, (*found, download_of(site.dating)))))

@@ -144,11 +144,21 @@ def up(
     certificate: Annotated[Path | None, typer.Option(help="A PEM file that turns HTTP into HTTPS.")] = None,
     private_key: Annotated[Path | None, typer.Option(help="The certificate's key, as a PEM file.")] = None,
     webhook: Annotated[str | None, typer.Option(help="A URL that is sent each change of an alarm.")] = None,
+    from_record: Annotated[
+        str | None,
+        typer.Option(
+            "--from",
+            metavar="RECORD",
+            help="If `up` has asked: the record of the readings file to go on with, by its number or time.",
+        ),
+    ] = None,
 ) -> None:
     """Play a site on a local cluster by the wall clock, and serve its rounds until stopped."""
     from oddspan.launch.up import UpOptions
 
-    options = UpOptions(speed, hosts, seed, port, no_spare, listen, certificate, private_key, webhook)
+    options = UpOptions(
+        speed, hosts, seed, port, no_spare, listen, certificate, private_key, webhook, from_record
+    )
     with _until_stopped(), _serving(site, data, options):
         while True:
             signal.pause()

@@ -33,10 +33,11 @@ def host(
     folder = data or config.folder(host_name(index))
 
     async def main() -> None:
-        played, log = load_site(config.site, lenient=True, first_round=config.first_round), ""
-        if config.lockstep:
-            return await LockstepHost(config, played, index, folder).serve(address)
+        log = ""
         while True:
+            played = load_site(config.site, lenient=True)
+            if config.lockstep:
+                return await LockstepHost(config, played, index, folder).serve(address)
             try:
                 return await PacedHost(config, played, index, folder, log).serve(address)
             except NewLogError as error:

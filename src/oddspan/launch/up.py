@@ -13,8 +13,8 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.launch.children import Child, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
+from oddspan.launch.download import answer_for
 from oddspan.launch.ports import Ports
-from oddspan.launch.resume import first_round
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
@@ -23,7 +23,6 @@ from oddspan.net.files import exclusive, write_whole
 from oddspan.site.alarming import warning_lines
 from oddspan.site.history import AT_A_START, History, Revision
 from oddspan.site.model import Site
-from oddspan.station.placement import placed_at
 
 USUAL_PORT: Final = 8400
 PATIENCE_S: Final = 10.0
@@ -43,6 +42,7 @@ class UpOptions:
     certificate: Path | None = None
     private_key: Path | None = None
     webhook: str | None = None
+    from_record: str | None = None
 
 
 @contextmanager
@@ -62,8 +62,8 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             tell(warning)
         for note in history.unknown_names():
             tell(f"Note: {note}")
-        first = first_round(history, folder, earlier or cluster, tell)
-        cluster = structs.replace(cluster, first_round=first, placed=placed_at(history.site, first))
+        stated = answer_for(history, folder, cluster, options.from_record, tell)
+        cluster = structs.replace(cluster, first_round=stated.first_round, answer=stated.answer)
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

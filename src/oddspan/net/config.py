@@ -155,10 +155,10 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """In place of `hosts`: how many real gateways there are, which dial the stations."""
     site_revision: Annotated[int, Meta(ge=1)] | None = None
     """Set by `up`: the stations save their site folder as this revision, unless the log has it already."""
-    first_round: Annotated[int, Meta(ge=-MAX_ROUNDS, lt=MAX_ROUNDS)] = 0
-    """The round that plays the readings file's first record. `up` works it out from the log."""
-    placed: str = ""
-    """Set by `up`: the dates and the place of the file that it has placed. Stations do not doubt that."""
+    first_round: Annotated[int, Meta(ge=-MAX_ROUNDS, lt=MAX_ROUNDS)] | None = None
+    """The round of the readings file's first record, if the hosts have asked. It counts for one file."""
+    answer: Annotated[int, Meta(ge=0, le=2**32)] = 0
+    """A new value makes the same `first_round` count for another file."""
 
     @cached_property
     def host_addresses(self) -> list[Address]:
@@ -216,7 +216,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         `site` is what no revision changes: the slots of a round.
         """
         shared = (site, self.station_names, len(self.host_addresses), self.hosts.cut_across)
-        played = (self.seed, self.protocol, self.lockstep, float(self.speed), self.first_round)
+        played = (self.seed, self.protocol, self.lockstep, float(self.speed))
         return hashlib.sha256(msgspec.msgpack.encode((shared, played))).digest()
 
 

@@ -9,8 +9,8 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
+from oddspan.net.downloads import LogEnd, Playing, Waiting
 from oddspan.net.port import GatewayToStation, Slot, StationToGateway
-from oddspan.site.specimen import Specimen
 
 
 class Outage(Struct, frozen=True, tag="outage"):
@@ -21,25 +21,14 @@ class Outage(Struct, frozen=True, tag="outage"):
     slot: Slot
 
 
-class LogEnd(Struct, frozen=True, array_like=True):
-    """What a host must know to find the place of a new readings file."""
-
-    played: Specimen
-    next_round: Annotated[int, Meta(ge=0, le=2**40)]
-
-
 class HostToStation(GatewayToStation):
     outages: list[Outage] = []  # noqa: RUF012
     waiting: bool = False
     """It would like to hear of every new grant."""
     pace: Slot = 0
     """The slot that its wall clock says it should have reached."""
-    dated: str = ""
-    """How its readings date the rounds under that revision, if they do."""
-    specimen: Specimen | None = None
-    """Of its readings file under that revision. A running host sends it only when asked."""
-    places: list[tuple[LogEnd, int | None]] = []  # noqa: RUF012
-    """Before it starts: for each end that a station has named, the `first_round` that its readings show."""
+    download: Waiting | Playing | None = None
+    """None if it has no readings file."""
 
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)
@@ -50,9 +39,8 @@ class StationToHost(StationToGateway):
     pace: Slot = 0
     call: Slot = 0
     """A host should report as soon as it reaches this slot, as the station then stops waiting."""
-    wants_specimen: bool = False
     end: LogEnd | None = None
-    """The host may not start until it has said where its file belongs after this."""
+    """The host may not start until its file is placed after this."""
 
 
 class Heard(Struct, array_like=True, tag="heard"):
@@ -79,7 +67,5 @@ class Plays(Struct, array_like=True, tag="plays"):
     """The revisions that may have written to its nodes' flash."""
     manner: str
     """The `[readings]` by which its sensors read."""
-    dated: str = ""
-    """How its readings date the rounds, if they do. Another download has other times."""
-    specimen: Specimen | None = None
-    """Of its readings file, which may have no dates."""
+    placing: int = 0
+    """That of the readings file which they read."""

@@ -22,21 +22,18 @@ def load_site(
     need_readings: bool = True,
     live: bool = False,
     lenient: bool = False,
-    first_round: int = 0,
 ) -> Site:
     """Read the settings and the roster. The rest is read when it is needed, or by `Site.check`.
 
     A site that lacks readings can be checked, and has no rounds. So has a `live` one, whose readings come
     from real gateways: any readings file is left out. If `lenient`, readings and events may name unknown
-    nodes, as they do once a revision in the log has retired or added some. The readings
-    file's first record is played in `first_round`.
+    nodes, as they do once a revision in the log has retired or added some.
     """
     files = find_files(Path(folder))
     if live:
         files = {name: path for name, path in files.items() if not name.startswith("readings.")}
     site = _open(Path(folder), files, need_readings and not live, lenient)
     site.endless |= live and bool(site.settings.bridge)
-    site.first_round = first_round if site.recording else 0
     return site
 
 

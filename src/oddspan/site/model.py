@@ -9,7 +9,8 @@ import hashlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from datetime import datetime, timedelta
+from dataclasses import dataclass
+from datetime import datetime
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal, NamedTuple
@@ -19,6 +20,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
+from oddspan.site.dating import Dating
 from oddspan.site.files import SiteFiles, read_script
 from oddspan.site.held import HeldFile
 from oddspan.site.settings import SLOTS_PER_SECOND, Channel, ReadingsSettings, SiteSettings
@@ -111,6 +113,16 @@ def within(edges: NDArray[np.int64], numbers: ArrayLike) -> NDArray[np.bool_]:
     return np.asarray(np.searchsorted(edges, np.asarray(numbers, np.int64), "right") % 2 == 1)
 
 
+@dataclass
+class InLog:
+    """Where a folder's readings stand in the log. All revisions of a site share one."""
+
+    first_round: int = 0
+    """The round that plays the first record. A host sets it once its file is placed."""
+    datings: Sequence[tuple[int, Dating]] = ()
+    """Each with the revision from which it holds. A station sets them from the hosts' placing."""
+
+
 class Site(ABC):
     sensors: int
     gateways: int
@@ -125,11 +137,10 @@ class Site(ABC):
     """None unless its sensors are listed in a table."""
     recording: "Recording | None" = None
     """The folder's readings file, if it has one."""
-    first_round = 0
-    """The round that plays that file's first record. It is not 0 for a logger's later download."""
 
     def __init__(self, folder: Path, settings: SiteSettings, paths: dict[str, Path]) -> None:
         self.folder, self.settings, self.paths = folder, settings, paths
+        self.in_log = InLog()
         self.lanes = list(range(len(settings.channels)))
         """Each channel's place in a query, which no revision changes."""
         self.lane_count = len(self.lanes)
@@ -261,24 +272,41 @@ class Site(ABC):
     def rounds(self) -> int: ...
 
     @property
+    def has_file(self) -> bool:
+        """Whether its readings come from a file on this machine."""
+        return self.recording is not None and not self.settings.bridge
+
+    @property
+    def first_round(self) -> int:
+        return self.in_log.first_round
+
+    @property
+    def file_dating(self) -> Dating:
+        """By this machine's readings file."""
+        if not self.recording:
+            return Dating(0, None, self.round_seconds)
+        contents = self.recording.contents(self.reads_by)
+        return Dating(self.first_round, contents.start, contents.interval_s or self.round_seconds)
+
+    @property
+    def dating(self) -> Dating:
+        if not (datings := self.in_log.datings):
+            return self.file_dating
+        return next((each for since, each in reversed(datings) if since <= self.revision), datings[0][1])
+
+    @property
     def start(self) -> datetime | None:
-        """The UTC time of `first_round` by the readings' own times; None if they have none."""
-        return None
+        """The UTC time of the first record; None if the readings have no dates."""
+        return self.dating.start
 
     @property
     def interval_s(self) -> float:
         """The readings' time that one round stands for: `round_seconds`, but 3,600 for hourly records."""
-        return self.round_seconds
-
-    @property
-    def dating(self) -> str:
-        """Empty if the readings have no dates."""
-        later = f" in round {self.first_round}" if self.first_round else ""
-        return f"from {self.start.isoformat()}{later}, every {self.interval_s} s" if self.start else ""
+        return self.dating.interval_s
 
     def time_of(self, number: int) -> datetime | None:
         """When a round's readings were taken, if they say. Stamp rounds with this, not by `round_seconds`."""
-        return self.start and self.start + timedelta(seconds=(number - self.first_round) * self.interval_s)
+        return self.dating.time_of(number)
 
     def _in_rounds(self, records: Readings) -> Readings:
         first = self.first_round

@@ -10,7 +10,6 @@ import threading
 import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from datetime import datetime
 from functools import cache, cached_property
 from itertools import count
 from typing import Any, Final, NamedTuple
@@ -111,7 +110,7 @@ class RevisedSite(Site):
         """The first of the last revisions that differ in nothing but queries, units, alarms and the like."""
         self._regauged: Ints | None = None
         self._effect: _Effect | None = None
-        self.recording, self.first_round = (previous or local).recording, local.first_round
+        self.recording, self.in_log = (previous or local).recording, local.in_log
         self._restated: frozenset[str] = earlier._restated if earlier else frozenset()
         """The settings of `[readings]` that any revision up to this one has changed."""
         if previous:
@@ -325,22 +324,10 @@ class RevisedSite(Site):
         return structs.replace(self._local.settings.readings, **restated)
 
     @property
-    def dating(self) -> str:
-        return super().dating if not self.recording or self.recording.has_read(self.reads_by) else ""
-
-    @property
     def rounds(self) -> int:
         if not self.recording:
             return self._local.rounds
         return self.first_round + self.recording.contents(self.reads_by).rounds
-
-    @property
-    def start(self) -> datetime | None:
-        return self.recording.contents(self.reads_by).start if self.recording else self._local.start
-
-    @property
-    def interval_s(self) -> float:
-        return (self.recording and self.recording.contents(self.reads_by).interval_s) or self.round_seconds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:

@@ -3,7 +3,6 @@
 import hashlib
 import weakref
 from collections.abc import Sequence
-from datetime import datetime
 from functools import cached_property, partial
 from io import BytesIO
 from itertools import chain, product
@@ -117,14 +116,6 @@ class TableSite(Site):
     @property
     def rounds(self) -> int:
         return self.first_round + self._contents.rounds
-
-    @property
-    def start(self) -> datetime | None:
-        return self._contents.start
-
-    @property
-    def interval_s(self) -> float:
-        return self._contents.interval_s or self.round_seconds
 
     @cached_property
     def channel_of(self) -> NDArray[np.int32]:

@@ -13,6 +13,7 @@ import msgspec
 
 from oddspan.alarms.findings import Started
 from oddspan.api.backend import Unavailable, Wanted, WebOptions
+from oddspan.api.downloads import download_of, note_of
 from oddspan.api.models import Part, Status
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.intake import OPENING
@@ -55,6 +56,12 @@ def note_start(pair: ReplicaThread, name: str, has_webhook: bool) -> None:
     """
     clock_us = time.time_ns() // 1000 if has_webhook else None
     pair.replica_node.submit(f"{OPENING}{name}-{clock_us}", msgspec.msgpack.encode(Started(name, clock_us)))
+
+
+def note_downloads(pair: ReplicaThread, site: Site) -> None:
+    """For a `run`, whose hosts place no file."""
+    for download in filter(None, (download_of(each.dating) for each in History.played(site).sites)):
+        pair.replica_node.submit(hashlib.sha256(note_of(download)).hexdigest(), note_of(download))
 
 
 class StationBackend:

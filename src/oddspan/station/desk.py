@@ -36,8 +36,8 @@ from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
-from oddspan.site.specimen import Specimen
 from oddspan.station.conductor import KEPT_ROUNDS
+from oddspan.station.downloads import Placer
 from oddspan.station.setup import peer_of, settings_for
 from oddspan.station.succession import Succession
 
@@ -84,8 +84,7 @@ class Desk(ABC, Generic[Report, Reply]):
     def __init__(self, cluster: Cluster, site: Site) -> None:
         self.health: dict[int, HostHealth] = {}
         self.era = Era()
-        self.played: Specimen | None = None
-        """Of the readings file that the log has played last."""
+        self.placer = Placer(len(cluster.host_addresses))
         self.saving = False
         """Whether the log has a pair, by all that this station knows."""
         self.rewinds = 0
@@ -138,11 +137,6 @@ class Desk(ABC, Generic[Report, Reply]):
     @property
     def standstill(self) -> str | None:
         """Why no round is made, if the peers are the cause. Any thread may ask."""
-        return None
-
-    @property
-    def playing(self) -> Specimen | None:
-        """Of the readings file that its peers play, if any."""
         return None
 
     def set_wanted(self, wanted: Wanted) -> None:
@@ -590,7 +584,7 @@ class ClockDesk(Desk[Report, Reply]):
             self._follow_loan()
         judging = (self._running or now_s >= self._return_s) and self._gathered(now_s)
         words, decisions = self._conductor.drain() if judging else ([], [])
-        if decisions := [*map(self._vouched, decisions)]:
+        if decisions := [self._vouched(self.placer.marked(each)) for each in decisions]:
             self._next_round, self._rewound = max(self._next_round, decisions[-1].round + 1), False
             if self.first_new == ENDLESS_ROUNDS:
                 self.first_new = max(self._missed, decisions[0].round)

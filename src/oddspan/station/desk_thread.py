@@ -18,7 +18,6 @@ from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.station.desk import Era
 from oddspan.station.pacing import gateway_desk
-from oddspan.station.placement import PlayedNotes
 from oddspan.station.replica_thread import ReplicaThread
 from oddspan.station.revisions import SCRIPT_LEAD_ROUNDS
 from oddspan.station.setup import settings_for
@@ -40,7 +39,6 @@ class DeskThread(Worker):
         self._pair, self._names, self._cluster = pair, cluster.peer_names, cluster
         self._site = site
         """The revision 0 that the desk was made for."""
-        self._played = PlayedNotes(pair.replica_node)
         self._followed = 0, 0
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._stage = (0, -1, False)
@@ -123,7 +121,8 @@ class DeskThread(Worker):
                 self._reports.clear()
             return None
         desk, replica_node = self.desk, self._pair.replica_node
-        status, desk.played = replica_node.status, self._played.last()
+        status = replica_node.status
+        desk.placer.follow(replica_node.reader, status)
         if identity := status.identity:
             age_s = wall_s() - identity.start_s
             desk.era = Era(
@@ -163,7 +162,7 @@ class DeskThread(Worker):
                 faults.append((peer, f"sent a bad message: {error}"))
         replies, decisions = desk.drain(time.monotonic())
         replica_node.gateways = desk.gateways_up
-        if self._played.tend(desk.playing if decisions else None):
+        if desk.placer.tend(replica_node.submit, status.term, now_s):
             self._pair.wake()
         for decision in decisions:
             replica_node.decide(decision)

@@ -46,11 +46,7 @@ async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | Non
     while not task.cancelling():
         with exclusive(folder):
             site = site or load_site(
-                cluster.site,
-                need_readings=False,
-                live=bool(cluster.gateways),
-                lenient=True,
-                first_round=cluster.first_round,
+                cluster.site, need_readings=False, live=bool(cluster.gateways), lenient=True
             )
             try:
                 return await asyncio.create_task(_serve(cluster, name, folder, listen, site))
@@ -68,7 +64,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run]
     # In lockstep the other stations only keep the log, and the rest would be most of their cost.
     if name == names[0] or not cluster.lockstep:
-        from oddspan.station.backend import StationBackend, note_start, web_options
+        from oddspan.station.backend import StationBackend, note_downloads, note_start, web_options
         from oddspan.station.desk_thread import DeskThread
         from oddspan.web.server import serve
 
@@ -76,6 +72,8 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         handlers[cluster.peer_role] = desk.handler
         parts += [desk.run, lambda endpoint: serve(StationBackend(pair, desk, endpoint.troubles), options)]
         note_start(pair, name, bool(cluster.webhook))
+        if cluster.lockstep and site.has_file:
+            note_downloads(pair, site)
 
     gc.freeze()
     endpoint = Endpoint(cluster, name, site.round_slots, handlers)

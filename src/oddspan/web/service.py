@@ -19,14 +19,13 @@ from oddspan.alarms.views import AlarmViews
 from oddspan.alarms.webhook import Webhook
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
-from oddspan.api.downloads import Downloads, download_of, note_of
+from oddspan.api.downloads import Downloads
 from oddspan.api.models import Problem
 from oddspan.api.periods import Periods
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.watch import StatusWatch
-from oddspan.errors import UserError
 from oddspan.log.store import StoreError
 from oddspan.migration.convert import Conversion
 from oddspan.net.health import HostHealth
@@ -83,7 +82,7 @@ class Service:
 
     async def run(self) -> None:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._sample_shares()]
-        parts += [self.sensor_values.run(), self._save_downloads()]
+        parts += [self.sensor_values.run()]
         await together(*parts, self._tell_wanted(), *([self.webhook.run()] if self.webhook else []))
 
     def now_ms(self) -> int | None:
@@ -184,19 +183,6 @@ class Service:
                 await self.watch.changed.wait()
             elif known != saved:
                 await self.watch.next_round_or_tick()
-
-    async def _save_downloads(self) -> None:
-        """A revision may date the file anew."""
-        done, saved = None, None
-        while True:
-            if (site := self.backend.site) is done or not (self.watch.serving and self.watch.status.saving):
-                await self.watch.changed.wait()
-                continue
-            with suppress(UserError):  # A file that cannot be read dates no round.
-                if (download := await asyncio.to_thread(download_of, site)) and download != saved:
-                    await self.backend.submit(note_of(download))
-                    saved = download
-            done = site
 
     async def _sample_shares(self) -> None:
         """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""

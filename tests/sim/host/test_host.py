@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
+from harness.downloads import Rig
 from harness.sites import random_site
 from oddspan.launch.ports import Ports
 from oddspan.mesh.wire import Finish
@@ -45,6 +46,11 @@ class Desk:
         self.health = {}
         """As the desk last had it, since it forgets a host that has left."""
         self.desk.lead(term, 0)
+        self.log = Rig()
+        if not cluster.lockstep:
+            self.log.place(site)
+            self.log.stop_host()
+            self.desk.placer = self.log.placers[self.log.stations.leader()]
         handler = Handler(
             HostToStation, self.receive, down=lambda peer: self.desk.peer_down(host_index(peer))
         )
@@ -53,6 +59,7 @@ class Desk:
     def receive(self, peer, report):
         self.answers += report.told
         self.desk.receive(host_index(peer), report, time.monotonic())
+        self.log.exchange()
         self.health |= self.desk.health
         replies, decisions = self.desk.drain(time.monotonic())
         self.decisions += decisions

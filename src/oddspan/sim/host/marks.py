@@ -5,10 +5,9 @@ that may have written to its sensors' flash, though it may not know them all. If
 one, as after a restore, its nodes are installed afresh, and until then no better informed host hears them.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 from oddspan.net.hostlink import Mark, Plays
-from oddspan.site.specimen import Specimen
 
 
 class Marks:
@@ -18,14 +17,6 @@ class Marks:
         self.held: list[Mark] = []
         """The last of its own history's, and all that are not."""
         self._neighbours: dict[int, Plays] = {}
-        self.specimen: Specimen | None = None
-        """Of this host's readings file."""
-        self._clashing: dict[int, bool] = {}
-
-    def play(self, specimen: Specimen | None) -> None:
-        self.specimen = specimen
-        for host, plays in self._neighbours.items():
-            self.note(host, plays)
 
     def add(self, marks: Iterable[Mark], digests: Sequence[bytes]) -> bool:
         """Returns whether the neighbours must be told."""
@@ -39,23 +30,17 @@ class Marks:
 
     def note(self, host: int, plays: Plays) -> None:
         self._neighbours[host] = plays
-        self._clashing[host] = bool(
-            self.specimen and plays.specimen and self.specimen.likeness(plays.specimen).other
-        )
 
-    def other_download(self, host: int, datings: Collection[str]) -> bool:
-        """Whether the neighbour's readings are dated in none of this host's ways. Empty ones tell nothing."""
-        dated = plays.dated if (plays := self._neighbours.get(host)) else ""
-        return bool(dated) and all(datings) and dated not in datings
-
-    def admit(self, host: int, manner: str, digests: Sequence[bytes], informed: bool) -> list[Mark] | None:
+    def admit(
+        self, host: int, manner: str, placing: int, digests: Sequence[bytes], informed: bool
+    ) -> list[Mark] | None:
         """The neighbour's marks, or None if it must not be heard.
 
-        `manner` is how this host reads the readings. One that is not `informed` by a station may be behind.
+        `manner` and `placing` are this host's own. One that is not `informed` by a station may be behind.
         """
         if (plays := self._neighbours.get(host)) is None:
             return []
         fitting = (
             mark.among(digests) or (mark.revision >= len(digests) and not informed) for mark in plays.marks
         )
-        return plays.marks if plays.manner == manner and not self._clashing[host] and all(fitting) else None
+        return plays.marks if plays.manner == manner and plays.placing == placing and all(fitting) else None

@@ -33,23 +33,23 @@ from oddspan.log.trouble import Trouble
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
-from oddspan.net.hostlink import Heard, HostToStation, LogEnd, Mark, Plays, StationToHost
+from oddspan.net.downloads import Stated
+from oddspan.net.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
 from oddspan.net.kept import KeptRevisions
 from oddspan.net.port import NEVER, REPORT_S, StationToGateway, stage, to_repeat
 from oddspan.net.revisions import Follower, lent
 from oddspan.net.transport import stretch
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
+from oddspan.sim.host.download import Download
 from oddspan.sim.host.host import Host
 from oddspan.sim.host.marks import Marks
 from oddspan.sim.host.pace import Pace
-from oddspan.sim.host.placing import place_after
 from oddspan.sim.medium import Change, Medium
 from oddspan.sim.share import Share
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import Revision
 from oddspan.site.model import Site
-from oddspan.site.specimen import Specimen
 from oddspan.station.setup import follows_revisions
 
 log = logging.getLogger(__name__)
@@ -71,7 +71,7 @@ def next_turn_s(cluster: Cluster, index: int, running_s: float) -> float:
 
 
 class NewLogError(Exception):
-    """The stations keep another log than the host has played for. It must be made anew, for this one."""
+    """The stations have another log or placing than the host has played. It must be made anew."""
 
     def __init__(self, log: str) -> None:
         self.log = log
@@ -94,14 +94,13 @@ class PacedHost(Host):
         self._stale = False
         """Its nodes hold letters of a revision that the log lacks."""
         self._marks = Marks()
+        self._download = Download(site, Stated(cluster.first_round, cluster.answer))
         self._no_scratch = Trouble("there is room for scratch files again, and the revision is played")
         self._scratch_retry_s = -math.inf
         self._border = Border({}, self._cross)
         self._furnish(0)
         self._renew_border()
         self._install()
-        self._marks.play(Specimen.of(self._history.site))
-        self._places: dict[LogEnd, int | None] = {}
         self._met: set[int] = set()
         self._lived = self._booted = 0
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
@@ -138,13 +137,8 @@ class PacedHost(Host):
 
     def _enter(self, share: Share) -> None:
         super()._enter(share)
-        self._note_datings()
         if self._running:
             self._mark_own()
-
-    def _note_datings(self) -> None:
-        """A neighbour may come to the next revision a moment sooner."""
-        self._datings = {self._share.site.dating, self._history.site.dating}
 
     def _mark_own(self) -> None:
         revision, digests = self._share.site.revision, self._history.digests
@@ -153,7 +147,7 @@ class PacedHost(Host):
 
     def _tell_neighbours(self, hosts: Iterable[int]) -> None:
         share, marks = self._share, self._marks
-        plays = Plays(marks.held, share.world.manner, share.site.dating, marks.specimen)
+        plays = Plays(marks.held, share.world.manner, self._download.number)
         for host in hosts:
             self._endpoint.send(host_name(host), plays)
 
@@ -228,6 +222,9 @@ class PacedHost(Host):
 
     async def _take_up_revisions(self) -> None:
         """After a failure it may be tried again."""
+        stays = await asyncio.to_thread(self._download.follow, self._follower.history)
+        if not stays or (self._running and self._download.waits(self._follower.history)):
+            raise NewLogError(self._log)
         known = set(self._border.neighbours)
         number = max(self._clock(), self._medium.now if self._running else 0) // self._world.round_slots
         if afresh := not self._running:
@@ -241,14 +238,7 @@ class PacedHost(Host):
             (self._changes.append if afresh else self._medium.plan)(change)
         for host in self._border.neighbours.keys() - known:
             self._greet(host)
-        with suppress(NoScratchError):  # Its nodes are ready, and the last one still tells the file.
-            specimen = await asyncio.to_thread(Specimen.of, self._follower.history.site)
-            if specimen != self._marks.specimen:
-                self._marks.play(specimen)
-                self._tell_neighbours(self._border.neighbours)
         self._history, self._stale, self._report_due_s = self._follower.history, False, -math.inf
-        self._places.clear()
-        self._note_datings()
 
     def _greet(self, host: int) -> None:
         """A new radio neighbour."""
@@ -305,18 +295,33 @@ class PacedHost(Host):
 
     def _stamped(self, report: HostToStation) -> HostToStation:
         report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
-        report.log, report.dated = self._log, self._history.site.dating
+        report.log = self._log
         report.last_loss = self._kept.last_loss
-        if not report.running:
-            report.specimen, report.places = self._marks.specimen, [*self._places.items()]
+        report.download = self._download.report(self._history, self._latest_rounds(report))
         return report
 
-    async def _find_places(self) -> None:
-        """Of its file, for the stations that hold it back until they know."""
-        for end in {reply.end for reply in self._replies.values() if reply.end} - self._places.keys():
-            first = await asyncio.to_thread(place_after, self._history, end.played, end.next_round)
-            self._places = dict([*self._places.items()][-2 * len(self._stations) :]) | {end: first}
-            self._report_due_s = -math.inf
+    def _latest_rounds(self, report: HostToStation) -> dict[int, int]:
+        """Those that a station may be about to decide, each with its revision."""
+        if not report.running:
+            return {}
+        first, end = self._booted // self._world.round_slots, -(-report.slot // self._world.round_slots)
+        begun = dict.fromkeys(range(max(first, end - 2), end), self._share.site.revision)
+        return begun | {answer.round: answer.revision for answer in report.told}
+
+    async def _seek_place(self) -> None:
+        """Of its readings file. Its nodes are made anew if that moves the records."""
+        download, in_log = self._download, self._history.site.in_log
+        if not (self._informed and download.waits(self._history)):
+            return
+        ends = [reply.end for reply in self._replies.values() if reply.end]
+        with suppress(NoScratchError):
+            if await asyncio.to_thread(download.seek, self._history, ends):
+                self._report_due_s = -math.inf
+        if download.placing:
+            self._stale |= in_log.first_round != download.placing.first_round
+            in_log.first_round = download.placing.first_round
+            await self._follow_revisions(starting=True)
+            self._tell_neighbours(self._border.neighbours)
 
     async def _change(self, within_s: float) -> None:
         timer = asyncio.get_running_loop().call_later(within_s, self._wake.set)
@@ -326,13 +331,17 @@ class PacedHost(Host):
         if self._new_log:
             log.warning("the stations keep a new log; starting from the survey, with full batteries")
             raise NewLogError(self._new_log)
+        if any(self._download.is_displaced_by(reply.end) for reply in self._replies.values()):
+            log.warning("the log no longer has its readings file where it was placed; starting afresh")
+            raise NewLogError(self._log)
 
     async def _learn_clock(self) -> int:
         meet_until_s = time.monotonic() + MEET_S
         while True:
             await self._follow_revisions(starting=True)
-            await self._find_places()
-            now_s, prepared = time.monotonic(), self._follower.history is self._history
+            await self._seek_place()
+            now_s, placed = time.monotonic(), not self._download.waits(self._history)
+            prepared = placed and self._follower.history is self._history and not self._stale
             if (
                 prepared
                 and not self._awaits_revisions()
@@ -450,8 +459,7 @@ class PacedHost(Host):
             self._informed = False
         self._replies[station] = reply
         if self._running:
-            revisions = lent(self._history, reply)
-            if revisions or (reply.wants_specimen and self._marks.specimen):
+            if revisions := lent(self._history, reply):
                 self._repeat(station, revisions)
             if self._follows(station):
                 self._pace.hear(reply.pace)
@@ -473,7 +481,6 @@ class PacedHost(Host):
         """Tell one station where it stands."""
         told, waiting = [*self._answers], self._reported.waiting
         report = HostToStation(self._medium.now, told=told, revisions=revisions, waiting=waiting)
-        report.specimen = self._marks.specimen
         self._endpoint.send(station, self._stamped(self._dress(report)))
 
     def _station_up(self, station: str) -> None:
@@ -505,9 +512,8 @@ class PacedHost(Host):
     def _admits(self, host: int, crossing: Crossing) -> bool:
         slot, digests = (crossing.frames or crossing.acks)[0][0], self._follower.history.digests
         world = self._medium.world_in(slot) if self._running else self._world
-        if self._marks.other_download(host, self._datings):
-            return False
-        if (marks := self._marks.admit(host, world.manner, digests, self._informed)) is None:
+        marks = self._marks.admit(host, world.manner, self._download.number, digests, self._informed)
+        if marks is None:
             return False
         if self._marks.add(marks, digests):
             self._tell_neighbours(self._border.neighbours)

@@ -1,0 +1,113 @@
+"""A paced host's part in placing its readings file. `net.downloads` has the messages. No sockets."""
+
+import logging
+import os
+from collections.abc import Iterable
+
+import msgspec
+from msgspec import structs
+
+from oddspan.net.downloads import LogEnd, Placing, Playing, Stated, Waiting
+from oddspan.sim.host.joining import Checksums, Joining, Place, file_of
+from oddspan.site.bookmarks import Records
+from oddspan.site.history import History
+from oddspan.site.model import Site
+
+log = logging.getLogger(__name__)
+
+
+class Download:
+    """`seek` and `follow` read the file, so they take long, and raise NoScratchError."""
+
+    def __init__(self, local: Site, stated: Stated) -> None:
+        self.placing: Placing | None = None
+        self._stated, self._checksums = stated, Checksums()
+        self._paths = [path for name, path in local.paths.items() if name.startswith("readings.")]
+        self._on_disk = self._stat()
+        self._waiting, self._note = Waiting(), ""
+        self._records: dict[int, Records] = {}
+        """By revision, from that under which it was found to fit."""
+        self._found: Placing | None = None
+        """As a station told it."""
+
+    def _stat(self) -> list[tuple[int, int]] | None:
+        try:
+            return [(status.st_size, status.st_mtime_ns) for status in map(os.stat, self._paths)]
+        except OSError:
+            return None
+
+    @property
+    def number(self) -> int:
+        return self.placing.number if self.placing else 0
+
+    def waits(self, history: History) -> bool:
+        return self.placing is None and history.site.has_file
+
+    def report(self, history: History, rounds: dict[int, int]) -> Waiting | Playing | None:
+        """`rounds` are those that need bookmarks, each with its revision."""
+        if not (placing := self.placing):
+            return self._waiting if self.waits(history) else None
+        bookmarks = {}
+        for number, revision in rounds.items():
+            records = self._records.get(revision) or next(iter(self._records.values()))
+            if 0 <= (record := number - placing.first_round) < len(records):
+                bookmarks[number] = msgspec.msgpack.encode(records.bookmark(record))
+        return Playing(placing, bookmarks)
+
+    def is_displaced_by(self, end: LogEnd | None) -> bool:
+        """Whether the pair has placed another file, or has lost this one's placing in a restore."""
+        if not (self.placing and end and end.leads):
+            return False
+        return end.placing is None or end.placing.place != self.placing.place
+
+    def seek(self, history: History, ends: Iterable[LogEnd]) -> bool:
+        """Returns whether it has news for the stations."""
+        end = max(ends, key=lambda each: (each.leads, each.placings, each.rounds), default=None)
+        if end is None or (end.placing and end.placing.file.revision > history.site.revision):
+            return False
+        joining, before = Joining(history, end, self._checksums), self._waiting
+        if end.placing and joining.is_placed():
+            self._found = end.placing
+            self._records = {history.site.revision: self._checksums.of(history, end.placing.roster)}
+            self.follow(history)
+            if self._note:
+                log.info("%s", self._note)
+            return True
+        self._waiting = self._offer(joining) if end.vacant else Waiting(end.placings)
+        if self._waiting.question not in ("", before.question):
+            log.warning("%s", self._waiting.question)
+        return self._waiting != before
+
+    def _offer(self, joining: Joining) -> Waiting:
+        place, stated = joining.unasked(), self._stated
+        if place is None and stated.first_round is not None and stated != joining.used:
+            place = Place(
+                stated.first_round, f"the readings file begins in round {stated.first_round}, as stated"
+            )
+        if place:
+            self._note = place.note
+            return Waiting(offer=joining.placing(place.first_round, stated))
+
+        def command(record: int) -> str:
+            answer = Stated(joining.going_on_with(record).first_round, stated.answer)
+            again = f" and answer = {stated.answer + 1}" if answer == joining.used else ""
+            return f"set first_round = {answer.first_round}{again} in the cluster file"
+
+        return Waiting(question=f"{joining.question(command)}. Then restart the hosts")
+
+    def follow(self, history: History) -> bool:
+        """A revision may have the file read otherwise. Returns whether each record stays in its round."""
+        if not history.site.has_file or not (found := self._found):
+            return True
+        if history.site.revision < found.roster:
+            return False
+        first, file, known = min(*self._records, history.site.revision), found.file, {}
+        for site in history.sites[first:]:
+            known[site.revision] = self._checksums.of(history.first(site.revision + 1), found.roster)
+            file = file_of(site, known[site.revision], found.first_round, file)
+        latest = known[history.site.revision]
+        replaced = latest not in self._records.values() and self._stat() != self._on_disk
+        if replaced or len(latest) != len(known[first]):
+            return False
+        self.placing, self._records = structs.replace(found, file=file), known
+        return True

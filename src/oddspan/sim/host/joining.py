@@ -1,0 +1,171 @@
+"""Where a readings file joins a log: by the last placing, by the last bookmark, or by the operator's word."""
+
+from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+import msgspec
+from msgspec import structs
+
+from oddspan.net.downloads import File, LogEnd, Placing, Stated
+from oddspan.sim.host.unmarked import contradicts, former_place, last_time_ms
+from oddspan.site.bookmarks import Bookmark, Records
+from oddspan.site.history import History
+from oddspan.site.model import Site
+
+
+class Place(NamedTuple):
+    first_round: int
+    note: str = ""
+    """For the operator."""
+
+
+class Checksums:
+    """Reads a process's file once for each way of reading it. Raises NoScratchError."""
+
+    def __init__(self) -> None:
+        self._known: dict[tuple[str, bytes], Records] = {}
+
+    def of(self, history: History, roster: int) -> Records:
+        key = ascii(history.site.reads_by), history.digests[roster]
+        if key not in self._known:
+            self._known[key] = Records(history.site, history.sites[roster])
+        return self._known[key]
+
+
+def file_of(site: Site, records: Records, first_round: int, before: File | None = None) -> File:
+    """As that revision reads it. `before` is the same file when it was shorter, or under an earlier one."""
+    dating = structs.replace(site.file_dating, first_round=first_round)
+    datings = before.datings if before else ()
+    if not datings or datings[-1][1] != dating:
+        datings = (*datings, (site.revision, dating))
+    file = File(site.revision, len(records), records.bookmark(len(records) - 1).running, datings)
+    unchanged = before is not None and structs.replace(before, revision=site.revision) == file
+    return before if before and unchanged else file
+
+
+class Joining:
+    """A site's file and a log's end. `history` has every revision of the log."""
+
+    def __init__(self, history: History, end: LogEnd, checksums: Checksums) -> None:
+        self._history, self._end, self._checksums = history, end, checksums
+        self._mark = msgspec.msgpack.decode(end.bookmark, type=Bookmark) if end.bookmark else None
+        self.dated = history.site.file_dating.start is not None
+
+    @property
+    def records(self) -> Records:
+        """For the sensors that the bookmark covers."""
+        return self._checksums.of(self._history, self._mark.roster if self._mark else self._roster)
+
+    @property
+    def _roster(self) -> int:
+        """The revision that last changed which sensors are in use."""
+        site = self._history.site
+        while site.previous and site.previous.gauges and site.previous.roster == site.roster:
+            site = site.previous
+        return site.revision
+
+    def is_placed(self) -> bool:
+        """Whether the file is that of the log's last placing, with or without further records."""
+        if (placing := self._end.placing) is None:
+            return False
+        records, file = self._checksums.of(self._history, placing.roster), placing.file
+        dating = structs.replace(self._history.site.file_dating, first_round=placing.first_round)
+        # A lone station may have played further records than the pair has heard of.
+        if self._end.marked_by == placing.number and not self.has_played_part():
+            return False
+        return records.begins_with(file.records, file.checksum) and dating == file.datings[-1][1]
+
+    def has_played_part(self) -> bool:
+        """Whether the file begins with the values that were played of the last one, whatever their times."""
+        return self._mark is not None and self.records.begins_with(self._mark.count, self._mark.running)
+
+    def unasked(self) -> Place | None:
+        """None if only the operator can say."""
+        if self._mark:
+            record = self.records.next_after(self._mark)
+            return None if record is None else self.going_on_with(record)
+        if unmarked := self._end.unmarked:
+            if contradicts(unmarked, self._history, first_round := former_place(unmarked)):
+                return None
+            note = "the log has no bookmark yet, and nothing in it contradicts the readings file, whose first"
+            return Place(
+                first_round, f"{note} {max(self._end.rounds - first_round, 0):,} records are passed over"
+            )
+        return Place(self.going_on_with(0).first_round if self._end.rounds else 0)
+
+    def going_on_with(self, record: int) -> Place:
+        """A restart reboots every sensor. Where there is time, they get a spare round to rejoin in."""
+        rounds = self._end.rounds
+        if record:
+            return Place(rounds - record, f"the readings file's first {record:,} records are passed over")
+        first_round, note = (
+            max(rounds, self._end.unbegun) + 1,
+            "the readings are played from their first record",
+        )
+        if self._mark and self.dated and (step_ms := self.records.time_ms(0) - self._mark.time_ms) > 0:
+            missing = max(int(step_ms // self.records.interval_ms) - 1, 0)
+            first_round = min(first_round, rounds + missing)
+            if missing and self._mark.zone is not None:
+                note += f"; there is a gap from {_shown(self._mark.time_ms)} to {self._time_of(0)}"
+        return Place(first_round, note)
+
+    @property
+    def used(self) -> Stated:
+        """The answer that has been given for an earlier file."""
+        if self._end.stated:
+            return self._end.stated
+        return Stated((self._end.unmarked and former_place(self._end.unmarked)) or None)
+
+    def placing(self, first_round: int, stated: Stated) -> Placing:
+        records = self._checksums.of(self._history, self._roster)
+        file = file_of(self._history.site, records, first_round)
+        return Placing(self._end.placings + 1, self._end.rounds, first_round, self._roster, stated, file)
+
+    def question(self, command: Callable[[int], str]) -> str:
+        """`command` words the answer that goes on with a record."""
+        choices = (f"{case}, {command(record)}" for record, case in self.choices().items())
+        doubt = f"it is not known which record of the readings file comes next, as {self._doubt()}"
+        return ". ".join((doubt, *choices))
+
+    def choices(self) -> dict[int, str]:
+        """The records that the operator may well mean, each with the case in which it is right."""
+        records, mark = self.records, self._mark
+        cases: list[tuple[int, str]] = []
+        if mark:
+            played, alike = mark.count, records.like(mark)
+            last_ms = None if mark.zone is None and records.zone(0) is not None else mark.time_ms
+            if self.has_played_part():
+                alike = [played - 1]
+            if len(alike) == 1:
+                cases.append((alike[0] + 1, f"If its record {alike[0]} is the last that was played"))
+        else:
+            assert self._end.unmarked
+            played = self._end.rounds - former_place(self._end.unmarked)
+            last_ms = last_time_ms(self._end.unmarked)
+        if self.dated and last_ms is not None and (earlier := records.until(last_ms)):
+            cases.append((earlier, f"If its records up to {_shown(last_ms)} have been played"))
+        cases.append((0, "If all its records are new"))
+        if 0 < played <= len(records):
+            cases.append((played, "If it is the last file again, with other times or values"))
+        choices: dict[int, str] = {}
+        for record, case in cases:
+            choices.setdefault(record, case)
+        return choices
+
+    def _doubt(self) -> str:
+        if not self._mark:
+            return "the log has no bookmark yet, and its last times or values are not the file's"
+        alike = len(self.records.like(self._mark))
+        if alike == 1:
+            return "the file has the last played values under another time or zone"
+        if alike:
+            return f"{alike:,} of its records have the last played values"
+        return "the file lacks the last played values, and its own dates do not show that it is later"
+
+    def _time_of(self, record: int) -> str:
+        return _shown(self.records.time_ms(record))
+
+
+def _shown(time_ms: int) -> str:
+    return f"{datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=time_ms):%F %T} UTC"

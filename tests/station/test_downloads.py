@@ -1,0 +1,167 @@
+"""Hosts and stations that disagree on which readings file is played."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec import structs
+
+from harness.downloads import Rig, write_download
+from harness.sites import edit_site
+from oddspan.errors import DecodeError
+from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.net.downloads import Playing, Stated, Waiting
+from oddspan.net.hostlink import HostToStation
+from oddspan.sim.host.download import Download
+from oddspan.sim.host.paced import PacedHost
+from oddspan.site.history import History
+from oddspan.station.pacing import gateway_desk
+
+STATIONS = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
+CLUSTER = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10)
+
+
+def dated(folder, day, records=5, settings=""):
+    rows = [(f"2027-03-0{day} 0{hour}:00", 100 * day + hour, 0, 0) for hour in range(records)]
+    return write_download(folder, "time", rows, settings)
+
+
+@pytest.fixture
+def rig(tmp_path):
+    """Its host has played three of five records."""
+    rig = Rig()
+    assert rig.place(dated(tmp_path / "played", 1)) is None
+    rig.play(range(5), 3)
+    rig.settle()
+    return rig
+
+
+def second_host(rig, site):
+    """Whether the leader lets it play beside the first."""
+    placer, history, download = (
+        rig.placers[rig.stations.leader()],
+        History.begin(site),
+        Download(site, Stated()),
+    )
+    assert not placer.hear(1, download.report(history, {}), 0)
+    rig.settle()
+    download.seek(history, [placer.end_for(1)])
+    return placer.hear(1, download.report(history, {}), 0)
+
+
+@pytest.mark.parametrize("records", [5, 9])
+def test_a_host_joins_the_others_with_their_file_or_a_longer_copy(rig, tmp_path, records):
+    assert second_host(rig, dated(tmp_path / "own", 1, records))
+    rig.run_until(lambda: all(each.placing.file.records == records for each in rig.placers.values()))
+    assert {(each.placing.number, each.placing.file.records) for each in rig.placers.values()} == {
+        (1, records)
+    }
+
+
+@pytest.mark.parametrize(
+    ("day", "records", "settings"), [(2, 5, ""), (1, 4, ""), (1, 5, 'time_zone = "+01:00"')]
+)
+def test_a_host_with_another_file_is_refused_while_one_plays_the_last(rig, tmp_path, day, records, settings):
+    with pytest.raises(DecodeError, match="restart both on one file"):
+        second_host(rig, dated(tmp_path / "own", day, records, settings))
+
+
+def test_hosts_on_downloads_without_dates_are_compared_by_their_readings(tmp_path):
+    rig = Rig()
+    rig.place(write_download(tmp_path / "first", "round", [(n, n, 0, 0) for n in range(5)]))
+    with pytest.raises(DecodeError, match="restart both on one file"):
+        second_host(rig, write_download(tmp_path / "own", "round", [(n, n, n // 4, 0) for n in range(5)]))
+
+
+def test_a_station_dates_rounds_by_the_placing_and_not_by_a_file_of_its_own(rig, tmp_path):
+    desk = gateway_desk(CLUSTER, own := dated(tmp_path / "own", 2, 9))
+    desk.lead(1, 0)
+    desk.receive(0, HostToStation(5 * own.round_slots, download=Playing(rig.download.placing)), 0)
+    assert f"{own.time_of(4):%d %H}" == "01 04" and desk.standstill == "the readings have ended"
+
+
+def test_a_host_gets_no_clock_until_it_has_the_revisions_and_the_placing(rig, tmp_path):
+    site = dated(tmp_path / "own", 1)
+    edited = edit_site(site.folder, tmp_path / "edited", toml={"top = 3": "top = 2"})
+    history = History.begin(site)
+    history = history.then(history.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
+    desk, playing = gateway_desk(CLUSTER, site), Playing(rig.download.placing)
+    desk.follow(history, 1)
+    desk.lead(1, 0)
+    desk.receive(0, HostToStation(5, revision=1, digest=history.digests[1], download=playing), 0)
+
+    def reply_to(revision, download):
+        said = {"revision": revision, "digest": history.digests[revision], "download": download}
+        desk.receive(1, HostToStation(0, running=False, **said), 0)
+        return dict(desk.drain(0)[0])[1]
+
+    first = reply_to(0, Waiting())
+    assert first.revisions and first.clock is None
+    assert reply_to(1, Waiting()).clock is None
+    assert reply_to(1, playing).clock == 5
+
+
+@pytest.mark.parametrize(("term", "clock"), [(None, None), (1, 5)])
+def test_a_station_that_lacks_a_host_s_revision_starts_it_only_if_it_conducts(tmp_path, term, clock):
+    desk = gateway_desk(CLUSTER, dated(tmp_path, 1))
+    desk.lead(term, 0)
+    desk.receive(0, HostToStation(5), 0)
+    desk.receive(1, HostToStation(0, running=False, revision=1, digest=b"later"), 0)
+    assert dict(desk.drain(0)[0])[1].clock == clock
+
+
+@pytest.mark.parametrize(("placing", "heard"), [(1, True), (2, False)])
+def test_a_host_hears_no_radio_of_a_neighbour_on_another_download(rig, tmp_path, placing, heard):
+    host, other = (PacedHost(CLUSTER, dated(tmp_path / f"{n}", 1), n, tmp_path) for n in range(2))
+    host._download.placing = rig.download.placing
+    other._download.placing = structs.replace(rig.download.placing, number=placing)
+    other._endpoint = SimpleNamespace(send=lambda _, plays: host._meet(1, plays))
+    other._tell_neighbours([0])
+    assert host._admits(1, SimpleNamespace(frames=[(0,)])) == heard
+
+
+def test_a_host_that_missed_the_next_placing_is_stopped_by_the_leader(rig, tmp_path):
+    cut_off, history = rig.download, rig.history
+    assert rig.place(dated(tmp_path / "next", 2)) is None
+    placer = rig.placers[rig.stations.leader()]
+    assert not placer.hear(1, cut_off.report(history, {3: 0}), 0)
+    rig.settle()
+    assert cut_off.is_displaced_by(placer.end_for(1))
+
+
+def test_a_placing_is_void_if_a_round_was_saved_while_it_was_on_its_way(rig, tmp_path):
+    overlapping = write_download(
+        tmp_path / "next", "time", [(f"2027-03-01 0{hour}:00", 100 + hour, 0, 0) for hour in range(1, 9)]
+    )
+    node, held = rig.stations.machines[rig.stations.leader()].replica_node, []
+    old_host, submit, node.submit = (rig.history, rig.download), node.submit, lambda *note: held.append(note)
+    rig.start_host(overlapping)
+    assert rig.run_until(lambda: held)
+    (rig.history, rig.download), node.submit = old_host, submit
+    rig.play(range(5), 4)
+    submit(*held[0])
+    assert rig.run_until(lambda: len(rig.stations.notes) == 2)
+    assert rig.place(overlapping) is None and rig.download.number == 3
+    rig.play(range(1, 9), 8)
+    assert rig.played() == list(range(9))
+
+
+def rezoned(rig, tmp_path):
+    site = rig.history.local
+    edited = edit_site(
+        site.folder, tmp_path / "edited", toml={"[readings]": '[readings]\ntime_zone = "+01:00"'}
+    )
+    return rig.history.then(rig.history.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
+
+
+def test_a_revised_zone_dates_the_file_anew_in_its_place(rig, tmp_path):
+    rig.history = rezoned(rig, tmp_path)
+    assert rig.download.follow(rig.history)
+    assert rig.run_until(lambda: rig.stations.notes[-1].id == "placing-1-1")
+    hours = [(since, dating.time_of(3).hour) for since, dating in rig.placers["c"].placing.file.datings]
+    assert hours == [(0, 3), (1, 2)]
+
+
+def test_a_file_that_was_replaced_before_a_revision_does_not_inherit_the_last_one_s_place(rig, tmp_path):
+    path = rig.history.local.folder / "readings.csv"
+    path.write_text(path.read_text().replace(",10", ",200"))
+    assert not rig.download.follow(rezoned(rig, tmp_path))
