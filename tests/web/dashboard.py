@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec import structs
 from playwright.sync_api import expect
 
 from harness.sites import write_site
@@ -67,6 +68,11 @@ def one_station(tmp_path):
     """A fixture's body."""
     with served(small_site(tmp_path), tmp_path) as cluster:
         yield cluster
+
+
+def save_late(cluster, tick, **made_up):
+    time_ms = 1000 * (int(fake.START.timestamp()) + 30 * tick)
+    cluster.save_late(structs.replace(fake.decide(cluster.site, tick, **made_up), clock=77, time_ms=time_ms))
 
 
 def amend_status(backend, **fields):

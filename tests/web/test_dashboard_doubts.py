@@ -78,7 +78,7 @@ def test_a_round_that_covers_few_sensors_is_a_warning(cluster, visit):
     expect(page.locator("#summary .warning")).to_have_count(3)
 
     cluster.save(no_reading=[(1, 2)])
-    expect(figure(page, "Verdict")).to_contain_text("Exact, but without 1 sensor")
+    expect(figure(page, "Verdict")).to_contain_text("All were heard; 1 had no reading")
     expect(banners).to_be_empty()
 
 

@@ -49,7 +49,7 @@ def test_a_trend_draws_value_and_distance_and_names_the_neighbours(cluster, visi
     cluster.save(outliers={10: (4000, 60)})
     expect(legend.first).to_have_text("S10 600.0 → 400.0")
     legend.get_by_role("link", name="S9").click()
-    expect(legend.first).to_have_text("S9 640.0 → 640.1")
+    expect(legend.first).to_have_text("S9 640.0 → 640.1 as of 2027-03-02 09:19:30 UTC")
     expect(page.locator("#trend")).to_contain_text("Near a sensor that is pinned or in alarm")
 
 

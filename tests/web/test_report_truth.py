@@ -378,3 +378,13 @@ def test_a_small_channel_with_limits_is_monitored_and_its_alarm_is_the_gravest(t
         assert "2 beyond high = 100. S3 read 170" in text and "cannot alarm" not in text
         save([900] + [0] * 11, 12)
         assert "The gravest is S0" in words(cluster) and "until an engineer resets it" in words(cluster)
+
+
+def test_late_verdicts_of_the_period_are_listed_with_what_they_flagged(cluster):
+    cluster.save(times=10)
+    for tick in 1, 2, 3, 8:
+        dashboard.save_late(cluster, tick, outliers=[5] * (tick < 3), unreached=[(0, 1)])
+    text = words(cluster)
+    assert "4 late verdicts flagged 1 sensor" in text
+    assert "08:30:30 2027-03-02 08:31:30 3 partial S5 in 2" in text and "1 partial None" in text
+    assert "1 late verdict flagged nothing" in words(cluster, "2027-03-02T08:33")

@@ -221,6 +221,7 @@ class Layout:
     """The sensors in columns, rounded to 0.1 m. `channel` is an index into the site's channels.
 
     `numbers` rises. It holds every sensor of a site of up to 100,000, and an even sample of a larger one.
+    `retired` names the sensors that earlier revisions had, and this one lacks.
     """
 
     numbers: list[int]
@@ -229,6 +230,7 @@ class Layout:
     x: list[float]
     y: list[float]
     z: list[float]
+    retired: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -186,10 +186,14 @@ class Views:
     def layout(self) -> bytes:
         site = self._site
         numbers = _sample(site.sensors, LAYOUT_SENSORS)
-        numbers = list(compress(numbers, site.in_use(numbers)))
+        in_use = site.in_use(numbers)
+        retired = [site.names[number] for number in compress(numbers, ~in_use)]
+        numbers = list(compress(numbers, in_use))
         names = [site.names[number] for number in numbers]
         x, y, z = site.positions(numbers).round(1).T.tolist()
-        return msgspec.json.encode(models.Layout(numbers, names, site.channel_of[numbers].tolist(), x, y, z))
+        return msgspec.json.encode(
+            models.Layout(numbers, names, site.channel_of[numbers].tolist(), x, y, z, retired)
+        )
 
     def health(self, reports: Sequence[HostHealth], shares: list[tuple[int, float]]) -> models.MeshHealth:
         # A host may have a revision before this station does.

@@ -12,6 +12,7 @@ from oddspan.api.models import ChannelInfo, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
 from oddspan.report.cases import Case, acted_s, cases, wanting, works_in
+from oddspan.report.late import late_runs
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis, Plot, Tick, plot
@@ -91,6 +92,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     values = lru_cache(1)(lambda span: list(results.round_values(span)))
     usual_s = service.last_interval_s
     trends = [(case, _trend(case, rounds, values, revisions, usual_s)) for case in outliers[:MOST_TRENDS]]
+    late = late_runs(results.late(start, end))
     longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
         site=overview,
@@ -106,6 +108,12 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         begins_late=since_s is not None and service.start_s - since_s > service.first_interval_s,
         ends_early=until_s is not None
         and until_s - service.axis.time_s(service.end_s) > service.last_interval_s,
+        late=late,
+        late_shown=sorted(
+            sorted(late, key=lambda run: not run.flagged)[:MOST_ROWS], key=lambda run: run.first_s
+        ),
+        late_count=sum(run.statuses.total() for run in late),
+        late_flagged=len({sensor for run in late for sensor in run.flagged}),
         cases=found,
         alarms=sum(case.active_in(rounds) for case in found),
         trends=trends,

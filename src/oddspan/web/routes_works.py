@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Annotated, Final
 
 from fastapi import APIRouter, HTTPException, Response
@@ -74,7 +75,7 @@ async def plan_works(station: Station, request: Planning, idempotency_key: Key =
     def as_note() -> notes.Works:
         return notes.Works(
             nonce=nonce_for(idempotency_key),
-            sensors=ranges(sensor_number(station, name) for name in request.sensors),
+            sensors=ranges(_meant(station, name) for name in request.sensors),
             region=Region(**dict(request.region)) if request.region else None,
             start_ms=unix_ms(request.start) if request.start else None,
             end_ms=unix_ms(request.end) if request.end else None,
@@ -126,6 +127,18 @@ async def end_works(station: Station, request: Ending, idempotency_key: Key = No
     note = notes.EndWorks(nonce_for(idempotency_key), request.id, request.operator, request.comment)
     await save_once(station, note, check)
     return await _one(station, request.id)
+
+
+def _meant(station: Station, typed: str) -> int:
+    """As in a site's tables, other letter case finds a name too, if only one fits."""
+    site = station.backend.history().site
+    try:
+        return sensor_number(station, typed)
+    except HTTPException:
+        with suppress(LookupError):
+            if 0 <= (number := site.find(typed)) < site.sensors:
+                return number
+        raise
 
 
 async def _one(station: Station, works_id: int) -> Response:

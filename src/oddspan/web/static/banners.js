@@ -1,4 +1,5 @@
-// Every reason not to take the page at face value: lost contact, stale, pending, past, thin, or not exact.
+// Every reason not to take the page at face value: lost contact, stale, pending, past, thin, not exact,
+// or unable to alarm.
 
 import { roundLink } from "./address.js";
 import { banner, byId, fill } from "./dom.js";
@@ -45,6 +46,9 @@ function aboutCoverage({ scene, site }) {
   );
 }
 
+const aboutCriteria = ({ stations: { status } }) =>
+  status?.cannot_alarm.map((words) => banner("warning", "Damage can go without an alarm.", sentence(words)));
+
 function aboutFailures({ stations, failures }) {
   if (!stations.status?.serving) return null;
   return [...failures].map(([what, error]) =>
@@ -61,6 +65,6 @@ function aboutStations({ stations: { all } }) {
 }
 
 export function showBanners(state) {
-  const parts = [aboutCluster, aboutStations, aboutFailures, aboutAddress, aboutVerdict, aboutCoverage];
+  const parts = [aboutCluster, aboutStations, aboutFailures, aboutAddress, aboutVerdict, aboutCoverage, aboutCriteria];
   fill(byId("banners"), ...parts.map((about) => about(state)));
 }

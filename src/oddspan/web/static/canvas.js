@@ -1,5 +1,6 @@
 // What the drawings share: sharp canvases that follow their size and the colour scheme, axes and symbols.
 
+const LABEL_GAP = 8;
 const darkScheme = matchMedia("(prefers-color-scheme: dark)");
 
 /** A colour of the style sheet, so that drawings and legends cannot disagree. */
@@ -77,15 +78,19 @@ export function tag(pen, ink, words, x, y, width) {
   text(pen, ink, words, centre, y);
 }
 
-/** A horizontal axis at height `y`, labelled below it. */
+/** A horizontal axis at height `y`, labelled below it. A label that would touch the last is left out. */
 export function axis(pen, values, toX, label, left, right, y) {
   const [rule, ink] = [colour("rule"), colour("muted")];
   line(pen, rule, left, y + 0.5, right, y + 0.5);
+  let free = -Infinity;
   for (const value of values) {
     const x = Math.round(toX(value)) + 0.5;
     const half = pen.measureText(label(value)).width / 2;
     line(pen, rule, x, y, x, y + 4);
-    text(pen, ink, label(value), Math.min(Math.max(x, half), pen.canvas.clientWidth - half), y + 13);
+    const centre = Math.min(Math.max(x, half), pen.canvas.clientWidth - half);
+    if (centre - half < free) continue;
+    text(pen, ink, label(value), centre, y + 13);
+    free = centre + half + LABEL_GAP;
   }
 }
 
@@ -110,6 +115,7 @@ const SYMBOLS = {
   new: { outline: "triangle", radius: 8, inside: "alarm", edge: "panel" },
   standing: { outline: "triangle", radius: 5.5, inside: "strong", edge: "panel" },
   shelved: { outline: "triangle", radius: 4.5, inside: "panel", edge: "muted" },
+  beyond: { outline: "diamond", radius: 4.5, inside: "warning", edge: "ink" },
   fresh: { outline: "circle", radius: 4.5, inside: "ink", edge: "panel" },
   flagged: { outline: "circle", radius: 3.5, inside: "panel", edge: "strong" },
   unreached: { outline: "square", radius: 4, inside: "absent", edge: "panel" },

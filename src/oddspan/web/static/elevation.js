@@ -19,6 +19,7 @@ const LAYERS = {
   flagged: "strong",
   shelved: "muted",
   fresh: "ink",
+  beyond: "warning",
   standing: "strong",
   new: "alarm",
 };

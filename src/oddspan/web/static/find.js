@@ -66,13 +66,15 @@ export function watchFind(roster) {
     revealSensor();
   });
 
-  addEventListener("click", ({ target }) => {
-    const link = target.closest("a.name");
-    if (!link) return;
+  addEventListener("click", (event) => {
+    const link = event.target.closest("a.name");
+    if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
     origin = list.contains(link) ? null : [link.closest("[id][tabindex]"), link.dataset.key];
+    // Back returns to where the page stood when its address changed, so that must come before the scrolling.
+    event.preventDefault();
+    location.hash = link.hash;
+    if (list.contains(link)) clear();
     revealSensor();
-    // The browser follows only a link that is still in the page.
-    if (list.contains(link)) setTimeout(clear);
   });
   byId("sensor").addEventListener("keydown", ({ key, target }) => {
     if (key !== "Escape") return;

@@ -31,11 +31,13 @@ export const day = (iso) => moment(iso).slice(0, 10);
 
 export const clock = (iso) => moment(iso).slice(11, 19);
 
+const tenths = (value) => (value < 10 ? Math.round(10 * value) / 10 : Math.round(value));
+
 export function duration(seconds) {
   if (seconds < 90) return `${Math.round(seconds)} s`;
-  if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
-  if (seconds < 48 * 3600) return `${Math.round(seconds / 3600)} h`;
-  return `${Math.round(seconds / 86400)} days`;
+  if (seconds < 120 * 60) return `${tenths(seconds / 60)} min`;
+  if (seconds < 48 * 3600) return `${tenths(seconds / 3600)} h`;
+  return `${tenths(seconds / 86400)} days`;
 }
 
 export const secondsBetween = (from, to) => (Date.parse(to) - Date.parse(from)) / 1000;

@@ -55,7 +55,7 @@ function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median,
       figure(
         "Least battery life left",
         years(worst.years_left),
-        [sensorLink(worst.place.name), ` · ${years(worst.life_years)} from full; ${LEAST_LIFE_YEARS} are needed`],
+        [sensorLink(worst.place.name), ` · ${years(worst.life_years)} from full; ${LEAST_LIFE_YEARS} years are needed`],
         [worst, ...busiest].some(({ life_years }) => life_years < LEAST_LIFE_YEARS) ? "warning" : "",
       ),
     busiest.length > 0 && figure("Busiest relay, radio a round", `${count(busiest[0].radio_uc)} µC`, ratio),
@@ -63,16 +63,20 @@ function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median,
   ];
 }
 
-function leastCharge({ lowest: [least], low }) {
+const chargeLeft = ({ dead, left_share }) => (dead ? "Dead" : percent(left_share));
+
+function leastCharge({ lowest: [least], low, dead }) {
   if (!least) return null;
+  if (dead > 0)
+    return figure("Dead batteries", count(dead), `Low, and no longer heard · ${count(low - dead)} more low`, "warning");
   const about = [sensorLink(least.place.name), low > 0 && ` · ${count(low)} low`];
-  return figure("Least charge left", percent(least.left_share), about, low > 0 ? "warning" : "");
+  return figure("Least charge left", chargeLeft(least), about, low > 0 ? "warning" : "");
 }
 
 function showBatteries(batteries, site) {
   if (!batteries) return fill(byId("batteries"));
-  const battery = ({ place, left_share, time }) =>
-    row([sensorLink(place.name), bar(left_share), percent(left_share), h("time", { title: moment(time) }, day(time))]);
+  const battery = ({ place, left_share, dead, time }) =>
+    row([sensorLink(place.name), bar(dead ? 0 : left_share), chargeLeft({ dead, left_share }), h("time", { title: moment(time) }, day(time))]);
   const headings = [["Sensor"], ["Charge", "grow"], ["Left", "right"], ["Reported", "right"]];
   fill(
     byId("batteries"),

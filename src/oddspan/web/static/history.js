@@ -104,6 +104,11 @@ function episode(alarm) {
   );
 }
 
+function batteryWords({ left_share, time, dead, unreached_since }) {
+  const report = `${percent(left_share)} left, reported ${moment(time)}`;
+  return dead ? `Battery: dead. It had ${report}, and is unreached since ${moment(unreached_since)}` : `Battery: ${report}`;
+}
+
 export function showHistory(history, intervalSeconds, held, changed) {
   byId("history").hidden = !history;
   if (!history) return;
@@ -135,8 +140,7 @@ export function showHistory(history, intervalSeconds, held, changed) {
     byId("history-lanes"),
     h("header", null, h("h3", null, "History", held && [" ", h("span", { class: "note" }, "up to now")]), h("div", { class: "actions" }, pages)),
     rows.length === 0 ? note("Never flagged and never absent.") : lanes(history),
-    history.battery &&
-      note(`Battery: ${percent(history.battery.left_share)} left, reported ${moment(history.battery.time)}`),
+    history.battery && note(batteryWords(history.battery)),
   );
   fill(
     byId("history-rows"),

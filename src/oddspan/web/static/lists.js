@@ -4,14 +4,13 @@ import { absentList } from "./absent.js";
 import { amend, sensorLink } from "./address.js";
 import { alarmList, unsavedNews } from "./alarms.js";
 import { byId, fill, h, note, pages, row, section, symbol, table } from "./dom.js";
-import { along, count, measure, moment, nearest, plural, reading } from "./format.js";
+import { along, count, measure, nearest, plural, reading } from "./format.js";
+import { lateList, verdictSection } from "./late.js";
 import { logList, showLogFilter } from "./log.js";
 import { revisionList } from "./revisions.js";
 import { MARK_NAMES } from "./scene.js";
 import { pinButton, whyWatched } from "./trend.js";
 import { worksList } from "./works.js";
-
-const MOST_PENDING_NAMES = 20;
 
 const unlisted = (total, listed, view) =>
   total > listed && note(`${count(total - listed)} more are listed at /api/rounds/${view.round}.`);
@@ -96,15 +95,6 @@ function flaggedList(context) {
 }
 
 function pendingList({ pending, status }) {
-  const line = (round) => {
-    const outliers = Object.values(round.channels).flatMap(({ threshold }) => threshold);
-    const names = outliers.slice(0, MOST_PENDING_NAMES).map(({ sensor }) => sensorLink(sensor, round.round));
-    return section(
-      `Round ${round.round}`,
-      `${moment(round.time)}, ${round.status}, ${count(round.covered)} covered, ${plural(outliers.length, "outlier")}`,
-      h("div", { class: "names" }, names),
-    );
-  };
   return [
     note("Decided but not saved: these may still change. Their alarms are listed as unsaved."),
     status?.pending > pending.length &&
@@ -113,7 +103,7 @@ function pendingList({ pending, status }) {
           ? `These are the oldest ${count(pending.length)} of ${count(status.pending)}.`
           : `These are ${count(pending.length)} of ${count(status.pending)}. Some may be saved elsewhere.`,
       ),
-    pending.toReversed().map(line),
+    pending.toReversed().map((each) => verdictSection(`Round ${each.round}`, each)),
   ];
 }
 
@@ -162,6 +152,7 @@ const TABS = [
     size: ({ works }) => works?.filter(({ state }) => state !== "over").length || null,
     content: worksList,
   },
+  { title: "Late", size: ({ status }) => status.late, content: lateList, when: ({ status }) => status?.late > 0 },
   {
     title: "Pending",
     size: ({ status }) => status?.pending,

@@ -20,7 +20,7 @@ import { Notes } from "./notes.js";
 import { Resource } from "./resource.js";
 import { Roster } from "./roster.js";
 import { MARK_NAMES, Scene } from "./scene.js";
-import { Stations } from "./stations.js";
+import { HOME, Stations } from "./stations.js";
 import { Stream } from "./stream.js";
 import { showStations, showSummary } from "./summary.js";
 import { showTimeline, timelinePath } from "./timeline.js";
@@ -78,6 +78,7 @@ function describe(place) {
 function setUp() {
   fill(byId("elevation-legend"), legend([...Object.entries(MARK_NAMES), ["gateway", "Gateway"]]));
   byId("main").hidden = false;
+  byId("report-command").textContent = `oddspan report ${HOME} --out report.html`;
   elevation = new Elevation(describe, ({ name }) => {
     go({ sensor: name });
     revealSensor();
@@ -187,7 +188,7 @@ function renderSite(site, chosen, stale) {
     .join("; ");
   // By the true time, works begin and end in a standstill too. It counts in steps of 10 s.
   const works = want("the works", "/api/works", `${version} ${status?.now?.slice(0, -2)}`).value;
-  showSummary(roster.site, scene, alarms, { held, stale, works, unsaved: unsavedNews(alarms, unsaved) });
+  showSummary(roster.site, scene, alarms, { held, stale, works, status, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
     ...{ site: roster.site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
     ...{ chosen, selected, held, watched, works, act, changed },
@@ -197,6 +198,7 @@ function renderSite(site, chosen, stale) {
         ? want("the absences", `/api/absences?round=${round}`)
         : want("the absences", "/api/absences", saved),
     events: (path) => want("the log", path, version),
+    late: (path) => want("the late verdicts", path, status.late),
     revisions: () => want("the revisions", "/api/revisions", version),
   });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);

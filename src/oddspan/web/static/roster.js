@@ -3,13 +3,22 @@
 /** Case counts for nothing, and nor do spaces or the dashes that stand for them. */
 const loosely = (name) => name.normalize("NFKC").toLowerCase().replace(/[\s_\p{Pd}]/gu, "");
 
+/** Nor do the zeros before a number, so that “hanger 50” finds hanger-0050. */
+function pattern(letters) {
+  const parts = letters.normalize("NFKC").split(/(\d+)/);
+  const literal = (text) => loosely(text).replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+  return new RegExp(parts.map((part, at) => (at % 2 ? `0*${part}` : literal(part))).join(""));
+}
+
 export class Roster {
   /** Places (name, number, position), by rising number, each with its channel. */
   places;
+  #names;
   #loose;
 
-  constructor(site, { numbers, names, channel, x, y, z }) {
+  constructor(site, { numbers, names, channel, x, y, z, retired }) {
     this.site = site;
+    this.#names = [...names, ...retired];
     this.places = numbers.map((number, at) => ({
       name: names[at],
       number,
@@ -34,12 +43,12 @@ export class Roster {
     return this.places.find(({ name }) => name === wanted);
   }
 
-  /** The names that hold these letters. */
+  /** The names that hold these letters. Those of retired sensors come last. */
   search(letters) {
-    const wanted = loosely(letters);
-    this.#loose ??= this.places.map(({ name }) => loosely(name));
-    const holds = ({ name }, at) => (wanted ? this.#loose[at].includes(wanted) : name.includes(letters));
-    return this.places.filter(holds).map(({ name }) => name);
+    if (!loosely(letters)) return this.#names.filter((name) => name.includes(letters));
+    const wanted = pattern(letters);
+    this.#loose ??= this.#names.map(loosely);
+    return this.#names.filter((_, at) => wanted.test(this.#loose[at]));
   }
 
   /** The one name that these letters can mean, if there is one. */

@@ -20,6 +20,15 @@ function wasClear(view) {
 
 export const isExact = (view) => view.status === "complete" || view.status === "partial";
 
+/** A reading beyond the wider limit is beyond the narrower too. */
+const onSide = ({ beyond }, side) =>
+  Math.max(0, ...beyond.filter(({ limit }) => limit.startsWith(side)).map(({ sensors }) => sensors.count));
+
+export const hasLimits = ({ limits }) => Object.keys(limits).length > 0;
+
+/** Limits judge any number of readings. */
+export const needsDistances = (channel) => channel.threshold !== null || !hasLimits(channel);
+
 export const outlierCount = (view) =>
   Object.values(view.channels).reduce((sum, each) => sum + each.outliers, 0);
 
@@ -37,8 +46,8 @@ export class Scene {
       }
     }
 
-    this.marks = { new: [], standing: [], shelved: [], fresh: [], flagged: [] };
-    /** The kind of mark of each sensor that is an outlier or has an outlier alarm. */
+    this.marks = { new: [], standing: [], shelved: [], beyond: [], fresh: [], flagged: [] };
+    /** The kind of mark of each sensor whose reading is flagged or in alarm. */
     this.kinds = new Map();
     const mark = (kind, place) => {
       if (this.kinds.has(place.name)) return;
@@ -49,21 +58,29 @@ export class Scene {
     this.omissions = roster.sampled
       ? [`grey and blue sensors are a sample of all ${count(site.sensors)}`]
       : [];
+    const placesOf = ({ kind, place, sensors, cleared }) => {
+      if (cleared !== null) return [];
+      return kind === "limit" ? roster.within(sensors) : kind === "outlier" ? [place] : [];
+    };
     for (const state of alarms ? ["new", "standing", "shelved"] : []) {
       const listed = alarms.alarms.filter((alarm) => alarm.state === state);
       // Marking only some of a flood would make it seem to be in one part of the structure.
       if (listed.length < (alarms.counts[state] ?? 0))
         this.omissions.push(`too many ${state} alarms to mark`);
-      else for (const { place, cleared } of listed) if (place && cleared === null) mark(state, place);
+      else for (const alarm of listed) for (const place of placesOf(alarm)) mark(state, place);
     }
     if (outliersOf(view).length < outlierCount(view))
       this.omissions.push("only the furthest outliers are marked");
+    const breaches = Object.values(view.channels).flatMap(({ beyond }) => beyond);
+    for (const { sensors } of breaches) for (const place of roster.within(sensors)) mark("beyond", place);
+    /** How many readings are beyond a limit. */
+    this.beyond = Object.values(view.channels).reduce((sum, each) => sum + onSide(each, "low") + onSide(each, "high"), 0);
     for (const flag of this.flags.values()) if (flag.threshold) mark(flag.fresh ? "fresh" : "flagged", flag);
     // A refused round lists every sensor as unreached, which says nothing about any one of them.
     this.marks.unreached = view.status === "refused" ? [] : roster.within(view.unreached);
     this.marks.silent = roster.within(view.no_reading);
 
-    const judged = site.channels.filter(({ name }) => !view.channels[name]?.too_few);
+    const judged = site.channels.filter((each) => !(view.channels[each.name]?.too_few && needsDistances(each)));
     const missing = Map.groupBy([...this.marks.unreached, ...this.marks.silent], ({ channel }) => channel);
     const lacksMany = (channel) =>
       missing.get(channel)?.length > MOST_MISSING_SHARE * roster.byChannel.get(channel)?.length;
@@ -89,6 +106,7 @@ export const MARK_NAMES = {
   new: "New alarm",
   standing: "Standing alarm",
   shelved: "Shelved alarm",
+  beyond: "Beyond a limit",
   fresh: "New outlier",
   flagged: "Outlier",
   unreached: "Unreached",

@@ -13,6 +13,9 @@ const REQUEST_PATIENCE_MS = 30_000;
 // Stations learn of a saved round at slightly different moments, so being behind counts only if it lasts.
 const LAG_PATIENCE_MS = 4000;
 
+/** The station that served the page. A proxy may have put it under a path. */
+export const HOME = new URL("..", import.meta.url).href.replace(/\/$/, "");
+
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** A station's answer that is not a success. The message is the station's own. */
@@ -50,7 +53,7 @@ function fitness({ status, behind }) {
 
 export class Stations {
   /** Each has a `name`, a `url` and a `status`: undefined until it is first asked, null while it is silent. */
-  all = [{ name: null, url: location.origin }];
+  all = [{ name: null, url: HOME }];
   current = this.all[0];
   #leaving = new AbortController();
   #changed;

@@ -2,10 +2,10 @@
 
 import { byId, figure, fill, h, symbol } from "./dom.js";
 import { clock, count, coverage, day, plural } from "./format.js";
-import { isExact, outlierCount } from "./scene.js";
+import { hasLimits, isExact, outlierCount } from "./scene.js";
 import { worksOn } from "./works.js";
 
-function alarmFigure(alarms, fresh, unsaved, held) {
+function alarmFigure(alarms, fresh, unsaved, held, cannotAlarm) {
   const label = held ? "New alarms now, not in this round" : "New alarms";
   if (!alarms && unsaved === 0) return figure(label, "–", "Not loaded");
   const { standing, returned, shelved } = alarms?.counts ?? {};
@@ -14,9 +14,10 @@ function alarmFigure(alarms, fresh, unsaved, held) {
     alarms && `${count(standing)} standing`,
     returned && `${count(returned)} returned`,
     shelved && `${count(shelved)} shelved`,
+    cannotAlarm && "not every channel can alarm",
   ];
   const value = [fresh > 0 && symbol("new"), count(fresh)];
-  return figure(label, value, others.filter(Boolean).join(" · "), fresh > 0 ? "alarm" : "");
+  return figure(label, value, others.filter(Boolean).join(" · "), fresh > 0 ? "alarm" : cannotAlarm ? "warning" : "");
 }
 
 // Each of these gives a figure's value, its detail, and whether it is a warning.
@@ -35,12 +36,19 @@ function outliers(site, { view, before, flags, unjudged, thin }) {
   return [value, detail.filter(Boolean).join(" · "), thin];
 }
 
+function beyondLimits({ view, beyond }) {
+  if (view.status === "refused") return ["–", "", false];
+  const channels = Object.keys(view.channels).filter((name) => view.channels[name].beyond.length > 0);
+  return [`${view.status === "incomplete" ? "≥ " : ""}${count(beyond)}`, channels.join(", "), beyond > 0];
+}
+
 function verdict(site, { view, unjudged, thin }) {
   if (view.status === "refused") return ["Refused", "No verdict", true];
   if (view.status === "incomplete") return ["Incomplete", "There may be more outliers", true];
   const status = view.status === "complete" ? "Complete" : "Partial";
   if (unjudged.length > 0) return [status, `${plural(unjudged.length, "channel")} not judged`, true];
   if (view.covered === site.sensors) return [status, "Exact, over every sensor", false];
+  if (view.status === "complete") return [status, `All were heard; ${count(view.no_reading.count)} had no reading`, thin];
   return [status, `Exact, but without ${plural(site.sensors - view.covered, "sensor")}`, thin];
 }
 
@@ -67,17 +75,18 @@ function roundFigures(site, scene, works, stale) {
   const decided = status === "refused" ? "" : ` · decided in ${decided_after_s.toFixed(1)} s`;
   return [
     show("Outliers", outliers(site, scene)),
+    site.channels.some(hasLimits) && show("Beyond a limit", beyondLimits(scene)),
     show("Verdict", verdict(site, scene)),
     show("Coverage", covered(site, scene, works)),
     figure(`Round ${round}`, `${clock(time)} UTC`, day(time) + decided + (revision ? ` · revision\u00a0${revision}` : "")),
   ];
 }
 
-export function showSummary(site, scene, alarms, { held, stale, works, unsaved }) {
+export function showSummary(site, scene, alarms, { held, stale, works, status, unsaved }) {
   const fresh = (alarms?.counts.new ?? 0) + unsaved;
   fill(
     byId("summary"),
-    alarmFigure(alarms, fresh, unsaved, held),
+    alarmFigure(alarms, fresh, unsaved, held, status?.cannot_alarm.length > 0),
     scene && roundFigures(site, scene, works, stale && !held),
   );
   const news = [stale && "stale", fresh > 0 && `${count(fresh)} new`].filter(Boolean);

@@ -13,16 +13,23 @@ const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440];
 const DASHES = [[], [], [6, 3], [2, 2], [8, 3, 2, 3], [12, 4], [1, 4], [4, 6]];
 const NO_TWIN = "none";
 
+/** The sensors that were pinned when the page last looked. */
+let pinsSeen;
+
 /**
  * The names of the other pinned sensors of its channel, the nearest first, and the one that is drawn. One that
  * the address names is drawn even if it has been unpinned since, unless it was chosen for another channel.
  */
-export function twins({ name, position, channel }, watched = [], { beside }, roster) {
+export function twins({ name, position, channel }, watched, { beside }, roster) {
   const away = ({ place }) => Math.hypot(...place.position.map((metres, axis) => metres - position[axis]));
-  const names = watched
+  const names = (watched ?? [])
     .filter((each) => each.pin && each.channel === channel.name && each.place.name !== name)
     .sort((a, b) => away(a) - away(b))
     .map(({ place }) => place.name);
+  // Choosing no twin says nothing of one that is pinned later.
+  const newcomer = pinsSeen && names.find((each) => !pinsSeen.has(each));
+  if (watched) pinsSeen = new Set(watched.filter(({ pin }) => pin).map(({ place }) => place.name));
+  if (beside === NO_TWIN && newcomer) amend({ beside: newcomer });
   if (names.includes(beside)) return { names, drawn: beside };
   const named = roster.find(beside);
   if (beside === null || beside === name || (named && named.channel.name !== channel.name))
@@ -109,12 +116,14 @@ function draw(pen, width, height, { series, times, thresholds, channel, asChange
 
 const show = chart(byId("trend-chart"), draw);
 
-/** Each series in words: its first and last value in the span. */
-function entry({ place, values }, at, channel) {
+/** Each series in words: its first and last value in the span. An old last value has its time. */
+function entry({ place, values }, at, channel, times) {
   const known = values.filter((value) => value !== null).map((value) => reading(value, channel));
   const course = known.length > 1 ? `${known[0]} → ${known.at(-1)}` : (known[0] ?? "no values");
+  const last = values.findLastIndex((value) => value !== null);
+  const age = last >= 0 && last < values.length - 1 && ` as of ${moment(times[last])}`;
   const name = at ? sensorLink(place.name, "trend") : h("strong", { class: "name" }, place.name);
-  return h("li", null, h("span", { class: `stroke dash-${at}`, "aria-hidden": "true" }), name, " ", course);
+  return h("li", null, h("span", { class: `stroke dash-${at}`, "aria-hidden": "true" }), name, " ", course, age);
 }
 
 /** Why a sensor is on the watch list. */
@@ -152,7 +161,7 @@ export function showTrend(place, { trend, watched, pinned, chosen: { span, plot,
       h(
         "ul",
         { class: "legend" },
-        trend.series.map((each, at) => entry(each, at, place.channel)),
+        trend.series.map((each, at) => entry(each, at, place.channel, trend.times)),
       ),
     !drawn && note(trend ? "No values are saved in this span." : "Loading."),
     watched && note(round !== null && "Now, not in the round shown: ", own ? ["Watched in every round. ", whyWatched(own)] : unwatched),

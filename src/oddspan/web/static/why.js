@@ -3,7 +3,8 @@
 import { bar, byId, figure, fill, h, note, symbol } from "./dom.js";
 import { measure, nearest, reading, where } from "./format.js";
 import { showHistogram } from "./histogram.js";
-import { MARK_NAMES } from "./scene.js";
+import { holds } from "./roster.js";
+import { MARK_NAMES, needsDistances } from "./scene.js";
 import { isHidden } from "./wording.js";
 
 function flagged(flag) {
@@ -39,8 +40,16 @@ function unflagged(scene, place, verdict) {
   if (status === "refused") return `Round ${round} has no verdict.`;
   if (absence === "unreached") return `Unreached in round ${round}: the verdict does not cover it.`;
   if (absence === "silent") return `Heard in round ${round}, but it had no reading.`;
-  if (verdict.too_few) return `In round ${round} its channel had too few readings to have a distance.`;
-  if (!unreached.exact || !no_reading.exact || verdict.flagged > verdict.flags.length) {
+  const breach = verdict.beyond.find(({ sensors }) => holds(sensors, place.number));
+  if (breach) {
+    const { channel } = place;
+    const own = breach.furthest.find(({ sensor }) => sensor === place.name);
+    const limit = `${breach.limit} = ${measure(channel.limits[breach.limit], channel)}`;
+    return `In round ${round} it read ${own ? `${measure(own.value, channel)}, ` : ""}beyond the limit ${limit}.`;
+  }
+  if (verdict.too_few && needsDistances(place.channel)) return `In round ${round} its channel had too few readings to have a distance.`;
+  const sets = [unreached, no_reading, ...verdict.beyond.map(({ sensors }) => sensors)];
+  if (sets.some(({ exact }) => !exact) || verdict.flagged > verdict.flags.length) {
     return `Round ${round} is too large to show whole. This sensor’s history below is exact.`;
   }
   if (status === "incomplete") return `Not proved an outlier in round ${round}, which is incomplete.`;
