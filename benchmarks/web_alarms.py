@@ -11,14 +11,12 @@ from unittest.mock import patch
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from benchmarks.alternatives.web_array_timers import ArrayTimers
 from harness.web.fake import as_watched, decide, decide_exactly
 from harness.web.helpers import bridge
-from oddspan.alarms import homes, rules, severity
+from oddspan.alarms import outliers, severity
 from oddspan.alarms.rules import Tracker
-from oddspan.alarms.warmth import Warmth
 from oddspan.alarms.watched import wanted
 from oddspan.site.load import load_site
 from oddspan.site.settings import AlarmSettings
@@ -34,20 +32,16 @@ def delays(site, rounds):
         site.alarms = AlarmSettings(on, off)
         print(f"  on {on}, off {off}: {outcome(site, decisions, rows)}")
     site.alarms = AlarmSettings()
-    for version in 1, 2, 3:
-        former = [replace(each, version=version) for each in decisions]
-        print(f"  the rules of version {version}: {outcome(site, former, rows)}")
-    rivals = [(rules, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
+    rivals = [(outliers, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
     rivals += [(severity, "CREEP_ROUNDS", rounds) for rounds in (1, 16, 10**9)]
-    rivals += [(homes, "SLACK", thresholds) for thresholds in (1, 2)]
-    rivals += [(Warmth, "take_drift", lambda _: None), (Warmth, "follow", lambda *_: None)]
+    rivals += [(severity, "LEAST_GROWTH", thresholds) for thresholds in (0, 2)]
     for owner, name, value in rivals:
         with patch.object(owner, name, value):
-            print(f"  {name} = {'off' if callable(value) else value}: {outcome(site, decisions, rows)}")
+            print(f"  {name} = {value}: {outcome(site, decisions, rows)}")
 
 
 def outcome(site, decisions, rows):
-    """The watch list changes at once, as if for nothing."""
+    """The watch list changes at once, as if for nothing. Nobody resets an alarm."""
     tracker, rises, hidden = Tracker(), [], 0
     for decision, row in zip(decisions, rows, strict=True):
         step = tracker.take(as_watched(site, decision, row, wanted(site, tracker, ()).sensors), site)
@@ -56,7 +50,7 @@ def outcome(site, decisions, rows):
     first = [rise.alarm.sensor for rise in rises if not rise.escalated]
     return (
         f"{len(first):,} alarms, on {len(set(first)):,} sensors; {len(rises) - len(first):,} raised again;"
-        f" {hidden:,} hidden; {len(tracker.outliers.courses):,} active in the end"
+        f" {hidden:,} hidden; {len(tracker.latches):,} active in the end"
     )
 
 

@@ -3,9 +3,9 @@
 Hangers leap, slide, snap, fail alike and are mended, under temperature, outages, revisions and pins. The
 verdicts are exact. As in a mesh, the watch list lags, and few values of a crowd come by name.
 
-A `HarshSite` adds dead gauges, lost readings, sudden loads, long outages while it warms, and resets.
+A `HarshSite` adds dead gauges, lost readings, sudden loads, and long outages while it warms.
 On an `UnseenSite`, more than k hangers also fail alike at once, and a new zero can displace a sound gauge.
-A `WideSite` has one wide crowd, and every gauge that is sound again must clear.
+A `WideSite` has one wide crowd.
 On a `NearSite`, damage begins with a leap that is saved, but not listed.
 """
 
@@ -13,18 +13,18 @@ import random
 from collections import deque
 
 import numpy as np
-from msgspec import structs
+from msgspec import msgpack, structs
 
+from harness.hangers import reset
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide_exactly
-from oddspan.alarms.rules import Tracker
+from oddspan.alarms.events import Event
+from oddspan.alarms.panel import Panel
 from oddspan.alarms.watched import wanted
-from oddspan.log.decision import Explanation, members, ranges, refused
+from oddspan.log.decision import members, ranges, refused
 
 SENSORS, ROUNDS, CALM_ROUNDS, K, D = 80, 260, 90, 5, 200
 HANGER = 6000
-FAR = 3.5 * D
-"""From its true level. The rules allow 1.5 d from a crowd, which the histogram shows up to d too wide."""
 
 
 class DamagedSite:
@@ -51,7 +51,7 @@ class DamagedSite:
             for each in dice.sample(self._edits(), dice.randint(0, 3))
         }
         self.pins = dice.sample(range(SENSORS), dice.choice([0, 0, 8]))
-        self.named, self.capped = dice.choice([0, 0, 0.05, 1]), dice.random() < 0.5
+        self.named = dice.choice([0, 0, 0.05, 1])
         channels = {"strain": {"k": K, "threshold": D}}
         links = [(sensor, SENSORS) for sensor in range(SENSORS)]
         self.log = Log(write_site(folder, self.rows[:1], links, channels=channels))
@@ -134,56 +134,69 @@ class DamagedSite:
         ]
         decision = structs.replace(decision, channels=[verdict._replace(threshold=listed)])
         named = [s for s in range(SENSORS) if company[s] < 2 * K or self.dice.random() < self.named]
-        decision = as_watched(site, decision, row, {*watched, *named})
-        if self.capped:
-            (bands,) = decision.explanation.histograms
-            bands = [structs.replace(b, count=2 * K, at_least=True) if b.count > 2 * K else b for b in bands]
-            decision = structs.replace(decision, explanation=Explanation([bands]))
-        return decision
+        return as_watched(site, decision, row, {*watched, *named})
 
-    def _act(self, tracker, number, step):
-        """What an operator does after that round. Yields what is wrong."""
-        return ()
+    def _revise(self, number):
+        if number in self.edits:
+            self.log.edit(**self.edits[number])
 
-    def _is_beyond_the_method(self, offsets):
-        return offsets == self.gap if self.deck else np.zeros(SENSORS, bool)
+    def play(self):
+        """Yields what is wrong with its alarms. An operator who knows the truth now and then resets the sound.
 
-    def play(self, version=None):
-        """Yields what is wrong with its alarms. `mended` then counts the cleared, and those that say why not.
-
-        A hanger that reaches the deck's readings with no alarm is beyond the method, and is not judged.
+        `raised` then counts the alarms of damaged sensors.
         """
-        tracker, lists, listed = Tracker(), deque([(), ()]), set()
-        self.unjudged = unseen = set()
-        self.mended = {"cleared": 0, "standing": 0}
+        panel, reader, lists, owed = Panel(), Panel(), deque([(), ()]), set()
+        self.raised, self.listings, self.values = 0, [], []
         for number in range(ROUNDS):
-            if number in self.edits:
-                self.log.edit(**self.edits[number])
-            site, decision = self.log.site, self._decision(number, lists.popleft())
-            decision = structs.replace(decision, revision=site.revision, version=version or decision.version)
-            step, offsets = tracker.take(decision, site), self.offsets[number]
-            lists.append(wanted(site, tracker, self.pins).sensors)
-            measured = {each.sensor: each for each in decision.channels[0].threshold}
-            listed |= measured.keys()
-            alarmed = {each.sensor for each in (*tracker.active(), *step.cleared)}
-            unseen |= {*np.flatnonzero(self._is_beyond_the_method(offsets)).tolist()} - alarmed
-            for alarm in (each for each in step.cleared if each.kind == "outlier"):
-                self.mended["cleared"] += 1
-                if abs(offsets[alarm.sensor]) > FAR and alarm.sensor not in unseen:
-                    yield f"{alarm} clears in round {number}, {offsets[alarm.sensor]:+.0f} off"
-            for alarm, _, reading, *_ in (each for each in step.raised if each.reading):
-                sensor = alarm.sensor
-                if sensor not in listed and not self.offsets[: number + 1, sensor].any():
-                    yield f"{alarm} rises in round {number}, though it is sound and was never listed"
-                value = self.rows[number, sensor] - site.zeros([sensor])[0]
-                if reading[1:3] != (value, measured[sensor].distance if sensor in measured else None):
-                    yield f"{alarm} rises in round {number} with {reading}, which nobody measured"
-            yield from self._act(tracker, number, step)
-        for alarm in tracker.active():
-            if alarm.kind == "outlier" and not self.offsets[-CALM_ROUNDS:, alarm.sensor].any():
-                self.mended["standing"] += alarm.sensor not in measured
-                if alarm.sensor not in measured and not tracker.remarks_on(alarm).hiding:
-                    yield f"{alarm} stands though it is sound, and gives no reason"
+            self._revise(number)
+            site, offsets = self.log.site, self.offsets[number]
+            decision = structs.replace(self._decision(number, lists.popleft()), revision=site.revision)
+            self.listings.append({each.sensor: each for one in decision.channels for each in one.threshold})
+            self.values.append(self.rows[number] - site.zeros(np.arange(SENSORS)))
+            events = panel.take_round(decision, site)
+            lists.append(wanted(site, panel.tracker, self.pins).sensors)
+            yield from self._wrong_events(events)
+            alarms = {a.origin.alarm.sensor: panel.now(a) for a in panel.alarms.values() if a.origin.reading}
+            yield from (wrong for each in alarms.items() for wrong in self._wrong_alarm(*each))
+            thrice = set.intersection(*map(set, [{}, {}, *self.listings][-3:]))
+            yield from (f"S{each} lacks its alarm in round {number}" for each in (owed | thrice) - {*alarms})
+            sound = [each.id for sensor, each in alarms.items() if each.resettable and not offsets[sensor]]
+            if number % 40 == 39:
+                events += reset(panel, site, *sound)
+                panel = msgpack.decode(msgpack.encode(panel), type=Panel)
+            owed = {sensor for sensor in alarms if offsets[sensor]}
+            for event in events:
+                reader.apply(msgpack.decode(msgpack.encode(event), type=Event))
+            if reader.alarms != panel.alarms:
+                yield f"the events alone give other alarms in round {number}"
+
+    def _wrong_events(self, events):
+        for event in (each for each in events if each.rise.reading):
+            reading = event.rise.reading
+            if event.change == "cleared":
+                yield f"{event.alarm.id} clears by itself in round {event.round}"
+            if event.change == "raised":
+                self.raised += bool(self.offsets[event.round, reading.sensor]) and not event.rise.escalated
+                if reading != self.listings[-1].get(reading.sensor):
+                    yield f"{event.alarm.id} rises with {reading}, which round {event.round} did not list"
+
+    def _wrong_alarm(self, sensor, alarm):
+        for sample in filter(None, (alarm.before, alarm.latest)):
+            if sample.value != self.values[sample.round][sensor]:
+                yield f"{alarm.id} shows {sample}, which its sensor did not read"
+        is_listed = any(sensor in each for each in self.listings[-self.log.site.alarms.off_rounds :])
+        if alarm.resettable and is_listed and self.log.site.in_use([sensor])[0]:
+            yield f"{alarm.id} can be reset in round {len(self.listings) - 1}, though it was just listed"
+        if len(self.listings) == ROUNDS and not alarm.resettable and self._has_been_calm(sensor):
+            yield f"{alarm.id} cannot be reset, though it has long been unlisted"
+
+    def _has_been_calm(self, sensor):
+        read = [
+            number
+            for number in range(ROUNDS - CALM_ROUNDS // 2, ROUNDS)
+            if np.isfinite(self.rows[number, sensor])
+        ]
+        return not any(sensor in self.listings[number] for number in read[-self.log.site.alarms.off_rounds :])
 
 
 class HarshSite(DamagedSite):
@@ -195,7 +208,6 @@ class HarshSite(DamagedSite):
         dice = random.Random(f"harsh {seed}")
         self.gap = dice.choice([-1500, -4500])
         super().__init__(folder, seed)
-        self.resets, self.vouched = {dice.randrange(ROUNDS) for _ in range(dice.choice([0, 6]))}, {}
         for _ in range(dice.randint(1, 2)):
             start, rounds = dice.randrange(5, ROUNDS - CALM_ROUNDS), dice.choice([12, 30])
             height, times = dice.choice([500, -self.gap, self.gap]), np.arange(ROUNDS) - start
@@ -209,22 +221,6 @@ class HarshSite(DamagedSite):
         self.rows[:, dice.sample(self.unharmed, dice.choice([0, K + 1]))] = np.nan
         for _ in range(dice.choice([0, 200])):
             self.rows[dice.randrange(ROUNDS), dice.choice(self.unharmed)] = np.nan
-
-    def _is_beyond_the_method(self, offsets):
-        return abs(offsets - self.gap) < 2 * D if self.deck else np.zeros(SENSORS, bool)
-
-    def _act(self, tracker, number, step):
-        """Resets a hidden alarm. While its damage stays as it is, only a listing may raise another."""
-        listed = {sensor for a, b, _ in tracker.listed("threshold") for sensor in range(a, b)}
-        offsets = self.offsets[number]
-        self.vouched = {s: at for s, at in self.vouched.items() if offsets[s] == at and s not in listed}
-        for rise in step.raised:
-            if rise.alarm.sensor in self.vouched and not rise.escalated:
-                yield f"{rise.alarm} rises in round {number}, though its value was declared right"
-        if number in self.resets and (hidden := sorted(tracker.hidden().values())):
-            tracker.reset(sensor := self.dice.choice(hidden), self.log.site)
-            self.unjudged.add(sensor)
-            self.vouched[sensor] = offsets[sensor]
 
 
 class UnseenSite(DamagedSite):
@@ -277,14 +273,6 @@ class WideSite(DamagedSite):
             self.gone[number] = ranges(each for each in self.unharmed if edge[each] and each != outermost)
         self.rows = np.rint(rows + self.offsets)
 
-    def _act(self, tracker, number, step):
-        for rise in step.raised:
-            if rise.reading and rise.escalated and not self.offsets[number, rise.alarm.sensor]:
-                yield f"{rise.alarm} is raised again in round {number}, though it is sound"
-        for alarm in tracker.active() if number == ROUNDS - 1 else ():
-            if alarm.kind == "outlier" and not self.offsets[number, alarm.sensor]:
-                yield f"{alarm} stands though it is sound"
-
 
 class NearSite(DamagedSite):
     """A pinned hanger falls to beside a deck that reads near, where no round lists it, and moves on later."""
@@ -303,9 +291,6 @@ class NearSite(DamagedSite):
         self.faller, self.start, dice = self._take(), self.dice.randrange(10, 60), self.dice
         stops = (1, self.gap + 100, dice.choice([0, 1, 8, 40])), (1, self.gap + 500, 20), (1, self.gap, 30)
         self._path(self.faller, self.start, *stops)
-
-    def _is_beyond_the_method(self, offsets):
-        return np.zeros(SENSORS, bool)
 
 
 class StraySite(HarshSite):
@@ -328,6 +313,3 @@ class StraySite(HarshSite):
             stops = [(dice.choice([1, 1, 5, 25]), each, dice.choice([0, 1, 8, 20])) for each in levels]
             self._path(sensor, dice.randrange(20, 60), *stops)
             self.offsets[:8, sensor] = dice.choice(hidden)
-
-    def _is_beyond_the_method(self, offsets):
-        return np.zeros(SENSORS, bool)

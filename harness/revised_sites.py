@@ -1,20 +1,14 @@
 """A `DamagedSite` that is revised again and again: new zeros, retirements, put-backs and other channels."""
 
 import random
-from collections import deque
 
 import numpy as np
 from msgspec import structs
 
-from harness.damaged_sites import CALM_ROUNDS, FAR, ROUNDS, SENSORS, D, DamagedSite, K
+from harness.damaged_sites import CALM_ROUNDS, ROUNDS, SENSORS, D, DamagedSite, K
 from harness.sites import write_site
 from harness.web.fake import Log, as_watched, decide_exactly
-from oddspan.alarms.rules import Tracker
-from oddspan.alarms.watched import wanted
-from oddspan.log.decision import Explanation
 
-GRACE_ROUNDS = 15
-"""For the value of a sensor that is put back to be fetched, and for its alarm to rise."""
 NAMES = "north", "south"
 
 
@@ -29,6 +23,7 @@ class RevisedSite(DamagedSite):
         self.log = Log(write_site(folder, self.rows[:1], links, channels=channels, channel_of=self.channel))
         self.harmed = [each for each in self.hangers if each not in self.unharmed]
         self.terms, self.tables = {}, {}
+        self.now = self.zero.copy(), self.channel.copy(), self.out.copy()
         changes = [self._rezero, self._retire, self._put_back, self._move]
         for number in sorted(dice.sample(range(5, ROUNDS - CALM_ROUNDS), dice.randint(2, 7))):
             for change in dice.choices(changes, [3, 3, 2, 1], k=dice.choice([1, 1, 2])):
@@ -60,7 +55,10 @@ class RevisedSite(DamagedSite):
     def _move(self, _):
         self.channel[self._some()] = self.dice.randrange(2)
 
-    def _revise(self, zero, channel, out):
+    def _revise(self, number):
+        if all(map(np.array_equal, self.now, self.terms.get(number, self.now))):
+            return
+        zero, channel, out = self.now = self.terms[number]
         gone = {f"S{sensor}" for sensor in np.flatnonzero(out)}
 
         def rest(rows):
@@ -72,52 +70,10 @@ class RevisedSite(DamagedSite):
 
         self.log.edit(sensors=sensors, links=lambda rows: rest(self.tables.setdefault("links", rows)))
 
-    def _judge(self, number, row, channel, watched):
-        site = self.log.site
+    def _decision(self, number, watched):
+        site, (zero, channel, out) = self.log.site, self.now
+        row = np.where(out, np.nan, self.rows[number] - zero)
         company = ((abs(row - row[:, None]) < D) & (channel == channel[:, None])).sum(axis=1) - 1
         named = [s for s in range(SENSORS) if company[s] < 2 * K or self.dice.random() < self.named]
         decision = structs.replace(decide_exactly(site, number, row), no_reading=[])
-        decision = as_watched(site, decision, row, {*watched, *named})
-        bands = [
-            [structs.replace(b, count=2 * K, at_least=True) if b.count > 2 * K else b for b in each]
-            for each in decision.explanation.histograms
-        ]
-        return structs.replace(decision, explanation=Explanation(bands)) if self.capped else decision
-
-    def play(self, version=None):
-        """Yields (what is wrong, sensor, round). `standing` then holds the sound sensors in alarm.
-
-        Damage that has had an alarm is owed one until it is mended, or its gauge has another zero or channel.
-        """
-        tracker, lists, listed = Tracker(), deque([(), ()]), set()
-        self.tracker, self.events, owed, unseen = tracker, [], {}, set()
-        terms = np.zeros(SENSORS, int), self.log.site.channel_of, np.zeros(SENSORS, bool)
-        for number in range(ROUNDS):
-            if not all(map(np.array_equal, terms, self.terms.get(number, terms))):
-                self._revise(*(terms := self.terms[number]))
-            (zero, channel, out), site, offsets = terms, self.log.site, self.offsets[number]
-            row = np.where(out, np.nan, self.rows[number] - zero)
-            decision = self._judge(number, row, channel, lists.popleft())
-            decision = structs.replace(decision, revision=site.revision, version=version or decision.version)
-            step = tracker.take(decision, site)
-            self.events.append((step.raised, step.cleared, step.remarked, step.endings))
-            lists.append(wanted(site, tracker, self.pins).sensors)
-            listed |= {each.sensor for verdict in decision.channels for each in verdict.threshold}
-            alarmed = tracker.outliers.courses
-            unseen |= {*np.flatnonzero(abs(offsets) > FAR).tolist()} - {*tracker.outliers.homes, *owed}
-            unseen |= {*np.flatnonzero(self._is_beyond_the_method(offsets)).tolist()} - {*alarmed, *owed}
-            for sensor in (each.alarm.sensor for each in step.raised if each.reading and not each.escalated):
-                if sensor not in listed and not self.offsets[: number + 1, sensor].any():
-                    yield "made up", sensor, number
-            for sensor in {*alarmed, *owed} - unseen:
-                *own, since = owed.get(sensor, (zero[sensor], channel[sensor], number))
-                if own != [zero[sensor], channel[sensor]]:
-                    unseen.add(sensor)
-                elif abs(offsets[sensor]) <= FAR:
-                    owed.pop(sensor, None)
-                elif sensor in alarmed or out[sensor]:
-                    owed[sensor] = *own, number
-                elif number - since > GRACE_ROUNDS:
-                    unseen.add(sensor)
-                    yield "lost", sensor, number
-        self.standing = {sensor for sensor in tracker.outliers.courses if not self.offsets[-1, sensor]}
+        return as_watched(site, decision, row, {*watched, *named})

@@ -18,7 +18,7 @@ from oddspan.results import Results
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.web import service
-from tests.alarms.test_index import ALARM, post, states
+from tests.alarms.test_index import ALARM, mend, post, states
 
 NEXT_NOON_S = START.timestamp() + 27.5 * 3600
 
@@ -285,13 +285,13 @@ def test_a_shelving_replaces_no_shelf_that_overtakes_it(cluster):
 @pytest.mark.parametrize("ended", [True, False], ids=["ended", "runs out"])
 def test_each_alarm_that_a_shelf_takes_or_frees_has_an_event(cluster, ended):
     url, later = cluster.urls[0], "outlier-4-15"
-    cluster.save(times=10)
+    mend(cluster)
     cluster.save(outliers=[4], times=3)
     post(url, "shelve", seconds=60)
     if ended:
         post(url, "shelve", seconds=0)
     cluster.save(outliers=[4], times=2)
-    assert states(url) == {later: "new", ALARM: "returned"}
+    assert states(url) == {later: "new"}
     for alarm in ALARM, later:
         events = get(f"{url}/api/events", alarm=alarm)[-2:]
         assert [(each["change"], each["shelved"]) for each in events] == [

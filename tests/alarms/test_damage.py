@@ -206,6 +206,8 @@ def test_a_leader_sends_every_delivery_whichever_sector_of_its_file_is_zeroed(tm
         path, url = cluster.options[0].folder / "derived.sqlite", f"{cluster.urls[0]}/api/events"
         busy_log(cluster, 5, 20)
         cluster.save(times=30)
+        latched = [each["alarm"] for each in answered(url, limit=1000) if each["change"] == "hidden"]
+        http.post(f"{cluster.urls[0]}/api/alarms/reset", json={"alarms": latched}).raise_for_status()
         for sector in count():
             events = answered(url, limit=1000)
             eventually(lambda: len(changes(handled(hook.accepted))) == len(events))  # noqa: B023

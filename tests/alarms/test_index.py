@@ -39,6 +39,11 @@ def post(url, action, alarm=ALARM, key=None, **more):
     return http.post(f"{url}/api/alarms/{action}", json={"alarms": [alarm], **more}, headers=headers)
 
 
+def mend(cluster):
+    cluster.save(times=10)
+    post(cluster.urls[0], "reset").raise_for_status()
+
+
 def test_an_acknowledgement_at_one_station_shows_at_the_other(cluster):
     a, b = cluster.urls
     assert states(b) == {ALARM: "new"}
@@ -48,7 +53,7 @@ def test_an_acknowledgement_at_one_station_shows_at_the_other(cluster):
     (alarm,) = answer["alarms"]
     assert (alarm["state"], alarm["reading"]["value"], alarm["place"]["name"]) == ("standing", 402.6, "S4")
     assert (alarm["acknowledged"]["operator"], alarm["acknowledged"]["comment"]) == ("Zoë", comment)
-    cluster.save(times=10)
+    mend(cluster)
     assert states(a) == {}
     cluster.save(outliers=[4], times=3)
     assert states(a) == {"outlier-4-15": "new"}
@@ -56,27 +61,28 @@ def test_an_acknowledgement_at_one_station_shows_at_the_other(cluster):
 
 def test_an_alarm_that_clears_unseen_stays_listed_until_it_is_acknowledged(cluster):
     url = cluster.urls[0]
-    cluster.save(times=10)
-    assert states(url) == {ALARM: "returned"}
-    post(url, "acknowledge")
+    cluster.save(unreached=[(5, 6)], times=10)
+    mend(cluster)
+    assert states(url) == {"unreached-12": "returned"}
+    post(url, "acknowledge", "unreached-12")
     assert states(url) == {}
-    assert [alarm["state"] for alarm in get(f"{url}/api/sensor", name="S4")["alarms"]] == ["closed"]
+    assert [alarm["state"] for alarm in get(f"{url}/api/sensor", name="S5")["alarms"]] == ["closed"]
 
 
 def test_a_late_acknowledgement_does_not_silence_a_later_episode(cluster):
-    cluster.save(times=10)
+    mend(cluster)
     cluster.save(outliers=[4], times=3)
     assert post(cluster.urls[0], "acknowledge").is_success
     assert states(cluster.urls[0]) == {"outlier-4-15": "new"}
 
 
-def test_a_returned_alarm_stays_listed_with_its_own_reading_when_the_next_one_rises(cluster):
-    cluster.save(times=10)
+def test_an_ended_alarm_keeps_its_own_reading_when_the_next_one_rises(cluster):
+    mend(cluster)
     cluster.save(outliers={4: (9000, 5000)}, times=3)
-    listed = get(f"{cluster.urls[0]}/api/alarms")["alarms"]
+    listed = get(f"{cluster.urls[0]}/api/sensor", name="S4")["alarms"]
     assert [(each["state"], each["reading"]["value"]) for each in listed] == [
         ("new", 900),
-        ("returned", 402.6),
+        ("closed", 402.6),
     ]
 
 
@@ -126,7 +132,8 @@ def test_a_shelf_in_force_is_listed_after_its_alarm_has_closed_and_can_be_ended(
     url = cluster.urls[0]
     post(url, "acknowledge")
     post(url, "shelve", seconds=7 * 86_400)
-    cluster.save(times=20)
+    mend(cluster)
+    cluster.save(times=10)
     assert states(url) == {ALARM: "shelved"}
     cluster.save(outliers=[4], times=3)
     assert states(url) == {"outlier-4-25": "shelved"}
@@ -135,13 +142,13 @@ def test_a_shelf_in_force_is_listed_after_its_alarm_has_closed_and_can_be_ended(
 
 
 def test_a_shelf_is_not_printed_on_older_alarms(cluster):
-    cluster.save(times=10)
+    mend(cluster)
     cluster.save(outliers=[4], times=3)
     post(cluster.urls[0], "shelve", "outlier-4-15", seconds=600)
     history = get(f"{cluster.urls[0]}/api/sensor", name="S4")["alarms"]
     assert [(each["state"], bool(each["shelved"])) for each in history] == [
         ("shelved", True),
-        ("returned", False),
+        ("closed", False),
     ]
 
 
@@ -200,11 +207,11 @@ def test_events_are_one_ordered_record_that_can_be_paged_and_selected(cluster):
 def test_a_shelf_holds_a_sensors_later_alarms_and_ends_on_time(cluster):
     url = cluster.urls[0]
     assert post(url, "shelve", seconds=600).json()["alarms"][0]["shelved"]["until_round"] == 22
-    cluster.save(times=10)
+    mend(cluster)
     cluster.save(outliers=[4], times=9)
-    assert states(url) == {"outlier-4-15": "shelved", ALARM: "shelved"}
+    assert states(url) == {"outlier-4-15": "shelved"}
     cluster.save(outliers=[4])
-    assert states(url) == {"outlier-4-15": "new", ALARM: "returned"}
+    assert states(url) == {"outlier-4-15": "new"}
 
 
 def test_a_shelf_can_be_ended_early(cluster):

@@ -248,6 +248,7 @@ def test_a_standstill_before_an_action_adds_nothing_to_its_length(tmp_path, monk
 def test_a_shelf_that_ran_out_in_pending_rounds_silences_none_of_their_alarms(cluster):
     silence(cluster)
     play(cluster, 90, 10, outliers=())
+    post(cluster.urls[0], "reset").raise_for_status()
     cluster.pending = rounds(cluster, -DAY, 12, outliers=()) + rounds(cluster, -DAY, 15)[12:]
     cluster.saving = False
     cluster.wake()

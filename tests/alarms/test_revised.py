@@ -74,7 +74,7 @@ def test_another_sensors_new_zero_hides_no_growth(cluster):
 
 
 def test_a_revision_has_its_author_and_lists_the_alarms_that_it_ended(cluster, tmp_path):
-    cluster.save(outliers=[4, 6], times=ON)
+    cluster.save(outliers=[6], unreached=[(4, 5)], times=GONE)
     folder = edit_site(cluster.site.folder, tmp_path / "edited", **without("S4"))
     command = ["revise", str(folder), "--to", cluster.urls[0], "--yes", "--operator", "Zoë"]
     CliRunner().invoke(app, command, catch_exceptions=False)
@@ -82,63 +82,57 @@ def test_a_revision_has_its_author_and_lists_the_alarms_that_it_ended(cluster, t
     revisions = answered(f"{cluster.urls[0]}/api/revisions")
     assert [(each["operator"], each["ended_alarms"]) for each in revisions] == [
         ("", []),
-        ("Zoë", ["outlier-4-2", "outlier-6-2"]),
+        ("Zoë", ["unreached-9"]),
     ]
 
 
 @pytest.mark.parametrize(
-    ("edit", "changed"),
+    ("edit", "after"),
     [
-        ({"toml": {"threshold = 4.0": "threshold = 9"}}, "the threshold"),
-        ({"toml": {"threshold = 4.0": ""}}, "the threshold"),
-        ({"toml": {"k = 3": "k = 1"}}, "k"),
-        ({"sensors": with_cells("zero", S4="100")}, "its zero"),
-        ({"sensors": with_cells("channel", S4="vibration")}, "its channel"),
-        ({"sensors": with_cells("zero", S6="-100")}, "other sensors of its channel"),
+        ({"toml": {"threshold = 4.0": "threshold = 9"}}, 1 + OFF),
+        ({"toml": {"threshold = 4.0": ""}}, 0),
+        ({"toml": {"k = 3": "k = 1"}}, 1 + OFF),
+        ({"sensors": with_cells("zero", S4="100")}, 1 + OFF),
+        ({"sensors": with_cells("channel", S4="vibration")}, 1 + OFF),
+        ({"sensors": with_cells("zero", S6="-100")}, 1 + OFF),
     ],
 )
-def test_an_outlier_alarm_that_ends_through_a_revision_says_so(cluster, edit, changed):
+def test_a_revision_makes_an_outlier_alarm_resettable_and_never_ends_it(cluster, edit, after):
     cluster.save(outliers=MILD, times=ON)
     cluster.edit(**edit)
     cluster.save(unreached=[(4, 5)], times=2)
-    cluster.save(times=OFF)
-    said = 1, f"no longer an outlier since revision 1 changed {changed}"
-    (alarm,), (_, cleared) = alarms(cluster), events(cluster)
-    assert (alarm["state"], cleared["change"], cleared["round"]) == ("returned", "cleared", ON + 1 + OFF)
-    assert [(each["ended_by_revision"], each["reason"]) for each in (alarm, cleared)] == [said, said]
-    assert (cleared["channel"], cleared["settings"]["threshold"]) == ("strain", 4)
+    cluster.save(times=3 * OFF)
+    (alarm,), (_, hidden) = alarms(cluster), events(cluster)
+    assert (alarm["state"], alarm["resettable"], alarm["ended_by_revision"]) == ("new", True, None)
+    assert (hidden["change"], hidden["round"]) == ("hidden", ON + after)
+    assert (hidden["channel"], hidden["settings"]["threshold"]) == ("strain", 4)
 
 
-@pytest.mark.parametrize(
-    ("toml", "seen", "certain", "blamed"),
-    [
-        ({"threshold = 0.5": "threshold = 9"}, 0, True, None),
-        ({"threshold = 4.0": "threshold = 4.5"}, 1, True, None),
-        ({"threshold = 4.0": "threshold = 4.5"}, 1, False, 1),
-        ({"threshold = 4.0": "threshold = 4.5"}, 11, False, None),
-    ],
-)
-def test_a_revision_is_not_blamed_for_an_alarm_that_it_spared(cluster, toml, seen, certain, blamed):
+def test_a_sensor_that_is_retired_and_put_back_still_has_its_alarm(cluster):
+    files = cluster.history.revisions[-1].files
     cluster.save(outliers=MILD, times=ON)
-    cluster.edit(toml=toml)
-    cluster.save(outliers=MILD, certain=certain, times=seen)
-    cluster.save(times=OFF)
-    assert [event["ended_by_revision"] for event in events(cluster)] == [None, blamed]
+    cluster.edit(**without("S4"))
+    cluster.save(times=2 * OFF)
+    cluster.revise(files)
+    cluster.save(unreached=[(4, 5)])
+    assert [(alarm["id"], alarm["resettable"]) for alarm in alarms(cluster)] == [("outlier-4-2", False)]
 
 
-def test_retiring_sensors_ends_their_alarms_of_every_kind_and_says_so(cluster):
+def test_retiring_sensors_makes_an_outlier_resettable_and_ends_their_other_alarms(cluster):
     trouble = {"outliers": MILD, "unreached": [(7, 9)], "no_reading": [(9, 10)], "charges": [(5, LOW_PARTS)]}
     cluster.save(**trouble, times=GONE)
     cluster.edit(**without("S4", "S5", "S7", "S9"))
     # No round is judged under the revision that retired them.
     cluster.edit(toml={"top = 5": "top = 6"})
     cluster.save(unreached=[(8, 9)])
-    (active,) = (alarm for alarm in alarms(cluster) if alarm["cleared"] is None)
+    active, latched = (alarm for alarm in alarms(cluster) if alarm["cleared"] is None)
+    assert (latched["id"], latched["resettable"]) == ("outlier-4-2", True)
     assert active["sensors"]["names"] == ["S8"]
     cluster.save(times=OFF)
     cleared = {each["kind"]: (each["round"], each["reason"]) for each in events(cluster) if each["reason"]}
     assert cleared == {
-        **dict.fromkeys(["outlier", "no_reading", "low_battery"], (GONE, "retired by revision 1")),
+        **dict.fromkeys(["no_reading", "low_battery"], (GONE, "retired by revision 1")),
+        "outlier": (GONE, "its sensor is retired; check it, and reset the alarm if it is sound"),
         "unreached": (GONE + OFF, "revision 1 retired some of its sensors, and the rest have recovered"),
     }
     batteries = get(f"{cluster.urls[0]}/api/health")["batteries"]

@@ -2,7 +2,6 @@ import random
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from harness.web.fake import decide
 from harness.web.helpers import bridge, small_site
@@ -10,7 +9,6 @@ from oddspan.alarms.notes import decode_note
 from oddspan.alarms.rules import AlarmId, Tracker
 from oddspan.errors import DecodeError
 from oddspan.log.decision import members, ranges
-from oddspan.log.values import Value
 
 FLAGGED = {"outliers": [4]}
 MISSING = [
@@ -27,17 +25,19 @@ def site(tmp_path_factory):
     return small_site(tmp_path_factory.mktemp("alarms"))
 
 
-def play(site, rounds, kind="outlier", **stored):
-    """The rounds in which alarms of one kind were raised, and were cleared."""
+def play(site, rounds, kind="outlier"):
+    """The rounds in which alarms of one kind were raised, and were cleared or became resettable."""
     tracker, raised, cleared = Tracker(), [], []
     for number, made_up in enumerate(rounds):
-        step = tracker.take(replace(decide(site, number, **made_up), **stored), site)
+        step = tracker.take(decide(site, number, **made_up), site)
         raised += [number for rise in step.raised if rise.alarm.kind == kind]
         cleared += [number for alarm in step.cleared if alarm.kind == kind]
+        cleared += [number for change, alarm in step.remarked if (change, alarm.kind) == ("hidden", kind)]
+        assert all(alarm.kind != "outlier" for alarm in step.cleared)
     return raised, cleared
 
 
-def test_an_alarm_waits_three_rounds_to_rise_and_ten_to_clear(site):
+def test_an_alarm_waits_three_rounds_to_rise_and_ten_to_become_resettable(site):
     assert play(site, [FLAGGED] * 5 + [{}] * 12) == ([2], [14])
 
 
@@ -89,20 +89,9 @@ def test_temperature_a_spike_and_a_recovery_raise_nothing_again(site):
     assert [list(severities(site, rounds)) for rounds in (warming, spike, healing)] == [[2]] * 3
 
 
-def test_rounds_that_the_first_release_stored_keep_its_rules(site):
-    assert play(site, [FLAGGED, FLAGGED, {}] * 9, version=1) == ([], [])
-    assert play(site, [hanger(-1000, 200)] * 5 + [hanger(-5000, 4200)] * 9, version=1) == ([2], [])
-
-
-def test_a_slow_loss_that_began_at_the_threshold_is_raised_again_at_each_doubling(site):
-    rounds = [hanger(-number, 40 + number) for number in range(160)]
-    assert severities(site, rounds) == {2: 1, 46: 2, 134: 3}
-
-
-def test_rounds_that_the_second_release_stored_keep_its_rules(site):
-    assert play(site, [hanger(-number, 40 + number) for number in range(160)], version=2) == ([2], [])
-    hidden = {"values": [Value(4, -1000, 3)]}
-    assert play(site, [hanger(-1000, 200)] * 5 + [hidden] * 10, version=2) == ([2], [14])
+def test_a_slow_loss_that_began_at_the_threshold_is_raised_again_once_it_has_grown_by_four(site):
+    rounds = [hanger(-number, 40 + number) for number in range(400)]
+    assert severities(site, rounds) == {2: 1, 164: 3, 370: 4}
 
 
 def test_a_channel_with_too_few_readings_does_not_hold_its_neighbours_timer(site):
@@ -182,7 +171,7 @@ def test_ranges_give_what_a_timer_for_each_sensor_would(tmp_path, seed):
                     raised = number if raised is None and bad >= delay else raised
                 elif exact and fate not in blind[kind]:
                     bad, good = max(0, bad - 0.5) if raised is None else 0, good + 1
-                    raised = None if good >= off else raised
+                    raised = None if good >= off and kind != "outlier" else raised
                 timers[kind, sensor] = raised, bad, good
 
         tracker.take(decision, site)
@@ -192,6 +181,8 @@ def test_ranges_give_what_a_timer_for_each_sensor_would(tmp_path, seed):
             where == [(a.sensor, a.sensor + 1)] for a, where in tracker.active().items() if a.sensor >= 0
         )
         assert found == {key: timer[0] for key, timer in timers.items() if timer[0] is not None}
+        ready = (f"outlier-{s}-{found[k, s]}" for k, s in found if k == "outlier" and timers[k, s][2] >= off)
+        assert {*tracker.resettable()} == {*ready}
 
 
 def test_random_bytes_are_not_a_note():

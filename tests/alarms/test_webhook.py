@@ -38,8 +38,8 @@ def test_the_webhook_tells_each_change_once_in_order_when_nothing_fails(tmp_path
         ("raised", ALARM, 2, False),
         ("acknowledged", ALARM, 2, False),
         ("shelved", ALARM, 2, True),
-        ("cleared", ALARM, 12, True),
         ("raised", "unreached-12", 12, False),
+        ("hidden", ALARM, 12, True),
         ("unshelved", ALARM, 14, False),
     ]
     assert hook.accepted[1]["changes"][0]["action"]["comment"] == "seen"
@@ -60,7 +60,7 @@ def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_pa
             cluster.leader = rng.choice("ab")
             cluster.wake()
             cluster.start(index)
-        cluster.save(outliers=[0], times=14)
+        cluster.save(unreached=[(0, 1)], times=14)
         cluster.save(times=10)
         last = cluster.tip.rounds - 1
         eventually(lambda: changes(hook.accepted)[-1][2] == last)

@@ -6,9 +6,7 @@ import pytest
 from harness.scenes import played
 from harness.sites import edit_site, random_site, with_cells, write_site
 from harness.web.fake import decide
-from oddspan.alarms.outliers import Outliers
 from oddspan.alarms.rules import Tracker
-from oddspan.alarms.severity import Course
 from oddspan.alarms.watched import WORST_ALARMS, wanted
 from oddspan.api.backend import Wanted
 from oddspan.detect.query import Query
@@ -35,8 +33,11 @@ def line_site(folder, sensors=SENSORS, channels=CHANNELS, **alarms):
     return load_site(site.folder)
 
 
-def in_alarm(sizes):
-    return Tracker(outliers=Outliers({sensor: Course(size, 0, 0) for sensor, size in sizes.items()}))
+def in_alarm(site, sizes):
+    tracker = Tracker()
+    for number in range(3):
+        tracker.take(decide(site, number, {sensor: (0, size) for sensor, size in sizes.items()}), site)
+    return tracker
 
 
 def test_an_alarms_sensor_and_its_neighbours_have_exact_values_even_deep_in_the_crowd(tmp_path):
@@ -53,14 +54,14 @@ def test_an_alarms_sensor_and_its_neighbours_have_exact_values_even_deep_in_the_
         assert (saved[CRACKED].distance or 0) > 2000 or decision.round >= MEND_ROUND
 
 
-def test_under_the_classic_baseline_which_watches_nobody_the_verdict_clears_an_alarm(tmp_path):
+def test_under_the_classic_baseline_which_watches_nobody_an_alarm_becomes_resettable(tmp_path):
     readings = np.random.default_rng(0).integers(1000, 1200, (20, 200))
     readings[:, 0], readings[2:6, 100] = 5000, -3000
     readings[:, 2:10:2] = 3000 + np.arange(4)
     readings[:, 10:18:2] = 3060 + np.arange(4)
     site, tracker = random_site(tmp_path, sensors=200, readings=readings, channels=CHANNELS), Tracker()
     steps = [tracker.take(decision, site) for decision in played(site, protocol="classic").decisions]
-    assert [alarm.sensor for step in steps for alarm in step.cleared] == [100]
+    assert [alarm.sensor for step in steps for change, alarm in step.remarked if change == "hidden"] == [100]
 
 
 def test_watching_goes_on_through_a_revision(tmp_path):
@@ -102,7 +103,7 @@ def test_neighbours_are_the_nearest_in_space_of_the_same_channel(tmp_path):
 
 def test_in_a_flood_the_list_is_bounded_and_keeps_the_pins_and_the_worst_alarms_neighbours(tmp_path):
     site = line_site(tmp_path)
-    chosen = wanted(site, in_alarm({sensor: 40 + sensor for sensor in range(0, 500, 3)}), [590])
+    chosen = wanted(site, in_alarm(site, {sensor: 40 + sensor for sensor in range(0, 500, 3)}), [590])
     worst = list(range(498, 0, -3))
     assert len(chosen.sensors) == len(set(chosen.sensors)) == 100
     assert {590, *worst[:70], *nearest(site, 590)} <= set(chosen.sensors)
@@ -114,7 +115,7 @@ def test_in_a_flood_the_list_is_bounded_and_keeps_the_pins_and_the_worst_alarms_
 )
 def test_a_site_sets_the_lists_length_and_the_number_of_neighbours(tmp_path, most, neighbours, sensors):
     site = line_site(tmp_path, watched_sensors=most, watched_neighbours=neighbours)
-    assert wanted(site, in_alarm({20: 50}), [9]).sensors == sensors
+    assert wanted(site, in_alarm(site, {20: 50}), [9]).sensors == sensors
 
 
 @pytest.fixture

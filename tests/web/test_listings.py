@@ -12,6 +12,7 @@ from oddspan.api import revisions
 from oddspan.cli import main
 from oddspan.client import StationSource
 from oddspan.errors import UserError
+from oddspan.mesh.battery import LOW_PARTS
 from tests.web import dashboard
 
 cluster = pytest.fixture(dashboard.one_station)
@@ -53,14 +54,15 @@ def test_a_date_without_hyphens_is_a_date_and_other_numbers_are_refused(cluster)
     assert post(cluster, "works", sensors=["S1"], start=20270303, end="2027-03-04").status_code == 422
 
 
-def test_a_revision_counts_all_the_alarms_that_it_ended_and_names_retired_sensors(cluster, monkeypatch):
+def test_a_revision_counts_all_the_alarms_that_it_ended_and_names_the_first(cluster, monkeypatch):
     monkeypatch.setattr(revisions, "SHOWN_ENDINGS", 2)
-    cluster.save(outliers=[1, 2, 3], times=3)
+    for sensor in 1, 2, 3:
+        cluster.save(charges=[(sensor, LOW_PARTS)])
     cluster.edit(**without("S1", "S2", "S3"))
     cluster.save()
     revision = get(cluster, "revisions").json()[1]
     assert revision["ended_count"] == 3
-    assert revision["ended_sensors"] == {"outlier-1-2": "S1", "outlier-2-2": "S2"}
+    assert revision["ended_alarms"] == ["low_battery-0", "low_battery-1"]
 
 
 def test_a_sensor_that_is_added_again_can_be_pinned_at_once(cluster):

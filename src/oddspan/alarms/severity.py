@@ -10,6 +10,7 @@
 The value counts because a failing member can pass other members' readings, and its distance then shrinks.
 """
 
+import math
 from typing import Final, NamedTuple, Self
 
 from msgspec import Struct
@@ -97,7 +98,8 @@ class Course(Struct, array_like=True):
     def _convert(self, new: Terms, value: int) -> None:
         """Between two units the thresholds stand for each other, and moves count from the present `value`."""
         old = self.terms
-        if new.unit == old.unit:
+        is_relabelled = math.isclose(old.threshold * old.resolution, new.threshold * new.resolution)
+        if new.unit == old.unit or is_relabelled:
             scale, jump = old.resolution / new.resolution, (old.zero - new.zero) / new.resolution
             self.baseline, self.value = self.baseline * scale + jump, self.value * scale + jump
         else:

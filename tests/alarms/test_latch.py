@@ -1,0 +1,262 @@
+"""Only a reset ends an outlier's alarm, whatever makes its sensor look ordinary."""
+
+import itertools
+import sys
+from copy import copy
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+import oddspan
+from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
+from harness.hangers import DECK, HANGERS, SLACK, Played, bridge, during, new_zeros
+from harness.revised_sites import RevisedSite
+from harness.sites import with_cells, write_site
+from harness.web.fake import Log, decide, decide_exactly
+from harness.web.helpers import small_site, with_sensor
+from oddspan.alarms.panel import Panel
+from oddspan.alarms.rehearsal import alarmed_sensors
+from oddspan.alarms.rules import Tracker
+
+FIVE = [2, 5, 11, 14, 17]
+OTHERS = [sensor for sensor in range(HANGERS) if sensor != SLACK]
+RENAMED = {
+    "toml": {'"strain"': '"force"'},
+    "sensors": lambda rows: [row | {"channel": "force"} for row in rows],
+}
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize(
+    "kind", [DamagedSite, HarshSite, UnseenSite, WideSite, NearSite, StraySite, RevisedSite]
+)
+def test_no_damage_is_cleared_and_every_sound_gauge_can_be_reset(tmp_path, kind, seed):
+    assert list(kind(tmp_path, seed).play()) == []
+
+
+def slack(rounds=70):
+    rows = bridge(rounds)
+    rows[5:, SLACK] = 4000
+    return rows
+
+
+@pytest.mark.parametrize(
+    ("sensors", "value"),
+    [([SLACK], 6050), ([SLACK], 1550), (FIVE, 4000), (OTHERS, 4000), (range(HANGERS, HANGERS + DECK), 4000)],
+    ids=["mended", "into the deck", "five join it", "all fail alike", "a load brings the deck to it"],
+)
+def test_an_alarm_that_is_no_longer_listed_stays_and_shows_its_values(tmp_path, sensors, value):
+    rows = slack()
+    rows[20:, sensors] = value
+    rows[50:53] += 600
+    played = Played(tmp_path, rows, pins=[SLACK])
+    assert [(each.round, each.change) for each in played.events] == [(7, "raised"), (29, "hidden")]
+    alarm = played.active[SLACK]
+    assert (alarm.state, alarm.resettable, alarm.origin.reading.value) == ("new", True, 4000)
+    assert (alarm.before[:2], alarm.latest[:2]) == ((rows[4, SLACK], 4), (rows[-1, SLACK], 69))
+
+
+@pytest.mark.parametrize(
+    ("mistake", "undoing"),
+    [
+        (new_zeros(-2050, [SLACK]), new_zeros(0, [SLACK])),
+        (new_zeros(2050, OTHERS), new_zeros(0, OTHERS)),
+        ({"toml": {"= 200": "= 9000"}}, {"toml": {"= 9000": "= 200"}}),
+        ({"toml": {"threshold = 200": "top = 1"}}, {"toml": {"top = 1": "threshold = 200"}}),
+    ],
+    ids=["its zero", "the others' zeros", "a high threshold", "no threshold"],
+)
+def test_an_alarm_outlasts_a_mistaken_revision_and_cannot_be_reset_once_that_is_undone(
+    tmp_path, mistake, undoing
+):
+    played = Played(tmp_path, slack(), edits={15: mistake, 50: undoing})
+    assert [each.change for each in played.events] == ["raised", "hidden"]
+    assert played.resettable == {SLACK: False}
+
+
+@pytest.mark.parametrize("edit", [new_zeros(5, [40]), {"toml": {"k = 5": "k = 4"}}, RENAMED])
+def test_a_revision_does_not_make_the_alarm_of_an_unreached_sensor_resettable(tmp_path, edit):
+    played = Played(tmp_path, slack(), gone=during(12, 70, (SLACK, SLACK + 1)), edits={14: edit})
+    assert played.resettable == {SLACK: False}
+
+
+def test_sound_gauges_that_an_outage_lists_can_be_reset_once_it_is_over(tmp_path):
+    played = Played(tmp_path, bridge(40), gone=during(5, 20, (2, HANGERS)), resets=[(29, 0), (29, 1)])
+    assert (played.changes("raised"), played.active) == ([(7, 0), (7, 1)], {})
+
+
+def test_a_gauge_that_flickers_at_the_threshold_stays_one_alarm_and_is_announced_once(tmp_path):
+    rows = bridge(200)
+    for start in range(5, 200, 20):
+        rows[start : start + 5, SLACK] = 6300
+    played = Played(tmp_path, rows)
+    assert [(each.round, each.change) for each in played.events] == [(7, "raised"), (19, "hidden")]
+    assert played.resettable == {SLACK: True}
+
+
+def test_damage_just_after_a_reset_raises_a_new_alarm_however_small_it_is(tmp_path):
+    rows = slack()
+    rows[15:, SLACK], rows[31:, SLACK] = 6050, 5700
+    played = Played(tmp_path, rows, resets=[(30, SLACK)])
+    assert played.changes("raised") == [(7, SLACK), (33, SLACK)]
+    assert played.active[SLACK].before.value == 6050
+
+
+def test_an_alarm_that_is_raised_again_is_announced_again(tmp_path):
+    rows = bridge(70)
+    rows[5:10, SLACK], rows[30:40, SLACK] = 5700, 9000
+    changes = [(each.round, each.change) for each in Played(tmp_path, rows).events]
+    assert changes == [(7, "raised"), (19, "hidden"), (32, "raised"), (49, "hidden")]
+
+
+@pytest.mark.parametrize("more", [{"watched_sensors": 0}, {"watched_sensors": 2, "pins": [0, 1]}], ids=str)
+def test_an_alarm_that_cannot_be_watched_can_be_reset_and_shows_how_old_its_value_is(tmp_path, more):
+    rows = bridge(40)
+    rows[5:15, SLACK] = 5000
+    alarm = Played(tmp_path, rows, **more).active[SLACK]
+    assert (alarm.resettable, alarm.latest[:2]) == (True, (5000, 14))
+
+
+def test_in_a_flood_every_alarm_gets_a_fresh_value_though_pins_have_neighbours(tmp_path):
+    rows = bridge(40)
+    rows[5:15] = 500 * np.arange(HANGERS + DECK)
+    active = Played(tmp_path, rows, pins=[22, 27], watched_sensors=8).active
+    assert {sensor: alarm.latest.value for sensor, alarm in active.items()} == dict(enumerate(rows[-1]))
+
+
+def test_on_a_running_cluster_a_slack_hanger_and_a_mended_one_both_await_a_reset_with_their_values(tmp_path):
+    rows, sensors = bridge(40), HANGERS + DECK
+    rows[5:, SLACK], rows[15:, SLACK], rows[5:15, 15] = 4000, 1550, 7000
+    links, channels = [(s, sensors) for s in range(sensors)], {"strain": {"k": 5, "threshold": 200}}
+    site = write_site(tmp_path / "site", rows, links, channels=channels)
+    events = list(oddspan.run(site.folder, tmp_path / "out", hosts=1).events())
+    assert [(each.change, each.reading.sensor, each.value) for each in events] == [
+        ("raised", "S8", 4000),
+        ("raised", "S15", 7000),
+        ("hidden", "S8", 1550),
+        ("hidden", "S15", rows[-1, 15]),
+    ]
+
+
+@pytest.mark.parametrize("threshold", ["0.2", "0.25"])
+def test_a_new_unit_is_no_growth_and_keeps_no_alarm_from_a_reset(tmp_path, threshold):
+    rows, toml = bridge(60, deck=0), {'"a"': '"b"', "n = 1": "n = 0.001", "= 200": f"= {threshold}"}
+    rows[5:40, SLACK] = 5000
+    played = Played(tmp_path, rows, edits={20: {"toml": toml}})
+    assert (played.changes("raised"), played.resettable) == ([(7, SLACK)], {SLACK: True})
+
+
+def test_the_flood_of_a_far_too_low_threshold_can_be_reset_once_that_is_put_right(tmp_path):
+    rows = bridge(80) + np.random.default_rng(0).integers(-40, 40, (80, HANGERS + DECK))
+    edits = {5: {"toml": {"threshold = 200": "threshold = 6"}}, 40: {"toml": {"= 6": "= 200"}}}
+    played = Played(tmp_path, rows, edits=edits)
+    assert len(played.active) > 40
+    assert all(played.resettable.values())
+    assert [rise for rise in played.changes("raised") if rise[0] >= 40] == []
+
+
+def test_the_work_of_a_flood_grows_with_its_outliers_and_not_with_their_square(tmp_path):
+    def calls(sensors):
+        site, count = small_site(tmp_path / str(sensors), sensors), itertools.count()
+        panel, decisions = Panel(), [decide(site, number, range(sensors)) for number in range(4)]
+        sys.setprofile(lambda *_: next(count))
+        try:
+            events = [event for each in decisions for event in panel.take_round(each, site)]
+        finally:
+            sys.setprofile(None)
+        assert len(events) == sensors
+        return next(count)
+
+    assert calls(800) < 5 * calls(200)
+
+
+@pytest.mark.parametrize("status", ["refused", "complete"])
+def test_a_round_under_an_older_revision_stops_no_alarm(tmp_path, status):
+    edits = {2: new_zeros(1, [0]), 3: new_zeros(2, [0]), 15: new_zeros(5, [SLACK])}
+    played = Played(tmp_path, slack(16), edits=edits, gone={15: [(SLACK, SLACK + 1)]})
+    first = played.site.lineage()[0]
+    for number in range(16, 19):
+        played.panel.take_round(decide(first, number, [3, SLACK], status=status), first)
+    assert {*played.active} == ({SLACK} if status == "refused" else {3, SLACK})
+
+
+@pytest.mark.parametrize("status", ["refused", "complete"])
+def test_a_round_under_an_older_revision_that_lacks_a_sensor_leaves_its_alarm_alone(tmp_path, status):
+    log, tracker = Log(first := small_site(tmp_path)), Tracker()
+    log.edit(**with_sensor("new"))
+    for number in range(3):
+        tracker.take(structs.replace(decide(log.site, number, [first.sensors]), revision=1), log.site)
+    for number in range(3, 20):
+        tracker.take(decide(first, number, [3], status=status), first)
+    alarmed = {alarm.sensor for alarm in tracker.active() if alarm.kind == "outlier"}
+    assert alarmed == ({first.sensors} if status == "refused" else {3, first.sensors})
+    assert tracker.resettable() == []
+
+
+def mass_revision(rows):
+    """Every sensor gets a new zero in round 10. Three have their letters at once, and the rest take turns."""
+    sensors = rows.shape[1]
+    zeros = with_cells("zero", **{f"S{sensor}": "5" for sensor in range(sensors)})
+    gone = {10 + turn: [(3, sensors - 2 * turn)] for turn in range(6)}
+    return {"edits": {10: {"sensors": zeros}}, "gone": gone}
+
+
+def test_the_few_that_have_their_letters_raise_no_alarm_for_looking_sparse(tmp_path):
+    rows = bridge(30)
+    assert Played(tmp_path / "letters", rows, **mass_revision(rows)).changes("raised") == []
+    assert len(Played(tmp_path / "outage", rows, gone=mass_revision(rows)["gone"]).changes("raised")) >= 3
+
+
+def test_damage_during_a_large_revision_alarms_once_the_letters_are_through_or_have_stopped(tmp_path):
+    rows = bridge(30)
+    rows[10:, 0] = 9000
+    assert Played(tmp_path / "through", rows, **mass_revision(rows)).changes("raised") == [(16, 0)]
+    stopped = mass_revision(rows) | {"gone": during(10, 30, (10, HANGERS + DECK))}
+    assert Played(tmp_path / "stopped", rows, **stopped).changes("raised") == [(13, 0)]
+
+
+def test_an_incomplete_round_that_heard_a_sensor_ends_its_absence(tmp_path):
+    site, tracker = small_site(tmp_path), Tracker()
+    tracker.take(decide(site, 0, unreached=[(4, 5)]), site)
+    (run,) = tracker.take(decide(site, 1, status="incomplete"), site).ended
+    assert run == ("unreached", 4, 5, 0, 0)
+
+
+def test_a_distance_that_absent_sensors_lengthen_hides_no_later_growth(tmp_path):
+    rows = bridge(60)
+    rows[5:, SLACK], rows[40:, SLACK] = 5400, 4300
+    edits, gone = (
+        {20: {"sensors": with_cells("zero", S0="5")}},
+        during(20, 25, (0, SLACK), (SLACK + 1, HANGERS)),
+    )
+    assert Played(tmp_path, rows, gone=gone, edits=edits).changes("raised") == [(7, SLACK), (42, SLACK)]
+
+
+def test_growth_in_the_round_of_the_sensors_own_new_zero_is_not_lost(tmp_path):
+    rows = bridge(40)
+    rows[5:, SLACK], rows[20:, SLACK] = 5400, 4000
+    edits = {20: {"sensors": with_cells("zero", S8="5")}}
+    assert Played(tmp_path, rows, edits=edits).changes("raised") == [(7, SLACK), (22, SLACK)]
+
+
+def test_rounds_may_skip_more_revisions_than_python_can_recurse(tmp_path):
+    site = small_site(tmp_path)
+    for number in range(1, 1200):
+        previous, site = site, copy(site)
+        site.previous, site.revision = previous, number
+    tracker = Tracker()
+    tracker.take(decide_exactly(site, 0, np.zeros(40)), site)
+    assert tracker.revision == 1199
+
+
+def test_a_rehearsal_has_a_verdict_for_each_channel_of_the_site(tmp_path, monkeypatch):
+    site, take, shapes = small_site(tmp_path), Tracker.take, []
+
+    def spy(tracker, decision, site):
+        shapes.append([[each.sensor for each in channel.threshold] for channel in decision.channels])
+        return take(tracker, decision, site)
+
+    monkeypatch.setattr(Tracker, "take", spy)
+    assert alarmed_sensors(site, np.array([5]), np.full((3, 1), 99, np.float32), 50) == [5]
+    assert shapes == [[[], [5]]] * 3
