@@ -15,7 +15,7 @@ from collections import deque
 import numpy as np
 from msgspec import msgpack, structs
 
-from harness.hangers import reset
+from harness.hangers import reset, with_doubts
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide_exactly
 from oddspan.alarms.events import Event
@@ -126,13 +126,8 @@ class DamagedSite:
             return refused(number, "no gateway", SENSORS, 1)
         row = self.rows[number] - site.zeros(np.arange(SENSORS))
         row[list(members(gone))] = np.nan
-        decision, missing = decide_exactly(site, number, row, gone), len(list(members(gone)))
+        decision = with_doubts(site, decide_exactly(site, number, row, gone), row)
         company = (abs(row - row[:, None]) < site.channels[0].threshold_steps).sum(axis=1) - 1
-        verdict, k = decision.channels[0], site.channels[0].k
-        listed = [
-            each._replace(certain=bool(company[each.sensor] + missing < k)) for each in verdict.threshold
-        ]
-        decision = structs.replace(decision, channels=[verdict._replace(threshold=listed)])
         named = [s for s in range(SENSORS) if company[s] < 2 * K or self.dice.random() < self.named]
         return as_watched(site, decision, row, {*watched, *named})
 
@@ -141,7 +136,7 @@ class DamagedSite:
             self.log.edit(**self.edits[number])
 
     def play(self):
-        """Yields what is wrong with its alarms. An operator who knows the truth now and then resets the sound.
+        """Yields what is wrong with its alarms. An operator who knows the truth resets the sound.
 
         `raised` then counts the alarms of damaged sensors.
         """

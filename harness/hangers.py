@@ -9,6 +9,7 @@ from oddspan.alarms.events import Deed
 from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.watched import wanted
+from oddspan.log.decision import members
 
 HANGERS, DECK, SLACK = 30, 20, 8
 
@@ -26,6 +27,15 @@ def new_zeros(zero, sensors):
     return {"sensors": with_cells("zero", **{f"S{sensor}": str(zero) for sensor in sensors})}
 
 
+def with_doubts(site, decision, row):
+    """An outlier is not certain if the unreached sensors could make up its k neighbours."""
+    gone, (verdict,), (channel,) = [*members(decision.unreached)], decision.channels, site.channels
+    company = (abs(np.delete(row, gone) - row[:, None]) < (channel.threshold_steps or 0)).sum(axis=1) - 1
+    sure = (company + len(gone) < channel.k).tolist()
+    listed = [each._replace(certain=sure[each.sensor]) for each in verdict.threshold]
+    return structs.replace(decision, channels=[verdict._replace(threshold=listed)])
+
+
 def reset(panel, site, *alarms):
     """Returns the events."""
     act, deed = Act(b"", alarms, "", "", reset=True), Deed(panel.tracker.rounds - 1, None, "", "", "reset")
@@ -34,7 +44,7 @@ def reset(panel, site, *alarms):
 
 
 class Played:
-    """`gone` and `edits` are by round, and `resets` are (round, sensor). `named` sensors' values are saved."""
+    """`gone` and `edits` are by round, and `resets` are (round, sensor). The `named` are watched."""
 
     def __init__(self, folder, rows, named=(), gone=None, edits=None, pins=(), resets=(), **alarms):
         sensors, channels = rows.shape[1], {"strain": {"unit": "a", "k": 5, "threshold": 200}}
@@ -49,6 +59,7 @@ class Played:
             site, tracker = log.site, self.panel.tracker
             row = np.rint(row - site.zeros(np.arange(sensors)) / site.channels[0].resolution)
             decision = decide_exactly(site, number, row, (gone or {}).get(number, ()))
+            decision = with_doubts(site, decision, row)
             decision = as_watched(site, decision, row, {*named, *wanted(site, tracker, pins).sensors})
             self.events += self.panel.take_round(structs.replace(decision, revision=site.revision), site)
             for sensor in (sensor for when, sensor in resets if when == number):

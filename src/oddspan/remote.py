@@ -1,11 +1,12 @@
 """What an operator saves at a running cluster."""
 
 import secrets
+from collections.abc import Iterable
 from typing import Final, TypeVar
 
 import msgspec
 
-from oddspan.api.models import Preview, Revision, Works
+from oddspan.api.models import MOST_RESET, Alarm, AlarmList, Preview, Revision, Works
 from oddspan.client import StationSource
 from oddspan.site.files import SiteFiles
 
@@ -38,6 +39,38 @@ class Remote(StationSource):
 
     def end_works(self, **ending: object) -> Works:
         return self._post("works/end", Works, **ending)
+
+    def resettable(self) -> AlarmList:
+        """All the alarms that can be reset. Give the list's `round` to `reset`."""
+        with self._reading() as client:
+
+            def page(after: str) -> AlarmList:
+                return self._page(client, "alarms", AlarmList, resettable=True, after=after, limit=_LISTED)
+
+            first = page("")
+            while first.alarms and (more := page(first.alarms[-1].id).alarms):
+                first.alarms.extend(more)
+        return first
+
+    def reset(
+        self,
+        alarms: Iterable[Alarm | str],
+        round: int | None,
+        *,
+        operator: str | None = None,
+        comment: str = "",
+    ) -> list[str]:
+        """Ends alarms that were seen in the list of that `round`. Each 10,000 are one action.
+
+        Returns the ids of those that stay active, as they have been listed since. If all do, it raises.
+        """
+        ids, left = [each if isinstance(each, str) else each.id for each in alarms], []
+        request = {"round": round, "partial": True, "operator": operator, "comment": comment}
+        for start in range(0, len(ids), MOST_RESET):
+            left += self._post(
+                "alarms/reset", AlarmList, alarms=ids[start : start + MOST_RESET], **request
+            ).not_reset
+        return left
 
     def _post(self, path: str, kind: type[T], **body: object) -> T:
         headers = {"Content-Type": "application/json", "Idempotency-Key": secrets.token_hex(16)}

@@ -186,16 +186,16 @@ def test_events_are_one_ordered_record_that_can_be_paged_and_selected(cluster):
         (1, 2, "raised", ALARM),
         (2, 2, "unshelved", ALARM),
         (3, 5, "raised", "outlier-6-5"),
-        (4, 12, "cleared", ALARM),
-        (5, 12, "raised", "unreached-12"),
+        (4, 12, "raised", "unreached-12"),
+        (5, 12, "hidden", ALARM),
     ]
     assert events == get(f"{cluster.urls[1]}/api/events", after=-1, limit=10**30)
     selections = [
         ({"after": 1, "limit": 2}, [2, 3]),
         ({"after": 5}, []),
         ({"before": 10**30, "limit": 2}, [4, 5]),
-        ({"sensor": "S25"}, [5]),
-        ({"alarm": ALARM, "after": 1}, [2, 4]),
+        ({"sensor": "S25"}, [4]),
+        ({"alarm": ALARM, "after": 1}, [2, 5]),
         ({"since": events[2]["time"], "until": events[3]["time"]}, [3]),
         ({"since": "2027-03-02T09:31:01+01:00"}, [3, 4, 5]),
         ({"until": "2027-03-02"}, []),

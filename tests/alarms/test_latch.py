@@ -219,7 +219,8 @@ def test_damage_during_a_large_revision_alarms_once_the_letters_are_through_or_h
 def test_an_incomplete_round_that_heard_a_sensor_ends_its_absence(tmp_path):
     site, tracker = small_site(tmp_path), Tracker()
     tracker.take(decide(site, 0, unreached=[(4, 5)]), site)
-    (run,) = tracker.take(decide(site, 1, status="incomplete"), site).ended
+    tracker.take(decide(site, 1, status="incomplete"), site)
+    (run,) = tracker.ended
     assert run == ("unreached", 4, 5, 0, 0)
 
 

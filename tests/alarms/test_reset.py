@@ -1,10 +1,13 @@
 """What an operator sees of a latched alarm, and when a reset is taken."""
 
 import pytest
+from typer.testing import CliRunner
 
+import oddspan
 from harness.sites import with_cells
 from harness.web.fake import served
 from harness.web.helpers import answered, http, small_site
+from oddspan.cli.main import app
 from oddspan.log.values import Value
 
 ALARM = "outlier-4-2"
@@ -124,3 +127,30 @@ def test_an_outlier_is_marked_uncertain_until_a_round_proves_it(cluster):
         ("raised", True),
         ("confirmed", False),
     ]
+
+
+def test_python_resets_what_it_has_seen_and_returns_what_was_listed_since(cluster, monkeypatch):
+    monkeypatch.setattr("oddspan.remote._LISTED", 2)
+    cluster.save(outliers=[4, 6, 8], times=3)
+    cluster.save(times=10)
+    station = oddspan.Remote(cluster.urls[0])
+    seen = station.resettable()
+    cluster.save(outliers=[4])
+    assert station.reset(seen.alarms, seen.round, comment="Inspected") == [ALARM]
+    assert alarm(cluster)["id"] == ALARM
+
+
+def test_the_command_shows_the_values_and_resets_only_what_is_named_and_confirmed(cluster):
+    def command(*arguments, answer=""):
+        result = CliRunner().invoke(app, ["reset", cluster.urls[0], *arguments], input=answer)
+        return result, [each["place"]["name"] for each in listed(cluster)["alarms"]]
+
+    cluster.save(outliers=[2, 4, 6, 8], times=3)
+    cluster.save(outliers=[8], values=[Value(4, 3000, 1)], times=10)
+    shown, active = command()
+    assert "S4: before not saved; raised at 402.6 (2027-03-02T08:31:00Z); latest 300 (" in shown.output
+    assert active == command("S4", answer="n")[1] == ["S2", "S4", "S6", "S8"]
+    refused, still = command("S4", "S8", "--yes")
+    assert ("no alarm of S8 can be reset" in str(refused.exception), still) == (True, active)
+    assert command("S4", answer="y")[1] == ["S2", "S6", "S8"]
+    assert command("--all", "--yes")[1] == ["S8"]

@@ -5,6 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from harness.web.helpers import http
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_station, hold, next_held, send_note, served
 
@@ -126,9 +127,36 @@ def test_acknowledge_all_leaves_out_an_alarm_that_rose_while_the_dialog_was_open
     assert len(cluster.actions) == 1
 
 
-def test_a_returned_alarm_shows_the_reading_that_raised_it(cluster, visit):
+def test_a_resettable_alarm_shows_the_reading_that_raised_it(cluster, visit):
     cluster.save(times=10)
     cluster.save(top={3: (1000, 12)})
     page = visit(cluster.urls[0])
     dashboard.expect_round(page, 13)
-    expect(alarms(page, "returned").first).to_contain_text(re.compile("S3.*Raised at 402.6 microstrain"))
+    expect(alarms(page, "new").first).to_contain_text(re.compile("S3.*Raised at 402.6 microstrain"))
+
+
+def test_a_shelving_does_not_replace_a_shelf_that_came_while_its_dialog_was_open(cluster, visit):
+    page = visit(cluster.urls[0])
+    page.get_by_role("button", name="Shelve S3").click()
+    colleague = {"alarms": ["outlier-3-2"], "seconds": 30 * 86_400, "comment": "A month"}
+    http.post(f"{cluster.urls[1]}/api/alarms/shelve", json=colleague).raise_for_status()
+    page.fill("#note-operator", "night shift")
+    page.click("#note-send")
+    expect(page.locator("#note-error")).to_contain_text("The alarm of S3 was shelved after you saw it")
+    expect(alarms(page, "shelved")).to_contain_text("A month")
+
+
+def test_an_unconfirmed_action_is_settled_once_the_outage_is_over(cluster, visit):
+    page = visit(cluster.urls[0])
+    expect(alarms(page, "new")).to_have_count(2)
+    cluster.saving = False
+    cluster.wake()
+    expect(page.locator("#banners")).not_to_be_empty()
+    send_note(page, "Acknowledge S3", "Seen")
+    expect(page.locator("#note-error")).to_contain_text("Not confirmed as saved")
+    page.click("#note-cancel")
+    expect(page.locator("#left-notes")).to_contain_text("Not confirmed as saved")
+    cluster.saving = True
+    cluster.wake()
+    expect(page.locator("#left-notes")).to_contain_text("Saved after the dialog was closed: Acknowledge S3.")
+    expect(alarms(page, "standing")).to_contain_text("Seen")

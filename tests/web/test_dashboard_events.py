@@ -9,6 +9,7 @@ from harness.sites import with_cells
 from harness.web.fake import decide
 from harness.web.helpers import get, http
 from oddspan.log.values import Value
+from oddspan.remote import Remote
 from tests.web import dashboard
 from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, figure, send_note, served
 
@@ -52,6 +53,7 @@ def test_a_shelf_stays_listed_after_its_alarm_has_cleared_and_can_be_ended(clust
     act(cluster, "acknowledge", "day shift", "Seen")
     act(cluster, "shelve", "day shift", "Painting", seconds=7 * 86_400)
     cluster.save(times=CLEAR_ROUNDS)
+    act(cluster, "reset", "day shift", "Painted")
     page = visit(cluster.urls[0])
     expect(alarms(page, "shelved")).to_contain_text(re.compile("S3.*Cleared.*Shelved until 2027-03-09"))
     cluster.save(outliers=[3], times=ALARM_ROUNDS)
@@ -127,7 +129,7 @@ def test_an_alarm_that_stands_though_it_is_no_outlier_says_why(cluster, visit):
     cluster.save(values=[Value(4, 5000, 1), Value(6, 5001, 1)], times=CLEAR_ROUNDS)
     page, log = visit(cluster.urls[0]), visit(f"{cluster.urls[0]}/#tab=log")
     for part in alarms(page, "new"), page.locator("#history"), log_column(log, "words").first:
-        expect(part).to_contain_text("Hidden: no longer an outlier, because it now reads like S6")
+        expect(part).to_contain_text("Can be reset: no longer listed as an outlier")
     expect(alarms(page, "new")).to_contain_text("Latest 500.0 microstrain")
     expect(alarms(page, "new")).not_to_contain_text("revision")
 
@@ -170,7 +172,8 @@ def test_the_log_tells_who_did_what_when_and_why_as_it_happens(cluster, visit):
     expect(page.locator("#list tbody tr")).to_have_text(
         [
             f"08:36:00S3Acknowledged by night shift: {'W' * 200}",
-            "08:36:00S3Cleared",
+            "08:36:00S3Can be reset: no longer listed as an outlier;"
+            " check it, and reset the alarm if it is sound",
             "08:32:00S3Its shelf ran out",
             "08:31:00S3Shelved until 2027-03-02 08:32:00 UTC by day shift: <b>Painting</b>",
             "08:31:00S3Raised at 100.0 microstrain, distance 5.0 (1.3 × d) Severity 1",
@@ -206,9 +209,11 @@ def test_the_log_is_filtered_by_date_and_by_sensor_and_its_link_keeps_the_filter
 
 
 def test_a_long_log_is_paged_without_a_gap_or_a_repeat(cluster, visit):
-    for _ in range(3):
+    for raised in 2, 15:
         cluster.save(outliers=range(SENSORS), times=ALARM_ROUNDS)
         cluster.save(times=CLEAR_ROUNDS)
+        if raised == 2:
+            Remote(cluster.urls[0]).reset([f"outlier-{sensor}-2" for sensor in range(SENSORS)], None)
     page, rows = visit(f"{cluster.urls[0]}/#tab=log"), []
     for size in 100, 100, 40:
         expect(log_column(page, "time")).to_have_count(size)

@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
-from harness.sites import edit_site, with_cells
+from harness.sites import edit_site
 from harness.web.helpers import with_sensor, without
 from oddspan.remote import Remote
 from oddspan.site.load import load_site
@@ -36,7 +36,7 @@ def test_an_open_page_follows_a_revision_and_shows_old_rounds_as_they_were(clust
 
 
 def test_an_alarm_that_a_revision_ended_says_so_in_the_list_and_the_log(cluster, visit):
-    cluster.save(outliers=[3], times=ALARM_ROUNDS)
+    cluster.save(unreached=[(3, 4)], times=10)
     cluster.edit(**without("S3"))
     cluster.save()
     page = visit(f"{cluster.urls[0]}/#sensor=S3")
@@ -48,14 +48,15 @@ def test_an_alarm_that_a_revision_ended_says_so_in_the_list_and_the_log(cluster,
 
 
 def test_a_revision_names_its_author_and_the_alarms_that_it_ended(cluster, visit, tmp_path):
-    cluster.save(outliers=[3], times=ALARM_ROUNDS)
-    edited = edit_site(cluster.site.folder, tmp_path / "edited", sensors=with_cells("zero", S3="400"))
+    cluster.save(outliers=[4], unreached=[(3, 4)], times=10)
+    edited = edit_site(cluster.site.folder, tmp_path / "edited", **without("S3", "S4"))
     Remote(cluster.urls[0]).revise(load_site(edited, need_readings=False).files, 0, "", "Ana")
     cluster.save()
     newest = visit(f"{cluster.urls[0]}/#tab=revisions").locator("#list .group").first
     expect(newest).to_contain_text("Saved by Ana")
     cluster.save(times=10)
-    expect(newest).to_contain_text("It ended 1 alarm: S3")
+    expect(newest).to_contain_text("It ended 1 alarm: ")
+    expect(newest).to_contain_text("unreached")
 
 
 def test_the_revisions_are_listed_as_they_are_saved_and_take_effect(cluster, visit):

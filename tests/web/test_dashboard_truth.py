@@ -9,8 +9,8 @@ from playwright.sync_api import expect
 
 from harness.web.fake import START
 from harness.web.helpers import eventually, http, with_sensor, without
-from oddspan.alarms.outliers import STARVED_ROUNDS
 from oddspan.log.values import Value
+from oddspan.mesh.battery import LOW_PARTS
 from oddspan.web import service
 from tests.web import dashboard
 from tests.web.dashboard import alarms, expect_round, report_health, send_note
@@ -25,30 +25,8 @@ def test_a_hidden_alarm_is_not_said_to_be_about_to_clear(cluster, visit):
     cluster.save(outliers={4: (4000, 100)}, times=3)
     cluster.save(values=[Value(4, 5000, 1), Value(6, 5001, 1)], times=12)
     why = visit(f"{cluster.urls[0]}/#sensor=S4").locator("#why")
-    expect(why).to_contain_text(re.compile("Its alarm stands.*S6"))
+    expect(why).to_contain_text(re.compile("Its alarm stands.*reset the alarm"))
     expect(why).not_to_contain_text("clears")
-
-
-def test_a_hidden_alarm_can_be_reset_and_an_outlier_cannot(cluster, visit):
-    cluster.save(outliers={4: (4000, 100)}, times=3)
-    hidden = {"outliers": [30], "values": [Value(4, 5000, 1), Value(6, 5001, 1)], "times": 12}
-    cluster.save(**hidden)
-    page = visit(cluster.urls[0])
-    send_note(page, "Reset S4", "Inspected")
-    expect(alarms(page, "standing")).to_contain_text("Reset by day shift: Inspected")
-    expect(page.get_by_role("button", name="Reset S30")).to_have_count(0)
-    cluster.save(**hidden)
-    expect(alarms(page, "standing")).to_have_count(0)
-
-
-def test_an_alarm_that_awaits_its_value_offers_no_reset_and_its_refusal_says_why(cluster, visit):
-    cluster.save(outliers={4: (4000, 100)}, values=[Value(6, 5001, 1)], times=3)
-    cluster.save(values=[Value(6, 5001, 1)], times=STARVED_ROUNDS + 1)
-    page = visit(cluster.urls[0])
-    expect(alarms(page, "new")).to_contain_text("no room to fetch its value")
-    expect(page.get_by_role("button", name="Reset S4")).to_have_count(0)
-    refusal = http.post(f"{cluster.urls[0]}/api/alarms/reset", json={"alarms": ["outlier-4-2"]})
-    assert (refusal.status_code, "awaits its value" in refusal.text) == (409, True)
 
 
 def test_an_incomplete_round_does_not_say_that_nothing_is_flagged(cluster, visit):
@@ -142,11 +120,12 @@ def test_a_shelf_says_how_far_it_reaches_and_a_colleagues_newer_one_is_spared(cl
 
 def test_a_revision_counts_and_names_the_alarms_that_it_ended(cluster, visit, monkeypatch):
     monkeypatch.setattr("oddspan.api.revisions.SHOWN_ENDINGS", 2)
-    cluster.save(outliers=[1, 2, 3], times=3)
+    for sensor in 1, 2, 3:
+        cluster.save(charges=[(sensor, LOW_PARTS)])
     cluster.edit(**without("S1", "S2", "S3"))
     cluster.save()
     page = visit(f"{cluster.urls[0]}/#tab=revisions")
-    expect(page.locator("#list")).to_contain_text("It ended 3 alarms: S1, S2 and more")
+    expect(page.locator("#list")).to_contain_text(re.compile("It ended 3 alarms: .*low.*low.* and more"))
 
 
 def test_spans_and_durations_go_by_the_time_of_hourly_records(tmp_path, visit):

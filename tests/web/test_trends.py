@@ -115,7 +115,7 @@ def test_pins_and_alarms_decide_whom_every_station_wants_watched(cluster):
     cluster.stop(1)
     cluster.start(1)
     cluster.save(times=10)
-    assert whys(answered(f"{cluster.urls[1]}/api/watched"))["S20"] == "alarm"
+    assert whys(get(f"{cluster.urls[1]}/api/watched"))["S20"] == "alarm"
     http.post(f"{cluster.urls[0]}/api/alarms/reset", json={"alarms": ["outlier-20-2"]}).raise_for_status()
     assert pin(cluster, "S1", 1, pinned=False).json() == []
     eventually(lambda: not any(backend.wanted.sensors for backend in cluster.backends))

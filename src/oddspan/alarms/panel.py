@@ -39,7 +39,7 @@ class Panel(Struct, omit_defaults=True):
     """Those that judging has changed without an event of their own. Whoever files them empties this."""
 
     def apply(self, event: Event) -> list[Alarm]:
-        """Returns the alarms that the event changes."""
+        """Returns the alarms that the event changes, its own first."""
         alarm = event.alarm
         if alarm.shelf is None and event.change == "unshelved":
             self.shelves.pop(alarm.tag, None)
@@ -164,7 +164,7 @@ class Panel(Struct, omit_defaults=True):
 
     def _record(self, change: ChangeKind, alarm: Alarm, act: int | None = None) -> Event:
         event = Event(change, self._round, self.tracker.revision, self.now(alarm), act)
-        self.apply(event)
+        self.quiet += self.apply(event)[1:]
         return event
 
     def _raise(self, rise: Rise) -> Event:

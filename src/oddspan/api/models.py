@@ -455,7 +455,7 @@ class AlarmList:
     """The alarms after `round` and `notes` notes: new, standing, shelved, returned; the newest first.
 
     `counts` gives the number in each of these states, however many are listed. `resettable` counts
-    those that can be reset.
+    those that can be reset. The answer to a `partial` reset names those that it has left in `not_reset`.
     """
 
     round: int | None
@@ -463,6 +463,7 @@ class AlarmList:
     counts: dict[str, int]
     alarms: list[Alarm]
     resettable: int = 0
+    not_reset: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

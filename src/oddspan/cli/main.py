@@ -9,7 +9,7 @@ from typing import Annotated, Final
 
 import typer
 
-from oddspan.cli import client, cluster, host, operate, sites, store
+from oddspan.cli import alarms, client, cluster, host, operate, sites, store
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
 from oddspan.launch import lifeline
@@ -18,7 +18,13 @@ COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Play a site": [cluster.demo, cluster.run, cluster.up],
     "Prepare a site": [sites.new, sites.check, sites.tune, sites.import_toa5],
     "Read results": [client.watch, client.export, client.report],
-    "Change a running site": [operate.revise, operate.plan_works, operate.works, operate.end_works],
+    "Change a running site": [
+        operate.revise,
+        operate.plan_works,
+        operate.works,
+        operate.end_works,
+        alarms.reset,
+    ],
     "Several machines": [cluster.keys, cluster.init, cluster.station, host.host],
     "Look after a store": [store.verify, store.backup, store.replace_station],
 }

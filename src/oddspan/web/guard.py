@@ -21,7 +21,7 @@ from oddspan.net.outbound import is_loopback
 READING = ("GET", "HEAD")
 MAX_BODY_BYTES = 64 * 1024
 LARGER_BODIES = {
-    "/api/alarms/reset": 2**19,
+    "/api/alarms/reset": 2**20,
     "/api/works": 2**20,
     "/api/revisions": 32 * 2**20,
     "/api/revisions/preview": 32 * 2**20,

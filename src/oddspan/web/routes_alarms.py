@@ -149,13 +149,15 @@ async def _list(
     limit: int,
     after: str | None = None,
     resettable: bool | None = None,
+    to_reset: tuple[str, ...] = (),
 ) -> Response:
     def listing(index: AlarmIndex) -> Response:
         listed = [
             station.views.alarm(episode) for episode in index.listed(state, offset, limit, after, resettable)
         ]
         ready = len(index.tracker.resettable())
-        return answer(AlarmList(_last_round(index), index.settled.notes, index.counts(), listed, ready))
+        left = [name for name in to_reset if (alarm := index.alarm(name)) and alarm.cleared is None]
+        return answer(AlarmList(_last_round(index), index.settled.notes, index.counts(), listed, ready, left))
 
     return await station.ask(listing)
 
@@ -173,7 +175,7 @@ async def _act(station: Service, request: Acknowledgement, lasts_ms: int | None,
         seen_notes=request.notes if isinstance(request, Shelving) else None,
     )
     await save_once(station, act, lambda: _require_alarms(station, act.alarms))
-    return await _list(station, None, 0, LISTED)
+    return await _list(station, None, 0, LISTED, to_reset=alarms if act.partial else ())
 
 
 async def _require_alarms(station: Service, alarms: tuple[str, ...]) -> None:

@@ -2,8 +2,9 @@
 
 import { roundLink, sensorLink } from "./address.js";
 import { h, note, pages, section, symbol } from "./dom.js";
-import { along, count, duration, measure, moment, plural, secondsBetween } from "./format.js";
-import { ABSENCES, alarmTitle, doubtTag, isHidden, outlierWords, reasonWords, remarks, severityTag } from "./wording.js";
+import { along, count, duration, moment, plural, secondsBetween } from "./format.js";
+import { sampleWords } from "./review.js";
+import { ABSENCES, alarmTitle, doubtTag, limitWords, outlierWords, reasonWords, remarks, severityTag } from "./wording.js";
 
 // For each state: its heading, what that means, and what can be done.
 const GROUPS = {
@@ -37,12 +38,19 @@ function latest({ place }, newest) {
   return null;
 }
 
+function aboutSample(label, alarm, newest) {
+  const which = label.toLowerCase();
+  const sample = alarm.values?.[which];
+  const key = `${which} ${alarm.id}`;
+  return sample && [`${label} `, sampleWords(alarm, which), " · ", ago(sample.round, sample.time, newest, key)];
+}
+
 function aboutOutlier(alarm, { newest }) {
   const { id, escalated } = alarm;
   const now = alarm.cleared === null && latest(alarm, newest);
   return [
     sensorTitle(alarm, alarm.place),
-    now ? `Latest ${outlierWords(now)}` : isHidden(alarm) && alarm.value !== null && `Latest ${measure(alarm.value, alarm.value_settings)}`,
+    now ? `Latest ${outlierWords(now)}` : alarm.cleared === null && aboutSample("Latest", alarm, newest),
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
     escalated && [
       h("strong", null, "Raised again"),
@@ -50,6 +58,26 @@ function aboutOutlier(alarm, { newest }) {
       ago(escalated.round, escalated.time, newest, id),
     ],
     [`Raised at ${outlierWords(alarm)} · `, ago(alarm.raised_round, alarm.raised, newest, id)],
+    aboutSample("Before", alarm, newest),
+  ];
+}
+
+function namedSensors({ id, sensors }) {
+  const names = sensors.names.slice(0, MOST_NAMES);
+  const more = sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`;
+  return [names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]), more, names.length > 0 && " · "];
+}
+
+function aboutLimit(alarm, { newest }) {
+  const { id, beyond } = alarm;
+  const again = beyond.round > alarm.raised_round;
+  const latest = alarm.cleared === null && aboutSample("Latest", alarm, newest);
+  return [
+    h("strong", null, alarmTitle(alarm)),
+    [namedSensors(alarm), "Raised ", ago(alarm.raised_round, alarm.raised, newest, id)],
+    [again && [h("strong", null, "Raised again"), " ", ago(beyond.round, beyond.time, newest, id), ": "], limitWords(alarm)],
+    latest && beyond.furthest && [`${beyond.furthest.sensor}: `, latest],
+    alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
   ];
 }
 
@@ -61,14 +89,10 @@ function aboutAbsence(alarm, { newest }) {
   const over = kind === "low_battery" ? "with a new battery" : `back after being ${ABSENCES[kind]}`;
   const title = still === 0 && !alarm.ended_by_revision ? `${all} ${over}` : `${some}${all} ${ABSENCES[kind]}`;
   const waiting = still === 0 && alarm.cleared === null && " · clears if they stay";
-  const names = sensors.names.slice(0, MOST_NAMES);
-  const more = sensors.count > names.length && ` and ${count(sensors.count - names.length)} more`;
   return [
     h("strong", null, title),
     [
-      names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]),
-      more,
-      names.length > 0 && " · ",
+      namedSensors(alarm),
       "Raised ",
       ago(alarm.raised_round, alarm.raised, newest, id),
       alarm.cleared !== null && [" · cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
@@ -76,6 +100,8 @@ function aboutAbsence(alarm, { newest }) {
     ],
   ];
 }
+
+const ABOUT = { outlier: aboutOutlier, limit: aboutLimit };
 
 const lines = (alarm, title, facts) => [
   h("div", null, title, " ", severityTag(alarm), doubtTag(alarm)),
@@ -85,7 +111,7 @@ const lines = (alarm, title, facts) => [
 const listWith = (state, { alarms, shelves }) => (state === "shelved" && shelves) || alarms;
 
 function item(alarm, context) {
-  const [title, ...facts] = (alarm.kind === "outlier" ? aboutOutlier : aboutAbsence)(alarm, context);
+  const [title, ...facts] = (ABOUT[alarm.kind] ?? aboutAbsence)(alarm, context);
   const button = (verb) =>
     h(
       "button",
@@ -148,7 +174,7 @@ function unsavedGroup({ roster, unsaved, changed }) {
       "li",
       null,
       symbol(shelved ? "shelved" : "new"),
-      h("div", null, lines(change, title, [raised, `Pending round ${round}, ${moment(time)}`])),
+      h("div", null, lines(change, title, [raised, change.beyond && limitWords(change), `Pending round ${round}, ${moment(time)}`])),
     );
   };
   const [shown, turner] = pages("unsaved alarms", worstFirst(unsaved.toReversed()), changed);
@@ -169,10 +195,17 @@ export function unsavedNews(alarms, unsaved) {
   ).size;
 }
 
+function resetting({ alarms, act }) {
+  const review = { "data-key": "review", onclick: () => act("reset") };
+  const words = `${plural(alarms.resettable, "alarm")} can be reset.`;
+  return h("div", { class: "actions" }, note(words), h("button", review, "Review and reset"));
+}
+
 export function alarmList(context) {
   return [
     context.held && note("These are the alarms of now, not of the round shown."),
     context.unsaved.length > 0 && unsavedGroup(context),
+    context.alarms?.resettable > 0 && resetting(context),
     context.alarms
       ? Object.keys(GROUPS).map((state) => group(state, context))
       : note("The alarms have not been loaded yet."),

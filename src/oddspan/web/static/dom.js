@@ -67,7 +67,8 @@ export function pages(name, items, changed) {
       if (!beyond) pageOf.set(name, to);
       changed();
     };
-    return h("button", { "data-key": `${words} ${name}`, "aria-disabled": String(beyond), onclick }, words);
+    const attributes = { type: "button", "data-key": `${words} ${name}`, "aria-disabled": String(beyond) };
+    return h("button", { ...attributes, onclick }, words);
   };
   const range = `${count(page * PAGE_ROWS + 1)}–${count(page * PAGE_ROWS + shown.length)} of ${count(items.length)}`;
   return [

@@ -13,6 +13,7 @@ const KINDS = {
 };
 const ALARMS = {
   outlier: "Outlier alarm",
+  limit: "Limit alarm",
   unreached: "Unreached alarm",
   no_reading: "No-reading alarm",
   low_battery: "Low-battery alarm",

@@ -5,7 +5,7 @@ import { byId, h, note, row, section, table } from "./dom.js";
 import { matchList } from "./find.js";
 import { clock, day, moment, sentence } from "./format.js";
 import { holds } from "./roster.js";
-import { actionWords, alarmTitle, doubtTag, outlierWords, severityTag } from "./wording.js";
+import { actionWords, alarmTitle, doubtTag, limitWords, outlierWords, severityTag } from "./wording.js";
 import { worksDuring } from "./works.js";
 
 const PAGE_EVENTS = 100;
@@ -35,7 +35,8 @@ const worksPeriod = ({ start, end }) =>
 function happened(event) {
   if (event.works) return [actionWords(event.action), note(worksPeriod(event.works))];
   if (event.change === "confirmed") return "Confirmed: it is an outlier whatever the unreached sensors read";
-  if (event.change === "hidden") return `Hidden: ${event.reason}`;
+  if (event.change === "hidden") return `Can be reset: ${event.reason}`;
+  if (event.change === "merged") return `Merged: ${event.reason}`;
   if (event.action) return actionWords(event.action);
   if (event.change === "cleared") return event.reason ? `Cleared: ${event.reason}` : "Cleared";
   if (event.change === "unshelved") return "Its shelf ran out";
@@ -43,6 +44,7 @@ function happened(event) {
     event.escalated ? "Raised again" : "Raised",
     event.shelved && " while shelved",
     event.reading && ` at ${outlierWords(event)}`,
+    event.beyond && ` with ${limitWords(event)}`,
     " ",
     severityTag(event),
     doubtTag(event),

@@ -155,6 +155,7 @@ function wantUnsaved(status) {
 function renderSite(site, chosen, stale) {
   const { round, sensor } = chosen;
   const { status } = stations;
+  notes.follow(status);
   // A hidden tab has no stream, so versions come from the status as well.
   const saved = Math.max(status?.last_saved ?? -1, stream.newest?.round ?? -1);
   const version = `${saved} ${status?.notes} ${notes.saved}`;

@@ -1,10 +1,11 @@
 // The dialog in which an operator acknowledges, shelves or resets alarms, pins a sensor, or plans works.
 //
 // A note that has been sent cannot be called back. If the dialog is closed before the stations confirm it, a
-// banner follows it to its end.
+// banner follows it to its end, and it is sent again when an outage is over.
 
 import { banner, byId, fill, h, refocus } from "./dom.js";
 import { plural, sentence } from "./format.js";
+import { Review } from "./review.js";
 import { isFinal, Refusal } from "./stations.js";
 import { alarmTitle } from "./wording.js";
 import { planning } from "./works.js";
@@ -16,9 +17,9 @@ const ofAlarms = (alarms, { round }) => [
   alarms.length === 1 ? alarmTitle(alarms[0]) : plural(alarms.length, "alarm"),
   { alarms: alarms.map(({ id }) => id), round },
 ];
-const ofShelves = (alarms, { notes }) => {
-  const [words, fields] = ofAlarms(alarms, {});
-  return [words, { ...fields, notes, seconds: 0 }];
+const ofShelves = (alarms, seen) => {
+  const [words, fields] = ofAlarms(alarms, seen);
+  return [words, { ...fields, notes: seen.notes }];
 };
 const ofWorks = (id) => [`works ${id}`, { id }];
 const ofSensor = (pinned) => (name) => [name, { name, pinned }];
@@ -27,7 +28,7 @@ const VERBS = {
   acknowledge: {
     word: "Acknowledge",
     effect:
-      "An acknowledged alarm stands until its cause clears, or gets much worse. Everyone sees your name and comment.",
+      "An acknowledged alarm stands until it ends, or gets much worse. Everyone sees your name and comment.",
     path: "/api/alarms/acknowledge",
   },
   shelve: {
@@ -35,19 +36,22 @@ const VERBS = {
     effect:
       "A shelved alarm is set aside for everyone, and comes back by itself when the time is up. An outlier’s shelf holds every outlier alarm of its sensor: also one that is active now, and any that is raised meanwhile.",
     path: "/api/alarms/shelve",
+    of: ofShelves,
     typed: () => ({ seconds: Number(byId("note-seconds").value) }),
   },
   unshelve: {
     word: "Unshelve",
     effect: "The alarm comes back now, with any others that the same shelf holds.",
     path: "/api/alarms/shelve",
-    of: ofShelves,
+    of: (alarms, { notes }) => ofShelves(alarms, { notes }),
+    typed: () => ({ seconds: 0 }),
   },
   reset: {
     word: "Reset",
     effect:
-      "You vouch that this sensor’s present value is right. That acknowledges its alarm, which then clears if the value stays.",
+      "A reset ends an alarm: you vouch that its sensor is sound. Damage also stops being an outlier when others come to read like it, so check that the latest value is where the sensor belongs. Times are in UTC.",
     path: "/api/alarms/reset",
+    of: (alarms) => [alarms ? alarmTitle(alarms[0]) : "alarms", {}],
   },
   pin: {
     word: "Pin",
@@ -107,6 +111,7 @@ export class Notes {
   #subject;
   /** Notes that were sent, and whose dialog was closed without a confirmation. */
   #left = new Set();
+  #wasSaving = true;
 
   constructor(stations, changed) {
     this.#stations = stations;
@@ -128,6 +133,8 @@ export class Notes {
     const opener = [activeElement.closest("#trend-pin") ?? byId("list"), activeElement.dataset.key];
     this.#subject = { ...VERBS[verb], title, opener, fields };
     byId("note-form").reset();
+    byId("note-review").hidden = verb !== "reset";
+    if (verb === "reset") this.#subject.review = new Review(this.#stations, ...about);
     byId("note-title").textContent = title;
     byId("note-effect").textContent = effect;
     byId("note-period").hidden = verb !== "shelve";
@@ -140,11 +147,23 @@ export class Notes {
     byId(verb === "plan" ? "works-sensors" : signing).focus();
   }
 
+  /** Call this with each status. Its key makes a note safe to repeat, and the answer settles what became of it. */
+  follow(status) {
+    const isSaving = Boolean(status?.saving && status.serving);
+    const isBack = isSaving && !this.#wasSaving;
+    this.#wasSaving = isSaving;
+    for (const note of this.#left) if (isBack && note.state === "unconfirmed") this.#send(note);
+  }
+
   #submit() {
-    const { path, title, fields, typed, withdraw, sent } = this.#subject;
+    const { path, title, fields, typed, review, withdraw, sent } = this.#subject;
+    if (review?.fields.alarms.length === 0) {
+      byId("note-error").textContent = "Choose at least one alarm.";
+      return;
+    }
     const [operator, comment] = [byId("note-operator").value.trim(), byId("note-comment").value.trim()];
     localStorage.setItem(OPERATOR_KEY, operator);
-    const body = JSON.stringify({ ...fields, ...typed?.(), operator, comment });
+    const body = JSON.stringify({ ...fields, ...typed?.(), ...review?.fields, operator, comment });
     // The same words are the same action. Under the old key, new ones could be taken for a repeat and lost.
     if (sent?.body !== body) {
       const note = { path, title, body, key: newKey(), inDoubt: sent?.inDoubt, corrects: [] };
@@ -159,7 +178,8 @@ export class Notes {
   async #save(note) {
     const ask = (path, post, expected) =>
       this.#stations.ask(path, post).catch((failure) => (expected(failure) ? null : Promise.reject(failure)));
-    if (await ask(note.path, note, (failure) => note.corrects.length > 0 && keyIsTaken(failure))) return;
+    const answer = await ask(note.path, note, (failure) => note.corrects.length > 0 && keyIsTaken(failure));
+    if (answer) return answer;
     for (const body of note.corrects) {
       const saved = await ask(note.path, { key: note.key, body }, isFinal);
       if (!saved) continue;
@@ -167,14 +187,15 @@ export class Notes {
       const post = { key: newKey(), body: JSON.stringify({ ...fields, operator: note.operator }) };
       await ask(path, post, ({ status }) => status === 409);
     }
-    await this.#stations.ask(note.path, Object.assign(note, { key: newKey(), corrects: [] }));
+    return this.#stations.ask(note.path, Object.assign(note, { key: newKey(), corrects: [] }));
   }
 
   async #send(note) {
     note.state = "saving";
     this.#show();
     try {
-      await this.#save(note);
+      note.notReset = (await this.#save(note)).not_reset?.length;
+      if (note.notReset) this.#left.add(note);
       note.state = "saved";
       this.saved++;
       if (this.#subject?.sent === note) byId("note-dialog").close();
@@ -187,7 +208,8 @@ export class Notes {
   }
 
   #closed() {
-    const { sent, opener } = this.#subject;
+    const { sent, opener, review } = this.#subject;
+    review?.close();
     this.#subject = undefined;
     if (sent && sent.state !== "saved" && (sent.state !== "refused" || sent.inDoubt)) this.#left.add(sent);
     this.#show();
@@ -218,6 +240,10 @@ export class Notes {
       this.#show();
     });
     if (note.state === "saving") return banner("warning", "Still saving:", `${note.title}.`);
+    if (note.notReset) {
+      const words = `${plural(note.notReset, "alarm")} could no longer be reset, and stayed active. The others have ended.`;
+      return banner("warning", "Partly reset:", words, dismiss);
+    }
     if (note.state === "saved")
       return banner("plain", "Saved after the dialog was closed:", `${note.title}.`, dismiss);
     const again = note.state === "unconfirmed" && button("Send again", () => this.#send(note));

@@ -5,7 +5,6 @@ import { measure, nearest, reading, where } from "./format.js";
 import { showHistogram } from "./histogram.js";
 import { holds } from "./roster.js";
 import { MARK_NAMES, needsDistances } from "./scene.js";
-import { isHidden } from "./wording.js";
 
 function flagged(flag) {
   const { channel, distance } = flag;
@@ -58,9 +57,9 @@ function unflagged(scene, place, verdict) {
 
 /** Not being flagged does not clear an alarm: damage can look ordinary beside other damage. */
 const standing = (alarm) =>
-  isHidden(alarm)
+  alarm.resettable
     ? [" ", h("strong", null, "Its alarm stands"), `: ${alarm.reason}.`]
-    : " Its alarm stands until enough rounds in a row have shown its value to be back.";
+    : " Its alarm stands until someone resets it, which is possible once enough rounds in a row have not listed it.";
 
 /** `place` has its `channel`. Without a place, `instead` says why there is none. `alarm` is its active one. */
 export function showWhy(scene, place, instead, alarm) {

@@ -9,8 +9,10 @@ export const ABSENCES = {
   low_battery: "with a low battery",
 };
 
-export function alarmTitle({ kind, sensors, works, raised_for: raisedFor }) {
+export function alarmTitle({ kind, channel, sensors, works, raised_for: raisedFor }) {
   if (kind === "outlier") return sensors.names[0];
+  if (kind === "limit")
+    return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} beyond a limit of ${channel}`;
   if (works) return `Works ${works.id}: ${plural(sensors.count, "sensor")}`;
   if (sensors.count === 0) return `${plural(raisedFor, "sensor")} back after being ${ABSENCES[kind]}`;
   return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} ${ABSENCES[kind]}`;
@@ -20,7 +22,7 @@ export function severityTag({ kind, severity }) {
   const scale =
     kind === "outlier"
       ? "1 at the threshold, and 1 more for each doubling"
-      : "1 more for each tenfold of sensors";
+      : `1 more for each tenfold of sensors${kind === "limit" ? ", and more beyond the wider limits" : ""}`;
   return h("span", { class: "severity", title: scale }, `Severity ${severity}`);
 }
 
@@ -32,18 +34,27 @@ export function outlierWords({ reading: { value, distance }, settings: channel }
 }
 
 const DOUBT = "Other sensors are unreached, so it may only lack its twins";
+const LATE = "Verdicts that were saved too late for a round’s number raised it";
 
-export const doubtTag = ({ uncertain }) =>
-  uncertain && [" ", h("span", { class: "severity doubt", title: DOUBT }, "Uncertain")];
+const tag = (title, word) => [" ", h("span", { class: "severity doubt", title }, word)];
 
-/** It stands though it is no outlier. */
-export const isHidden = ({ kind, reason, cleared }) => kind === "outlier" && Boolean(reason) && !cleared;
+export const doubtTag = ({ uncertain, late }) => [uncertain && tag(DOUBT, "Uncertain"), late && tag(LATE, "Late")];
 
-/** Why it ended as it did, or why it stands though it is no outlier. */
+/** How many sensors were beyond each limit when the alarm was last raised, and the furthest. */
+export function limitWords({ beyond: { sensors, furthest }, settings }) {
+  const beyond = ([name, many]) => {
+    const limit = name in settings.limits ? ` (${measure(settings.limits[name], settings)})` : "";
+    return `${plural(many, "sensor")} ${name.startsWith("low") ? "below" : "above"} ${name}${limit}`;
+  };
+  const worst = furthest ? `; furthest ${furthest.sensor} at ${measure(furthest.value, settings)}` : "";
+  return Object.entries(sensors).map(beyond).join(", ") + worst;
+}
+
+/** Why it ended as it did, or why it can be reset. */
 export function reasonWords(alarm) {
   const { reason, ended_by_revision: revision } = alarm;
   if (revision !== null) return [h("strong", null, "Ended through a revision"), `: ${reason}`];
-  return isHidden(alarm) && [h("strong", null, "Hidden"), `: ${reason}`];
+  return alarm.resettable && [h("strong", null, "Can be reset"), `: ${reason}`];
 }
 
 const ACTIONS = {

@@ -1,0 +1,81 @@
+"""The command that ends latched alarms."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from oddspan.cli.client import Token
+from oddspan.cli.operate import Comment, Operator, Station
+from oddspan.cli.text import printable
+from oddspan.errors import UserError
+
+if TYPE_CHECKING:
+    from oddspan.api.models import Alarm, Sample
+
+
+def reset(
+    url: Station,
+    names: Annotated[
+        list[str] | None, typer.Argument(metavar="[NAME]...", help="Outliers' sensors, or alarms' ids.")
+    ] = None,
+    every: Annotated[bool, typer.Option("--all", help="Every alarm that can be reset.")] = False,
+    operator: Operator = None,
+    comment: Comment = "",
+    yes: Annotated[bool, typer.Option("--yes", help="Reset without asking.")] = False,
+    token: Token = None,
+) -> None:
+    """Show the alarms that can be reset, with their values, and end those that you name."""
+    from oddspan.remote import Remote
+
+    if names and every:
+        raise UserError("give either names or --all")
+    station = Remote(url, token)
+    seen = station.resettable()
+    alarms = _named(seen.alarms, names) if names else seen.alarms
+    if not alarms:
+        return print("No alarm can be reset.")
+    for alarm in alarms:
+        print(printable(_line(alarm)))
+    if not (names or every):
+        return print("Nothing was reset. Name the sensors that are sound, or give --all.")
+    if not yes:
+        typer.confirm(f"End {len(alarms):,} of the alarms, as shown above?", abort=True)
+    left = set(station.reset(alarms, seen.round, operator=operator, comment=comment))
+    print(f"Reset {len(alarms) - len(left):,} of {len(alarms):,}.")
+    if left:
+        titles = ", ".join(_title(alarm) for alarm in alarms if alarm.id in left)
+        raise UserError(f"these were listed again meanwhile, and stay active: {titles}")
+
+
+def _named(alarms: list["Alarm"], names: list[str]) -> list["Alarm"]:
+    known = {name: alarm for alarm in alarms for name in (_title(alarm), alarm.id)}
+    if unknown := [name for name in names if name not in known]:
+        raise UserError(
+            f"no alarm of {', '.join(unknown)} can be reset now; without names, this lists all that can"
+        )
+    return list({known[name].id: known[name] for name in names}.values())
+
+
+def _title(alarm: "Alarm") -> str:
+    return alarm.place.name if alarm.place else alarm.id
+
+
+def _line(alarm: "Alarm") -> str:
+    title, values = _title(alarm), alarm.values
+    if alarm.beyond and alarm.beyond.furthest:
+        title += f" ({alarm.beyond.furthest.sensor}, of {alarm.sensors.count:,} in {alarm.channel})"
+    if values is None:
+        return title
+
+    def words(sample: "Sample | None") -> str:
+        if sample is None:
+            return "not saved"
+        zero = (
+            ""
+            if sample.zero == values.raised.zero
+            else f" with zero {sample.zero:g}, not {values.raised.zero:g}"
+        )
+        return f"{sample.value:.12g} {sample.settings.unit}".strip() + f"{zero} ({sample.time})"
+
+    shown = {"before": values.before, "raised at": values.raised, "latest": values.latest}
+    return f"{title}: " + "; ".join(f"{label} {words(sample)}" for label, sample in shown.items())

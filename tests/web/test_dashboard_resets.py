@@ -1,0 +1,92 @@
+"""Deciding on resets at the dashboard."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from harness.sites import with_cells
+from harness.web.fake import decide_exactly
+from harness.web.helpers import small_site
+from oddspan.log.values import Value
+from tests.web import dashboard
+from tests.web.dashboard import alarms, send_note, served
+
+cluster = pytest.fixture(dashboard.one_station, name="cluster")
+
+
+def mend_one_of_two(cluster):
+    """S4 is back at its old value. S6 has only stopped being an outlier."""
+    cluster.save(values=[Value(4, 3000, 1)])
+    cluster.save(outliers={4: (4000, 100), 6: (5000, 100)}, times=3)
+    cluster.save(values=[Value(4, 3002, 1), Value(6, 5001, 1)], outliers=[30], times=10)
+
+
+def review(page):
+    page.get_by_role("button", name="Review and reset").click()
+    page.fill("#note-operator", "day shift")
+    return page.locator("#note-review tbody tr")
+
+
+def test_a_resettable_row_shows_its_values_and_is_gone_once_it_is_reset(cluster, visit):
+    mend_one_of_two(cluster)
+    page = visit(f"{cluster.urls[0]}/#sensor=S4")
+    values = "Latest 300.2 microstrain · just now.*Raised at 400.0.*5 min ago.*Before 300.0.*7 min ago"
+    expect(alarms(page, "new").filter(has_text="S4")).to_contain_text(re.compile(values))
+    expect(page.get_by_role("button", name="Reset S30")).to_have_count(0)
+    send_note(page, "Reset S4", "Inspected")
+    expect(page.locator("#history")).to_contain_text("Reset by day shift: Inspected")
+    expect(page.get_by_role("button", name="Reset S4")).to_have_count(0)
+    expect(alarms(page, "new")).to_have_count(2)
+
+
+def test_the_review_sets_the_mended_beside_the_hidden_and_resets_only_those_chosen(cluster, visit):
+    mend_one_of_two(cluster)
+    page = visit(cluster.urls[0])
+    rows = [r"S4300.0.*08:30:00400.0.*08:31:30300.2.*08:36:30\u221299.8", r"S6not saved500.0.*500.1.*\+0.1"]
+    expect(review(page)).to_have_text([*map(re.compile, rows)])
+    page.click("#note-send")
+    expect(page.locator("#note-error")).to_have_text("Choose at least one alarm.")
+    page.get_by_role("checkbox", name="S4").check()
+    page.click("#note-send")
+    expect(alarms(page, "new").locator(".name")).to_have_text(["S30", "S6"])
+
+
+def test_a_new_zero_is_shown_and_is_no_move(cluster, visit):
+    cluster.save(outliers={4: (4000, 100)}, times=3)
+    cluster.edit(sensors=with_cells("zero", S4="100"))
+    cluster.save(values=[Value(4, 3000, 1)], times=10)
+    row = review(visit(cluster.urls[0]))
+    expect(row).to_contain_text("300.0 microstrain with zero 100, not 0")
+    expect(row.locator("td").last).to_have_text("0.0 microstrain")
+
+
+def test_a_flood_is_reset_in_one_action_which_leaves_those_that_were_listed_meanwhile(tmp_path, visit):
+    with served(small_site(tmp_path, 1500), tmp_path) as cluster:
+        cluster.save(outliers=range(1500), times=3)
+        cluster.save(times=10)
+        page = visit(cluster.urls[0])
+        expect(review(page)).to_have_count(100)
+        page.locator("#note-review").get_by_role("button", name="Next").click()
+        page.get_by_role("button", name="Choose all").click()
+        cluster.save(outliers=[7])
+        page.click("#note-send")
+        expect(alarms(page, "new").locator(".name")).to_have_text(["S7"])
+        expect(page.locator("#left-notes")).to_contain_text("1 alarm could no longer be reset")
+        assert len(cluster.actions) == 1
+
+
+def test_a_limit_alarm_names_its_limit_and_furthest_sensor_and_can_be_reset(tmp_path, visit):
+    site = dashboard.small_site(tmp_path, channels={"cables": {"unit": "kN", "high": 100}})
+    with served(site, tmp_path) as cluster:
+        for number in range(13):
+            cluster.save(decide_exactly(site, number, [150, 300, *[0] * 38] if number < 3 else [7] * 40))
+        page, log = visit(f"{cluster.urls[0]}/#sensor=S1"), visit(f"{cluster.urls[0]}/#tab=log")
+        for part in alarms(page, "new"), log.locator("#list"):
+            expect(part).to_contain_text("2 sensors beyond a limit of cables")
+            expect(part).to_contain_text(
+                re.compile(r"2 sensors above high \(100 kN\); furthest S1 at 300 kN")
+            )
+        expect(page.locator("#history")).to_contain_text("Limit alarm raised in round 2")
+        send_note(page, "Reset 2 sensors beyond a limit of cables", "A convoy")
+        expect(alarms(page, "new")).to_have_count(0)
