@@ -17,7 +17,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from benchmarks.replica_processes import IDENTITY, Processes
-from oddspan.log import store as store_module
+from oddspan.log import pages
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, Reader, Store, Write, initialise
 from oddspan.log.tools import backup, verify
@@ -91,11 +91,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="on the disk to measure")
     parser.add_argument("--rounds", type=int, default=3_200_000)
-    parser.add_argument("--page-bytes", type=int, default=store_module._PAGE_BYTES)
+    parser.add_argument("--page-bytes", type=int, default=pages.PAGE_BYTES)
     parser.add_argument("--pad-bytes", type=int, default=0, help="pad each decision to this size")
     parser.add_argument("--size-only", action="store_true")
     options = parser.parse_args()
-    store_module._PAGE_BYTES = options.page_bytes
+    pages.PAGE_BYTES = options.page_bytes
     with TemporaryDirectory(dir=options.folder) as name:
         folder = Path(name)
         write_generated(folder / "site", Bridge(rounds=25))
