@@ -198,3 +198,27 @@ def test_a_token_in_the_address_is_used_and_wiped_and_nothing_comes_from_elsewhe
         page.reload()
         expect_round(page, 1)
         assert [url for url in requested if not url.startswith(cluster.urls[0]) or "enough" in url] == []
+
+
+def test_a_browser_s_event_source_outlasts_a_station_that_is_catching_up(cluster, browser):
+    with browser.new_page() as page:
+        page.goto(f"{cluster.urls[0]}/api/status")
+        page.evaluate("""() => {
+            const source = new EventSource("/api/stream");
+            const seen = document.body.dataset;
+            [seen.rounds, seen.errors] = ["", ""];
+            source.addEventListener("round", (event) => { seen.rounds += `${event.lastEventId} `; });
+            source.onerror = () => { seen.errors += "x"; };
+        }""")
+
+        def expect_every_round():
+            numbers = "".join(f"{entry.round} " for entry in cluster.entries)
+            expect(page.locator("body")).to_have_attribute("data-rounds", numbers)
+
+        expect_every_round()
+        cluster.backends[0].serving = False
+        # The first is the stream's end, and the second the answer to its next try.
+        expect(page.locator("body")).to_have_attribute("data-errors", re.compile("xx"))
+        cluster.backends[0].serving = True
+        cluster.save()
+        expect_every_round()

@@ -89,6 +89,7 @@ class Feed:
                     ):
                         yield b": saving\n\n" if self._watch.status.saving else b": not saving\n\n"
                         written = clock()
+            yield b": not caught up\n\n"
         except (Unavailable, StoreError):
             return
         finally:

@@ -111,12 +111,17 @@ async def stream(
     after: After = -1,
     view: bool = False,
     last_event_id: Annotated[int | None, Header(ge=-1, description="Overrules `after`")] = None,
+    accept: Annotated[str, Header(include_in_schema=False)] = "",
 ) -> Response:
     """Server-sent events: a `round` event for each saved round, with the round's number as its id.
 
     The data is a Round or, with `view`, a RoundView.
     """
-    station.require_serving()
+    # A browser's EventSource gives up for good on a 503, but asks again after a stream that ends.
+    if EventStream.media_type in accept:
+        station.watch.refresh()
+    else:
+        station.require_serving()
     feed = station.round_views if view else station.rounds
     first = (after if last_event_id is None else last_event_id) + 1
     return EventStream(feed.events(first), headers={"X-Accel-Buffering": "no"})
