@@ -275,7 +275,7 @@ class StationSource:
 
     def _send(self, client: httpx.Client, request: httpx.Request, kind: type[T]) -> T:
         until_s = time.monotonic() + self._patience_s
-        while (response := _answer(client, request)).is_server_error:
+        while _may_pass(response := _answer(client, request)):
             if time.monotonic() >= until_s:
                 break
             time.sleep(_RETRY_S)
@@ -349,6 +349,12 @@ def _answer(client: httpx.Client, request: httpx.Request) -> httpx.Response:
     return client.send(request)
 
 
+def _may_pass(response: httpx.Response) -> bool:
+    """Whether it asks for another try, as a proxy in front of a station may."""
+    later = httpx.codes.REQUEST_TIMEOUT, httpx.codes.TOO_MANY_REQUESTS
+    return response.is_server_error or response.status_code in later
+
+
 def _require_success(response: httpx.Response, url: str) -> None:
     """Raises HTTPError if waiting may help, and UserError if it cannot."""
     if response.is_success:
@@ -357,7 +363,7 @@ def _require_success(response: httpx.Response, url: str) -> None:
         detail = msgspec.json.decode(response.read(), type=Problem).detail
     except msgspec.DecodeError:
         detail = f"it answers {response.status_code} {response.reason_phrase}"
-    if response.is_server_error:
+    if _may_pass(response):
         raise httpx.HTTPError(detail)
     raise UserError(f"{url}: {detail}")
 

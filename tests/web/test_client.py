@@ -6,7 +6,9 @@ import subprocess
 import sys
 from dataclasses import replace
 from datetime import UTC, date, datetime
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import count, islice
+from threading import Thread
 from types import SimpleNamespace
 
 import numpy as np
@@ -259,3 +261,15 @@ def test_importing_the_package_loads_no_library():
     code = "import sys, oddspan; print({'httpx', 'numpy', 'fastapi', 'polars'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"
     assert [getattr(oddspan, name).__name__ for name in oddspan.__all__] == oddspan.__all__
+
+
+@pytest.mark.parametrize("status", [408, 429])
+def test_follow_goes_on_to_the_next_station_when_a_proxy_asks_it_to_try_later(cluster, status):
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_error(status)
+
+    with HTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        Thread(target=proxy.handle_request).start()
+        urls = [f"http://127.0.0.1:{proxy.server_port}", cluster.urls[1]]
+        assert next(oddspan.follow(urls)).round == 0
