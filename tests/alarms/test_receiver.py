@@ -4,6 +4,8 @@ import asyncio
 import time
 from contextlib import aclosing
 from email.utils import formatdate
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
 
 import httpx
 import pytest
@@ -131,3 +133,32 @@ def test_a_retry_after_that_has_passed_asks_for_no_pause(hook, retry_after):
     with pytest.raises(Undelivered) as refusal:
         post(hook.url)
     assert refusal.value.wait_s == 0
+
+
+@pytest.mark.parametrize(
+    ("length", "connections"), [(2, 1), (10**9, 3)], ids=["a short answer", "one that never ends"]
+)
+def test_deliveries_share_a_connection_and_none_waits_for_a_long_answer(length, connections):
+    clients = []
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            clients.append(self.client_address)
+            self.send_response(200)
+            self.send_header("Content-Length", str(length))
+            self.end_headers()
+            self.wfile.write(b"ok")
+
+    async def deliver(url):
+        async with aclosing(Receiver(url)) as receiver:
+            for _ in range(3):
+                await receiver.post(b"{}")
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+        asyncio.run(deliver(f"http://127.0.0.1:{server.server_port}/"))
+        server.shutdown()
+    assert (len(clients), len(set(clients))) == (3, connections)

@@ -16,6 +16,8 @@ TIMEOUT_S: Final = 10.0
 MOST_REDIRECTS: Final = 5
 LONGEST_WAIT_S: Final = 3600.0
 """A receiver that asks for more is tried again after this long."""
+_DRAIN_S: Final = 0.5
+_DRAIN_BYTES: Final = 64 * 1024
 _KEEPING_THE_BODY: Final = (307, 308)
 """After any other redirect the request would be a GET, whose success delivers nothing."""
 
@@ -53,6 +55,7 @@ class Receiver:
         headers = httpx.Headers({"Content-Type": "application/json", "Idempotency-Key": key})
         for _ in range(1 + MOST_REDIRECTS):
             async with self._client(url).stream("POST", url, content=body, headers=headers) as answer:
+                await _drain(answer)
                 if answer.status_code not in _KEEPING_THE_BODY or answer.next_request is None:
                     return answer
             if url.scheme == "https" and answer.next_request.url.scheme != "https":
@@ -68,6 +71,15 @@ class Receiver:
             except (OSError, ValueError) as error:
                 raise Undelivered(f"{UNUSABLE}: {error}") from None
         return self._clients[key]
+
+
+async def _drain(answer: httpx.Response) -> None:
+    """A connection is used again only once its answer has been read. A long or slow one is not worth that."""
+    with suppress(httpx.HTTPError, TimeoutError):
+        async with asyncio.timeout(_DRAIN_S):
+            async for _ in answer.aiter_raw():
+                if answer.num_bytes_downloaded > _DRAIN_BYTES:
+                    return
 
 
 def _seconds(retry_after: str) -> float:
