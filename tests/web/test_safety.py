@@ -149,3 +149,20 @@ def test_https_is_served_with_the_given_certificate(tmp_path):
     with served(small_site(tmp_path), tmp_path, **files) as cluster:
         trust = ssl.create_default_context(cafile=files["certificate"])
         assert httpx.get(f"{cluster.urls[0]}/api/status", verify=trust, trust_env=False).json()["name"] == "a"
+
+
+def test_https_has_the_station_s_own_tls_settings_from_its_first_connection(tmp_path, monkeypatch):
+    """Uvicorn's differ from Python's, so a client could be served only before a renewal, or only after."""
+    files, make = self_signed(tmp_path), server._tls
+
+    def marked(*paths):
+        context = make(*paths)
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        return context
+
+    monkeypatch.setattr(server, "_tls", marked)
+    monkeypatch.setattr(server, "RENEWAL_S", 3600)
+    with served(small_site(tmp_path), tmp_path, **files) as cluster:
+        trust = ssl.create_default_context(cafile=files["certificate"])
+        with httpx.stream("GET", f"{cluster.urls[0]}/api/status", verify=trust, trust_env=False) as answer:
+            assert answer.extensions["network_stream"].get_extra_info("ssl_object").version() == "TLSv1.2"

@@ -79,6 +79,7 @@ class _Server(uvicorn.Server):
     def __init__(self, config: uvicorn.Config, listener: socket.socket, options: WebOptions) -> None:
         super().__init__(config)
         self._listener, self._options = listener, options
+        self._tls = _tls(options.certificate, options.key) if options.certificate else None
 
     async def main_loop(self) -> None:
         with closing(Door(self._listener, self._admit, self.server_state.connections)):
@@ -94,7 +95,7 @@ class _Server(uvicorn.Server):
         while certificate:
             await asyncio.sleep(RENEWAL_S)
             try:
-                self.config.ssl = await asyncio.to_thread(_tls, certificate, key)
+                self._tls = await asyncio.to_thread(_tls, certificate, key)
                 trouble.end()
             except UserError as error:
                 trouble.report(str(error), "the earlier one is served meanwhile")
@@ -103,8 +104,8 @@ class _Server(uvicorn.Server):
         await asyncio.get_running_loop().connect_accepted_socket(
             lambda: _Connection(self.config, self.server_state, self.lifespan.state),
             client,
-            ssl=self.config.ssl,
-            ssl_shutdown_timeout=UNREAD_S if self.config.ssl else None,
+            ssl=self._tls,
+            ssl_shutdown_timeout=UNREAD_S if self._tls else None,
         )
 
     @contextmanager
@@ -121,8 +122,6 @@ async def serve(backend: Backend, options: WebOptions, listener: socket.socket |
         app = create_app(backend, options)
         config = uvicorn.Config(
             app,
-            ssl_certfile=options.certificate,
-            ssl_keyfile=options.key,
             http="h11",
             ws="none",
             lifespan="on",
