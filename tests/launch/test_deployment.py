@@ -1,7 +1,11 @@
 """The steps for several machines in docs/operating.md, with a folder standing for each machine."""
 
 import shutil
+from configparser import ConfigParser
 
+import pytest
+
+from harness.deployment import Deployment
 from harness.processes import assert_exact, assert_refused, oddspan, until
 from harness.sites import random_site
 from oddspan.launch.ports import Ports
@@ -46,3 +50,27 @@ def test_processes_with_only_their_own_keys_wait_for_init_and_then_serve_behind_
     assert_exact(site, rounds)
     station.terminate()
     assert station.wait(60) == 0
+
+
+def unit(pytestconfig, role):
+    parser = ConfigParser(interpolation=None)
+    parser.read(pytestconfig.rootpath / "deploy" / f"oddspan-{role}@.service")
+    return parser
+
+
+@pytest.mark.parametrize("role", ["station", "host"])
+def test_the_units_wait_for_the_clock(pytestconfig, role):
+    assert "time-sync.target" in unit(pytestconfig, role)["Unit"]["After"].split()
+
+
+def test_systemd_restarts_a_station_after_a_passing_refusal_and_not_after_a_lasting_one(
+    tmp_path, processes, pytestconfig
+):
+    cluster = Deployment(tmp_path, processes, random_site(tmp_path / "site", "star", 8), "ab")
+    until(cluster.status)
+    final = int(unit(pytestconfig, "station")["Service"]["RestartPreventExitStatus"])
+    assert_refused(cluster.command("station", "--name", "a"), "in use")
+    cluster.stop("a")
+    cluster.file.write_text(cluster.file.read_text().replace('name = "b"', 'name = "other"'))
+    done = cluster.command("station", "--name", "a")
+    assert done.returncode == final != 2 and "Traceback" not in done.stderr

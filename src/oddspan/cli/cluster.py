@@ -1,6 +1,7 @@
 """Commands that start processes: a whole cluster on this machine, or one station of a larger one."""
 
 import ipaddress
+import os
 import signal
 import sys
 from collections.abc import Callable, Iterator
@@ -14,7 +15,7 @@ import typer
 from oddspan.cli.client import watch
 from oddspan.cli.sites import SiteFolder
 from oddspan.cli.text import printable
-from oddspan.errors import UserError
+from oddspan.errors import LastingError, UserError
 
 if TYPE_CHECKING:
     from oddspan.launch.up import UpOptions
@@ -214,7 +215,11 @@ def station(
     from oddspan.station.process import run_station
 
     cluster = load_cluster(cluster_file, site=site, keys=keys).with_http(name, http)
-    run_station(cluster, name, data or cluster.folder(name), Address.parse(listen) if listen else None)
+    try:
+        run_station(cluster, name, data or cluster.folder(name), Address.parse(listen) if listen else None)
+    except LastingError as error:
+        _tell(f"oddspan: {error}")
+        raise typer.Exit(os.EX_CONFIG) from None
 
 
 def _tell(line: str) -> None:

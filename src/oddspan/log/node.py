@@ -23,7 +23,7 @@ from typing import Final
 
 from msgspec import structs
 
-from oddspan.errors import UserError
+from oddspan.errors import LastingError, UserError
 from oddspan.log.calendar import Calendar, Sighting
 from oddspan.log.decision import Decision, refused
 from oddspan.log.disks import Disks
@@ -193,12 +193,12 @@ class ReplicaNode:
     def _start(self, now_s: float) -> None:
         identity, state = self._head()
         if self._store.unfinished():
-            raise UserError(f"{self._store.path.parent} {UNFINISHED}")
+            raise LastingError(f"{self._store.path.parent} {UNFINISHED}")
         self._disks = disks = self._store.disks()
         # A log that has its revision 0, or may yet copy one, needs no folder to say what its site is.
         site = None if state.lost or disks.own or self._store.has_note(revision_id(0)) else self._site
         if identity and (fault := identity.mismatch(site, self._names)):
-            raise UserError(f"{self._store.path.parent} {fault}")
+            raise LastingError(f"{self._store.path.parent} {fault}")
         if identity not in (None, self._identity):
             self._held = ()
         self._identity = identity
@@ -241,7 +241,7 @@ class ReplicaNode:
 
     def _refuse_if_replaced(self) -> None:
         if self._disks.outdates(self.status.name, self._disks, self._synced.state.lost):
-            raise UserError(f"{self._store.path.parent} {_REPLACED}")
+            raise LastingError(f"{self._store.path.parent} {_REPLACED}")
 
     def _last_round(self, rounds: int) -> list[LogRecord]:
         """The last saved round or, if that is damaged, a sound one not far before."""

@@ -19,7 +19,7 @@ from typing import Final, NamedTuple, TypeVar, cast
 import msgspec
 from msgspec import structs
 
-from oddspan.errors import UserError
+from oddspan.errors import LastingError, UserError
 from oddspan.log import pages
 from oddspan.log.decision import ranges
 from oddspan.log.disks import Disks
@@ -638,12 +638,12 @@ def _check_format(db: sqlite3.Connection, path: Path) -> None:
     found = [(name, sql) for name, sql in rows if not str(name).startswith("sqlite_")]
     own = {(statement.split()[2], len(statement)) for statement in _SCHEMA}
     if unknown := [str(name) for name, sql in found if (name, len(sql or "")) not in own]:
-        raise UserError(
+        raise LastingError(
             f"{path} has tables or indexes that this oddspan does not know: {', '.join(unknown)}."
             " Undo what was added, or use the program that wrote them. The file is left as it is"
         )
     if (version := _meta(db, "version", int)) != VERSION:
-        raise UserError(f"{path} has format {version}, and this oddspan reads format {VERSION}")
+        raise LastingError(f"{path} has format {version}, and this oddspan reads format {VERSION}")
     if {statement for _, statement in found} != set(_SCHEMA):
         raise BrokenStoreError("the schema is damaged")
 

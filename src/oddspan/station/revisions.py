@@ -9,7 +9,7 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.api.backend import Conflict, Unavailable
-from oddspan.errors import UserError
+from oddspan.errors import LastingError, UserError
 from oddspan.log.node import ReplicaNode
 from oddspan.log.revisions import notes_of, read_revisions
 from oddspan.log.store import StoreError
@@ -95,7 +95,7 @@ class Revisions:
         local, identity = history.local, self._node.status.identity
         if not self.saved:
             if identity and (fault := identity.mismatch(local.fingerprint, identity.stations)):
-                raise UserError(f"{self._node.reader.path.parent} {fault}")
+                raise LastingError(f"{self._node.reader.path.parent} {fault}")
             return history.revisions[0]
         if self.saved <= (folder_as or 0):
             self._require_playable()
