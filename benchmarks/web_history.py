@@ -1,8 +1,9 @@
-"""How a station's HTTP interface fares on a long log: rebuilding alarms, starting, and each kind of question.
+"""How a station's HTTP interface fares on a long log: each kind of start, and each kind of question.
 
     python -m benchmarks.web_history FOLDER [--rounds 3200000] [--uneven]
 
 The log repeats a stretch of the built-in bridge's real decisions, in a real store. FOLDER keeps it.
+Its first start judges every round and saves the events, or converts it if an earlier release made FOLDER.
 No round is asked for twice. The digest of the answers shows whether two versions give the same bytes.
 """
 
@@ -97,25 +98,41 @@ def fill(site, folder, rounds, uneven):
     store.close()
 
 
+class StoredLog(Log):
+    def __init__(self, site, store):
+        super().__init__(site)
+        self._store, (self._identity, state) = store, store.open()
+        self.tip = state.saved
+
+    def _append(self, chain, link):
+        self._store.write(Write(self._identity, State(saved=self.tip.after([link])), [link]))
+        super()._append([], link)
+
+
 async def measure(site, folder, label):
     began = time.perf_counter()
-    reader, log = Reader(folder), Log(site)
-    log.tip = reader.head()[1].saved
+    reader, log = Reader(folder), StoredLog(site, store := Store(folder))
     backend = FakeBackend(log)
     backend.rounds, backend.notes = reader.rounds, reader.notes
     backend.time_ms = lambda round: time_of(reader.rounds(round, 1)[0].body)
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     server = asyncio.create_task(serve(backend, WebOptions(folder, port=port)))
-    async with httpx.AsyncClient(base_url=f"http://127.0.0.1:{port}/api/", trust_env=False) as http:
+    async with httpx.AsyncClient(
+        base_url=f"http://127.0.0.1:{port}/api/", trust_env=False, timeout=None
+    ) as http:
         await asyncio.sleep(0)
         while not (await http.get("alarms")).is_success:
             pass
         print(f"{label}: alarms served after {time.perf_counter() - began:.2f} s", flush=True)
+        while not (await http.get("sensor", params={"name": site.names[0]})).is_success:
+            await asyncio.sleep(0.1)
+        print(f"{label}: histories served after {time.perf_counter() - began:.2f} s", flush=True)
         if label == "restart":
             await ask(http, log.tip.rounds)
     server.cancel()
     await asyncio.wait([server])
+    store.close()
 
 
 async def ask(http, rounds):
@@ -150,7 +167,7 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("--rounds", type=int, default=3_200_000, help=f"at least {ASKED * STRETCH}")
     parser.add_argument("--uneven", action="store_true", help="fill a new FOLDER with rounds of all sizes")
-    parser.add_argument("--keep", action="store_true", help="keep the alarms that an earlier run worked out")
+    parser.add_argument("--keep", action="store_true", help="measure only the restart")
     options = parser.parse_args()
     folder, derived = options.folder, options.folder / "derived.sqlite"
     site = load_site(folder / "bridge") if (folder / "bridge").exists() else bridge(folder, 1)
@@ -158,8 +175,9 @@ def main():
         fill(site, folder, options.rounds, options.uneven)
     gc.freeze()  # as a station does
     if not options.keep:
-        derived.unlink(missing_ok=True)
-        asyncio.run(measure(site, folder, "rebuild"))
+        asyncio.run(measure(site, folder, "first start"))
+        derived.unlink()
+        asyncio.run(measure(site, folder, "without derived.sqlite"))
     asyncio.run(measure(site, folder, "restart"))
     rounds = Reader(folder).head()[1].saved.rounds
     print(f"{rounds:,} rounds; derived.sqlite has {derived.stat().st_size / rounds:.0f} bytes a round")
