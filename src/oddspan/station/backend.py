@@ -25,6 +25,7 @@ from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
 from oddspan.station.desk_thread import DeskThread
+from oddspan.station.peer_clocks import PeerClocks
 from oddspan.station.replica_thread import ReplicaThread
 
 HUNG_S: Final = 15.0
@@ -66,10 +67,15 @@ def note_downloads(pair: ReplicaThread, site: Site) -> None:
 
 class StationBackend:
     def __init__(
-        self, pair: ReplicaThread, desk: DeskThread, troubles: Callable[[], list[str]] = list
+        self,
+        pair: ReplicaThread,
+        desk: DeskThread,
+        troubles: Callable[[], list[str]] = list,
+        clocks: PeerClocks | None = None,
     ) -> None:
         """`troubles` is the endpoint's."""
         self._troubles = troubles
+        self._clocks = clocks or PeerClocks(())
         self._pair = pair
         self._replica_node = pair.replica_node
         self._desk = desk
@@ -174,7 +180,7 @@ class StationBackend:
         return await asyncio.wrap_future(bound)
 
     def clock_error_s(self) -> float:
-        return self._desk.clock_error_s()
+        return self._clocks.error_s(self._desk.clock_error_s(), self._pair.calendar.errors_ms)
 
     def health(self) -> Sequence[HostHealth]:
         return list(self._desk.desk.health.values())

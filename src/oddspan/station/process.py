@@ -23,6 +23,7 @@ from oddspan.net.process import run_process, together
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
+from oddspan.station.peer_clocks import ClockSample, PeerClocks
 from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
 log = logging.getLogger(__name__)
@@ -60,8 +61,18 @@ async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | Non
 async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None, site: Site) -> None:
     names = cluster.station_names
     pair = ReplicaThread(cluster, name, folder, site)
-    handlers: dict[Role, Handler] = {"station": pair.handler}
-    parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run]
+    clocks = PeerClocks([each for each in names if each != name])
+
+    def from_station(peer: str, message: object) -> None:
+        if isinstance(message, ClockSample):
+            clocks.receive(peer, message)
+        else:
+            pair.handler.message(peer, message)
+
+    handlers: dict[Role, Handler] = {
+        "station": Handler(pair.handler.message_type | ClockSample, from_station, clocks.ask)
+    }
+    parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run, clocks.run]
     # In lockstep the other stations only keep the log, and the rest would be most of their cost.
     if name == names[0] or not cluster.lockstep:
         from oddspan.station.backend import StationBackend, note_downloads, note_start, web_options
@@ -70,7 +81,10 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
 
         desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
         handlers[cluster.peer_role] = desk.handler
-        parts += [desk.run, lambda endpoint: serve(StationBackend(pair, desk, endpoint.troubles), options)]
+        parts += [
+            desk.run,
+            lambda endpoint: serve(StationBackend(pair, desk, endpoint.troubles, clocks), options),
+        ]
         note_start(pair, name, bool(cluster.webhook))
         if cluster.lockstep and site.has_file:
             note_downloads(pair, site)

@@ -1,0 +1,36 @@
+"""A station knows at once that its clock is wrong, so that it lengthens no shelf."""
+
+import time
+
+import pytest
+
+from oddspan.station.peer_clocks import ClockSample, PeerClocks
+
+DAY_S = 86_400
+
+
+@pytest.mark.parametrize(
+    ("ahead_s", "shown_ms", "error_s"),
+    [
+        ({"b": -DAY_S, "c": -DAY_S}, {}, DAY_S),
+        ({"b": DAY_S, "c": DAY_S}, {}, -DAY_S),
+        ({"b": -DAY_S, "c": 0}, {}, 0),
+        ({"b": DAY_S, "c": 0}, {}, 0),
+        ({"b": -DAY_S}, {}, DAY_S),
+        ({"b": DAY_S}, {}, 0),
+        ({"b": -DAY_S}, {"b": -1000 * DAY_S}, 0),
+    ],
+)
+def test_the_middle_clock_of_three_counts_and_the_earlier_of_two(monkeypatch, ahead_s, shown_ms, error_s):
+    monkeypatch.setattr("oddspan.station.peer_clocks.ASK_S", 30)
+    clocks = PeerClocks("bc")
+    for peer, seconds in ahead_s.items():
+        clocks.receive(peer, ClockSample(time.monotonic(), time.time() + seconds))
+    assert clocks.error_s(0, shown_ms) == pytest.approx(error_s, abs=30)
+
+
+def test_clock_samples_that_waited_through_a_pause_outvote_no_right_clock():
+    clocks = PeerClocks("bc")
+    for peer in "bc":
+        clocks.receive(peer, ClockSample(time.monotonic() - 20, time.time()))
+    assert clocks.error_s(0, {}) == 0
