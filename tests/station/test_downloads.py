@@ -145,6 +145,18 @@ def test_a_placing_is_void_if_a_round_was_saved_while_it_was_on_its_way(rig, tmp
     assert rig.played() == list(range(9))
 
 
+def test_a_log_that_lost_its_placings_in_a_restore_gets_back_the_one_that_is_played(rig, tmp_path):
+    assert rig.place(dated(tmp_path / "next", 2)) is None
+    restored = Rig()
+    restored.history, restored.download = rig.history, rig.download
+    assert restored.run_until(
+        lambda: [note.id for note in restored.stations.notes] == ["placing-1", "placing-2"]
+    )
+    restored.settle()
+    assert restored.place(dated(tmp_path / "again", 2)) is None
+    assert restored.download.placing.place == rig.download.placing.place
+
+
 def rezoned(rig, tmp_path):
     site = rig.history.local
     edited = edit_site(

@@ -49,6 +49,8 @@ class Placing(Struct, frozen=True, array_like=True, tag="placing"):
     """The revision whose sensors the checksums cover."""
     stated: Stated
     file: File
+    restored: bool = False
+    """A backup lacked it, and it was saved again because the hosts still played it."""
 
     @property
     def place(self) -> tuple[int, int, int]:

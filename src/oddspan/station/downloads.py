@@ -2,6 +2,8 @@
 
 The note `placing-N` places a file, and `placing-N-1`, `placing-N-2` and so on say that it has grown or is
 read otherwise. The log saves each id once, so every station has the same. `net.downloads` has the messages.
+
+A restored log gets back the placing that the hosts play. Any that it has lost before that one are void.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -54,7 +56,12 @@ class PlacingNotes:
             if not self.count:
                 self._unmarked = note.rounds_before
             self.count, self._updates, self.placing = self.count + 1, 0, None
-            if (placing := _placing_in(note)) and placing.rounds == note.rounds_before:
+            placing = _placing_in(note)
+            if (
+                placing
+                and placing.number == self.count
+                and (placing.restored or placing.rounds == note.rounds_before)
+            ):
                 self.placing, self._stated = placing, placing.stated
         while self.placing and (note := self._reader.note(self.update_id)):
             self._updates += 1
@@ -104,6 +111,7 @@ class Placer:
         self._followed = -1, -1
         """The log's rounds and notes, when `_end` was read."""
         self._playing: dict[int, Placing] = {}
+        self._logged: set[int] = set()
         self._held: dict[int, Waiting] = {}
         self._bookmarks: dict[int, tuple[int, bytes]] = {}
         """By round, each with its placing."""
@@ -126,25 +134,30 @@ class Placer:
         settled = status.saving and status.duty is not None and status.duty.next_round <= status.rounds
         vacant = leads and settled and not status.pending and not self._playing
         self._end = structs.replace(self._end, leads=leads, vacant=vacant)
-        if (before.placings, before.placing, before.leads) != (self._end.placings, self._end.placing, leads):
+        if (before.placings, before.placing) != (self._end.placings, self._end.placing):
             self._choose()
 
     def _choose(self) -> None:
-        known = [each for each in (self._end.placing, self.placing, *self._playing.values()) if each]
+        played = self._playing.values() if self._playing else [self.placing]
+        known = [each for each in (self._end.placing, *played) if each]
         self.placing = max(
             filter(self._stands, known), key=lambda each: (each.number, each.file.recency), default=None
         )
 
     def _stands(self, placing: Placing) -> bool:
-        """A host has a placing only from a log, so a station that does not lead may have missed it."""
+        """A host has a placing only from a log, so this one has missed it, or has lost it in a restore."""
         logged = self._end.placing is not None and placing.place == self._end.placing.place
-        return logged or (placing.number > self._end.placings and not self._end.leads)
+        return logged or placing.number > self._end.placings
 
-    def hear(self, peer: int, said: Waiting | Playing | None, unbegun: int) -> bool:
-        """Returns whether the host may play. Raises DecodeError if others play another file."""
+    def hear(self, peer: int, said: Waiting | Playing | None, unbegun: int, logged: bool = True) -> bool:
+        """Returns whether the host may play. Raises DecodeError if others play another file.
+
+        Unless its revisions are all `logged`, what it says of its file is not saved.
+        """
         self._unbegun = max(self._unbegun, unbegun)
         if isinstance(said, Playing) and self._stands(said.placing):
             self._held.pop(peer, None)
+            (self._logged.add if logged else self._logged.discard)(peer)
             if self._playing.get(peer) != said.placing:
                 self._playing[peer] = said.placing
                 self._choose()
@@ -195,8 +208,10 @@ class Placer:
         end, notes = self._end, self._notes
         if not (notes and end.leads):
             return None
-        if self.placing and end.placing and self.placing.file.recency > end.placing.file.recency:
-            return notes.update_id, self.placing
+        if (played := self.placing) and played != end.placing and self._is_vouched_for(played):
+            if played.number > end.placings:
+                return notes.next_id, structs.replace(played, restored=True)
+            return notes.update_id, played
         offers = (each.offer for each in self._held.values() if each.offer and end.vacant)
         fresh = [each for each in offers if (each.number, each.rounds) == (end.placings + 1, end.rounds)]
         if not fresh:
@@ -206,6 +221,9 @@ class Placer:
         if end.rounds and len(fresh) < self._hosts and now_s < self._offered_s + GATHER_S:
             return None
         return notes.next_id, max(fresh, key=lambda each: each.first_round)
+
+    def _is_vouched_for(self, placing: Placing) -> bool:
+        return any(self._playing.get(peer) == placing for peer in self._logged)
 
     def _why_held(self) -> str | None:
         if self._playing or not self._held:

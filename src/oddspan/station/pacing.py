@@ -103,7 +103,8 @@ class PacedDesk(_GrantingDesk, ClockDesk[HostToStation, StationToHost]):
 
     def _is_held(self, peer: int, report: HostToStation) -> bool:
         """Whether its readings file is not the one that is placed. It needs the revisions to tell."""
-        plays = self.placer.hear(peer, report.download, -(-report.slot // self._round_slots))
+        logged = self._logged.has(report.revision, report.digest)
+        plays = self.placer.hear(peer, report.download, -(-report.slot // self._round_slots), logged)
         self._follow_placing()
         if plays or not (report.running or report.digest == self._history.digests[-1]):
             return False

@@ -55,8 +55,8 @@ class Download:
         return Playing(placing, bookmarks)
 
     def is_displaced_by(self, end: LogEnd | None) -> bool:
-        """Whether the pair has placed another file, or has lost this one's placing in a restore."""
-        if not (self.placing and end and end.leads):
+        """Whether the pair has placed another file."""
+        if not (self.placing and end and end.leads) or end.placings < self.placing.number:
             return False
         return end.placing is None or end.placing.place != self.placing.place
 
@@ -101,10 +101,12 @@ class Download:
             return True
         if history.site.revision < found.roster:
             return False
-        first, file, known = min(*self._records, history.site.revision), found.file, {}
+        first, known = min(*self._records, history.site.revision), {}
+        file = found.file if found.file.revision <= first else None  # A restore may have lost that revision.
         for site in history.sites[first:]:
             known[site.revision] = self._checksums.of(history.first(site.revision + 1), found.roster)
             file = file_of(site, known[site.revision], found.first_round, file)
+        assert file
         latest = known[history.site.revision]
         replaced = latest not in self._records.values() and self._stat() != self._on_disk
         if replaced or len(latest) != len(known[first]):
