@@ -3,11 +3,10 @@
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.scenes import played, unreached
 from oddspan.net import health
 from oddspan.net.health import Gauge
-from oddspan.net.life import WHOLE_ROUNDS, Basis, ChargeRecord, projected_uc
+from oddspan.net.life import WHOLE_ROUNDS, Basis, ChargeRecord, cautious_uc, projected_uc
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
@@ -23,11 +22,11 @@ def radio_uc(on_shift):
     return np.where(on_shift == SENSORS, SHIFT_UC, IDLE_UC).astype(float)
 
 
-def projection(rounds, on_shift, shift_rounds=SHIFT, dead=()):
+def projection(rounds, on_shift, shift_rounds=SHIFT, dead=(), rule=projected_uc):
     record, live = ChargeRecord(len(RINGS)), ~np.isin(SENSORS, dead)
     for number in range(rounds):
         record.add(radio_uc(on_shift(number)) * live, (radio_uc(on_shift(number)) + REST_UC) * live)
-    return projected_uc(record.loads(SENSORS, RINGS), Basis(rounds, shift_rounds)).max()
+    return rule(record.loads(SENSORS, RINGS), Basis(rounds, shift_rounds)).max()
 
 
 @pytest.mark.parametrize("rounds", [5, 40, 130, 300, 1000, 3000])
@@ -99,11 +98,9 @@ def test_a_relay_that_was_relieved_after_two_shifts_is_not_taken_for_one_that_ne
     assert projection(3 * SHIFT, lambda number: 20 if number < 2 * SHIFT else 21) < SHIFT_UC / 4
 
 
-@known_issue(
-    "a short record cannot tell a relay that takes more than its share from one whose turn came early"
-)
-def test_a_life_is_not_overstated_where_turns_are_uneven():
+@pytest.mark.parametrize("rounds", [SHIFT // 2, 3 * SHIFT, 8 * SHIFT, 30 * SHIFT])
+def test_a_life_is_not_overstated_where_turns_are_uneven(rounds):
     def on_shift(number):
         return 20 if number // SHIFT % 4 == 0 else 21 + number // SHIFT % 20
 
-    assert projection(WHOLE_ROUNDS, on_shift) < 1.1 * projection(8 * SHIFT, on_shift)
+    assert projection(WHOLE_ROUNDS, on_shift) < 1.1 * projection(rounds, on_shift, rule=cautious_uc)

@@ -3,11 +3,13 @@
 import re
 from itertools import pairwise
 
+import numpy as np
 import pytest
 from playwright.sync_api import expect
 
 from harness.web.fake import decide_exactly
 from harness.web.helpers import http, with_sensor, without
+from oddspan.net.health import Gauge
 from tests.web import dashboard
 from tests.web.dashboard import CHANNELS, SENSORS, expect_round, figure, served, small_site
 
@@ -138,3 +140,18 @@ def test_the_page_works_under_a_proxys_path(cluster, visit):
     expect_round(page, 1)
     expect(page.locator("#report-note")).to_contain_text(f"oddspan report {url}/bridge --out")
     assert outside == []
+
+
+def test_the_life_shown_is_no_longer_than_the_metered_one_and_none_once_a_battery_is_empty(cluster, visit):
+    """S39 has been on shift for the whole record. 4,100 µC a round empty a battery in 1.7 years."""
+    sensors, radio_uc = np.arange(SENSORS), np.r_[[100.0] * (SENSORS - 1), 4000]
+    gauge = Gauge(0, sensors, sensors[:0], np.ones(SENSORS, int), shift_rounds=96)
+    cluster.health = [gauge.report(0, 90, 1000, radio_uc, radio_uc + 100)]
+    cluster.save()
+    life = figure(visit(cluster.urls[0]), "battery life")
+    expect(life).to_contain_text(
+        "1.7 yearsS39 · 1.7 years from full at its rate so far, or about 22.9 years if"
+    )
+    cluster.health = [gauge.report(1, 90, 1000, radio_uc, radio_uc + 100, 1.0 * (sensors > 1))]
+    cluster.save()
+    expect(life).to_contain_text("NoneBy the meters, 2 are empty")

@@ -375,7 +375,7 @@ def test_a_small_channel_with_limits_is_monitored_and_its_alarm_is_the_gravest(t
         save([900, 150, 0, 170] + [0] * 8, 4)
         text = words(cluster)
         assert "The gravest is 2 sensors of tilt beyond a limit" in text and "Availability 100%" in text
-        assert "2 beyond high = 100. S3 read 170" in text and "cannot alarm" not in text
+        assert "2 beyond high = 100. At its last rise, S3 read 170" in text and "cannot alarm" not in text
         save([900] + [0] * 11, 12)
         assert "The gravest is S0" in words(cluster) and "until an engineer resets it" in words(cluster)
 

@@ -748,8 +748,10 @@ class MeshHealth:
     `share_of_raw` is air bytes over raw collection's since the hosts started, and `recent_shares` gives it
     for single rounds, as (round, share). `busiest` goes by radio charge; `worst` runs out first.
     `single_parents` holds the first 100 of the sensors with only one surveyed neighbour nearer the gateway.
-    Every charge is a mean over at least `metered_rounds`. With `assumes_turns` that is too short to show
-    each sensor's lasting share, so lives assume that those equally far from a gateway take turns to relay.
+    Every charge is a mean over at least `metered_rounds`. Lives assume that no relay is ever relieved.
+    `life_years_with_turns` is the shortest if those equally far from a gateway take fair turns instead. It
+    differs only while the record is too short to show each one's lasting share: then `assumes_turns` is true.
+    `empty` counts the batteries that have run out, which have no life here.
 
     `batteries` rests on the sensors' saved reports, not on the meters. It is null until the station has
     caught up.
@@ -768,6 +770,8 @@ class MeshHealth:
     single_parent_count: int
     single_parents: list[Place]
     batteries: Batteries | None = None
+    life_years_with_turns: float | None = None
+    empty: int = 0
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ from oddspan.net.health import (
     median_radio_uc,
     projected_uc,
 )
-from oddspan.net.life import years_of
+from oddspan.net.life import cautious_uc, years_of
 from oddspan.site import alarming
 from oddspan.site.history import History
 from oddspan.site.load import Site
@@ -202,14 +202,17 @@ class Views:
         busiest = sorted(
             (load for report in reports for load in report.busiest), key=lambda load: -load.radio_uc
         )[:BUSIEST]
-        rows, basis = [*busiest, *(load for report in reports for load in report.worst)], basis_of(reports)
-        projected = list(zip(rows, projected_uc(rows, reports), strict=True))
+        rows = [*busiest, *(load for report in reports for load in (*report.worst, *report.worst_unrelieved))]
+        with_turns_uc, basis = projected_uc(rows, reports), basis_of(reports)
+        projected = list(zip(rows, projected_uc(rows, reports, cautious_uc), strict=True))
         worst = min(projected, key=lambda each: each[0].left_share / each[1], default=None)
         single_parents = sorted(sensor for report in reports for sensor in report.single_parents)
         return models.MeshHealth(
             round=max((report.round for report in reports), default=None),
             metered_rounds=basis.rounds,
             assumes_turns=basis.own_weight < 1,
+            life_years_with_turns=years_of(max(with_turns_uc), self._site) if rows else None,
+            empty=sum(report.empty for report in reports),
             hosts=len(reports),
             sensors=sum(report.sensors for report in reports),
             share_of_raw=sum(report.air_bytes_total for report in reports) / raw if raw else None,
@@ -371,7 +374,13 @@ def _verdict(decision: Decision, channel: int) -> ChannelVerdict:
 
 
 def _last_named(report: HostHealth) -> int:
-    return max([0, *report.single_parents, *(load.sensor for load in (*report.busiest, *report.worst))])
+    return max(
+        [
+            0,
+            *report.single_parents,
+            *(load.sensor for load in (*report.busiest, *report.worst, *report.worst_unrelieved)),
+        ]
+    )
 
 
 def _count(ranges: Ranges) -> int:

@@ -128,7 +128,9 @@ def _predict(site: "Site") -> None:
     if several:
         print(f"  meshes tried, each alone, the most loaded first: {len(trials):,} of {site.gateways:,}")
     where = f", among {worst.mesh.names[-1]}'s {worst.mesh.sensors:,} sensors" * several
-    print(f"  worst battery: about {life_words(worst.worst_uc, site)}{where}")
+    unrelieved = life_words(max(each.unrelieved_uc for each in trials), site)
+    print(f"  worst battery: about {unrelieved}, if the busiest relay is never relieved")
+    print(f"  if relays take fair turns: about {life_words(worst.worst_uc, site)}{where}")
     share = sum(each.share * each.raw_bytes for each in trials) / sum(each.raw_bytes for each in trials)
     print(f"  radio bytes: {share:.1%} of raw collection")
     gateways: dict[str, list[int]] = {}

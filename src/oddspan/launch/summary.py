@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.log.decision import Decision, members
-from oddspan.net.life import life_words, projected_uc
+from oddspan.net.life import cautious_uc, life_words, projected_uc
 from oddspan.sim.outputs import Part, RadioRow
 from oddspan.site.alarming import warning_lines
 from oddspan.site.history import History
@@ -68,20 +68,22 @@ def _batteries(site: Site, meters: Part) -> dict[str, str]:
     rows = {"Empty": f"{meters.empty:,} of the batteries"} if meters.empty else {}
     if not len(loads.sensor):
         return rows
-    lasting_uc, busiest = projected_uc(loads, basis), meters.total_uc.argmax()
-    turns = "relays taking turns, " * (basis.own_weight < 1)
-    return {
+    metered_uc = meters.total_uc / meters.rounds
+    drawn_uc = dict(zip(meters.sensors.tolist(), metered_uc.tolist(), strict=True))
+    for sensor, charge_uc in zip(loads.sensor.tolist(), cautious_uc(loads, basis).tolist(), strict=True):
+        drawn_uc[sensor] = max(drawn_uc[sensor], charge_uc)
+    worst, busiest = max(drawn_uc, key=drawn_uc.__getitem__), metered_uc.argmax()
+    lives = {
         "Battery": (
-            f"{life_words(lasting_uc.max(), site)} for the worst-off sensor,"
-            f" {site.names[loads.sensor[lasting_uc.argmax()]]};"
-            f" {life_words(float(np.median(loads.radio_uc + loads.rest_uc)), site)} for the median"
-        ),
-        "Rests on": (
-            f"{basis.rounds:,} rounds without one-off costs, {turns}"
-            f"{battery.capacity_mah:,g} mAh and {battery.sleep_ua:g} µA of sleep"
-        ),
-        "Drawn most": (
-            f"{meters.total_uc[busiest] / meters.rounds:,.0f} µC a round by"
-            f" {site.names[meters.sensors[busiest]]}, with one-off costs"
-        ),
-    } | rows
+            f"{life_words(drawn_uc[worst], site)} for the worst-off sensor,"
+            f" {site.names[worst]}, at its rate so far;"
+            f" {life_words(float(np.median(metered_uc)) or drawn_uc[worst], site)} for the median"
+        )
+    }
+    if basis.own_weight < 1:
+        with_turns = life_words(projected_uc(loads, basis).max(), site)
+        lives["With turns"] = f"about {with_turns}, if relays take fair turns and one-off costs do not recur"
+    cell = f"{battery.capacity_mah:,g} mAh and {battery.sleep_ua:g} µA of sleep"
+    most = f"{metered_uc[busiest]:,.0f} µC a round by {site.names[meters.sensors[busiest]]}"
+    lives |= {"Rests on": f"{basis.rounds:,} rounds, {cell}", "Drawn most": f"{most}, with one-off costs"}
+    return lives | rows

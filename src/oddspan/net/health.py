@@ -4,7 +4,7 @@ A report's size grows with gateways and hops, not with sensors, and so does a st
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Final
 
 import numpy as np
@@ -52,6 +52,10 @@ class HostHealth(Struct, frozen=True, array_like=True):
     single_parents: tuple[int, ...]
     basis: Basis
     """Its rounds are those that the host has recorded, across restarts."""
+    worst_unrelieved: tuple[SensorLoad, ...] = ()
+    """The first to run out if each sensor goes on spending as it has."""
+    empty: int = 0
+    """How many of its batteries are."""
 
 
 class Gauge:
@@ -129,6 +133,8 @@ class Gauge:
             single_parent_count=len(self._single_parents),
             single_parents=tuple(self._single_parents[:NAMED_SINGLE_PARENTS].tolist()),
             basis=basis,
+            worst_unrelieved=rows(np.argsort(left / (radio_uc + loads.rest_uc), kind="stable")[:1]),
+            empty=int(np.count_nonzero(np.asarray(left_share) <= 0)),
         )
 
 
@@ -136,13 +142,17 @@ def basis_of(reports: Sequence[HostHealth]) -> Basis:
     return min((report.basis for report in reports), key=lambda basis: basis.rounds, default=Basis(0, 0))
 
 
-def projected_uc(rows: Sequence[SensorLoad], reports: Sequence[HostHealth]) -> list[float]:
+def projected_uc(
+    rows: Sequence[SensorLoad],
+    reports: Sequence[HostHealth],
+    rule: Callable[[Loads, Basis, dict[int, Ring]], life.Floats] = life.projected_uc,
+) -> list[float]:
     """The lasting charge a round of some sensors that these reports name."""
     if not rows:
         return []
     loads = Loads._make(np.array([getattr(row, field) for row in rows]) for field in Loads._fields)
     rings = life.joined(report.rings for report in reports)
-    charges: list[float] = life.projected_uc(loads, basis_of(reports), rings).tolist()
+    charges: list[float] = rule(loads, basis_of(reports), rings).tolist()
     return charges
 
 

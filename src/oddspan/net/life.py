@@ -1,7 +1,10 @@
 """Projecting each battery's life from a record of any length.
 
-A short record catches a few relays on shift and the rest at leisure, so no sensor's own mean can be trusted.
-But the mean of a *ring*, the sensors that are equally many hops from one gateway, is right almost at once.
+A short record catches a few relays on shift and the rest at leisure. Nobody knows yet whether those will be
+relieved, so the life that users are given assumes that they never are: see `cautious_uc`.
+
+Beside it stands the life if relays do take fair turns, which can be too long: see `projected_uc`.
+The mean of a *ring*, the sensors that are equally many hops from one gateway, is right almost at once.
 So the record is carried on to a whole day, in which each sensor
 
 1. keeps what it has spent so far, less one-off costs;
@@ -209,6 +212,11 @@ def projected_uc(loads: Loads, basis: Basis, rings: Mapping[int, Ring] | None = 
     if basis.own_weight < 1 and basis.rounds >= _RESTED_SHIFTS * basis.shift_rounds:
         lasting_uc = np.maximum(lasting_uc, loads.quiet_uc)
     return np.asarray(lasting_uc + loads.rest_uc)
+
+
+def cautious_uc(loads: Loads, basis: Basis, rings: Mapping[int, Ring] | None = None) -> Floats:
+    """As `projected_uc`, but no sensor is taken to spend less in future than it has so far."""
+    return np.asarray(np.maximum(loads.radio_uc + loads.rest_uc, projected_uc(loads, basis, rings)))
 
 
 def _means(ring: Ring) -> tuple[float, float, float, float]:

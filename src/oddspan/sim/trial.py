@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.net.life import life_words, projected_uc, years_of
+from oddspan.net.life import cautious_uc, life_words, projected_uc, years_of
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
@@ -37,7 +37,9 @@ _DEARER: Final = 1.15
 class Trial:
     mesh: Site
     worst_uc: float
-    """The worst-off sensor's projected charge a round."""
+    """The worst-off sensor's projected charge a round, if relays take fair turns."""
+    unrelieved_uc: float
+    """The same, if no relay is ever relieved."""
     rest_uc: float
     """The most that a sensor spends on sampling and sleep."""
     share: float
@@ -106,6 +108,7 @@ def _trial(mesh: Site) -> Trial:
     return Trial(
         mesh,
         float(projected_uc(loads, result.meters.basis).max(initial=emptied_uc)),
+        float(cautious_uc(loads, result.meters.basis).max(initial=emptied_uc)),
         float(loads.rest_uc.max(initial=0)),
         float(np.mean([each.air_bytes for each in radio]) / raw_bytes),
         float(raw_bytes),

@@ -77,8 +77,10 @@ async def exposition(station: Service) -> bytes:
     scrape.gauge("hosts_reporting", "Hosts whose meters are reported", health.hosts)
     scrape.gauge("share_of_raw_ratio", "Air bytes over raw collection's", health.share_of_raw)
     if health.worst:
-        life_s = health.worst.life_years * YEAR_S
-        scrape.gauge("worst_life_seconds", "The worst-off sensor's projected life", life_s)
+        life_s = min(each.life_years for each in (health.worst, *health.busiest)) * YEAR_S
+        scrape.gauge("worst_life_seconds", "The shortest life, if no relay is ever relieved", life_s)
+        with_turns_s = health.life_years_with_turns and health.life_years_with_turns * YEAR_S
+        scrape.gauge("life_with_turns_seconds", "The shortest life, if relays take fair turns", with_turns_s)
         scrape.gauge(
             "single_parent_sensors", "Sensors with only one possible parent", health.single_parent_count
         )

@@ -11,7 +11,7 @@ const RELAYS = 6;
 const SINGLE_PARENTS = 24;
 
 function drawShares(pen, width, height, shares) {
-  const [left, right, top, floor] = [38, width - 4, 10, height - 22];
+  const [left, right, top, floor] = [46, width - 4, 10, height - 22];
   const [first, last] = [shares[0][0], shares.at(-1)[0]];
   const most = Math.max(MOST_SHARE * 1.15, ...shares.map(([, share]) => share));
   const toX = scale(first - 0.5, Math.max(last, first + 19) + 0.5, left, right);
@@ -38,7 +38,19 @@ const YEAR_S = 365 * 86_400;
 
 const years = (life) => (life >= 1 ? `${life.toFixed(1)} years` : duration(life * YEAR_S));
 
-function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median, single_parent_count }) {
+/** Early on the figure is far too short, so it is a warning only if fair turns would not be enough either. */
+function life({ worst, empty, assumes_turns, life_years_with_turns: withTurns }) {
+  const label = "Least battery life left";
+  if (empty > 0) return figure(label, "None", `By the meters, ${count(empty)} ${empty === 1 ? "is" : "are"} empty`, "warning");
+  if (!worst) return null;
+  const turns = assumes_turns ? ` at its rate so far, or about ${years(withTurns)} if relays take turns` : "";
+  const detail = ` · ${years(worst.life_years)} from full${turns}; ${LEAST_LIFE_YEARS} years are needed`;
+  const kind = withTurns < LEAST_LIFE_YEARS ? "warning" : "";
+  return figure(label, years(worst.years_left), [sensorLink(worst.place.name), detail], kind);
+}
+
+function figures(health) {
+  const { share_of_raw: share, busiest, median_radio_uc: median, single_parent_count } = health;
   const ratio =
     busiest.length > 0 &&
     median > 0 &&
@@ -51,13 +63,7 @@ function figures({ share_of_raw: share, worst, busiest, median_radio_uc: median,
         `Radio bytes, against sending every reading to the gateway. The limit is ${MOST_SHARE * 100}%`,
         share > MOST_SHARE ? "warning" : "",
       ),
-    worst &&
-      figure(
-        "Least battery life left",
-        years(worst.years_left),
-        [sensorLink(worst.place.name), ` · ${years(worst.life_years)} from full; ${LEAST_LIFE_YEARS} years are needed`],
-        [worst, ...busiest].some(({ life_years }) => life_years < LEAST_LIFE_YEARS) ? "warning" : "",
-      ),
+    life(health),
     busiest.length > 0 && figure("Busiest relay, radio a round", `${count(busiest[0].radio_uc)} µC`, ratio),
     figure("Single-parent sensors", count(single_parent_count), "One surveyed neighbour nearer the gateway"),
   ];
@@ -98,8 +104,7 @@ export function showHealth(health, site) {
       : plural(health.sensors, "sensor");
   const period = `${plural(health.metered_rounds, "round")} (${duration(health.metered_rounds * site.round_seconds)})`;
   byId("health-period").textContent =
-    `Meters of ${whose}, as of round ${health.round}. Charges are means over ${period}, without one-off costs` +
-    (health.assumes_turns ? ". Lives assume that relays take turns" : "");
+    `Meters of ${whose}, as of round ${health.round}. Charges are means over ${period}, without one-off costs`;
   fill(byId("health-figures"), figures(health), charge);
 
   const shares = health.recent_shares;
