@@ -31,7 +31,7 @@ from oddspan.log.replica import State
 from oddspan.log.store import Reader, Store, Write
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from oddspan.web.server import serve
+from oddspan.station.services import run_services
 
 PLAYED = 60
 BATCH = 20_000
@@ -117,7 +117,7 @@ async def measure(site, folder, label):
     backend.time_ms = lambda round: time_of(reader.rounds(round, 1)[0].body)
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    server = asyncio.create_task(serve(backend, WebOptions(folder, port=port)))
+    server = asyncio.create_task(run_services(backend, WebOptions(folder, port=port)))
     async with httpx.AsyncClient(
         base_url=f"http://127.0.0.1:{port}/api/", trust_env=False, timeout=None
     ) as http:

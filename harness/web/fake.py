@@ -47,9 +47,10 @@ from oddspan.log.values import Value, encode_values
 from oddspan.migration.convert import Conversion
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.web.server import serve
+from oddspan.station.services import run_services
 
 START = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
+_ACTION = msgpack.Decoder(Action)
 
 
 def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), status=None, **more):
@@ -285,6 +286,13 @@ class FakeBackend:
         return [decision for decision in self.log.pending if decision.round >= first][:limit]
 
     async def submit(self, note):
+        await (self.submit_action if decoded(_ACTION, note) else self._save)(note)
+
+    async def submit_action(self, note):
+        """A test may replace this, to hold up operators' notes alone."""
+        await self._save(note)
+
+    async def _save(self, note):
         while not self.status().saving:
             await asyncio.sleep(0.01)
         self.log.save_note(note)
@@ -357,7 +365,7 @@ class Cluster(Log):
         stop = threading.Event()
 
         async def main():
-            server = asyncio.create_task(serve(self.backends[index], options, listener))
+            server = asyncio.create_task(run_services(self.backends[index], options, listener))
             await asyncio.to_thread(stop.wait)
             server.cancel()
             with suppress(asyncio.CancelledError):

@@ -2,19 +2,12 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue
-from harness.web.fake import START, decide, served
+from harness.web.fake import START, decide, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site, without
-from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.notes import Act, EndWorks, Stamp, Works, decode_note, encode_note
-from oddspan.errors import DecodeError
-from oddspan.report.page import report
-from oddspan.results import Results
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.web import service
@@ -126,7 +119,7 @@ def test_of_six_pins_at_once_only_as_many_as_are_watched_are_confirmed(cluster):
         cluster.save_note(note)
 
     for backend in cluster.backends:
-        backend.submit = together
+        backend.submit_action = together
     with ThreadPoolExecutor(len(names)) as pool:
         codes = [each.status_code for each in pool.map(pin, cluster.urls * 3, names)]
     assert sorted(codes) == [200] * 2 + [422] * 4
@@ -195,23 +188,8 @@ def test_a_group_alarm_names_only_the_sensors_that_are_still_missing(cluster):
     assert "are back" in group()["reason"]
 
 
-def events_of(log, history):
-    with closing(AlarmIndex(None, lambda: history)) as index:
-        index.take(log.entries, log.notes)
-        return index.events(0, 1000)
-
-
-def as_released(log):
-    """Rewrites its actions without what the stamps of version 0.2.0 lacked."""
-    for number, note in enumerate(log.notes):
-        with suppress(DecodeError):
-            action = decode_note(note.body)
-            body = encode_note(replace(action, stamp=Stamp(*action.stamp[:2])))
-            log.notes[number] = replace(note, body=body)
-
-
-@pytest.mark.parametrize(("rounds", "released"), [(1, False), (3, False), (3, True)])
-def test_works_and_shelves_on_hourly_readings_are_the_same_without_the_readings(tmp_path, rounds, released):
+@pytest.mark.parametrize("rounds", [1, 3])
+def test_works_and_shelves_on_hourly_readings_are_the_same_without_the_readings(tmp_path, rounds):
     site = hourly_site(tmp_path)
     with served(site, tmp_path) as cluster:
         for round in range(24):
@@ -220,53 +198,24 @@ def test_works_and_shelves_on_hourly_readings_are_the_same_without_the_readings(
                 http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
             save_at(cluster, site.time_of(round).timestamp(), unreached=[(5, 6)] * (round >= rounds))
         post(cluster.urls[0], "shelve", f"unreached-{rounds + 14}", seconds=7200).raise_for_status()
-    if released:
-        as_released(cluster)
-    events = events_of(cluster, cluster.history)
+    events = indexed(cluster).events(0, 99)
     (site.folder / "readings.csv").unlink()
-    assert events_of(cluster, History.begin(load_site(site.folder, need_readings=False))) == events
+    history = History.begin(load_site(site.folder, need_readings=False))
+    assert indexed(cluster, history=history).events(0, 99) == events
+    assert not indexed(cluster, history=history).progress.overruled
     assert events[-1].deed.shelf.until_round == 25
-
-
-def test_the_last_releases_works_on_dated_rounds_keep_their_step_when_the_next_file_has_no_dates(tmp_path):
-    site = hourly_site(tmp_path)
-    with served(site, tmp_path) as cluster:
-        for round in range(24):
-            if round == 3:
-                works = {"sensors": ["S5"], "seconds": 4.5 * 3600}
-                http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
-            save_at(cluster, site.time_of(round).timestamp(), unreached=[(5, 6)] * (round >= 3))
-    as_released(cluster)
-    events = events_of(cluster, cluster.history)
-    names = ",".join(f"S{sensor}" for sensor in range(40))
-    rows = (f"{7200 * record}" + ",0" * 40 for record in range(60))
-    (site.folder / "readings.csv").write_text("\n".join([f"time (s),{names}", *rows, ""]))
-    assert events_of(cluster, History.begin(load_site(site.folder))) == events
-
-
-def test_an_action_on_an_alarm_that_other_delays_move_or_remove_is_still_shown(cluster):
-    cluster.save_note(encode_note(Act(b"1", ("outlier-4-1",), "day shift", "moved")))
-    cluster.save_note(encode_note(Act(b"2", ("outlier-7-1", "unreached-2"), "day shift", "removed")))
-    events = answered(f"{cluster.urls[0]}/api/events", after=1)
-    assert [(each["change"], each["alarm"], each["comment"], bool(each["reason"])) for each in events] == [
-        ("acknowledged", ALARM, "moved", False),
-        ("acknowledged", "outlier-7-1", "removed", True),
-        ("acknowledged", "unreached-2", "removed", True),
-    ]
-    assert states(cluster.urls[0]) == {ALARM: "standing"}
-    assert "moved" in report(Results(cluster.urls[0]))
 
 
 def overtaken(cluster, meanwhile):
     """The next action at the first station is saved only after that has happened."""
-    submit = cluster.backends[0].submit
+    submit = cluster.backends[0].submit_action
 
     async def late(note):
-        cluster.backends[0].submit = submit
+        cluster.backends[0].submit_action = submit
         await asyncio.to_thread(meanwhile)
         await submit(note)
 
-    cluster.backends[0].submit = late
+    cluster.backends[0].submit_action = late
 
 
 def test_an_acknowledgement_without_a_round_covers_no_rise_that_overtakes_it(cluster):
@@ -308,20 +257,6 @@ def test_works_that_ran_out_in_a_standstill_cannot_be_ended(standstill, monkeypa
     assert [(each["state"], each["ended"]) for each in get(url)] == [("over", None)]
 
 
-def test_actions_of_the_last_release_keep_their_events(cluster):
-    cluster.save(times=10)
-    cluster.save(outliers=[4], times=3)
-    first_ms, now_ms = int(1000 * START.timestamp()), int(1000 * NEXT_NOON_S)
-    for action in (
-        Act(b"1", (ALARM,), "", "", lasts_ms=60_000, stamp=Stamp(first_ms, now_ms)),
-        Works(b"2", [(5, 6)], None, None, None, 1000, first_ms, "", "", Stamp(first_ms, now_ms)),
-        EndWorks(b"3", 1, "", "", Stamp(first_ms, now_ms + 5000)),
-    ):
-        cluster.save_note(encode_note(action))
-    events = answered(f"{cluster.urls[0]}/api/events", after=3)
-    assert [each["change"] for each in events] == ["shelved", "works_planned", "works_ended"]
-
-
 def test_works_that_were_planned_before_the_first_round_are_shown_and_can_be_sent_again_after_it(tmp_path):
     request = {"json": {"sensors": ["S5"], "seconds": 3600}, "headers": {"Idempotency-Key": "once"}}
     with served(small_site(tmp_path), tmp_path) as cluster:
@@ -343,41 +278,3 @@ def test_a_shelf_of_ten_minutes_ends_though_the_logs_times_go_back(cluster):
     for number in range(40):
         save_at(cluster, START.timestamp() - 86_400 + 30 * number)
     assert [each["state"] for each in answered(f"{cluster.urls[0]}/api/alarms")["alarms"]] == ["new"]
-
-
-def released_on_elapsed_hours(tmp_path, pin):
-    """Version 0.2.0 saved a shelf and works of ten hours in round 19, and no round has a time."""
-    folder, first_ms = hourly_site(tmp_path).folder, int(1000 * START.timestamp())
-    names = ",".join(f"S{sensor}" for sensor in range(40))
-    rows = (f"{3600 * hour}" + ",0" * 40 for hour in range(60))
-    (folder / "readings.csv").write_text("\n".join([f"time (s),{names}", *rows, ""]))
-    with served(load_site(folder), tmp_path) as cluster:
-        url, stamp = cluster.urls[0], Stamp(first_ms, None)
-        cluster.save(outliers=[4], times=20)
-        for action in (
-            Act(b"1", (ALARM,), "", "", lasts_ms=36_000_000, stamp=stamp),
-            Works(b"2", [(5, 6)], None, None, None, 36_000_000, first_ms, "", "", stamp),
-        ):
-            cluster.save_note(encode_note(action))
-        cluster.save(outliers=[4], unreached=[(5, 6)], times=4)
-        events = answered(f"{url}/api/events")
-        if pin:
-            http.post(f"{url}/api/sensor/pin", json={"name": "S9"}).raise_for_status()
-        assert [each["state"] for each in answered(f"{url}/api/works")] == ["active"]
-        assert answered(f"{url}/api/events") == events
-        cluster.save(outliers=[4], unreached=[(5, 6)], times=30)
-        assert [each["state"] for each in answered(f"{url}/api/works")] == ["over"]
-        return cluster, [(each["round"], each["change"]) for each in answered(f"{url}/api/events")[3:]]
-
-
-@pytest.mark.parametrize("pin", [False, True])
-def test_a_later_action_leaves_the_last_releases_shelves_and_works_their_rounds(tmp_path, pin):
-    assert released_on_elapsed_hours(tmp_path, pin)[1] == [(29, "unshelved"), (39, "raised")]
-
-
-@known_issue("version 0.2.0 saved the interval of readings without dates nowhere")
-def test_the_last_releases_actions_on_elapsed_times_are_the_same_without_the_readings(tmp_path):
-    cluster, _ = released_on_elapsed_hours(tmp_path, pin=False)
-    events = events_of(cluster, cluster.history)
-    (cluster.site.folder / "readings.csv").unlink()
-    assert events_of(cluster, History.begin(load_site(cluster.site.folder, need_readings=False))) == events

@@ -10,12 +10,13 @@ from pathlib import Path
 
 import pytest
 
-from harness.web.fake import Log, served
+from harness.web.fake import FakeBackend, Log, indexed, save_findings, served
 from harness.web.helpers import answered, eventually, http, small_site
-from oddspan.alarms import indexer, snapshot
+from oddspan.alarms import snapshot
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, Delivered, encode_note
 from oddspan.alarms.snapshot import Untrusted
+from oddspan.alerting import indexer
 from tests.alarms.test_index import busy_log
 from tests.web.receiver import changes, handled, receiving
 
@@ -54,8 +55,8 @@ def cut(data, older, rng):
 
 
 def catch_up(path, log):
-    with closing(AlarmIndex(path, lambda: log.history)) as index:
-        index.take(log.entries[index.rounds :], log.notes[index.progress.notes :])
+    save_findings(log).close()
+    with closing(indexed(log, path)) as index:
         index.save(path)
     return path.read_bytes()
 
@@ -65,7 +66,7 @@ def answers(index):
     yield index.counts(), index.listed(None, 0, 1000), index.events(0, 10**6)
     for sensor in range(40):
         yield index.alarms_of(sensor, 50), index.runs_of(sensor, 10**6, 1000)
-    place = index.progress.delivered
+    place = index.progress.filed.delivered
     while delivery := index.next_changes(place):
         yield delivery
         place = delivery[0]
@@ -79,7 +80,7 @@ def made(tmp_path_factory):
     log, path = Log(small_site(folder)), folder / "derived.sqlite"
     busy_log(log, 1, 60)
     older = catch_up(path, log)
-    log.save_note(encode_note(Delivered(30)))
+    log.save_note(encode_note(Delivered(30_000)))
     busy_log(log, 2, 60)
     sound = catch_up(path, log)
     with closing(AlarmIndex(path, lambda: log.history)) as index:
@@ -94,7 +95,7 @@ def refuses(made, path, damaged, running):
     try:
         with closing(AlarmIndex(path, lambda: log.history)) as index:
             path.write_bytes(damaged)
-            index.take(log.entries[index.rounds :], log.notes[index.progress.notes :])
+            index.read_through(FakeBackend(log), log.tip.rounds, log.tip.notes)
             for answer, true in zip(answers(index), truth, strict=True):
                 assert answer == true
     except Untrusted:
@@ -246,11 +247,11 @@ def spoil_at_the_next_snapshot(monkeypatch):
         if not spoilt:
             spoilt.append(path)
             db.executescript(
-                "CREATE INDEX empty ON alarms (tag, raised) WHERE 0; PRAGMA writable_schema = ON;"
+                "CREATE INDEX empty ON events (alarm) WHERE 0; PRAGMA writable_schema = ON;"
                 "CREATE TEMP TABLE roots AS SELECT name, rootpage FROM sqlite_schema"
-                " WHERE name IN ('empty', 'by_tag');"
+                " WHERE name IN ('empty', 'by_alarm');"
                 "UPDATE sqlite_schema SET rootpage = (SELECT sum(rootpage) FROM roots) - rootpage"
-                " WHERE name IN ('empty', 'by_tag'); PRAGMA writable_schema = RESET"
+                " WHERE name IN ('empty', 'by_alarm'); PRAGMA writable_schema = RESET"
             )
         save(db, path)
 

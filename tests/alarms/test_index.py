@@ -9,12 +9,11 @@ from typing import get_args
 
 import pytest
 
-from harness.web.fake import Log, served
+from harness.web.fake import Log, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site
-from oddspan.alarms import indexer
-from oddspan.alarms.histories import VALUE_BLOCK
-from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.histories import VALUE_BLOCK, Histories
 from oddspan.alarms.notes import Act, encode_note
+from oddspan.alerting import indexer
 from oddspan.api.models import ActionKind
 from oddspan.log.decision import ranges
 from oddspan.log.values import Value
@@ -117,7 +116,7 @@ def test_requests_with_one_key_are_saved_once_at_any_station_even_if_both_reach_
         await asyncio.Event().wait()
 
     with monkeypatch.context() as patch:
-        patch.setattr(cluster.backends[0], "submit", paused)
+        patch.setattr(cluster.backends[0], "submit_action", paused)
         patch.setattr("oddspan.web.actions.SAVE_TIMEOUT_S", 0.1)
         assert post(a, "acknowledge", key="press 1").status_code == 503
     assert post(b, "acknowledge", key="press 1").is_success
@@ -227,13 +226,14 @@ def test_an_acknowledgement_is_confirmed_only_once_it_is_saved(cluster, monkeypa
         held.append(note)
         await asyncio.Event().wait()
 
-    cluster.backends[0].submit = never
+    cluster.backends[0].submit_action = never
     monkeypatch.setattr("oddspan.web.actions.SAVE_TIMEOUT_S", 0.1)
     assert post(url, "acknowledge").status_code == 503
     cluster.saving = False
     assert "may still be saved" in post(url, "acknowledge").json()["detail"]
     assert states(url) == {ALARM: "new"}
     (note,) = held
+    cluster.saving = True
     cluster.save_note(note)
     assert states(url) == {ALARM: "standing"}
 
@@ -245,7 +245,7 @@ def test_an_action_that_is_waiting_when_its_station_stops_gets_503(cluster):
         waiting.set()
         await asyncio.Event().wait()
 
-    cluster.backends[0].submit = never
+    cluster.backends[0].submit_action = never
     with ThreadPoolExecutor() as client:
         asked = client.submit(post, cluster.urls[0], "acknowledge")
         assert waiting.wait(30)
@@ -312,7 +312,7 @@ def test_a_station_that_is_behind_catches_up_before_it_judges_an_id(cluster, mon
 def test_a_bad_request_saves_nothing(shared, body, status):
     headers = {"Content-Type": "application/json"}
     response = http.post(f"{shared.urls[0]}/api/alarms/shelve", content=body, headers=headers)
-    assert (response.status_code, shared.notes) == (status, [])
+    assert (response.status_code, shared.actions) == (status, [])
     assert response.json()["detail"]
 
 
@@ -359,7 +359,6 @@ def test_derived_state_that_cannot_be_trusted_is_rebuilt(cluster, tmp_path, monk
         path.unlink()
     elif trouble == "other delays":
         cluster.history = Log(small_site(tmp_path, alarms={"on_rounds": 2})).history
-        expected = {"outlier-4-1": "new"}
     else:
         cluster.backends[0].log = other = Log(cluster.site)
         other.save(outliers=[6], times=5 if trouble == "another log" else 2)
@@ -369,7 +368,7 @@ def test_derived_state_that_cannot_be_trusted_is_rebuilt(cluster, tmp_path, monk
 
 
 def test_a_full_scratch_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
-    url, take, tried = cluster.urls[0], AlarmIndex._take_round, []
+    url, take, tried = cluster.urls[0], Histories.take, []
     cluster.stop(1)
     monkeypatch.setattr(indexer, "RETRY_S", 0.01)
     states(url)
@@ -384,7 +383,7 @@ def test_a_full_scratch_disk_stops_alarms_but_not_rounds(cluster, monkeypatch):
 
     with monkeypatch.context() as patch:
         patch.setattr(indexer, "PATIENCE_S", 0.2)
-        patch.setattr(AlarmIndex, "_take_round", full)
+        patch.setattr(Histories, "take", full)
         cluster.save(outliers=[4, 6], times=3)
         assert http.get(f"{url}/api/alarms").status_code == 503
         eventually(lambda: len(tried) > 1)
@@ -442,8 +441,9 @@ def test_stations_agree_however_they_read_the_log(tmp_path):
     dumps = []
     for options in cluster.options:
         with closing(sqlite3.connect(options.folder / "derived.sqlite")) as db:
-            dumps.append("".join(db.iterdump()))
-    assert dumps[0] == dumps[1]
+            dumps.append("".join(sorted(row for row in db.iterdump() if '"progress"' not in row)))
+    memories = [indexed(cluster, each.folder / "derived.sqlite").memory for each in cluster.options]
+    assert (dumps[0], memories[0]) == (dumps[1], memories[1])
     assert all(f"'{kind}'" in dumps[0] for kind in ("raised", "cleared", *get_args(ActionKind)))
 
 

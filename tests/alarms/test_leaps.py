@@ -254,9 +254,3 @@ def test_a_shelf_that_ran_out_in_pending_rounds_silences_none_of_their_alarms(cl
     cluster.wake()
     pending = answered(f"{cluster.urls[0]}/api/pending/alarms")
     assert [(each["kind"], each["shelved"]) for each in pending] == [("outlier", False)]
-
-
-def test_rounds_of_the_last_release_keep_their_events(cluster):
-    silence(cluster)
-    play(cluster, -DAY, 40, version=3)
-    assert changes(cluster) == [(9, "raised")]

@@ -12,8 +12,8 @@ import pytest
 
 from harness.web.fake import served
 from harness.web.helpers import eventually, get, small_site
-from oddspan.alarms import webhook
-from oddspan.alarms.receiver import LONGEST_WAIT_S, Receiver, Undelivered
+from oddspan.alerting import webhook
+from oddspan.alerting.receiver import LONGEST_WAIT_S, Receiver, Undelivered
 from oddspan.net.outbound import route_to
 from oddspan.results import Results
 from tests.web.receiver import changes, receiving
@@ -90,7 +90,7 @@ def test_missing_certificates_are_logged_and_cost_the_lead_but_not_the_alarms(
     tmp_path, hook, monkeypatch, caplog
 ):
     monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "missing.pem"))
-    monkeypatch.setattr("oddspan.web.stalls.FAILING_S", 0)
+    monkeypatch.setattr("oddspan.alerting.stalls.FAILING_S", 0)
     with served(small_site(tmp_path), tmp_path, webhook=hook.url.replace("http", "https")) as cluster:
         cluster.save(outliers=[4], times=3)
         eventually(lambda: not cluster.backends[0].fit)

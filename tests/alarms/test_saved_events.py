@@ -10,10 +10,11 @@ import pytest
 
 from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, served
 from harness.web.helpers import answered, bridge, eventually, get, http, small_site
-from oddspan.alarms import index, indexer
+from oddspan.alarms import index
 from oddspan.alarms.findings import Findings, Part, as_notes
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
+from oddspan.alerting import indexer
 from oddspan.log.record import MAX_NOTE_BYTES
 from oddspan.results import Results
 from tests.alarms.test_index import ALARM, busy_log, post, states

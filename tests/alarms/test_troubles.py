@@ -10,16 +10,16 @@ import pytest
 
 from harness.web.fake import FakeBackend, Log, served
 from harness.web.helpers import answered, eventually, http, small_site
-from oddspan.alarms import indexer
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.snapshot import Untrusted
+from oddspan.alerting import indexer
+from oddspan.alerting.stalls import Stalls
 from oddspan.api.backend import WebOptions
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import DamagedRecordError
 from oddspan.net.process import run_process
+from oddspan.station.services import run_services
 from oddspan.web.feed import Feed
-from oddspan.web.server import serve
-from oddspan.web.stalls import Stalls
 
 
 @pytest.fixture
@@ -90,7 +90,7 @@ def test_a_part_of_the_web_that_dies_ends_its_process(tmp_path, monkeypatch):
     monkeypatch.setattr(Stalls, "run", broken)
     backend = FakeBackend(Log(small_site(tmp_path)))
     with pytest.raises(ZeroDivisionError):
-        run_process("a", lambda: asyncio.wait_for(serve(backend, WebOptions(tmp_path, port=0)), 60))
+        run_process("a", lambda: asyncio.wait_for(run_services(backend, WebOptions(tmp_path, port=0)), 60))
 
 
 @pytest.mark.parametrize("chain", ["rounds", "notes"])

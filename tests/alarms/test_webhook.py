@@ -8,14 +8,13 @@ from msgspec import structs
 from harness.known import known_issue
 from harness.sites import edit_site, with_cells
 from harness.web.fake import Cluster, decide, served
-from harness.web.helpers import eventually, get, http, small_site, with_sensor
-from oddspan.alarms import indexer, webhook
+from harness.web.helpers import answered, eventually, get, http, small_site, with_sensor
 from oddspan.alarms.findings import Started
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.notes import encode_note
+from oddspan.alarms.notes import Delivered, encode_note
+from oddspan.alerting import indexer, stalls, webhook
 from oddspan.api.watch import StatusWatch
 from oddspan.log.decision import LACKS_REVISION, Withheld, refused
-from oddspan.web import stalls
 from tests.alarms.test_index import ALARM, busy_log, post
 from tests.web.receiver import changes, handled, receiving
 
@@ -25,6 +24,11 @@ def hook(monkeypatch):
     monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.05)
     with receiving() as server:
         yield server
+
+
+def noted(cluster):
+    """How often a leader has saved the webhook's progress."""
+    return len(cluster.notes_of(Delivered))
 
 
 def test_the_webhook_tells_each_change_once_in_order_when_nothing_fails(tmp_path, hook):
@@ -98,11 +102,11 @@ def test_a_webhook_added_to_an_old_log_starts_a_day_back(tmp_path, hook):
 def test_a_new_leader_does_not_repeat_what_is_known_to_be_delivered(tmp_path, hook):
     with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
         cluster.save(outliers=[4], times=3)
-        eventually(lambda: len(cluster.notes) == 2)
+        eventually(lambda: noted(cluster) == 1)
         cluster.stop(0)
         cluster.leader = "b"
         cluster.save(outliers=[4, 6], times=3)
-        eventually(lambda: len(cluster.notes) == 4)
+        eventually(lambda: noted(cluster) == 2)
     assert [change[1] for change in changes(hook.accepted)] == [ALARM, "outlier-6-5"]
 
 
@@ -121,18 +125,17 @@ def test_a_receiver_that_ignores_old_numbers_loses_nothing_after_a_new_log(tmp_p
 def test_a_receiver_that_ignores_old_numbers_loses_nothing_after_a_backup_is_restored(tmp_path, hook):
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
         cluster.save(outliers=[4], times=3)
-        eventually(lambda: len(cluster.notes) == 2)
+        eventually(lambda: noted(cluster) == 1)
         backup = cluster.tip
         cluster.save(outliers=[4], times=20)
         cluster.save(outliers=[4, 6], times=3)
-        eventually(lambda: len(cluster.notes) == 3)
+        eventually(lambda: noted(cluster) == 2)
         cluster.stop(0)
         del cluster.entries[backup.rounds :], cluster.notes[backup.notes :]
         cluster.tip = backup
         cluster.start(0)
-        eventually(lambda: len(cluster.notes) == 3)
         cluster.save(outliers=[4, 8], times=3)
-        eventually(lambda: len(cluster.notes) == 4)
+        eventually(lambda: noted(cluster) == 2)
     assert [change[1] for change in changes(handled(hook.accepted))] == [ALARM, "outlier-6-25", "outlier-8-5"]
 
 
@@ -235,21 +238,56 @@ def test_refusals_after_a_restart_take_back_no_borrowed_revision(tmp_path, doubt
         assert [each["alarm"] for each in told] == ["outlier-4-2", *absences]
 
 
-@known_issue("it cannot know what rose in the rounds that it missed, and no delivery takes an alarm back")
-def test_a_station_that_missed_an_alarm_s_rise_tells_of_it_under_no_id_that_is_never_raised(tmp_path):
-    with served(site := small_site(tmp_path), tmp_path) as cluster:
-        url, backend = cluster.urls[0], cluster.backends[0]
+@pytest.mark.parametrize("restarted", [False, True])
+def test_an_id_that_was_paged_by_a_station_that_missed_the_rise_becomes_another_name_of_the_alarm(
+    tmp_path, hook, impatient, restarted
+):
+    with served(site := small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
+        url, backend = cluster.urls[0], cluster.backends[1]
         backend.frozen = cluster.tip
         cluster.save(outliers=[4], times=5)
         cluster.pending += [decide(site, number, [4]) for number in range(5, 9)]
-        cluster.saving = False
-        told = eventually(lambda: get(f"{url}/api/pending/alarms"))
+        eventually(lambda: told(hook, "unsaved_raised") == ["outlier-4-7"])
+        if restarted:
+            cluster.stop(1)
         pending, cluster.pending = cluster.pending, []
-        backend.frozen, cluster.saving = None, True
         for decision in pending:
             cluster.save(decision)
-        events = eventually(lambda: get(f"{url}/api/events"))
-        assert [each["alarm"] for each in told] == [each["alarm"] for each in events]
+        backend.frozen = None
+        if restarted:
+            cluster.start(1)
+        eventually(lambda: told(hook, "merged") == ["outlier-4-7"])
+        (listed,) = post(url, "acknowledge", "outlier-4-7").json()["alarms"]
+        assert (listed["id"], listed["state"], told(hook, "raised")) == (ALARM, "standing", [ALARM])
+        assert get(f"{url}/api/events", alarm="outlier-4-7")[0]["same_as"] == ALARM
+        eventually(lambda: not list(cluster.options[1].folder.glob("paged-*")))
+
+
+def test_a_paged_alarm_that_no_saved_round_raises_is_raised_under_its_id(tmp_path, hook, impatient):
+    with served(site := small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.pending += [decide(site, number, [4]) for number in range(3)]
+        cluster.saving = False
+        eventually(lambda: told(hook, "unsaved_raised") == [ALARM])
+        cluster.save(status="refused", times=3)
+        cluster.pending, cluster.saving = [], True
+        eventually(lambda: told(hook, "raised") == [ALARM])
+        cluster.save(outliers=[4], times=5)
+        assert [each["id"] for each in answered(f"{cluster.urls[0]}/api/alarms")["alarms"]] == [ALARM]
+
+
+def test_one_fast_clock_before_a_restore_costs_a_receiver_that_goes_by_numbers_nothing(tmp_path, hook):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        backup = cluster.tip
+        for sensor in 4, 6:
+            if sensor == 4:
+                cluster.save_note(encode_note(Started("a", 2**52)))
+            cluster.save(outliers=[sensor], times=3)
+            eventually(lambda: noted(cluster))
+            cluster.stop(0)
+            del cluster.entries[backup.rounds :], cluster.notes[backup.notes :]
+            cluster.tip = backup
+            cluster.start(0)
+    assert [change[1] for change in changes(handled(hook.accepted))] == [ALARM, "outlier-6-2"]
 
 
 def test_of_rounds_that_may_be_saved_none_is_listed_and_only_verdicts_raise_alarms(tmp_path):
@@ -270,7 +308,7 @@ def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_d
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
         url, backend = cluster.urls[0], cluster.backends[0]
         cluster.save(outliers=[4], times=3)
-        eventually(lambda: len(cluster.notes) == 2)
+        eventually(lambda: noted(cluster) == 1)
         # The restart has left round 3 undecided.
         cluster.pending += [decide(cluster.site, number, [4, 6]) for number in (4, 5)]
         if restarted:
@@ -302,24 +340,24 @@ def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_d
     assert "waiting to hear from b" in hook.accepted[1]["changes"][0]["reason"]
 
 
-def test_a_survivor_sends_the_saved_alarms_that_a_dead_leader_had_not(tmp_path, hook, impatient):
+@pytest.mark.parametrize("change", ["raised", "unsaved_raised"], ids=["its event is saved", "only its round"])
+def test_a_survivor_sends_the_saved_alarms_that_a_dead_leader_had_not(
+    tmp_path, hook, impatient, monkeypatch, change
+):
+    monkeypatch.setattr(indexer, "GRACE_S", 0 if change == "raised" else 3600)
     with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
-        eventually(lambda: cluster.notes)
         cluster.stop(0)
         cluster.save(outliers=[4], times=3)
+        if change == "raised":
+            answered(f"{cluster.urls[1]}/api/alarms")
         cluster.pending += [decide(cluster.site, number, [4, 6]) for number in (3, 4, 5)]
         cluster.saving = False
-        eventually(lambda: len(hook.accepted) == 3)
-    assert [change[0] for change in changes(handled(hook.accepted))] == [
-        "not_saving",
-        "raised",
-        "unsaved_raised",
-    ]
+        eventually(lambda: len(changes(hook.accepted)) == 3)
+    assert [each[0] for each in changes(handled(hook.accepted))] == ["not_saving", change, "unsaved_raised"]
 
 
 def test_a_station_that_is_merely_cut_off_hides_no_delivery_of_the_leaders(tmp_path, hook, impatient):
     with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
-        eventually(lambda: cluster.notes)
         hook.status = 500
         cluster.save(outliers=[4], times=3)
         cluster.save(outliers=[4, 6], times=3)
@@ -394,14 +432,14 @@ def test_a_restart_loses_no_saving_again(tmp_path, hook, impatient):
 @pytest.mark.parametrize("saving", [True, False])
 def test_a_crack_is_told_while_the_index_is_rebuilt(tmp_path, hook, impatient, monkeypatch, saving):
     monkeypatch.setattr(indexer, "PATIENCE_S", 0.05)
-    rebuilt, take = threading.Event(), AlarmIndex.take
+    rebuilt, take = threading.Event(), AlarmIndex.advance
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
         cluster.save(outliers=[4], times=3)
-        eventually(lambda: len(cluster.notes) == 2)
+        eventually(lambda: noted(cluster) == 1)
         cluster.stop(0)
         cluster.save(outliers=[4], times=2500)
         (cluster.options[0].folder / "derived.sqlite").unlink()
-        monkeypatch.setattr(AlarmIndex, "take", lambda *arguments: rebuilt.wait() and take(*arguments))
+        monkeypatch.setattr(AlarmIndex, "advance", lambda *arguments: rebuilt.wait() and take(*arguments))
         cluster.start(0)
         try:
             cracked = [decide(cluster.site, number, [4, 6]) for number in range(2503, 2506)]
@@ -420,7 +458,6 @@ def test_a_crack_is_told_while_the_index_is_rebuilt(tmp_path, hook, impatient, m
 
 def test_keys_tell_deliveries_apart_where_a_clock_ran_ahead_before_a_restore(tmp_path, hook):
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
-        eventually(lambda: cluster.notes)
         for name in "ab":
             cluster.save_note(encode_note(Started(name, 2**52)))
         backup = cluster.tip

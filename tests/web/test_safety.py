@@ -10,8 +10,9 @@ from harness.web.fake import FakeBackend, Log, served
 from harness.web.helpers import eventually, get, http, self_signed, small_site, stream
 from oddspan.api.backend import WebOptions
 from oddspan.errors import UserError
+from oddspan.station.services import run_services
 from oddspan.web import server
-from oddspan.web.server import check_options, serve
+from oddspan.web.server import check_options
 
 TOKEN = "a-token-for-these-tests"
 ACK = {"alarms": ["outlier-4-2"]}
@@ -42,13 +43,15 @@ def test_listening_beyond_loopback_needs_a_token(tmp_path, host):
 )
 def test_a_bad_option_is_refused_before_serving(tmp_path, options, cause):
     with pytest.raises(UserError, match=cause):
-        asyncio.run(serve(FakeBackend(Log(small_site(tmp_path))), WebOptions(tmp_path, port=0, **options)))
+        asyncio.run(
+            run_services(FakeBackend(Log(small_site(tmp_path))), WebOptions(tmp_path, port=0, **options))
+        )
 
 
 def test_a_busy_port_is_named(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as taken, pytest.raises(UserError, match="in use"):
         options = WebOptions(tmp_path, port=taken.getsockname()[1])
-        asyncio.run(serve(FakeBackend(Log(small_site(tmp_path))), options))
+        asyncio.run(run_services(FakeBackend(Log(small_site(tmp_path))), options))
 
 
 def test_a_token_guards_all_data_and_works_in_a_streams_url(tmp_path):

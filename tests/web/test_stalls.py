@@ -8,12 +8,12 @@ import pytest
 
 from harness.web.fake import FakeBackend, Log
 from harness.web.helpers import eventually, small_site
-from oddspan.alarms import indexer, webhook
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.snapshot import Untrusted
+from oddspan.alerting import indexer, webhook
+from oddspan.alerting.service import Alerting
 from oddspan.api.backend import WebOptions
 from oddspan.log.store import DamagedRecordError
-from oddspan.web.service import Service
 
 
 @pytest.fixture
@@ -22,7 +22,7 @@ def station(tmp_path, monkeypatch):
     monkeypatch.setattr(indexer, "STALL_S", 0.05)
     monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.01)
     (log := Log(small_site(tmp_path))).note_start()
-    return Service(FakeBackend(log), WebOptions(tmp_path, webhook="http://127.0.0.1:1/"))
+    return Alerting(FakeBackend(log), WebOptions(tmp_path, webhook="http://127.0.0.1:1/"))
 
 
 @asynccontextmanager
@@ -44,7 +44,7 @@ async def running(station):
 def test_a_stall_is_named_while_it_lasts(station, monkeypatch, fault, cause):
     released = threading.Event()
     owner, name, error = {
-        "the log": (station.backend, "rounds", DamagedRecordError("round", 0)),
+        "the log": (station._backend, "rounds", DamagedRecordError("round", 0)),
         "a hang": (AlarmIndex, "advance", None),
         "the feed": (AlarmIndex, "next_changes", Untrusted("a row is missing")),
     }[fault]
@@ -57,7 +57,7 @@ def test_a_stall_is_named_while_it_lasts(station, monkeypatch, fault, cause):
         return sound(*arguments)
 
     async def main():
-        station.backend.log.save(outliers=[4], times=3)
+        station._backend.log.save(outliers=[4], times=3)
         async with running(station) as until:
             try:
                 await until(lambda: cause in (station.indexer.stalled or ""))

@@ -2,10 +2,9 @@
 
 from harness.web.fake import FakeBackend, served
 from harness.web.helpers import eventually, get, http, small_site
-from oddspan.alarms import indexer, webhook
+from oddspan.alerting import indexer, stalls, webhook
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import DamagedRecordError
-from oddspan.web import stalls
 from tests.alarms.test_webhook import hook  # noqa: F401
 
 

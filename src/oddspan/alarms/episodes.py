@@ -134,7 +134,8 @@ class Episodes:
         return body
 
     def ended_by(self, revision: int) -> list[str]:
-        query = "SELECT id FROM alarms WHERE ended_by = ? ORDER BY cleared, rowid"
+        query = """SELECT id FROM alarms WHERE ended_by = ?
+            ORDER BY cleared, (SELECT min(number) FROM events WHERE alarm = id)"""
         return [alarm for (alarm,) in self._db.execute(query, (revision,))]
 
     def has_alarm(self, alarm: str) -> bool:

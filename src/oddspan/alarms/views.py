@@ -100,6 +100,7 @@ class AlarmViews(Views):
             settings=settings,
             place=places[0] if reading else None,
             places=places,
+            same_as=event.alarm.same_as,
             **self._outcome(event.alarm),
         )
 

@@ -491,6 +491,8 @@ class Change:
 
     `place` is an outlier's, and `places` are those of the named `sensors`.
 
+    `merged` says that an id which went ahead to the webhook is another name of the alarm `same_as`.
+
     The kind `works` is about no alarm. It has the `works`, their `sensors`, and the `action` on them.
     """
 
@@ -518,6 +520,7 @@ class Change:
     place: Place | None = field(default=None, kw_only=True)
     places: list[Place] = field(default_factory=list, kw_only=True)
     works: Period | None = field(default=None, kw_only=True)
+    same_as: str | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)

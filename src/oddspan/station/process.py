@@ -77,13 +77,13 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     if name == names[0] or not cluster.lockstep:
         from oddspan.station.backend import StationBackend, note_downloads, note_start, web_options
         from oddspan.station.desk_thread import DeskThread
-        from oddspan.web.server import serve
+        from oddspan.station.services import run_services
 
         desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
         handlers[cluster.peer_role] = desk.handler
         parts += [
             desk.run,
-            lambda endpoint: serve(StationBackend(pair, desk, endpoint.troubles, clocks), options),
+            lambda endpoint: run_services(StationBackend(pair, desk, endpoint.troubles, clocks), options),
         ]
         note_start(pair, name, bool(cluster.webhook))
         if cluster.lockstep and site.has_file:

@@ -12,6 +12,7 @@ from fastapi.middleware.cors import CORSMiddleware
 from fastapi.responses import FileResponse
 from fastapi.staticfiles import StaticFiles
 
+from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
 from oddspan.errors import UserError
@@ -35,9 +36,8 @@ from oddspan.web.stopping import Stopping
 STATIC = Path(__file__).with_name("static")
 
 
-def create_app(backend: Backend, options: WebOptions) -> FastAPI:
-    """The application. Its lifespan runs the alarms and the webhook."""
-    service = Service(backend, options)
+def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> FastAPI:
+    service = Service(backend, options, alerting)
 
     @asynccontextmanager
     async def lifespan(_: FastAPI) -> AsyncIterator[None]:

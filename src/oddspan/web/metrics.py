@@ -42,7 +42,7 @@ class _Scrape:
 
 
 async def exposition(station: Service) -> bytes:
-    scrape, status, site = _Scrape(), station.stalls.status(), station.backend.site
+    scrape, status, site = _Scrape(), station.alerting.stalls.status(), station.backend.site
     scrape.gauge("serving", "1 if this station has caught up", status.serving)
     scrape.gauge("saving", "1 if the cluster can save rounds, as this station sees it", status.saving)
     stalled = {part: part in status.stalls for part in get_args(Part)}
@@ -70,7 +70,7 @@ async def exposition(station: Service) -> bytes:
         inexact = await station.ask(lambda index: index.memory.inexact)
         scrape.counter("inexact_rounds", "The log's incomplete and refused rounds", inexact)
         _add_batteries(scrape, await station.ask(station.views.batteries))
-    if webhook := station.webhook:
+    if webhook := station.alerting.webhook:
         scrape.counter("webhook_deliveries", "Deliveries that the webhook accepted", webhook.deliveries)
         scrape.counter("webhook_failures", "Deliveries that failed, and were tried again", webhook.failures)
     health = await asyncio.to_thread(station.views.health, station.reports(), [])

@@ -114,7 +114,7 @@ async def events(
 async def pending_alarms(station: Station) -> Response:
     """While rounds cannot be saved, the last 1,000 alarms that this station's pending rounds raise."""
     station.watch.refresh()
-    return answer([each.change for each in await station.unsaved.raised()][-MAX_PAGE:])
+    return answer([each.change for each in await station.alerting.unsaved.raised()][-MAX_PAGE:])
 
 
 @router.get("/sensor", response_model=SensorHistory, responses=UNKNOWN)

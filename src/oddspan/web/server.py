@@ -14,6 +14,7 @@ import h11
 import uvicorn
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
+from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
 from oddspan.log.trouble import Trouble
@@ -114,12 +115,13 @@ class _Server(uvicorn.Server):
         yield
 
 
-async def serve(backend: Backend, options: WebOptions, listener: socket.socket | None = None) -> None:
-    """Runs until it is cancelled."""
-    check_options(options)
+async def serve(
+    backend: Backend, options: WebOptions, alerting: Alerting, listener: socket.socket | None = None
+) -> None:
+    """Runs until it is cancelled. The options must have passed `check_options`."""
     with listener or _listen(options) as listener:
         listener.listen(_BACKLOG)
-        app = create_app(backend, options)
+        app = create_app(backend, options, alerting)
         config = uvicorn.Config(
             app,
             http="h11",

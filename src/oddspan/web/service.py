@@ -13,28 +13,21 @@ import msgspec
 from fastapi import Depends, HTTPException, Request, Response
 
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.indexer import AlarmIndexer
-from oddspan.alarms.unsaved import UnsavedAlarms
 from oddspan.alarms.views import AlarmViews
-from oddspan.alarms.webhook import Webhook
+from oddspan.alerting.service import Alerting
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.downloads import Downloads
 from oddspan.api.models import Problem
 from oddspan.api.periods import Periods
 from oddspan.api.revisions import RevisionViews
-from oddspan.api.times import Times
 from oddspan.api.trends import Trends, saved_entries
-from oddspan.api.watch import StatusWatch
-from oddspan.log.store import StoreError
-from oddspan.migration.convert import Conversion
 from oddspan.net.health import HostHealth
 from oddspan.net.process import together
 from oddspan.site.history import History, Revision
 from oddspan.web.feed import Feed
 from oddspan.web.previews import Previews
 from oddspan.web.sensor_values import SensorValues
-from oddspan.web.stalls import Stalls
 
 T = TypeVar("T")
 
@@ -51,12 +44,11 @@ _only_reading = ContextVar("only_reading", default=False)
 
 
 class Service:
-    def __init__(self, backend: Backend, options: WebOptions) -> None:
+    def __init__(self, backend: Backend, options: WebOptions, alerting: Alerting) -> None:
         self.backend = backend
         self.options = options
-        self.watch = StatusWatch(backend)
-        times = Times(backend, lambda: self.watch.rounds)
-        self._views = AlarmViews(backend.site, times, backend.history)
+        self.alerting = alerting
+        self.watch, times = alerting.watch, alerting.times
         self.periods = Periods(lambda rounds: times.ms_of(saved_entries(backend, rounds)))
         self.rounds = Feed(backend, self.watch, self.views.round)
         self.round_views = Feed(backend, self.watch, self.views.round_view)
@@ -67,23 +59,15 @@ class Service:
         self.downloads = Downloads(backend.notes)
         self.previews = Previews()
         self.revisions = RevisionViews(self.views, backend.rounds)
-        self.indexer = AlarmIndexer(backend, self.watch, options.folder, Conversion)
-        self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
-        self.webhook = None
-        if options.webhook:
-            self.webhook = Webhook(options, backend, self.watch, self.indexer, self.unsaved, self.views)
-        self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook)
         self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)
 
     @property
     def views(self) -> AlarmViews:
         """Under the latest revision that the station has read."""
-        return self._views.of(self.backend.site)
+        return self.alerting.views.of(self.backend.site)
 
     async def run(self) -> None:
-        parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._sample_shares()]
-        parts += [self.sensor_values.run()]
-        await together(*parts, self._tell_wanted(), *([self.webhook.run()] if self.webhook else []))
+        await together(self._sample_shares(), self.sensor_values.run())
 
     def now_ms(self) -> int | None:
         """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""
@@ -154,35 +138,12 @@ class Service:
 
     async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
         self.require_serving()
-        return await self.indexer.ask(question, yielding=_only_reading.get())
+        return await self.alerting.indexer.ask(question, yielding=_only_reading.get())
 
     def reports(self) -> list[HostHealth]:
         reports = self.backend.health()
         newest = max((report.round for report in reports), default=0)
         return [report for report in reports if report.round > newest - LAGGING_ROUNDS]
-
-    async def _tell_wanted(self) -> None:
-        """Every station keeps its desk told, so that a new leader watches the same sensors."""
-
-        def progress() -> tuple[int, int, bool]:
-            return self.watch.rounds, self.watch.status.notes, self.watch.serving
-
-        known, wanted = None, None
-        while True:
-            if known != (saved := progress()):
-                # A station that has not caught up may conduct rounds too.
-                with suppress(Unavailable, StoreError):
-                    outdated = not self.watch.serving
-                    wanted = (await self.indexer.ask(AlarmIndex.wanted, settled=False))._replace(
-                        outdated=outdated
-                    )
-                    known = saved
-            if wanted:
-                self.backend.set_wanted(wanted)
-            if known == progress():
-                await self.watch.changed.wait()
-            elif known != saved:
-                await self.watch.next_round_or_tick()
 
     async def _sample_shares(self) -> None:
         """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""

@@ -15,12 +15,12 @@ from msgspec import structs
 from oddspan.alarms.episodes import Happening
 from oddspan.alarms.events import Event
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.indexer import AlarmIndexer
 from oddspan.alarms.notes import Delivered, decode_note
-from oddspan.alarms.paging import Page
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.views import AlarmViews
+from oddspan.alerting.indexer import AlarmIndexer
+from oddspan.alerting.paging import Page
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Change
 from oddspan.api.watch import StatusWatch

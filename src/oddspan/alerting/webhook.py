@@ -21,13 +21,13 @@ import msgspec
 
 from oddspan.alarms.episodes import Happening
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.indexer import SAVE_TIMEOUT_S, AlarmIndexer, Delay
 from oddspan.alarms.notes import Delivered, encode_note
-from oddspan.alarms.outage import Outage
-from oddspan.alarms.paging import Paging
-from oddspan.alarms.receiver import Receiver, Undelivered
-from oddspan.alarms.unsaved import Ahead, RecentAlarms, UnsavedAlarms
 from oddspan.alarms.views import AlarmViews
+from oddspan.alerting.indexer import SAVE_TIMEOUT_S, AlarmIndexer, Delay
+from oddspan.alerting.outage import Outage
+from oddspan.alerting.paging import Paging
+from oddspan.alerting.receiver import Receiver, Undelivered
+from oddspan.alerting.unsaved import Ahead, RecentAlarms, UnsavedAlarms
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Change, Delivery, Status
 from oddspan.api.watch import StatusWatch

@@ -4,8 +4,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from oddspan.alarms.indexer import Delay
 from oddspan.alarms.views import AlarmViews
+from oddspan.alerting.indexer import Delay
 from oddspan.api.models import Change, Status
 
 _MARK: Final = "not-saving-"

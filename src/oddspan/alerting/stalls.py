@@ -5,8 +5,8 @@ import time
 from dataclasses import replace
 from typing import Final
 
-from oddspan.alarms.indexer import AlarmIndexer
-from oddspan.alarms.webhook import Webhook
+from oddspan.alerting.indexer import AlarmIndexer
+from oddspan.alerting.webhook import Webhook
 from oddspan.api.backend import Backend
 from oddspan.api.models import Part, Status
 from oddspan.api.watch import StatusWatch

@@ -16,12 +16,13 @@ from pathlib import Path
 from typing import Final, NamedTuple, TypeVar
 
 from oddspan.alarms.findings import Mark, as_notes
-from oddspan.alarms.index import AlarmIndex, Conversion
+from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.snapshot import FILE, Untrusted
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
 from oddspan.log.store import StoreError
 from oddspan.log.trouble import Trouble, failed_write
+from oddspan.migration.convert import Conversion
 from oddspan.net.process import together
 
 T = TypeVar("T")
@@ -78,10 +79,7 @@ class _Place(NamedTuple):
 
 
 class AlarmIndexer:
-    def __init__(
-        self, backend: Backend, watch: StatusWatch, folder: Path, conversion: Callable[[Path], Conversion]
-    ) -> None:
-        self._conversion = conversion
+    def __init__(self, backend: Backend, watch: StatusWatch, folder: Path) -> None:
         self._backend = backend
         self._watch = watch
         self._path = folder / FILE
@@ -99,7 +97,7 @@ class AlarmIndexer:
         """That of the snapshot."""
         self._advanced = Signal()
         self._place = _Place()
-        self._opened = False
+        self._opened = self._stopped = False
         self._indexing = Delay()
         self.feeding = Delay()
         """The webhook tells this when it is held up here. A refusing receiver does not count."""
@@ -156,6 +154,7 @@ class AlarmIndexer:
         try:
             await together(self._keep_up(), self._save_findings())
         finally:
+            self._stopped = True
             with self._thread:
                 with suppress(*_DAMAGE):  # The next start goes on from the earlier snapshot.
                     self._thread.submit(self._save).result()
@@ -300,7 +299,7 @@ class AlarmIndexer:
 
     def _open(self) -> None:
         self._index = AlarmIndex(
-            None if self._suspect else self._path, self._backend.history, self._conversion(self._path)
+            None if self._suspect else self._path, self._backend.history, Conversion(self._path)
         )
         self._kept = _Place.of(self._index)
 
@@ -323,4 +322,6 @@ class AlarmIndexer:
         self._index = None
 
     async def _on_thread(self, work: Callable[[], T]) -> T:
+        if self._stopped:
+            raise Unavailable("this station is stopping")
         return await asyncio.get_running_loop().run_in_executor(self._thread, work)

@@ -1,0 +1,56 @@
+"""The parts that keep one station's alarms. The HTTP interface only asks them."""
+
+from contextlib import suppress
+
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.views import AlarmViews
+from oddspan.alerting.indexer import AlarmIndexer
+from oddspan.alerting.stalls import Stalls
+from oddspan.alerting.unsaved import UnsavedAlarms
+from oddspan.alerting.webhook import Webhook
+from oddspan.api.backend import Backend, Unavailable, WebOptions
+from oddspan.api.times import Times
+from oddspan.api.watch import StatusWatch
+from oddspan.log.store import StoreError
+from oddspan.net.process import together
+
+
+class Alerting:
+    def __init__(self, backend: Backend, options: WebOptions) -> None:
+        self._backend = backend
+        self.watch = StatusWatch(backend)
+        self.times = Times(backend, lambda: self.watch.rounds)
+        self.views = AlarmViews(backend.site, self.times, backend.history)
+        self.indexer = AlarmIndexer(backend, self.watch, options.folder)
+        self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
+        self.webhook = None
+        if options.webhook:
+            self.webhook = Webhook(options, backend, self.watch, self.indexer, self.unsaved, self.views)
+        self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook)
+
+    async def run(self) -> None:
+        parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._tell_wanted()]
+        await together(*parts, *([self.webhook.run()] if self.webhook else []))
+
+    async def _tell_wanted(self) -> None:
+        """Every station keeps its desk told, so that a new leader watches the same sensors."""
+
+        def progress() -> tuple[int, int, bool]:
+            return self.watch.rounds, self.watch.status.notes, self.watch.serving
+
+        known, wanted = None, None
+        while True:
+            if known != (saved := progress()):
+                # A station that has not caught up may conduct rounds too.
+                with suppress(Unavailable, StoreError):
+                    outdated = not self.watch.serving
+                    wanted = (await self.indexer.ask(AlarmIndex.wanted, settled=False))._replace(
+                        outdated=outdated
+                    )
+                    known = saved
+            if wanted:
+                self._backend.set_wanted(wanted)
+            if known == progress():
+                await self.watch.changed.wait()
+            elif known != saved:
+                await self.watch.next_round_or_tick()
