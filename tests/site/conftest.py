@@ -1,7 +1,7 @@
 import pytest
 import tomli_w
 
-from oddspan.site.formats import table
+from oddspan.site.formats import sheet
 from oddspan.site.load import load_site
 
 CLEAN = {
@@ -67,10 +67,10 @@ def site_with(tmp_path_factory):
     return load
 
 
-@pytest.fixture(params=[table.BATCH_CELLS, 5])
+@pytest.fixture(params=[sheet.BATCH_CELLS, 5])
 def load(request, site_with, clean, monkeypatch):
     """Loads readings under the given [readings] settings."""
-    monkeypatch.setattr(table, "BATCH_CELLS", request.param)
+    monkeypatch.setattr(sheet, "BATCH_CELLS", request.param)
 
     def load(text, **settings):
         site = site_with(

@@ -1,5 +1,6 @@
 """Every revision reads the file on the same rounds, with its own `[readings]`, and with every check."""
 
+import re
 from datetime import timedelta
 from unittest.mock import patch
 
@@ -7,7 +8,6 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from harness.known import known_issue
 from harness.sites import edit_site, write_site
 from oddspan.alarms.notes import Stamp
 from oddspan.alarms.works import Schedule
@@ -295,7 +295,7 @@ def test_a_folder_is_read_though_only_another_revision_has_a_column_s_sensor(
 def test_a_restart_still_refuses_columns_that_nothing_tells_apart(folder, head, cause):
     (folder / "readings.csv").write_text(f"{head}\n0,1,0,2\n")
     with pytest.raises(UserError, match=cause):
-        load_site(folder, lenient=True).check()
+        History.begin(load_site(folder, lenient=True)).unknown_names()
 
 
 @pytest.mark.parametrize(
@@ -307,23 +307,56 @@ def test_a_restart_still_refuses_columns_that_nothing_tells_apart(folder, head, 
         ("round,S0 (mV),S0,Old\n0,1,2,3\n", "S0 (mV)"),
     ],
 )
-def test_only_the_names_of_revisions_are_passed_over_in_silence(folder, text, unknown):
+def test_a_name_of_no_revision_is_refused_where_a_sensor_lacks_its_reading(folder, text, unknown):
+    history = restarted(folder, ["Old"], [], text)
+    with pytest.raises(UserError, match=re.escape(repr(unknown))):
+        history.unknown_names()
+    ignoring = stating(history.local.folder, history.local.folder, f"ignore = [{unknown!r}]")
+    first, second = history.revisions
+    assert History.begin(load_site(ignoring, lenient=True), first).then(second).unknown_names() == []
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "round,S0,S1,S2,S3,Old,N\n0,1,1,1,1,1,1\n",
+        "round,sensor,value\n0,S0,1\n0,S1,1\n0,S2,1\n0,S3,1\n0,N,1\n",
+    ],
+)
+def test_readings_for_a_sensor_that_is_yet_to_come_are_only_noted(folder, text):
     (note,) = restarted(folder, ["Old"], [], text).unknown_names()
-    assert note.endswith(f"readings.csv: not read, as no revision has these names: 1 ({unknown!r})")
+    assert note.endswith("readings.csv: not read, as no revision has these names: 1 ('N')")
 
 
-def test_an_event_for_a_name_of_no_revision_is_noted(folder):
+def test_a_revision_is_refused_if_its_new_sensors_column_is_misspelt(folder, tmp_path):
+    (folder / "readings.csv").write_text("round,S0,S1,S2,S3,N-1\n0,1,1,1,1,1\n")
+    with pytest.raises(UserError, match="column 6: sensor 'N-1' is not in"):
+        History.begin(load_site(folder, lenient=True)).draft(files_of(added(folder, tmp_path / "new")))
+
+
+def test_check_passes_over_the_names_that_a_site_ignores(folder):
+    (folder / "events.csv").write_text("round,second,action,a\n0,0,sensor_off,N\n")
+    with pytest.raises(UserError, match="'N' is not in"):
+        load_site(folder).check()
+    site = load_site(stating(folder, folder, 'ignore = ["N"]'))
+    assert "'N'" not in "".join(site.check()) and (site.interval_s, site.events) == (3600, [])
+
+
+def test_an_event_for_a_name_of_no_revision_is_refused(folder):
     text = "round,second,action,a,why\n0,0,sensor_off,Old,rain\n0,0,sensor_off,S-0,ice\n"
     (edit_site(folder, folder.parent / "after") / "events.csv").write_text(text)
-    (note,) = restarted(folder, ["Old"], [], "round,S0\n0,1\n").unknown_names()
-    assert note.endswith("events.csv: not read, as no revision has these names: 1 ('S-0')")
+    with pytest.raises(UserError, match=r"events\.csv: no revision has a node 'S-0'"):
+        restarted(folder, ["Old"], [], "round,S0\n0,1\n").unknown_names()
 
 
-@known_issue("a process reads its folder before it has the log's names", UserError)
+@pytest.mark.parametrize("clock", ["time", "Timestamp"])
 @pytest.mark.parametrize("name, own", [("S3 (spare)", "S3 (ue)"), ("Time_2", "S3")])
-def test_a_retired_column_that_only_the_log_explains_stops_no_start(folder, name, own):
-    text = f"time,S0,{name},S1,S2,{own}\n2027-03-02T08:00:00Z,0,400,1,2,3\n"
-    assert restarted(folder, [name], [], text).local.rounds == 1
+def test_a_retired_column_that_only_the_log_explains_stops_no_start(folder, clock, name, own):
+    text = f"{clock},S0,{name},S1,S2,{own}\n2027-03-02T08:00:00Z,0,400,1,2,3\n"
+    history = restarted(folder, [name], [], text)
+    assert (history.local.rounds, history.unknown_names()) == (1, [])
+    for site in history.sites:
+        assert_array_equal(site.readings(range(4))(0), range(4))
 
 
 def test_headings_let_a_folder_start_beside_such_a_column(folder):

@@ -289,6 +289,9 @@ def import_toa5(
     encoding: Annotated[
         str | None, typer.Option(help="Of files that are not UTF-8: windows-1252. Default: the site's.")
     ] = None,
+    decimal_mark: Annotated[
+        str | None, typer.Option(help="'.' or ',', where the numbers cannot show it. Default: the site's.")
+    ] = None,
 ) -> None:
     """Turn Campbell TOA5 logger files into a site's readings."""
     from rich.console import Console
@@ -300,7 +303,16 @@ def import_toa5(
     if every is not None and math.isnan(every):
         raise UserError("--every must be a number of seconds")
     with Console(stderr=True).status("Reading the logger files"):
-        report = toa5.import_toa5(folder, files, every, replace, date_order, time_zone, encoding)
+        report = toa5.import_toa5(
+            folder,
+            files,
+            every,
+            replace,
+            date_order=date_order,
+            time_zone=time_zone,
+            encoding=encoding,
+            decimal_mark=decimal_mark,
+        )
     print(*report, sep="\n")
     if warnings := warning_lines([load_site(folder, live=True, lenient=True)]):
         print(*warnings, f"`oddspan tune {folder}` suggests k and a threshold for each channel.", sep="\n")

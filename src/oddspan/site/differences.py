@@ -51,6 +51,8 @@ def _changed(where: str, before: dict[str, object], after: dict[str, object]) ->
 
 
 def _shown(value: object) -> str:
+    if isinstance(value, tuple):
+        return f"[{', '.join(map(_shown, value))}]"
     return "none" if value in (None, "") else f"{value:.15g}" if isinstance(value, float) else str(value)
 
 

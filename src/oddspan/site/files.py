@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.table import as_text
+from oddspan.site.formats.text import as_text
 from oddspan.site.held import HeldFile
 
 FileName = Literal["site.toml", "sensors.csv", "gateways.csv", "links.csv"]

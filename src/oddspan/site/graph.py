@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.table import Table, shown
+from oddspan.site.formats.table import Table
+from oddspan.site.formats.text import shown
 from oddspan.site.model import Links, hop_bytes
 from oddspan.site.settings import Radio
 

@@ -14,9 +14,13 @@ from oddspan.errors import UserError
 from oddspan.site.differences import differences, may_match
 from oddspan.site.files import SCRIPT, SiteFiles
 from oddspan.site.formats.cache import NoScratchError
+from oddspan.site.formats.roster import Index
+from oddspan.site.formats.text import shown
 from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import Site
+from oddspan.site.recording import ranges
 from oddspan.site.revised import RevisedSite
+from oddspan.site.settings import how_to_add
 
 AT_A_START: Final = "saved by `oddspan up`"
 """The comment of a revision that comes from the folder, before any host has begun to play."""
@@ -74,8 +78,26 @@ class History:
         return self.site.recording.check(revised) if self.site.recording else []
 
     def unknown_names(self) -> list[str]:
-        """Notes on the folder's readings and events for names that no revision has."""
-        return self.local.unknown_names(self.site.names)
+        """Notes on the names in the folder's readings that no revision has.
+
+        Raises UserError if one may be a sensor's, misspelt, or if an event has such a name.
+        """
+        known = self._known_names(self.site) if self.local.passed_events else None
+        for name in self.local.passed_events:
+            if known and known.get(name) is None:
+                cure = f"correct it, or {how_to_add(self.site.reads_by, ignore=[name])}"
+                raise UserError(f"{self.local.events_file}: no revision has a node {shown(name)}; {cure}")
+        return self._unknown_sensors(self.site)
+
+    def _known_names(self, site: Site) -> Index:
+        return Index(
+            {*site.names, *self.local.scripted_names, *(site.reads_by.ignore or ())}, "name", "the log"
+        )
+
+    def _unknown_sensors(self, site: Site) -> list[str]:
+        if not (site.recording and site.gauges):
+            return []
+        return site.recording.unknown_names(site.gauges.read_by(site.reads_by), self._known_names(site))
 
     @property
     def site(self) -> Site:
@@ -111,6 +133,8 @@ class History:
         if scripted is None:
             _require_sound_k(site, self.site)
             _require_readings(site, self.site, comment == AT_A_START)
+            if site.sensors > self.site.sensors:
+                self._unknown_sensors(site)
         changes = tuple(differences(self.site, site))
         return Revision(len(self.revisions), files, changes, comment, scripted, effect=site.effect)
 
@@ -214,7 +238,10 @@ def _reads_anew(site: Site, before: Site) -> bool:
         return False
     sensors = np.arange(site.sensors)
     had = (sensors < before.sensors) & before.in_use(sensors.clip(max=before.sensors))
-    return site.settings.readings != before.settings.readings or bool((site.in_use(sensors) & ~had).any())
+    restated = site.settings.readings != before.settings.readings or ranges(site.settings) != ranges(
+        before.settings
+    )
+    return restated or bool((site.in_use(sensors) & ~had).any())
 
 
 def _require_readings(site: Site, before: Site, starting: bool) -> None:

@@ -6,7 +6,7 @@ from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
-from oddspan.site.formats.table import require_one_encoding
+from oddspan.site.formats.text import require_one_encoding
 from oddspan.site.held import HeldFile
 from oddspan.site.model import Channel, Event, Site
 from oddspan.site.settings import SiteSettings, read_settings, suggest

@@ -93,6 +93,14 @@ def to_steps(
     return np.where((steps >= -(2**31)) & (steps < 2**31), steps, np.nan)
 
 
+def in_range(values: NDArray[np.float64], channels: Sequence[Channel], of: ArrayLike) -> NDArray[np.float64]:
+    """NaN in place of each value outside its channel's `range`. `of` gives each value's channel."""
+    if not any(channel.range for channel in channels):
+        return values
+    low, high = np.array([channel.range or (-np.inf, np.inf) for channel in channels])[np.asarray(of)].T
+    return np.where((values >= low) & (values <= high), values, np.nan)
+
+
 def to_step(value: float, zero: float, resolution: float) -> int | None:
     """The same for one value, where arrays would be slow."""
     steps = (value - zero) / resolution
@@ -250,8 +258,14 @@ class Site(ABC):
         """Whether it has a readings file whose records have no times."""
         return self.recording is not None and not self.recording.contents(self.reads_by).timeline
 
-    def unknown_names(self, known: Sequence[str]) -> list[str]:
-        """Notes on what a lenient site passes over, though its name is not even among these."""
+    @property
+    def scripted_names(self) -> set[str]:
+        """Of the nodes that the folder's `revisions/` list."""
+        return set()
+
+    @property
+    def passed_events(self) -> list[str]:
+        """The names in its events that are no node's here."""
         return []
 
     def installed_after(self, revision: int) -> frozenset[int]:
@@ -361,6 +375,13 @@ class Site(ABC):
     @abstractmethod
     def values(self, nodes: ArrayLike) -> Readings:
         """Like `readings`, but in the channels' units, and before `zero` is subtracted."""
+
+    def _in_range(self, nodes: ArrayLike, values: Readings) -> Readings:
+        channels, of = (
+            self.channels,
+            self.channels_of(np.minimum(np.asarray(nodes, np.int64), self.sensors - 1)),
+        )
+        return lambda number: in_range(values(number), channels, of)
 
     def values_by_name(self, names: Sequence[str]) -> Readings:
         """For sensors of another revision. A name that the readings lack has none."""

@@ -18,16 +18,21 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.site.formats.cache import NoScratchError, cached
-from oddspan.site.formats.roster import Index, Roster
+from oddspan.site.formats.roster import Index, Roster, some
 from oddspan.site.formats.sources import CsvSource, Source
 from oddspan.site.formats.spool import ANEW, Contents, Spool, SpoolWriter
+from oddspan.site.formats.text import shown
 from oddspan.site.model import Readings, Site
-from oddspan.site.settings import Channel, ReadingsSettings, SiteSettings
+from oddspan.site.settings import USUAL_MARKERS, Channel, ReadingsSettings, SiteSettings
 
 log = logging.getLogger(__name__)
 
 KEPT_COPIES: Final = 4
 """Each under other `[readings]`."""
+
+
+def ranges(settings: SiteSettings) -> dict[str, tuple[float, float]]:
+    return {channel.name: channel.range for channel in settings.channels if channel.range}
 
 
 class Gauges(NamedTuple):
@@ -44,7 +49,7 @@ class Gauges(NamedTuple):
 
     @property
     def manner(self) -> str:
-        return ascii(self.settings.readings)
+        return ascii((self.settings.readings, ranges(self.settings)))
 
     def read_by(self, stated: ReadingsSettings) -> "Gauges":
         return self._replace(settings=replace(self.settings, readings=stated))
@@ -59,7 +64,9 @@ class Copy:
     def __init__(
         self, path: Path, gauges: Gauges, passed_over: list[str] | None = None, within: Contents | None = None
     ) -> None:
-        (settings, roster, retired), others = gauges, set(passed_over or ())
+        settings, roster, retired = gauges
+        retired = retired.union(settings.readings.ignore or ())
+        others = retired.union(passed_over or ())
         sensors = Index(
             gauges.names, "sensor", "sensors.csv", lambda name: passed_over is None or name in others, retired
         )
@@ -126,7 +133,9 @@ class Recording:
             contents = None
             if (own.manner, own.names) != (first.manner, first.names):
                 try:
-                    lenient = first.read_by(structs.replace(stated, missing=missing or []))
+                    lenient = first.read_by(
+                        structs.replace(stated, missing=missing, not_missing=USUAL_MARKERS)
+                    )
                     contents = Copy(self._path, lenient).contents
                 except UserError as error:
                     log.warning("the log cannot read the file, so the folder sets the rounds: %s", error)
@@ -176,6 +185,19 @@ class Recording:
             contents = self._copy(alike.read_by(stated)).spool.contents
             notices += [f"{self._path}: {notice}" for notice in contents.notices]
         return notices
+
+    def unknown_names(self, gauges: Gauges, known: Index) -> list[str]:
+        """A note on the file's names that are not `known`. Raises UserError if one may cost readings."""
+        try:
+            passed = self._saved_copy(gauges, anew=False).contents.passed
+        except UserError:  # `values` says why.
+            return []
+        unknown = [cell for cell in passed if all(known.get(name) is None for name in passed[cell].names)]
+        for cell in unknown:
+            if passed[cell].refusal:
+                raise UserError(passed[cell].refusal)
+        listed = some(list(map(shown, unknown)), np.ones(len(unknown), bool))
+        return [f"{self._path}: not read, as no revision has these names: {listed}"] if unknown else []
 
     def _require_same_rounds(self, before: Site, site: Site, starting: bool) -> None:
         """They may be dated anew."""

@@ -426,8 +426,10 @@ class RevisedSite(Site):
         wanted = self.in_use(nodes) & (nodes < self.sensors)
         names = [self.names[node] if want else "" for node, want in zip(nodes.tolist(), wanted, strict=True)]
         if self.recording and self.gauges:
-            return self._in_rounds(self.recording.values(self.gauges.read_by(self.reads_by), names))
-        return (self._listed if self.settings.bridge else self._local).values_by_name(names)
+            values = self._in_rounds(self.recording.values(self.gauges.read_by(self.reads_by), names))
+        else:
+            values = (self._listed if self.settings.bridge else self._local).values_by_name(names)
+        return self._in_range(nodes, values)
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> Ints:
         if not self._numbering:

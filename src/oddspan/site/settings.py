@@ -1,6 +1,7 @@
 """site.toml: the queries, the radio, and the shape of a generated bridge."""
 
 import io
+import json
 import math
 import re
 import tomllib
@@ -30,6 +31,9 @@ CALENDARS: Final = {"unix": ("s", 0), "unix_ms": ("ms", 0), "excel": ("d", 25_56
 USUAL_K: Final = 10
 READINGS_PER_K: Final = 20
 NO_TIMES: Final = "none"
+_MARKER_SIZES: Final = (999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 99_999, 999_999)
+USUAL_MARKERS: Final[list[float]] = [*_MARKER_SIZES, *(-size for size in _MARKER_SIZES), -32_768]
+"""The numbers that loggers write where they have no value."""
 STEP_RANGE: Final = 2**32
 """No two readings are this many steps apart."""
 _LONG_KEY: Final = re.compile(
@@ -47,6 +51,8 @@ class Channel:
     top: int | None
     sample_uc: float
     limits: Limits = ()
+    range: tuple[float, float] | None = None
+    """What its sensors can measure, before `zero` is subtracted. A value outside it is no reading."""
 
     @property
     def has_query(self) -> bool:
@@ -120,6 +126,16 @@ class ReadingsSettings(Struct, frozen=True):
     start_time: str | None = None
     am_pm: list[str] | None = None
     missing: list[str | float] | None = None
+    not_missing: list[float] | None = None
+    uneven_rows: str | None = None
+    ignore: list[str] | None = None
+    """Names in the readings and events that are passed over while no sensor or gateway has them."""
+
+    @property
+    def doubted(self) -> list[float]:
+        """The usual markers that the site has not declared to be readings."""
+        readings = USUAL_MARKERS if self.missing == [] else self.not_missing or ()
+        return [marker for marker in USUAL_MARKERS if marker not in readings]
 
 
 @dataclass(frozen=True)
@@ -259,7 +275,7 @@ def _channel(path: Path, name: str, table: Any) -> Channel:
             f"{path}: the channel name {name!r} must be 1 to {limits.MAX_NAME_CHARS} printable characters, "
             "with no space at either end"
         )
-    keys = f"unit resolution k threshold top sample_uc {' '.join(LIMIT_NAMES)}"
+    keys = f"unit resolution k threshold top sample_uc range {' '.join(LIMIT_NAMES)}"
     section = _Section(f"{path}: [channels.{name}]", table, keys)
     section.require("resolution")
     resolution, k = section.exact("resolution", 1e-30, 1e30), section.whole("k", 1, limits.MAX_K)
@@ -277,7 +293,17 @@ def _channel(path: Path, name: str, table: Any) -> Channel:
         top=section.whole("top", 0, limits.MAX_TOP) or None,
         sample_uc=40 if sample_uc is None else sample_uc,
         limits=fixed,
+        range=_range(section),
     )
+
+
+def _range(section: _Section) -> tuple[float, float] | None:
+    rule = "the least and the greatest valid value, such as [-3000, 3000]"
+    if (ends := section.listed("range", rule, int, Decimal)) is None:
+        return None
+    if len(ends) != 2 or not ends[0] < ends[1]:
+        raise UserError(f"{section.where} range must be {rule}")
+    return float(Decimal(ends[0])), float(Decimal(ends[1]))
 
 
 def _limits(section: _Section, resolution: Fraction) -> Limits:
@@ -313,7 +339,12 @@ def _alarms(path: Path, table: Any) -> AlarmSettings:
 def readings_settings(where: str, table: Any) -> ReadingsSettings:
     section = _Section(where, table, " ".join(ReadingsSettings.__struct_fields__))
     mark, order = section.text("decimal_mark", ""), section.text("date_order", "").lower()
-    for key, value, known in (("decimal_mark", mark, (".", ",")), ("date_order", order, DATE_ORDERS)):
+    uneven = section.text("uneven_rows", "").lower()
+    for key, value, known in (
+        ("decimal_mark", mark, (".", ",")),
+        ("date_order", order, DATE_ORDERS),
+        ("uneven_rows", uneven, ("cut", "whole")),
+    ):
         if value and value not in known:
             raise UserError(f"{where} {key} is {value!r}; it must be {' or '.join(map(repr, known))}")
     checks = {
@@ -359,6 +390,9 @@ def readings_settings(where: str, table: Any) -> ReadingsSettings:
         time_column=section.listed("time_column", "headings or the numbers of columns", str, int) or None,
         am_pm=am_pm or None,
         missing=missing,
+        not_missing=section.listed("not_missing", "numbers without quotes", int, Decimal) or None,
+        uneven_rows=uneven or None,
+        ignore=section.listed("ignore", "names in quotes", str) or None,
         **{key: section.text(key, "") or None for key in checks},
     )
 
@@ -372,12 +406,26 @@ def _time_format(pattern: str) -> None:
             raise ValueError(pattern)
 
 
-def how_to_set(*keys: str) -> str:
+def how_to_set(*keys: str, **values: object) -> str:
     """The end of a message about something that a file cannot show. `import-toa5` has options for a few."""
-    option = f", or import with --{keys[0].replace('_', '-')}"
-    return f"set {' and '.join(keys)} in site.toml's [readings]" + option * (
-        keys[0] in ("encoding", "date_order", "time_zone")
-    )
+    first, lines = next(iter((*keys, *values))), [f"{key} = {_as_toml(each)}" for key, each in values.items()]
+    advice = f"set {' and '.join([*keys, *lines])} in site.toml's [readings]"
+    if first in ("encoding", "date_order", "time_zone", "decimal_mark"):
+        return f"{advice}, or import with --{first.replace('_', '-')}"
+    return f"{advice}, or import with --every" if first == "interval_seconds" else advice
+
+
+def how_to_add(stated: ReadingsSettings, **more: Any) -> str:
+    """As `how_to_set`, for a list or a table. The advice keeps what the site has there already."""
+    ((key, added),) = more.items()
+    had = getattr(stated, key) or type(added)()
+    return how_to_set(**{key: had | added if isinstance(added, dict) else had + added})
+
+
+def _as_toml(value: object) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {_as_toml(each)}" for key, each in value.items()) + "}"
+    return json.dumps(value, ensure_ascii=False)
 
 
 def time_zone(name: str) -> tzinfo:

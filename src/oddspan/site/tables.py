@@ -2,10 +2,9 @@
 
 import hashlib
 import weakref
-from collections.abc import Sequence
 from functools import cached_property, partial
 from io import BytesIO
-from itertools import chain, product
+from itertools import product
 from pathlib import Path
 from typing import IO, Any, Final
 
@@ -18,7 +17,7 @@ from oddspan.site.formats.cache import cached
 from oddspan.site.formats.events import event_notices, read_events
 from oddspan.site.formats.roster import Index, read_roster, some
 from oddspan.site.formats.spool import Contents
-from oddspan.site.formats.table import Table, shown
+from oddspan.site.formats.table import Table
 from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
 from oddspan.site.recording import Copy, Gauges, Recording
 from oddspan.site.settings import SiteSettings
@@ -84,7 +83,9 @@ class TableSite(Site):
         return names
 
     def _passes_over(self, name: str) -> bool:
-        return self._lenient or any(name in names for names in self._scripted.values())
+        if self._lenient or name in (self.settings.readings.ignore or ()):
+            return True
+        return any(name in names for names in self._scripted.values())
 
     @cached_property
     def _copy(self) -> Copy:
@@ -102,12 +103,12 @@ class TableSite(Site):
         return self._copy.contents if self._readings_path else Contents(0, [])
 
     @cached_property
-    def _read_events(self) -> tuple[list[Event], dict[str, list[str]]]:
+    def _read_events(self) -> tuple[list[Event], list[str]]:
         """With the names that were passed over."""
         if not self.events_file:
-            return [], {}
+            return [], []
         nodes = Index(self.names, "node", _LISTED_IN, self._passes_over)
-        return read_events(self.events_file, self, nodes.find), nodes.passed
+        return read_events(self.events_file, self, nodes.find), list(nodes.passed)
 
     @cached_property
     def events(self) -> list[Event]:
@@ -141,7 +142,7 @@ class TableSite(Site):
     def values(self, nodes: ArrayLike) -> Readings:
         if not self._readings_path:
             return lambda number: np.full(len(np.asarray(nodes)), np.nan)
-        return self._in_rounds(self._copy.spool.readings(nodes))
+        return self._in_range(nodes, self._in_rounds(self._copy.spool.readings(nodes)))
 
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
         return self._roster.positions[np.asarray(nodes, np.int64)]
@@ -195,17 +196,13 @@ class TableSite(Site):
             notices += [f"{self._readings_path}: {notice}" for notice in self._copy.spool.contents.notices]
         return notices + of_events
 
-    def unknown_names(self, known: Sequence[str]) -> list[str]:
-        passed = {self._readings_path: self._contents.passed, self.events_file: self._read_events[1]}
-        if not any(passed.values()):
-            return []
-        names, notices = Index({*known, *chain(*self._scripted.values())}, "name", "any revision"), []
-        for path, cells in passed.items():
-            unknown = np.array([all(names.get(name) is None for name in ways) for ways in cells.values()])
-            if unknown.any():
-                listed = some(list(map(shown, cells)), unknown)
-                notices.append(f"{path}: not read, as no revision has these names: {listed}")
-        return notices
+    @property
+    def scripted_names(self) -> set[str]:
+        return self._scripted["sensor"] | self._scripted["gateway"]
+
+    @property
+    def passed_events(self) -> list[str]:
+        return self._read_events[1]
 
     def _mesh_notices(self) -> list[str]:
         notices = [f"{self.paths.get('links.csv', 'links.csv')}: {each}" for each in self._mesh("notices")[0]]

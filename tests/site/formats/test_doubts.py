@@ -1,6 +1,7 @@
 """What may have been misread is refused, and what is only unusual is read whole."""
 
 import re
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
@@ -37,9 +38,12 @@ def test_a_rosters_row_of_units_may_name_a_date(site_with, clean, unit):
 
 
 DOUBTFUL = [
-    ({"sensors_csv": roster([998, "1,002", 0, 0])}, "'1,002' beside '998', the comma may mark thousands"),
-    ({"sensors_csv": roster([998, "1.002", 0, 0], "\t")}, "'1.002' beside '998', the point may mark"),
+    ({"sensors_csv": roster([998, "1,002", 0, 0])}, "'1,002' the comma may mark thousands"),
+    ({"sensors_csv": roster([998, "1.002", 0, 0], "\t")}, "'1.002' the point may mark"),
     ({"sensors_csv": roster([0] * 4, xs=[998, "1,002", 3, 4])}, "the comma may mark thousands"),
+    ({"sensors_csv": roster([612] * 4, xs=["12,500"] * 4)}, "'12,500' the comma may mark thousands"),
+    ({"sensors_csv": roster(["1,250"] * 4)}, "'1,250' the comma may mark thousands"),
+    ({"links_csv": "V4,G,0\na,b,loss\nH1,G,0\n"}, "row 1: this could be a record"),
     ({"gateways_csv": "gateway,x,y,z,\nG,1200,5,0,60,\n"}, "row 2: '60' lies after the last heading"),
     ({"links_csv": "a,b,loss,\nH1,G,0,05\n"}, "row 2: '05' lies after the last heading"),
     ({"gateways_csv": "note,gateway,x,y,z\n,F,−1,−2,−3\n,G,1,2,3\n"}, "row 2: this could be a record"),
@@ -60,12 +64,6 @@ def test_a_doubtful_table_makes_no_revision(site_with):
         History.begin(site_with()).draft(site_with(sensors_csv=roster([998, "1,002", 0, 0])).files)
 
 
-def test_millimetres_in_one_column_are_not_doubted_for_whole_numbers_in_another(site_with):
-    site = site_with(sensors_csv=roster([612] * 4, xs=["12,500"] * 4))
-    assert "'12,500' is taken as decimal" in "\n".join(site.check())
-    assert site.positions([0])[0, 0] == 12.5
-
-
 @pytest.mark.parametrize(("separator", "mark"), ["\t.", "|.", ";,"])
 def test_thousands_are_doubted_however_far_apart_the_two_cells_are(load, separator, mark):
     text = ("round;007\n" + "".join(f"{n};998\n" for n in range(9)) + f"9;1{mark}002\n").replace(
@@ -76,8 +74,10 @@ def test_thousands_are_doubted_however_far_apart_the_two_cells_are(load, separat
     assert values(load(text, decimal_mark=",.".replace(mark, "")))[-2:] == [998, 1002]
 
 
-def test_between_commas_such_a_point_is_noted(load):
-    assert "the point in '1.002' is taken as decimal" in load("round,007,V4\n0,998,1.002\n").notes
+def test_between_commas_a_point_is_doubted_only_beside_hundreds_of_its_own_channel(load):
+    with pytest.raises(UserError, match="the point may mark thousands"):
+        load("round,007,V4\n0,998,1.002\n")
+    assert values(load("round,H1,007\n0,998,1.002\n")) == [1.002]
 
 
 def test_an_import_doubts_thousands_too(tmp_path):
@@ -87,12 +87,16 @@ def test_an_import_doubts_thousands_too(tmp_path):
     )
     with pytest.raises(UserError, match="may mark thousands"):
         import_toa5(tmp_path / "site", [tmp_path / "a.dat"])
+    import_toa5(tmp_path / "site", [tmp_path / "a.dat"], decimal_mark=".")
+    assert values(load_site(tmp_path / "site"), "S1") == [998, 1002, 999]
 
 
 @pytest.mark.parametrize("rows", ["0,1,2,\n1,1,5,2,\n", "0,1,2\n1,1,5,2\n"])
 def test_a_separator_at_the_end_of_the_header_lets_no_row_shift(load, rows):
-    with pytest.raises(UserError, match="row 3: '2' lies after the last heading"):
+    with pytest.raises(UserError, match="row 3: "):
         load("round,007,V4,\n" + rows)
+    with pytest.raises(UserError, match="row 3: '2' lies after the last heading"):
+        load("round,007,V4,\n" + rows, uneven_rows="whole")
 
 
 def test_what_lies_after_the_last_heading_can_be_passed_over(load):
@@ -108,22 +112,22 @@ def test_one_listed_marker_lets_no_other_through(load, listed):
     assert np.isnan(values(load(text, missing=[listed, -9999]))[1])
 
 
-def test_the_advice_for_markers_works_when_followed(load):
-    with pytest.raises(UserError, match=r"to \[-999, -9999\]"):
+def test_a_marker_and_a_reading_with_a_markers_number_can_share_a_file(load):
+    with pytest.raises(UserError, match=r"missing = \[-999, -9999\].*not_missing = \[-999\]"):
         load("round,007,V4\n0,600,-999\n1,-9999,602\n")
-    with pytest.raises(UserError, match=r"write -9999\.0001 if it is a reading"):
-        load("round,007\n0,600\n1,-9999\n", missing=["ERR"])
-    assert values(load("round,007\n0,600\n1,-9999.0001\n", missing=["ERR"])) == [600, -9999.0001]
+    assert values(load("round,007\n0,600\n1,-9999\n", missing=["ERR"], not_missing=[-9999])) == [600, -9999]
 
 
-@pytest.mark.parametrize("first", [10, 11, 12, 28])
-def test_a_run_of_short_rows_is_no_cut(load, first):
-    rows = [f"{n},604.2,601.5\n" if n < first else f"{n},40.2\n" for n in range(30)]
-    assert values(load("round,007,V4\n" + "".join(rows))) == [604.2] * first + [40.2] * (30 - first)
+@pytest.mark.parametrize("first", [0, 10, 11, 12, 28])
+def test_a_run_of_short_rows_is_read_once_the_site_calls_them_whole(load, first):
+    text = "round,007,V4\n" + "".join(f"{n},604.2,601.5\n" if n < first else f"{n},40.2\n" for n in range(30))
+    with pytest.raises(UserError, match=f'row {first + 2}: .*uneven_rows = "whole"'):
+        load(text)
+    assert values(load(text, uneven_rows="whole")) == [604.2] * first + [40.2] * (30 - first)
 
 
-@pytest.mark.parametrize(("fast", "interval_s"), [(5, 3600), (40, 600)])
-def test_the_interval_goes_by_all_of_many_unlike_sensors(site_with, fast, interval_s):
+@pytest.mark.parametrize("fast", [5, 40, 200])
+def test_the_interval_goes_by_all_of_many_unlike_sensors(site_with, fast):
     rows = [(hour * 3600 + n / 4, n) for hour in range(12) for n in range(1000)]
     rows += [(step * 600 + n / 8, 1000 + n) for step in range(67) for n in range(fast)]
     site = site_with(
@@ -131,7 +135,8 @@ def test_the_interval_goes_by_all_of_many_unlike_sensors(site_with, fast, interv
         readings_csv="time,sensor,value\n"
         + "".join(f"{START + timedelta(seconds=s)},S{n},1\n" for s, n in rows),
     )
-    assert site.interval_s == interval_s
+    with pytest.raises(UserError, match="interval_seconds = 3600") if fast > 100 else nullcontext():
+        assert site.interval_s == 3600
 
 
 def test_a_short_fast_spell_leaves_the_rounds_as_they_were(load):
@@ -140,13 +145,15 @@ def test_a_short_fast_spell_leaves_the_rounds_as_they_were(load):
 
 
 def test_a_stated_marker_says_nothing_of_thousands(load):
-    assert values(load("round;007\n0;20,013\n1;-999\n", missing=[-999]))[0] == 20.013
+    assert values(load("round,007\n0,20.013\n1,-999\n", missing=[-999]))[0] == 20.013
 
 
 @pytest.mark.parametrize("fast", [50, 200])
 def test_a_logger_that_is_switched_to_a_faster_rate_loses_no_record(load, fast):
     minutes = [*range(0, 3600, 60), *range(3600, 3600 + 10 * fast, 10)]
-    site = load(at_minutes(minutes))
+    with pytest.raises(UserError, match="set interval_seconds"):
+        load(at_minutes(minutes))
+    site = load(at_minutes(minutes), interval_seconds=600)
     assert (site.start, site.interval_s) == (START, 600)
     assert [each for each in values(site) if not np.isnan(each)] == minutes
 
@@ -178,9 +185,11 @@ def test_a_quote_that_runs_from_a_title_into_the_header_is_refused_with_its_row(
 
 
 @pytest.mark.parametrize(("separator", "cell"), [("\t", "101.125"), (";", "101,125")])
-def test_millimetres_beside_whole_metres_of_their_size_are_only_noted(site_with, separator, cell):
-    site = site_with(sensors_csv=roster([0] * 4, separator, xs=[100, cell, 102, 103]))
-    assert f"{cell!r} is taken as decimal" in "\n".join(site.check())
+def test_millimetres_beside_whole_metres_are_read_once_one_has_the_advised_zero(site_with, separator, cell):
+    with pytest.raises(UserError, match="add a 0 to this cell"):
+        site_with(sensors_csv=roster([0] * 4, separator, xs=[100, cell, cell, 103])).check()
+    site = site_with(sensors_csv=roster([0] * 4, separator, xs=[100, cell + "0", cell, 103]))
+    site.check()
     assert site.positions([0, 1])[:, 0].tolist() == [100, 101.125]
 
 

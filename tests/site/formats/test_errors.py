@@ -107,7 +107,7 @@ def parquet(**columns):
         ({"sensors_csv": b"sensor,\x81\x8d"}, "is not UTF-8 text; save it as 'CSV UTF-8', or set encoding"),
         ({"readings_csv": "round,H1\n"}, "has no readings"),
         ({"readings_csv": "round,H1,H2\n0,1,2\n"}, "column 3: sensor 'H2' is not in sensors.csv"),
-        ({"readings_csv": "round,H1,h1\n0,1,2\n"}, "columns 2 and 3: duplicate sensor"),
+        ({"readings_csv": "round,H1,h1\n0,1,2\n"}, "column 3: duplicate sensor 'H1' of column 2"),
         ({"readings_csv": "round;H1\n0;1.234\n"}, "row 2: H1 '1.234' could be 1234 or 1.234"),
         ({"readings_csv": "time,H1\n20/3/2027 8:00,1\n20/3/2027 8:00,2\n"}, "seconds shown"),
         ({"readings_csv": "time,H1\n2027-03-02 08:00Z,1\n2027-03-02 08:01,2\n"}, "time zone"),

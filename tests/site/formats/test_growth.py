@@ -6,12 +6,12 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from oddspan.errors import UserError
-from oddspan.site.formats import cells, sources, table
+from oddspan.site.formats import cells, sheet, sources
 
 
 def test_a_time_for_each_reading_takes_little_memory(site_with, monkeypatch):
     monkeypatch.setattr(sources, "RECENT_TIMES", 500, raising=False)
-    monkeypatch.setattr(table, "BATCH_CELLS", 1500)
+    monkeypatch.setattr(sheet, "BATCH_CELLS", 1500)
 
     def peak(count):
         times = (datetime(2027, 3, 16, tzinfo=UTC) + timedelta(seconds=n) for n in range(count))
@@ -28,7 +28,7 @@ def test_a_time_for_each_reading_takes_little_memory(site_with, monkeypatch):
 
 
 def test_a_file_sorted_by_sensor_does_not_rewrite_the_table_for_each_batch(site_with, monkeypatch):
-    monkeypatch.setattr(table, "BATCH_CELLS", 300)
+    monkeypatch.setattr(sheet, "BATCH_CELLS", 300)
     monkeypatch.setattr(cells, "BLOCK_CELLS", 256)
     monkeypatch.setattr(cells, "REGION_CELLS", 1024, raising=False)
     counts, read = [], cells.Cells._read

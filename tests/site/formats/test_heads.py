@@ -58,10 +58,9 @@ def test_records_above_the_header_are_refused_or_noted(load):
     assert "above the header or first_row: row 1 and 1 more" in load(text, header_row=2, first_row=4).notes
 
 
-def test_sensors_that_were_sorted_above_the_header_are_noted(site_with, clean):
-    header, *rows = clean["sensors.csv"].splitlines(keepends=True)
-    notices = site_with(sensors_csv="".join(["A1,strain,0,0,0,\n", header, *rows])).check()
-    assert any(re.search("sensors.csv: left out.*row 1", notice) for notice in notices)
+def test_sensors_that_were_sorted_above_the_header_are_refused(site_with, clean):
+    with pytest.raises(UserError, match=r"sensors\.csv, row 1: this could be a record"):
+        site_with(sensors_csv="A1,strain,0,0,0,\n" + clean["sensors.csv"]).check()
 
 
 @pytest.mark.parametrize("empty", ["NaN,NaN", "NA,", "ERR,ERR"])
@@ -81,7 +80,7 @@ def test_a_row_that_could_be_units_or_an_empty_record_needs_first_row(load, row)
 @pytest.mark.parametrize("value", ["1'231.5", "NaN"])
 def test_records_of_rarer_spellings_are_no_units(load, value):
     site = load(
-        f"date,007\n1 March 2027,{value}\n2 March 2027,{value}\n3 March 2027,999\n", interval_seconds=86400
+        f"date,007\n1 March 2027,{value}\n2 March 2027,{value}\n3 March 2027,998\n", interval_seconds=86400
     )
     assert (site.start.day, site.rounds) == (1, 3)
 

@@ -207,7 +207,7 @@ def test_what_would_put_a_value_at_the_wrong_time_is_refused(load, text, setting
 def test_a_record_that_was_cut_is_left_out_with_its_row(load, place, kept):
     rows = [f"{number},600.5,601.5" for number in range(4)]
     rows[place] = rows[place][: 2 + kept]
-    site = load("round,007,V4\n" + "\n".join(rows) + "\n")
+    site = load("round,007,V4\n" + "\n".join(rows) + "\n", **{} if kept == 4 else {"uneven_rows": "cut"})
     wanted = np.array([[600.5, 601.5]] * 4)
     wanted[place] = nan
     assert_array_equal(table(site), wanted[: 4 - (place == 3)])
@@ -215,9 +215,8 @@ def test_a_record_that_was_cut_is_left_out_with_its_row(load, place, kept):
 
 
 def test_rows_that_merely_lack_their_empty_cells_are_read(load):
-    site = load("round,007,V4,note\n0,1.5,2.5,start\n1,1.5,2\n2,1.5\n3,1.5,2.5\n")
+    site = load("round,007,V4,note\n0,1.5,2.5,start\n1,1.5,2\n2,1.5\n3,1.5,2.5\n", uneven_rows="whole")
     assert_array_equal(table(site), [[1.5, 2.5], [1.5, 2], [1.5, nan], [1.5, 2.5]])
-    assert "though short; delete what was cut off: row 4" in site.notes
 
 
 @pytest.mark.parametrize("remark", ["(Settings were changed)", "Restarted at 08:00,,,"])
@@ -236,7 +235,8 @@ def test_a_marker_of_no_value_is_never_taken_for_a_reading_unasked(load):
     with pytest.raises(UserError, match=r"row 3: -9999 may mark no value; set missing"):
         load(text)
     assert table(load(text, missing=[]))[1, 1] == -9999
-    assert "row 3: 9999 may mark no value" in load(text.replace("-", "")).notes
+    with pytest.raises(UserError, match="row 3: 9999 may mark no value"):
+        load(text.replace("-", ""))
 
 
 def test_a_markers_number_among_others_like_it_is_a_reading(load):

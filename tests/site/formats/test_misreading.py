@@ -196,7 +196,8 @@ def test_a_comma_that_may_mark_thousands_is_never_taken_for_decimal_in_silence(l
     with pytest.raises(UserError, match="may mark thousands; set decimal_mark"):
         load("round;007\n0;998\n1;1,002\n")
     assert column(load("round;007\n0;998\n1;1,002\n", decimal_mark=".")) == [998, 1002]
-    assert "taken as decimal" in load("round;007\n0;1,002\n").notes
+    with pytest.raises(UserError, match="may mark thousands; set decimal_mark"):
+        load("round;007\n0;1,002\n")
 
 
 def test_an_events_unread_columns_are_refused_or_noted(site_with):
@@ -266,10 +267,8 @@ def test_numbered_rounds_are_dated_by_the_settings_and_the_others_are_noted(load
 
 
 def test_what_is_not_read_of_the_links_is_noted(site_with, clean):
-    notes = "\n".join(
-        site_with(links_csv="V4,G,0\n" + clean["links.csv"].replace("loss", "loss,back")).check()
-    )
-    assert "links.csv: not read: the column 'back'" in notes and "links.csv: left out" in notes
+    notes = "\n".join(site_with(links_csv=clean["links.csv"].replace("loss", "loss,back")).check())
+    assert "links.csv: not read: the column 'back'" in notes
 
 
 def test_an_encoding_for_the_readings_never_renames_sensors_but_saved_revisions_open(site_with, clean):

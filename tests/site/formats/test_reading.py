@@ -10,8 +10,9 @@ from numpy import nan
 from numpy.testing import assert_array_equal
 
 from oddspan.errors import UserError
-from oddspan.site.formats import cells, parquet, table
+from oddspan.site.formats import cells, parquet, sheet
 from oddspan.site.formats.numerals import BadNumber, Numerals
+from oddspan.site.formats.text import open_text
 
 STEPS = [[6000, -10203, 4125, 1500], [nan] * 4, [12220, nan, nan, nan]]
 
@@ -71,9 +72,9 @@ SAVED_AS = {
 
 
 @pytest.mark.parametrize("form", SAVED_AS)
-@pytest.mark.parametrize("batch_cells", [table.BATCH_CELLS, 13])
+@pytest.mark.parametrize("batch_cells", [sheet.BATCH_CELLS, 13])
 def test_tables_saved_another_way_mean_the_same(site_with, clean, form, batch_cells, monkeypatch):
-    monkeypatch.setattr(table, "BATCH_CELLS", batch_cells)
+    monkeypatch.setattr(sheet, "BATCH_CELLS", batch_cells)
     assert_is_clean(
         site_with(**{name: SAVED_AS[form](text) for name, text in clean.items() if "csv" in name})
     )
@@ -113,7 +114,7 @@ def test_every_layout_of_readings_means_the_same(site_with, columns, clock, file
 @pytest.mark.parametrize("file", ["csv", "parquet"])
 def test_any_nodes_get_their_readings_from_rows_in_any_order(site_with, file, monkeypatch):
     for module, name in [
-        (table, "BATCH_CELLS"),
+        (sheet, "BATCH_CELLS"),
         (parquet, "BATCH_CELLS"),
         (parquet, "SLICE_CELLS"),
         (cells, "BLOCK_CELLS"),
@@ -247,10 +248,10 @@ def test_a_stated_decimal_mark_settles_what_the_file_cannot_show():
         Numerals(";", ",").parse(["1.234", "2.5"])
 
 
-@pytest.mark.parametrize("batch_cells", [table.BATCH_CELLS, 2])
+@pytest.mark.parametrize("batch_cells", [sheet.BATCH_CELLS, 2])
 @pytest.mark.parametrize(("usual", "slip"), [("1.234", "12,5"), ("1,234", "12.5"), ("1.234", "1.200,5")])
 def test_one_slip_of_the_decimal_mark_rescales_nothing(site_with, usual, slip, batch_cells, monkeypatch):
-    monkeypatch.setattr(table, "BATCH_CELLS", batch_cells)
+    monkeypatch.setattr(sheet, "BATCH_CELLS", batch_cells)
     first = usual.replace("1", "0")
     site = site_with(readings_csv=f"round\tH1\n0\t{first}\n1\t{usual}\n2\t{slip}\n3\t{usual}\n")
     with pytest.raises(UserError, match=f"row 4: H1 '{slip}'"):
@@ -283,7 +284,7 @@ def test_an_encoding_that_has_no_mark_is_never_guessed(site_with, clean):
 @pytest.mark.parametrize("text", ["sensor,x\n−1.50,0.5\n", "µε0,0.5\n°C,1\n", "a" * 63 + "é"])
 def test_utf_8_is_never_taken_for_another_encoding(tmp_path, text):
     (tmp_path / "file").write_bytes(text.encode())
-    with table.open_text(tmp_path / "file", None) as file:
+    with open_text(tmp_path / "file", None) as file:
         assert file.read() == text
 
 

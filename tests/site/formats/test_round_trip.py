@@ -10,7 +10,7 @@ import pytest
 import tomli_w
 
 from oddspan.errors import UserError
-from oddspan.site.formats import table
+from oddspan.site.formats import sheet
 
 BERLIN = ZoneInfo("Europe/Berlin")
 STARTS = [
@@ -129,7 +129,7 @@ def known_file(rng, names):
 def test_known_readings_come_back_at_their_times(site_with, clean, monkeypatch, first_seed):
     for seed in range(first_seed, first_seed + 100):
         rng = random.Random(seed)
-        monkeypatch.setattr(table, "BATCH_CELLS", rng.choice([20, 60_000]))
+        monkeypatch.setattr(sheet, "BATCH_CELLS", rng.choice([20, 60_000]))
         names = rng.choice(NAMES)
         known, files, settings, unclear = known_file(rng, names)
         site = site_with(

@@ -1,12 +1,10 @@
 """Cells that could mean two things. Where a sound file has the same bytes, only a setting can tell."""
 
-from contextlib import suppress
-
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from oddspan.errors import UserError
+from oddspan.site.history import History
 
 
 def second_reading(site):
@@ -19,40 +17,86 @@ def test_a_short_row_that_ends_within_a_number_is_left_out(load, cell):
     assert np.isnan(second_reading(site)) and "left out as unfinished: row 3" in site.notes
 
 
-@known_issue("nothing in the file tells it from a sound one")
 @pytest.mark.parametrize(
-    ("text", "meant"),
+    ("text", "key", "meanings"),
     [
-        pytest.param("round;007\n0;1,250\n1;1,234\n", 1234, id="commas between thousands"),
-        pytest.param("round,007\n0,998\n1,1.002\n", 1002, id="points between thousands, between commas"),
-        pytest.param("round,007\n0,600\n1,9999\n", np.nan, id="a positive marker"),
-        pytest.param("round,007,V4\n0,-9950,-10020\n1,-9999,-10020\n", np.nan, id="a marker among its like"),
+        (
+            "round;007\n0;1,250\n1;1,234\n",
+            "decimal_mark",
+            [({"decimal_mark": "."}, 1234), ({"decimal_mark": ","}, 1.234)],
+        ),
+        (
+            "round,007\n0,998\n1,1.002\n",
+            "decimal_mark",
+            [({"decimal_mark": ","}, 1002), ({"decimal_mark": "."}, 1.002)],
+        ),
+        *[
+            (
+                f"round,007,V4\n0,{usual},{twin}\n1,{marker},{twin}\n",
+                "missing",
+                [({"missing": [marker]}, np.nan), ({"not_missing": [marker]}, marker)],
+            )
+            for marker, usual, twin in [(9999, 600, 601), (999, 600, 601), (-9999, -9950, -10020)]
+        ],
+        (
+            "round,007,V4\n0,9.5,1\n1,10.2\n2,9.5,1\n",
+            "uneven_rows",
+            [({"uneven_rows": "cut"}, np.nan), ({"uneven_rows": "whole"}, 10.2)],
+        ),
     ],
 )
-def test_an_unclear_value_is_read_as_meant_or_refused(load, text, meant):
-    with suppress(UserError):
-        np.testing.assert_equal(second_reading(load(text)), meant)
+def test_an_unclear_value_is_refused_until_a_setting_gives_it_either_meaning(load, text, key, meanings):
+    with pytest.raises(UserError, match=f"set {key}"):
+        load(text)
+    for settings, meant in meanings:
+        np.testing.assert_equal(second_reading(load(text, **settings)), meant)
 
 
-@pytest.mark.parametrize(
-    ("form", "sound", "note", "cure", "meant"),
-    [
-        ("round;007\n0;{:.3f}\n1;{:.3f}\n", (1.25, 1.234), "taken as decimal", {"decimal_mark": "."}, 1234),
-        ("round,007\n0,{:g}\n1,{:g}\n", (998, 1.002), "taken as decimal", {"decimal_mark": ","}, 1002),
-        ("round,007\n0,{}\n1,{}\n", (600, 999), "999 may mark no value", {"missing": [999]}, np.nan),
-        ("round,007,V4\n0,{},-10020\n1,{},-10020\n", (-9950, -9999), "", {"missing": [-9999]}, np.nan),
-    ],
-    ids=["commas between thousands", "points between thousands", "the marker 999", "a marker among its like"],
-)
-def test_what_a_sound_logger_also_writes_is_read_as_sound_until_a_setting_says_otherwise(
-    load, form, sound, note, cure, meant
-):
-    text = form.format(*sound).replace(".", "," if ";" in form else ".")
-    site = load(text)
-    assert second_reading(site) == sound[1] and note in site.notes
-    np.testing.assert_equal(second_reading(load(text, **cure)), meant)
+def crowd(level, stuck=None):
+    """Readings that pass through `level`, and a gauge that is `stuck` from round 100 on."""
+    values = np.random.default_rng(0).normal(level, 3, (200, 2)).round(1)
+    values[100:, 0] = stuck or values[100:, 0]
+    assert level in values[:100]
+    return "round,007,V4\n" + "".join(f"{n},{one},{other}\n" for n, (one, other) in enumerate(values))
 
 
-def test_a_cut_that_leaves_a_whole_number_is_a_short_row_and_is_noted(load):
-    site = load("round,007,V4\n0,9.5,1\n1,10.2\n2,9.5,1\n")
-    assert second_reading(site) == 10.2 and "though short; delete what was cut off: row 3" in site.notes
+@pytest.mark.parametrize("marker", [999, -999.9, 9999, -7999])
+def test_readings_may_pass_through_a_markers_number_but_not_stick_at_it(load, marker):
+    assert load(crowd(marker)).rounds == 200
+    with pytest.raises(UserError, match=f"{marker} may mark no value"):
+        load(crowd(marker, stuck=marker))
+
+
+def ranged(clean, bounds):
+    return clean["site.toml"].replace("k = 1", f"k = 1\nrange = {bounds}", 1)
+
+
+def test_a_value_outside_its_channels_range_is_no_reading_and_needs_no_other_setting(site_with, clean):
+    cells = [100, 99.9, 900, 900.1, -9999, 60]
+    text = "round,H1,007\n" + "".join(f"{n},{cell},5000\n" for n, cell in enumerate(cells))
+    site = site_with(site_toml=ranged(clean, [100, 900]), readings_csv=text)
+    assert "4 infinite or beyond 32 bits of steps or their channel's range" in "".join(site.check())
+    read = np.array([site.values([0, 2])(n) for n in range(6)])
+    np.testing.assert_equal(read.T, [[100, np.nan, 900, np.nan, np.nan, np.nan], [5000] * 6])
+
+
+def test_a_marker_within_the_range_is_still_refused(site_with, clean):
+    with pytest.raises(UserError, match="999 may mark no value"):
+        site_with(site_toml=ranged(clean, [0, 3000]), readings_csv="round,H1\n0,600\n1,999\n").check()
+
+
+def test_each_revision_reads_by_its_own_range_and_none_can_bare_a_marker(site_with, clean):
+    history = History.begin(
+        site_with(site_toml=ranged(clean, [0, 900]), readings_csv="round,H1\n0,60\n1,-9999\n")
+    )
+    revision = history.draft(site_with(site_toml=ranged(clean, [100, 900])).files)
+    assert revision.changes == ("channel strain, range: from [0, 900] to [100, 900]",)
+    np.testing.assert_equal([site.values([0])(0)[0] for site in history.then(revision).sites], [60, np.nan])
+    with pytest.raises(UserError, match="-9999 may mark no value"):
+        history.draft(site_with().files)
+
+
+@pytest.mark.parametrize("bounds", ["5", "[2, 1]", "[1, 2, 3]", '["a", "b"]', "[nan, 1]"])
+def test_a_range_needs_two_rising_numbers(site_with, clean, bounds):
+    with pytest.raises(UserError, match="range must be the least and the greatest"):
+        site_with(site_toml=ranged(clean, bounds))

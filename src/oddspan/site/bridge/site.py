@@ -190,7 +190,7 @@ class BridgeSite(Site):
                 values[indices] = np.append(loads.values(number), np.nan)[places]
             return values
 
-        return in_round
+        return self._in_range(nodes, in_round)
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> NDArray[np.int64]:
         span, place = self._locate(nodes)

@@ -6,7 +6,8 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.site.formats.timeline import JITTER, Timeline
+from oddspan.site.formats.interval import JITTER
+from oddspan.site.formats.timeline import Timeline
 from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times
 
 NEAR_US: Final = 6 * 3600 * SECOND_US

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from oddspan.site.formats.dates import read_dates
 from oddspan.site.formats.numerals import BadNumber, Numerals, is_number
-from oddspan.site.formats.table import BATCH_CELLS
+from oddspan.site.formats.sheet import BATCH_CELLS
 from oddspan.site.formats.times import (
     SECOND_US,
     BadStamp,

@@ -2,15 +2,16 @@
 
 import re
 from collections.abc import Iterable, Sequence
-from itertools import product, takewhile
+from itertools import permutations, takewhile
 from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
-from oddspan.site.formats.numerals import is_empty
-from oddspan.site.formats.roster import Index
-from oddspan.site.formats.table import Rank, heading, of_a_record, shown
-from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set
+from oddspan.site.formats.numerals import is_empty, is_number
+from oddspan.site.formats.roster import Index, Passed
+from oddspan.site.formats.sheet import Rank
+from oddspan.site.formats.text import heading, of_a_record, shown
+from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_add, how_to_set
 
 _ROLES: Final = {
     "time": re.compile(
@@ -24,8 +25,6 @@ _ROLES: Final = {
 }
 _ANNOTATION: Final = re.compile(r"\s*(?:[(\[](?P<unit>.*\D.*)[)\]]|, (?P<after>.+?)(?: \(.*)?|\bCH=\d+)$")
 """As in `S1 (µm/m)`, `S1, °C (serial number)` or `S1 CH=2`; but `S(1)` is a name."""
-_TIME_OR_GAUGE: Final = re.compile(r"(?i)ts?(\s*[(\[](?P<index>\d+[)\]])?.*)?")
-"""As `T(2)` or `Ts`, which loggers also call their temperatures."""
 
 
 def role(cell: str) -> str:
@@ -99,27 +98,22 @@ def mixed_units(units: Iterable[tuple[str, str, str]]) -> list[str]:
 
 
 class Columns:
+    """`record` is one of the file's, and serves only to give advice."""
+
     def __init__(
-        self, path: Path, header: list[str], units: Sequence[str], sensors: Index, stated: ReadingsSettings
+        self, path: Path, header: list[str], record: Sequence[str], sensors: Index, stated: ReadingsSettings
     ) -> None:
-        self._path, self._header = path, header
+        self._path, self._header, self._sensors, self._stated = path, header, sensors, stated
         self._roles = [role(cell) for cell in header]
         self.long = "sensor" in self._roles and "value" in self._roles
-        self.of_sensors: dict[int, int] = {}
-        """For a wide file, the column of each sensor that has one."""
-        self.units: dict[int, str] = {}
-        """By sensor."""
         self.round = self._only("round")
-        named = [(None, "") if self.long else sensor_and_unit(cell, sensors) for cell in header]
-        passable = [_passable(cell, sensors) for cell in header]
+        named = [None if self.long else sensor_and_unit(cell, sensors)[0] for cell in header]
+        self._passable = [_passable(cell, sensors) for cell in header]
         # A sensor may be called "T" or "Date", and even "time" beside a `round` or after a `time`.
         times = [column for column, cell in enumerate(header) if heading(cell) == "time"]
         clocks = [self.round, *times[: self.round is None or len(times) > 1]]
-        for column, (sensor, _) in enumerate(named):
+        for column, sensor in enumerate(named):
             if sensor is not None and column not in clocks:
-                self._roles[column] = "a sensor's"
-        for column, names in enumerate(passable):
-            if names and self._follows_a_clock(column):
                 self._roles[column] = "a sensor's"
         self.by_rows = stated.time_column == [NO_TIMES]
         """The file has no times, and each row is the next record."""
@@ -127,41 +121,52 @@ class Columns:
             raise UserError(f"{path} has a row for each reading, so time_column cannot be {NO_TIMES!r}")
         self.clock = [] if self.by_rows else list(map(self._find, stated.time_column or [])) or self._clock()
         """The columns that give the time, such as a date and a time of day."""
-        whole = [column for column in self.clock if stated.time_column or column != self._only("half")]
-        self.optional_half = whole != self.clock and "%I" not in (stated.time_format or "")
+        half = None if stated.time_column else self._only("half")
+        self.optional_half = half in self.clock and "%I" not in (stated.time_format or "")
         """The clock ends in a column of AM and PM that no setting calls for."""
-        self.label = [part for column in whole for part in (header[column], units[column]) if part]
-        used = [self.round, *self.clock]
-        if self.long:
-            self.sensor, self.value = self._roles.index("sensor"), self._roles.index("value")
-            used += [self._only("sensor"), self._only("value")]
-        # Beside `S3`, `S3 (spare)` is another sensor, if a revision may have that.
-        own = [(n, s, unit) for n, (s, unit) in enumerate(named) if s is not None and n not in used]
-        fewest = {s: len(passable[n]) for n, s, _ in sorted(own, key=lambda each: -len(passable[each[0]]))}
-        for column, sensor, unit in own:
-            if len(passable[column]) == fewest[sensor]:
-                if self.of_sensors.setdefault(sensor, column) != column:
-                    both = f"columns {self.of_sensors[sensor] + 1} and {column + 1}"
-                    cure = f'{how_to_set("headings")} to name one anew, as in {{{column + 1} = "S2"}}'
-                    raise UserError(f"{path}, {both}: duplicate sensor {shown(header[column])}; {cure}")
-                self.units[sensor] = units[column] or unit
-        self.read = {column for column in (*used, *self.of_sensors.values()) if column is not None} or {0}
+        used = [self.round, *self.clock, *(self._only(each) for each in ("sensor", "value") if self.long)]
+        self.of_sensors = self._of_sensors([None if n in used else each for n, each in enumerate(named)])
+        """For a wide file, the column of each sensor that has one."""
+        self.names = [self._roles.index("sensor")] if self.long else []
+        self.values = [self._roles.index("value")] if self.long else list(self.of_sensors.values())
+        self.read = {column for column in (*used, *self.values) if column is not None} or {0}
         unread = [column for column, cell in enumerate(header) if cell and column not in self.read]
-        self._refuse_other_clocks([column for column in unread if self._roles[column] != "a sensor's"])
-        self.passed = {header[column]: passable[column] for column in unread if passable[column]}
-        """As in `Index`."""
-        unread = [column for column in unread if header[column] not in self.passed]
-        self.notices = [f"not read: the column {shown(header[column])}" for column in unread]
-        if not self.long and len(self.of_sensors) < len(sensors.numbers):
-            self._refuse_strangers(unread, sensors)
+        if not self.values:
+            self._advise_long(record, unread)
+        for column in unread:
+            self._leave_unread(column)
+        if not (self.values or sensors.passed):
+            raise UserError(f"{path} has no column of readings")
+        self.notices = [f"not read: the column {shown(header[n])}" for n in unread if not self._passable[n]]
 
-    def _follows_a_clock(self, column: int) -> bool:
-        """Whether it is headed as a gauge might be, and the time has come before under another word."""
-        if not (short := _TIME_OR_GAUGE.fullmatch(self._header[column])):
-            return False
-        kinds = ("time", "date") if short["index"] else ("time",)
-        words = [_first_word(self._header[n]) for n in range(column) if self._roles[n] in kinds]
-        return bool(words) and _first_word(short[0]) not in words
+    def _pass_over(self, column: int, objection: str = "") -> None:
+        """An objection waits if the column may be that of another revision's sensor."""
+        refusal = objection and f"{self._path}, column {column + 1}: {objection}"
+        if self._passable[column]:
+            self._sensors.passed.setdefault(self._header[column], Passed(self._passable[column], refusal))
+        elif refusal:
+            raise UserError(refusal)
+
+    def _heading_advice(self, headings: dict[int, str]) -> str:
+        return how_to_add(self._stated, headings={column + 1: text for column, text in headings.items()})
+
+    def _of_sensors(self, named: list[int | None]) -> dict[int, int]:
+        """Beside `S3`, `S3 (spare)` is another sensor, if a revision may have that."""
+        found: dict[int, list[int]] = {}
+        for column, sensor in enumerate(named):
+            if sensor is not None:
+                found.setdefault(sensor, []).append(column)
+        for own in found.values():
+            fewest = min(len(self._passable[column]) for column in own)
+            own[:] = [column for column in own if len(self._passable[column]) == fewest]
+            for column, other in permutations(own[::-1], 2):
+                cure = (
+                    f"to pass it over, {self._heading_advice({column: ''})}; or put its sensor's name there"
+                )
+                self._pass_over(
+                    column, f"duplicate sensor {shown(self._header[other])} of column {other + 1}; {cure}"
+                )
+        return {sensor: own[0] for sensor, own in found.items() if len(own) == 1}
 
     def _only(self, role: str) -> int | None:
         if self._roles.count(role) > 1:
@@ -173,15 +178,17 @@ class Columns:
         plain = [column for column in times if heading(self._header[column]) == "time"]
         if plain or self.round is not None:
             times = plain
-        if len(times) > 1:
-            first, second = (shown(self._header[column]) for column in times[:2])
-            raise UserError(
-                f"{self._path}: {first} and {second} could each be the time; {how_to_set('time_column')}"
-            )
+        # A gauge is often called `T(2)`, and the time of day never is.
+        gauges = [column for column in times if re.search(r"[(\[]\d+[)\]]", self._header[column])]
+        time = [column for column in times if column not in gauges or "date" not in self._roles][:1]
+        for column in (each for each in times if time and each not in time):
+            both = f"{shown(self._header[time[0]])} and {shown(self._header[column])}"
+            self._pass_over(column, f"{both} could each be the time; {how_to_set('time_column')}")
         if self.round is not None and not times:
             return []
-        if not (clock := [column for column in (self._only("date"), *times) if column is not None]):
-            raise UserError(f"{self._path} has no column 'round' or 'time'; {how_to_set('time_column')}")
+        if not (clock := [column for column in (self._only("date"), *time) if column is not None]):
+            cure = f"{how_to_set('time_column')}, or header_row if {shown(self._header[0])} begins no header"
+            raise UserError(f"{self._path} has no column 'round' or 'time'; {cure}")
         return clock + [column for column in [self._only("half")] if column is not None]
 
     def _find(self, stated: str | int) -> int:
@@ -190,34 +197,44 @@ class Columns:
             return cells.index(stated.strip().casefold())
         if isinstance(stated, int) and 1 <= stated <= len(cells):
             return stated - 1
-        found = ", ".join(map(shown, self._header[:8]))
-        raise UserError(
-            f"{self._path}: time_column {stated!r} must be one column of the header, which has {found}"
-        )
+        found = f"which has {', '.join(map(shown, self._header[:8]))}; if that is no header, set header_row"
+        raise UserError(f"{self._path}: time_column {stated!r} must be one column of the header, {found}")
 
-    def _refuse_other_clocks(self, unread: list[int]) -> None:
+    def _advise_long(self, record: Sequence[str], unread: list[int]) -> None:
+        """A file whose records name their sensors is long, whatever its headings."""
+        cells = {column: record[column].strip() for column in unread if column < len(record)}
+        names = [n for n in cells if self._roles[n] == "sensor" or self._sensors.get(cells[n]) is not None]
+        others = [n for n in cells if n not in names[:1] and self._roles[n] != "aside"]
+        values = [n for n in others if self._roles[n] == "value"] or [
+            n for n in others if is_number(cells[n])
+        ]
+        if names and others:
+            value = (values or others)[0]
+            cure = self._heading_advice({names[0]: "sensor", value: "value"})
+            cause = "has a row for each reading, so it needs the columns 'sensor' and 'value'"
+            raise UserError(f"{self._path} {cause}; to read {shown(self._header[value])}, {cure}")
+
+    def _leave_unread(self, column: int) -> None:
+        cell, cure = self._header[column], self._heading_advice({column: ""})
+        lacking = not self.long and len(self.of_sensors) < len(self._sensors.numbers)
+        if self._is_second_clock(column):
+            cause = f"{shown(cell)} may hold other times for the columns after it"
+            self._pass_over(column, f"{cause}. Export all channels at one rate; if they are, {cure}")
+        elif lacking and self._roles[column] not in ("aside", "time", "date"):
+            cause = f"{self._sensors.why_not(cell)} (a sensor has no column, and this may be it)"
+            self._pass_over(
+                column, f"{cause}; to pass it over, {cure}; if it is part of the time, set time_column"
+            )
+        else:
+            self._pass_over(column)
+
+    def _is_second_clock(self, column: int) -> bool:
         """Some loggers put a column of times before each group of channels that shares a rate."""
-        words = [_first_word(cell.casefold()) for cell in self._header]
-        for column, clock in product(unread, self.clock[:1]):
-            alike = self._roles[column] == "time" or words[column] == words[clock] != []
-            if not alike or column > max(self.of_sensors.values(), default=0):
-                continue
-            if any(min(column, clock) < each < max(column, clock) for each in self.of_sensors.values()):
-                raise UserError(
-                    f"{self._path}, column {column + 1}: {shown(self._header[column])} may hold other times "
-                    "for the columns after it. Export all channels at one rate; if they are, "
-                    f'{how_to_set("headings")} to {{{column + 1} = ""}}'
-                )
-
-    def _refuse_strangers(self, unread: list[int], sensors: Index) -> None:
-        """While a sensor lacks a column, one that has no known use is more likely that one, misspelt."""
-        for column in unread:
-            if self._roles[column] not in ("aside", "time", "date"):
-                raise UserError(
-                    f"{self._path}, column {column + 1}: {sensors.why_not(self._header[column])} (the "
-                    "columns must be round or time, and then sensor and value, or one for each sensor); "
-                    f'to pass it over, {how_to_set("headings")} to {{{column + 1} = ""}}; '
-                    "if it is part of the time, set time_column"
-                )
-        if not self.of_sensors:
-            raise UserError(f"{self._path} has no column of readings")
+        if self.long or not self.clock:
+            return False
+        word, clocks = (_first_word(self._header[n].casefold()) for n in (column, self.clock[0]))
+        alike, (low, high) = (
+            self._roles[column] == "time" or word == clocks != [],
+            sorted((column, self.clock[0])),
+        )
+        return alike and any(low < each < high for each in self.values) and column < max(self.values)

@@ -9,7 +9,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.site.formats.table import MONTHS
+from oddspan.site.formats.text import MONTHS
 from oddspan.site.formats.times import EPOCH, BadStamp, Stamps, as_us, in_zone, lettered, zone_name, zone_of
 from oddspan.site.settings import DATE_ORDERS, ReadingsSettings, how_to_set, time_zone
 

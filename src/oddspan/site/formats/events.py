@@ -14,7 +14,8 @@ import numpy as np
 from oddspan.site import limits
 from oddspan.site.formats.numerals import is_empty
 from oddspan.site.formats.roster import Index
-from oddspan.site.formats.table import Rows, Table
+from oddspan.site.formats.sheet import Rows
+from oddspan.site.formats.table import Table
 from oddspan.site.model import Action, Event, Site
 from oddspan.site.settings import FREQUENCIES, SLOTS_PER_SECOND
 

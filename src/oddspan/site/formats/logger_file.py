@@ -13,9 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
+from oddspan.site import limits
 from oddspan.site.formats.numerals import BadNumber, is_empty, is_number
-from oddspan.site.formats.table import Rows, Table, logger_format, shown
-from oddspan.site.settings import ReadingsSettings
+from oddspan.site.formats.records import Records
+from oddspan.site.formats.sheet import Rows
+from oddspan.site.formats.text import check_size, heading, logger_format, shown
+from oddspan.site.settings import ReadingsSettings, how_to_set
 
 CLOCKS: Final = ("timestamp", "tmstamp")
 COUNTERS: Final = ("record", "recnbr")
@@ -25,7 +28,7 @@ LONG_NAN: Final = -(2**31)
 
 @dataclass
 class LoggerFile:
-    table: Table
+    table: Records
     station: str
     serial: str
     rows: list[int] = field(default_factory=list)
@@ -58,14 +61,20 @@ def read_logger_file(path: Path, stated: ReadingsSettings) -> LoggerFile:
         raise UserError(f"{path} is not a TOA5 file: it must begin with a TOA5 row, and then the field names")
     if kind.startswith("TOB"):
         raise UserError(f"{path} is a binary {kind} file; convert it to TOA5 with the logger's software")
-    table = Table(path, ["|".join(CLOCKS)], stated.encoding, logged=ReadingsSettings(missing=stated.missing))
+    check_size(path, limits.MAX_TABLE_BYTES)
+    # A logger writes every field, so a row that lacks one was cut.
+    own = ReadingsSettings(
+        stated.decimal_mark, encoding=stated.encoding, missing=stated.missing, uneven_rows="cut"
+    )
+    table = Records(path, own, lambda cells: (True,) if {*map(heading, cells)} & {*CLOCKS} else ())
     _, station, _, serial, *_ = (cell.strip() for cell in [*table.title, "", "", "", ""])
     file, clock = LoggerFile(table, station, serial), next(filter(table.has, CLOCKS))
     skipped = (*CLOCKS, *COUNTERS, "")
     parts: dict[int, list[NDArray[np.float64]]] = {
         column: [np.empty(0)] for column, name in enumerate(table.headings) if name not in skipped
     }
-    for rows in table.batches(read=max(parts, default=0) + 1, by_hand=False):
+    table.expect(table.index(clock), list(parts), max(parts, default=0) + 1, names=True)
+    for rows in table.batches():
         file.rows += rows.numbers
         file.stamps += rows.text(clock)
         numbers = rows.text(next(filter(table.has, COUNTERS), COUNTERS[0]))
@@ -75,6 +84,11 @@ def read_logger_file(path: Path, stated: ReadingsSettings) -> LoggerFile:
                 parts[column].append(table.numerals.parse(rows.at(column)))
             except BadNumber as bad:
                 _set_aside(file, rows, column, bad, np.concatenate(parts.pop(column)))
+    for row, title in table.later_titles.items():
+        if title[0] == table.title[0] and title[:4] != table.title[:4]:
+            raise table.error(row, "another logger's download begins here; give each logger its own file")
+    if unproved := table.numerals.unproved():
+        raise table.error(None, f"{unproved}; {how_to_set('decimal_mark')}")
     for column, batches in parts.items():
         values = np.concatenate(batches)
         file.values[column] = np.where(values == LONG_NAN, np.nan, values)

@@ -1,76 +1,65 @@
-"""Numbers such as -9999, which a logger writes where it has no value."""
+"""Numbers in a readings file that are no readings: markers such as -9999, and those outside a `range`."""
 
-import json
-from collections.abc import Callable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from oddspan.errors import UserError
-from oddspan.site.settings import how_to_set
+from oddspan.site.settings import USUAL_MARKERS, ReadingsSettings, how_to_add
 
-_SIZES: Final = (999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 99_999, 999_999)
-USUAL: Final = np.array([*_SIZES, *np.negative(_SIZES), -32_768])
-NEAR: Final = 0.1
-"""Only values within this share of a marker's number can show that it is a reading among others."""
-
-
-def _in_both_widths(numbers: ArrayLike) -> NDArray[np.float64]:
-    """A marker such as -999.9 is another number once it has been stored in 32 bits."""
-    with np.errstate(over="ignore"):
-        return np.append(np.asarray(numbers, np.float64), np.asarray(numbers, np.float32))
+NEAR: Final = 10
+"""Values within this much of a marker's number can show that the readings pass through it."""
 
 
 class Markers:
-    """Those that the site lists as `missing`. Unless that is empty, the usual ones are looked out for too."""
+    """Those that the site lists as `missing`, and the usual ones of which it says nothing.
 
-    def __init__(self, missing: Sequence[str | float] | None, channels: int) -> None:
-        self._missing, numbers = missing, []
-        for each in missing or ():
-            with suppress(ValueError, OverflowError):
-                numbers.append(float(each))
-        self._numbers = _in_both_widths(numbers)
-        self._low, self._high = (np.full((len(USUAL), channels), end) for end in (np.inf, -np.inf))
-        """Of the other values that are near each usual marker."""
-        self._first_rows: dict[tuple[int, int], int] = {}
+    A large site reads 999.0 now and then, but no more often than 998.9 or 999.1. So a usual marker is in
+    doubt if its channel has it over twice as often as any value near it, as when there is none near it.
+    """
+
+    def __init__(self, stated: ReadingsSettings) -> None:
+        self._stated, numbers = stated, []
+        for each in stated.missing or ():
+            with suppress(ValueError, OverflowError), np.errstate(over="ignore"):
+                numbers += [float(each), float(np.float32(each))]  # It may have been stored in 32 bits.
+        self._numbers = numbers
+        self._counts: dict[tuple[float, int], Counter[float]] = defaultdict(Counter)
+        """By marker and channel, of each value near it."""
+        self._first_rows: dict[tuple[float, int], int] = {}
 
     def blanked(self, values: NDArray[np.float64]) -> NDArray[np.float64]:
-        return np.where(np.isin(values, self._numbers), np.nan, values) if self._missing else values
+        return np.where(np.isin(values, self._numbers), np.nan, values) if self._numbers else values
 
-    def see(
-        self, values: NDArray[np.float64], channels: NDArray[np.int32], row_of: Callable[[int], int]
-    ) -> None:
-        """Takes values that are `blanked`."""
-        if self._missing == []:
-            return
-        (large,) = np.nonzero(np.abs(values) >= (1 - NEAR) * min(_SIZES))
-        values, channels = values[large], channels[large]
-        usual = np.isin(values, _in_both_widths(USUAL))
-        for marker, number in enumerate(USUAL):
-            near = ~usual & (np.abs(values - number) <= NEAR * abs(number))
-            np.minimum.at(self._low[marker], channels[near], values[near])
-            np.maximum.at(self._high[marker], channels[near], values[near])
-        for index in np.flatnonzero(usual).tolist():
-            marker = int(np.abs(USUAL - values[index]).argmin())
-            self._first_rows.setdefault((marker, int(channels[index])), row_of(large[index]))
+    def see(self, values: NDArray[np.float64], channels: NDArray[np.int32], rows: NDArray[np.uint32]) -> None:
+        """Takes values that are `blanked`, and within their range."""
+        large = np.abs(values) >= min(map(abs, USUAL_MARKERS)) - NEAR
+        values, channels, rows = values[large], channels[large], rows[large]
+        for marker in self._stated.doubted:
+            (near,) = np.nonzero(np.abs(values - marker) <= max(NEAR, abs(marker) / 1000))
+            for channel in np.unique(channels[near]).tolist():
+                own = near[channels[near] == channel]
+                hits = own[values[own].astype(np.float32) == np.float32(marker)]
+                others = values[own][~np.isin(values[own].astype(np.float32), np.float32(USUAL_MARKERS))]
+                self._counts[marker, channel].update(
+                    np.round(others - marker, 2).tolist() + [marker] * len(hits)
+                )
+                if len(hits):
+                    self._first_rows.setdefault((marker, channel), int(rows[hits[0]]))
 
-    def suspected(self, error: Callable[[int, str], UserError]) -> list[str]:
-        """Of those with no other value near them. A converter at its limit may read all nines."""
-        apart = []
-        for (marker, channel), row in self._first_rows.items():
-            value, low, high = USUAL[marker], self._low[marker, channel], self._high[marker, channel]
-            margin = max((high - low) / 10, abs(value) / 1000)
-            if not low - margin <= value <= high + margin:
-                apart.append((row, value))
-        if refused := [(row, value) for row, value in apart if value < 0]:
-            raise error(refused[0][0], self._doubt([value for _, value in refused]))
-        return [f"row {row}: {self._doubt([value])}" for row, value in apart]
-
-    def _doubt(self, values: list[float]) -> str:
-        listed = [json.dumps(each, ensure_ascii=False) for each in self._missing or ()]
-        listed += dict.fromkeys(f"{value:g}" for value in values)
-        other = f"write {values[0]:.3f}1" if self._missing else "to []"
-        cure = f"{how_to_set('missing')} to [{', '.join(listed)}], or {other} if it is a reading"
-        return f"{values[0]:g} may mark no value; {cure}"
+    def refuse_doubted(self, error: Callable[[int, str], UserError]) -> None:
+        doubted: dict[float, int] = {}
+        for (marker, channel), row in sorted(self._first_rows.items(), key=lambda each: each[1]):
+            counts = self._counts[marker, channel]
+            if counts.pop(marker) > 2 * max(counts.values(), default=0):
+                doubted.setdefault(marker, row)
+        for marker, row in doubted.items():
+            cures = (
+                how_to_add(self._stated, missing=[*doubted]),
+                how_to_add(self._stated, not_missing=[marker]),
+            )
+            raise error(row, f"{marker:g} may mark no value; {cures[0]}; if it is a reading, {cures[1]}")

@@ -1,9 +1,9 @@
 """Numbers as people and spreadsheets write them.
 
 Most cells can be read in only one way: `1,5`, `1.5`, `1.234,5`, `1 234.5`. The exceptions are `1,234` and
-`1.234`, where a wrong guess is a factor of 1,000. Their mark is decimal if the file uses no other mark, and
-groups thousands only if a cell such as `1.234,5` proves it. A mere `12,5` proves nothing, as it may be a
-slip. All else is refused, unless the site states its decimal mark.
+`1.234`, where a wrong guess is a factor of 1,000. Their mark is decimal if another cell shows it so and
+none uses the other mark, and groups thousands only if a cell such as `1.234,5` proves it. All else is
+refused, unless the site states its decimal mark.
 """
 
 import re
@@ -17,8 +17,6 @@ EMPTY: Final = frozenset({"", "nan", "na", "n/a", "#n/a", "null", "none", "-", "
 NOT_A_NUMBER: Final = "is not a number"
 _TWO_WAYS: Final = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
 _MAY_BE_TWO_WAYS: Final = re.compile(r"\.\d{3}\b(?<!\d{4}\.\d{3})(?<!\b0\.\d{3})")
-_HUNDREDS: Final = re.compile(r"(?m)^[+-]?[1-9]\d\d(?= *$)")
-_BELOW_HUNDRED: Final = re.compile(r"(?m)^[+-]?[1-9]\d?[.,]\d{3}")
 _PLAIN: Final = re.compile(r"[+-]?(\d+[.,]?\d*|[.,]\d+)(e[+-]?\d+)?|[+-]?inf(inity)?")
 _GROUPED: Final = re.compile(
     r"[+-]?[1-9]\d{0,2}(?P<group>[.,'’ ])\d{3}((?P=group)\d{3})*(?!(?P=group))([.,]\d*)?"
@@ -40,48 +38,30 @@ class Numerals:
     def __init__(
         self, separator: str, stated_mark: str | None = None, missing: Sequence[str | float] = ()
     ) -> None:
-        self._markers = {f"{each:g}" for each in missing if not isinstance(each, str)}
         self._empty = EMPTY | {_tidy(each) for each in missing if isinstance(each, str)}
         self._usual, self._stated = "," if separator == ";" else ".", stated_mark
+        self._csv = separator == ","
         self._first: dict[Use, str] = {}
         """The first cell with each use."""
         self._taken: dict[str, str] = {}
         """What the mark of an unclear cell was replaced with. A later batch must not change that."""
-        self._hundreds: dict[str, str] = {}
-        self._unclear: dict[str, str] = {}
-        """By column, the first cell such as `998`, and such as `1,002`."""
-
-    def parse(self, cells: Sequence[str], columns: Sequence[str] = ()) -> NDArray[np.float64]:
-        """NaN stands for an empty cell. Raises BadNumber.
-
-        If they hold unlike quantities, the cells come in these `columns`, one after the other.
-        """
-        # In a roster, `101.125` beside `100` is of its size as a decimal, and a thousand times off if not.
-        unclear = _BELOW_HUNDRED if columns else _TWO_WAYS
-        values, columns = self._parsed(cells), columns or [""]
-        size = len(cells) // len(columns)
-        for place, column in enumerate(() if self._proved else columns):
-            own = "\n".join(cells[place * size : (place + 1) * size]).replace("−", "-")
-            for first, pattern in (self._hundreds, _HUNDREDS), (self._unclear, unclear):
-                found = (each[0] for each in pattern.finditer(own) if each[0] not in self._markers)
-                if column not in first and (cell := next(found, "")):
-                    first[column] = cell
-        return values
 
     @property
-    def _proved(self) -> bool:
+    def proved(self) -> bool:
         return bool(self._stated) or any(use != "unclear" for use, _ in self._first)
 
-    def unproved(self) -> tuple[str, str]:
-        """Once all is read: a cell whose mark nothing has proved, and a whole number that speaks against it.
+    def unproved(self, even_in_csv: bool = False) -> str:
+        """Once all is read: the doubt about a mark that nothing has shown to be decimal, if there is one.
 
-        Either may be empty. A logger that writes `1,002` for a decimal does not write `998`.
+        Where commas part the cells, a point is decimal by convention.
         """
-        pairs = [(cell, self._hundreds.get(column, "")) for column, cell in self._unclear.items()]
-        pairs += [(cell.strip(), "") for cell in self._first.values() if cell not in self._markers]
-        return max(() if self._proved else pairs, key=lambda pair: bool(pair[1]), default=("", ""))
+        if self.proved or not self._first or (self._csv and not even_in_csv):
+            return ""
+        (((_, mark), cell),) = self._first.items()
+        return f"in {cell.strip()!r} the {'comma' if mark == ',' else 'point'} may mark thousands"
 
-    def _parsed(self, cells: Sequence[str]) -> NDArray[np.float64]:
+    def parse(self, cells: Sequence[str]) -> NDArray[np.float64]:
+        """NaN stands for an empty cell. Raises BadNumber."""
         if (values := self._as_python_reads(cells)) is not None:
             return values
         spellings = {cell: _tidy(cell) for cell in dict.fromkeys(cells)}

@@ -3,20 +3,21 @@
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Final
 
 import numpy as np
 import polars as pl
+import polars.selectors as cs
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.columns import Columns, role
-from oddspan.site.formats.numerals import Numerals
+from oddspan.site.formats.columns import role
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sources import Batch, Source
-from oddspan.site.formats.table import check_size, headed
+from oddspan.site.formats.text import headed
 from oddspan.site.settings import ReadingsSettings
 
 SLICE_CELLS: Final = 2**20
@@ -34,10 +35,9 @@ def _reading(path: Path) -> Iterator[None]:
 
 
 class ParquetSource(Source):
-    needless = ("header_row", "first_row", "decimal_mark")
+    needless = ("header_row", "first_row", "decimal_mark", "uneven_rows")
 
     def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
-        check_size(path, limits.MAX_READINGS_BYTES)
         # Polars knows no zone such as +05:30, and this is its only switch for reading on.
         os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
         with _reading(path):
@@ -49,22 +49,22 @@ class ParquetSource(Source):
                 self._file = file.select(pl.exclude("^__index_level_.*$"), _INDEX)
             schema = self._file.collect_schema()
             self._length: int = self._file.select(pl.len()).collect().item()
-        names, types, self._sensors = schema.names(), schema.dtypes(), sensors
-        columns = Columns(path, headed(path, names, stated), [""] * len(names), sensors, stated)
-        super().__init__(path, columns, Numerals(",", "."))
+            record = self._file.head(1).with_columns(cs.temporal().to_physical()).collect().rows()[:1]
+        names, types = schema.names(), schema.dtypes()
+        super().__init__(path, headed(path, names, stated), [*map(str, chain(*record))], sensors, stated)
+        columns = self.columns
         if self._length > limits.MAX_READINGS:
             raise UserError(f"{path} has more than the limit of {limits.MAX_READINGS:,} rows")
-        self._values = [columns.value] if columns.long else list(columns.of_sensors.values())
         self._round = [] if columns.round is None else [columns.round]
-        for column in self._round + self._values:
+        for column in self._round + columns.values:
             if not (types[column].is_numeric() or types[column] == pl.Null):
                 raise UserError(f"{path}: the column {names[column]!r} holds {types[column]}, not numbers")
-        for column in columns.clock + ([columns.sensor] if columns.long else []):
+        for column in columns.clock + columns.names:
             if types[column].is_nested() or types[column] == pl.Binary:
                 cause = f"holds {types[column]}, not times, numbers or text"
                 raise UserError(f"{path}: the column {names[column]!r} {cause}")
         if [types[column] for column in columns.clock] == [pl.Duration]:
-            columns.label = ["time (s)"]
+            self.header[columns.clock[0]] = "time (s)"
             if stated.time_format not in (None, "s"):
                 raise UserError(
                     f"{path}: its times are durations, which have their own unit; unset time_format"
@@ -72,7 +72,7 @@ class ParquetSource(Source):
 
     def _slices(self, columns: list[int]) -> Iterator[tuple[int, pl.DataFrame]]:
         """Rows, and the number of the first of them, counted from 1."""
-        size = max(SLICE_CELLS // len(self._values), 64)
+        size = max(SLICE_CELLS // max(len(self.columns.values), 1), 64)
         for start in range(0, self._length, size):
             with _reading(self.path):
                 yield start + 1, self._file.select(pl.nth(columns)).slice(start, size).collect()
@@ -99,25 +99,25 @@ class ParquetSource(Source):
         distinct, numbers = names.unique(maintain_order=True), []
         for index, name in enumerate(_texts(distinct)):
             try:
-                numbers.append(self._sensors.find(name))
+                numbers.append(self.find(name))
             except LookupError as error:
                 raise self.error(first + names.arg_unique()[index], error.args[0]) from None
         return names.replace_strict(distinct, numbers, return_dtype=pl.Int64).to_numpy()
 
     def batches(self) -> Iterator[Batch]:
-        columns, count = self.columns, len(self._values)
-        names = [columns.sensor] if columns.long else []
-        for first, frame in self._slices([*self._values, *self._round, *names, *columns.clock]):
+        columns, count = self.columns, len(self.columns.values)
+        for first, frame in self._slices([*columns.values, *self._round, *columns.names, *columns.clock]):
             # A narrow float stands for the decimal that it prints as, without its binary error.
             values = frame[:, :count].cast({pl.Float32: pl.String}).cast(pl.Float64).to_numpy()
+            values = values.reshape(len(frame), count)
             rounds = self._rounds(first, frame.to_series(count)) if self._round else np.empty(0, np.int64)
-            clock = count + len(self._round) + len(names)
+            clock = count + len(self._round) + len(columns.names)
             sensors = (
                 self._numbers(first, frame.to_series(clock - 1))[:, None]
                 if columns.long
-                else np.array([list(columns.of_sensors)])
+                else np.array([list(columns.of_sensors)], int)
             )
-            size = max(BATCH_CELLS // count, 1)
+            size = max(BATCH_CELLS // max(count, 1), 1)
             for start in range(0, len(frame), size):
                 part = slice(start, start + size)
                 rows = range(first, first + len(frame))[part]

@@ -6,18 +6,21 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.table import Rows, Table, shown
+from oddspan.site.formats.sheet import Rows
+from oddspan.site.formats.table import Table
+from oddspan.site.formats.text import shown
 from oddspan.site.settings import SiteSettings, suggest
 
 SUGGEST_AMONG: Final = 100
 """Among more names than this, the closest is more likely another sensor than the one that was meant."""
+TOTALS: Final = ("total", "sum", "grand total")
 JOINERS: Final = re.compile("[\u200c\u200d]")
 """Invisible, but part of ordinary spelling in several scripts."""
 
@@ -31,6 +34,15 @@ def some(names: Sequence[str], chosen: NDArray[np.bool_]) -> str:
     numbers = np.flatnonzero(chosen)
     first = ", ".join(names[number] for number in numbers[:3]) + ", …" * (len(numbers) > 3)
     return f"{len(numbers):,} ({first})" if first else "0"
+
+
+class Passed(NamedTuple):
+    """A name in a file that is no node's here, but may be in another revision."""
+
+    names: list[str]
+    """Those that it may stand for."""
+    refusal: str = ""
+    """For when no revision has any of them. Without one, a note will do."""
 
 
 class Index:
@@ -48,8 +60,7 @@ class Index:
         others: Iterable[str] = (),
     ) -> None:
         self.passes_over = passes_over
-        self.passed: dict[str, list[str]] = {}
-        """Each cell that was passed over, with the names that it may stand for."""
+        self.passed: dict[str, Passed] = {}
         self.numbers = {name: number for number, name in enumerate(names)}
         self.others = set(others).difference(self.numbers)
         self._kind, self._listed_in = kind, listed_in
@@ -70,13 +81,13 @@ class Index:
     def find(self, name: str) -> int:
         if (number := self.numbers.get(name)) is None and (number := self.get(name)) is None:
             if name and self.passes_over(name):
-                self.passed[name] = [name]
+                self.passed[name] = Passed([name])
                 return -1
             raise LookupError(self.why_not(name))
         return number
 
     def why_not(self, name: str) -> str:
-        if fitting := self._loose.get(_loosely(name)):
+        if len(fitting := self._loose.get(_loosely(name), [])) > 1:
             return f"{self._kind} {shown(name)} could be {fitting[0]!r} or {fitting[1]!r}"
         hint = suggest(name, self.numbers) if len(self.numbers) <= SUGGEST_AMONG else ""
         return f"{self._kind} {shown(name)} is not in {self._listed_in}{hint}"
@@ -118,7 +129,9 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
     if len(listed) == count:
         raise UserError(f"{gateways_path} lists no gateway")
     for table in sensors, gateways:
-        notices += [f"{table.path}: {notice}" for notice in table.notices + table.weigh_marks()]
+        notices += [f"{table.path}: {notice}" for notice in table.notices]
+        if unproved := table.numerals.unproved():
+            table.doubt(None, f"{unproved}; delete all such marks, or add a 0 to this cell if it is decimal")
     return Roster(
         list(listed),
         np.concatenate(channel_of).astype(np.int32),
@@ -133,7 +146,7 @@ def _list_names(rows: Rows, column: str, listed: dict[str, tuple[str, int]]) -> 
     file = rows.table.path.name
     for index, cell in enumerate(rows.text(column)):
         name = cell.replace("\xa0", " ")
-        if name.casefold() in ("total", "sum", "grand total"):
+        if name.casefold() in TOTALS:
             raise rows.error(index, f"{name!r} looks like a row of totals; delete it, or use another name")
         if not name:
             raise rows.error(index, f"{column} is empty")

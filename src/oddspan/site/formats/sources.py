@@ -15,11 +15,12 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.columns import Columns, header_rank, role
+from oddspan.site.formats.columns import Columns, header_rank, role, sensor_and_unit
 from oddspan.site.formats.numerals import Numerals
+from oddspan.site.formats.records import Records
 from oddspan.site.formats.roster import Index
-from oddspan.site.formats.table import Rows, Table, logger_format, of_a_record
-from oddspan.site.settings import ReadingsSettings, how_to_set
+from oddspan.site.formats.text import check_size, logger_format
+from oddspan.site.settings import ReadingsSettings, how_to_add
 
 RECENT_TIMES: Final = 2**18
 _NEEDLESS_HALF: Final = re.compile(
@@ -40,7 +41,7 @@ class Batch(NamedTuple):
     stamps: NDArray[np.int64]
     """Indices into the source's `stamps`; empty if the file has only rounds."""
     sensors: NDArray[np.int64]
-    """Broadcasts to the shape of `values`. -1 for a name that is passed over."""
+    """Broadcasts to the shape of `values`. A name that is passed over is below 0: see `strangers`."""
     values: NDArray[np.float64]
 
     def stated(
@@ -111,16 +112,34 @@ class Source(ABC):
     first_row = 1
     needless: tuple[str, ...] = ()
     """The settings that mean nothing for this kind of file."""
-    _sensors: Index
 
-    def __init__(self, path: Path, columns: Columns, numerals: Numerals) -> None:
-        self.path, self.columns, self.numerals = path, columns, numerals
-        self.notices = list(columns.notices)
-        self.stamps = Written()
+    def __init__(
+        self, path: Path, header: list[str], record: Sequence[str], sensors: Index, stated: ReadingsSettings
+    ) -> None:
+        check_size(path, limits.MAX_READINGS_BYTES)
+        self.path, self.header, self.sensors, self.stated = path, header, sensors, stated
+        self.columns, self.numerals = Columns(path, header, record, sensors, stated), Numerals(",", ".")
+        self.under = [""] * len(header)
+        """The row of units."""
+        self.notices, self.stamps = list(self.columns.notices), Written()
+        self.strangers: dict[str, int] = {}
+        """The number, below 0, of each name in a long file that is passed over."""
 
     @property
-    def passed(self) -> dict[str, list[str]]:
-        return self.columns.passed | self._sensors.passed
+    def label(self) -> list[str]:
+        """The headings and units of the time."""
+        whole = [column for column in self.columns.clock if role(self.header[column]) != "half"]
+        return [part for column in whole for part in (self.header[column], self.under[column]) if part]
+
+    def unit(self, column: int) -> str:
+        return self.under[column] or sensor_and_unit(self.header[column], self.sensors)[1]
+
+    def find(self, name: str) -> int:
+        try:
+            number = self.sensors.find(name)
+        except LookupError as error:
+            raise LookupError(f"{error}; to pass it over, {how_to_add(self.stated, ignore=[name])}") from None
+        return number if number >= 0 else self.strangers.setdefault(name, ~len(self.strangers))
 
     def error(self, row: int, cause: str) -> UserError:
         return UserError(f"{self.path}, row {row}: {cause}")
@@ -130,8 +149,8 @@ class Source(ABC):
         join = _joined_with_half if self.columns.optional_half else _joined
         return self.stamps.numbered(list(map(join, *parts)) if len(parts) > 1 else parts[0] if parts else [])
 
-    def unused(self, stated: ReadingsSettings) -> list[str]:
-        keys = self.needless
+    def unused(self) -> list[str]:
+        keys, stated = self.needless, self.stated
         if not self.columns.clock:
             keys += ("time_format", "date_order", "am_pm") + ("time_zone",) * (not stated.start_time)
         return [f"not used, as it has nothing to apply to: {key}" for key in keys if getattr(stated, key)]
@@ -145,48 +164,26 @@ class CsvSource(Source):
         if kind := logger_format(path):
             cure = "move it out of the site, and give it to `oddspan import-toa5`"
             raise UserError(f"{path} is a logger's {kind} file; {cure}")
-        self._sensors = sensors
-        self._table = table = Table(
-            path,
-            ["round|time|date"],
-            stated.encoding,
-            limits.MAX_READINGS_BYTES,
-            name=role,
-            rank=lambda cells: header_rank(cells, sensors, stated),
-            logged=stated,
-        )
-        self.columns = Columns(path, table.header, table.units, sensors, stated)
-        table.look_for_records(self._is_record)
-        super().__init__(path, Columns(path, table.header, table.units, sensors, stated), table.numerals)
-        self.first_row = table.first_row
-
-    def _is_record(self, row: list[str]) -> bool:
-        columns, numerals = self.columns, self._table.numerals
-        cells = [cell.strip() for cell in row] + [""] * (len(self._table.header) - len(row))
-        values = [cells[n] for n in ([columns.value] if columns.long else columns.of_sensors.values())]
-        if not all(map(numerals.reads, values)):
-            return False
-        if not columns.by_rows:
-            clock = columns.clock[0] if columns.clock else columns.round or 0
-            return of_a_record(cells[clock]) and any(values)
-        # A title has a label before its numbers, and a sensor's name may be a number.
-        labelled = not (numerals.reads(cells[0]) or of_a_record(cells[0]))
-        names = row == self._table.own_header and all(self._sensors.get(cell) is not None for cell in values)
-        return max(len(row), 1) > max(columns.read) * (not any(values)) and not (labelled or names)
+        self._table = table = Records(path, stated, lambda cells: header_rank(cells, sensors, stated))
+        super().__init__(path, table.header, next(iter(table.sample), []), sensors, stated)
+        columns = self.columns
+        clock = None if columns.by_rows else columns.clock[0] if columns.clock else columns.round
+        names = all(sensors.get(table.own_header[column].strip()) is not None for column in columns.values)
+        table.expect(clock, columns.values, max(columns.read) + 1, names)
+        table.headings = list(map(role, table.header))
+        self.first_row, self.under, self.numerals = table.first_row, table.units, table.numerals
 
     def batches(self) -> Iterator[Batch]:
         columns = self.columns
-        names = [self._table.header[column] for column in columns.of_sensors.values()]
-        for rows in self._table.batches(read=max(columns.read) + 1):
-            if columns.long:
-                sensors, values = rows.look_up("sensor", self._sensors.find)[:, None], rows.floats("value")
-            else:
-                sensors = np.array([list(columns.of_sensors)])
-                cells = chain.from_iterable(map(rows.at, columns.of_sensors.values()))
-                values = rows.parse(list(cells), names)
+        headings = [self.header[column] for column in columns.values]
+        for rows in self._table.batches():
+            own = (
+                rows.look_up("sensor", self.find)[:, None]
+                if columns.long
+                else np.array([[*columns.of_sensors]], int)
+            )
+            values = rows.parse(list(chain.from_iterable(map(rows.at, columns.values))), headings)
             stamps = self.numbered(*(list(map(str.strip, rows.at(column))) for column in columns.clock))
-            yield Batch(rows.numbers, self._rounds(rows), stamps, sensors, values.T)
-        self.notices += self._table.notices + self._table.weigh_marks(how_to_set("decimal_mark"))
-
-    def _rounds(self, rows: Rows) -> NDArray[np.int64]:
-        return np.empty(0, np.int64) if self.columns.round is None else rows.rounds(rows.whole("round"))
+            rounds = np.empty(0, np.int64) if columns.round is None else rows.rounds(rows.whole("round"))
+            yield Batch(rows.numbers, rounds, stamps, own, values.T)
+        self.notices += self._table.notices

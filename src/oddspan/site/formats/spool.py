@@ -20,15 +20,15 @@ from oddspan.site.formats.cells import Cells, Clash, by_region, cell_type, value
 from oddspan.site.formats.clock import start_of
 from oddspan.site.formats.columns import mixed_units
 from oddspan.site.formats.markers import Markers
-from oddspan.site.formats.roster import Roster, some
+from oddspan.site.formats.roster import Passed, Roster, some
 from oddspan.site.formats.sealed import SealedFile
 from oddspan.site.formats.sources import Batch, Source
-from oddspan.site.formats.table import shown
+from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
 from oddspan.site.formats.times import SECOND_US, as_datetime
-from oddspan.site.model import Readings, to_steps
-from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_set
+from oddspan.site.model import Readings, in_range, to_steps
+from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
 
 ANEW: Final = "that needs a new data folder"
 _RECORD: Final = np.dtype(
@@ -45,8 +45,7 @@ class Contents(Struct):
     """None if the file has no times."""
     heard: bool = False
     """Whether any sensor has any reading."""
-    passed: dict[str, list[str]] = {}
-    """The file's names that are no sensor's here, as in `Index`."""
+    passed: dict[str, Passed] = {}
     layout: bytes = b""
     """A digest of which rounds have readings. It changes if a time zone moves only some of the records."""
     zones: list[tuple[int, str]] = []
@@ -95,7 +94,11 @@ class SpoolWriter:
         if within and (within.timeline is None) != (self._timed is None):
             raise UserError(f"{source.path}: rounds cannot begin or cease to go by its times; {ANEW}")
         self._cells = Cells(file, self._timed is not None)
-        self._markers = Markers(settings.readings.missing, len(self._channels))
+        self._markers = Markers(settings.readings)
+        self._stranger_rounds: dict[int, tuple[int, int]] = {}
+        """The last round of each name that is passed over, and its row."""
+        self._sizes = np.zeros((len(self._channels), 4), bool)
+        """Whether each channel has values below 1, below 100, below 1,000 and beyond."""
         self._rounds = 0
         self._out_of_range = 0
         self._first_out_of_range = ""
@@ -118,6 +121,7 @@ class SpoolWriter:
     def write(self) -> None:
         for records in by_region(self._records()):
             self._store(records)
+        self._doubt_strangers()
         encoded = msgpack.encode(self._contents())
         self._file.seek(self._rounds * self._sensors * self._cells.dtype.itemsize)
         self._file.write(encoded + len(encoded).to_bytes(8))
@@ -128,11 +132,25 @@ class SpoolWriter:
             pass
         return self._contents()
 
+    def _doubt_strangers(self) -> None:
+        """A name may be a sensor's, misspelt, if it has a reading where some sensor has none."""
+        source = self._source
+        for name, number in source.strangers.items():
+            last, row = self._stranger_rounds[number]
+            if np.isnan(self._cells.values(last * self._sensors, self._sensors)).any():
+                cure = f"correct it, or {how_to_add(self._stated, ignore=[name])}"
+                refusal = source.error(row, f"no revision has a sensor {shown(name)}; {cure}")
+                source.sensors.passed[name] = Passed([name], str(refusal))
+
     def _contents(self) -> Contents:
         if not self._rounds:
-            raise UserError(f"{self._source.path} has no readings")
+            raise UserError("; ".join([f"{self._source.path} has no readings", *self._source.notices]))
+        # In one channel, `1.002` beside `998` speaks against the convention of CSV.
+        if unproved := self._source.numerals.unproved(even_in_csv=bool(self._sizes[:, 1:3].all(1).any())):
+            raise UserError(f"{self._source.path}: {unproved}; {how_to_set('decimal_mark')}")
+        self._markers.refuse_doubted(self._source.error)
         contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
-        contents.passed = self._source.passed
+        contents.passed = self._source.sensors.passed
         contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:
             raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {ANEW}")
@@ -148,11 +166,10 @@ class SpoolWriter:
     def _notices(self) -> list[str]:
         names, channel_of = self._roster.names, self._roster.channel_of
         notices = self._source.notices + (self._timed.notices if self._timed else [])
-        notices += self._source.unused(self._stated)
-        notices += self._markers.suspected(self._source.error)
+        notices += self._source.unused()
         notices += mixed_units(
-            (self._channels[channel_of[sensor]].name, names[sensor], unit)
-            for sensor, unit in self._source.columns.units.items()
+            (self._channels[channel_of[sensor]].name, names[sensor], self._source.unit(column))
+            for sensor, column in self._source.columns.of_sensors.items()
         )
         if self._beyond:
             notices.append(f"values passed over for lying outside the log's rounds: {self._beyond:,}")
@@ -162,8 +179,8 @@ class SpoolWriter:
             notices.append(f"rounds in which no sensor has a reading: {silent:,} of {self._rounds:,}")
         if self._out_of_range:
             notices.append(
-                f"{self._out_of_range:,} infinite or beyond 32 bits of steps, and so no reading; "
-                f"the first is {self._first_out_of_range}"
+                f"{self._out_of_range:,} infinite or beyond 32 bits of steps or their channel's range, "
+                f"and so no reading; the first is {self._first_out_of_range}"
             )
         if not self._sensor_heard.all():
             notices.append(f"sensors with no reading in any round: {some(names, ~self._sensor_heard)}")
@@ -181,9 +198,14 @@ class SpoolWriter:
     def _checked(self, batch: Batch, nearness: NDArray[np.uint32] | None) -> NDArray[np.void]:
         # An empty cell clashes with nothing, so loggers that each fill their own columns can share a file.
         rows, sensors, values = batch._replace(values=self._markers.blanked(batch.values)).stated()
-        self._markers.see(values, self._roster.channel_of[sensors], lambda index: batch.rows[rows[index]])
-        names, zeros = self._roster.names, self._roster.zero
-        if (bad := np.isnan(to_steps(values, zeros[sensors], self._resolution[sensors]))).any():
+        names, zeros, channels = self._roster.names, self._roster.zero, self._roster.channel_of[sensors]
+        valid, numbers = in_range(values, self._channels, channels), np.asarray(batch.rows)
+        self._markers.see(valid, channels, numbers[rows])
+        if not self._source.numerals.proved:
+            self._sizes[channels, np.digitize(np.abs(values), [1, 100, 1000])] = True
+        for row in np.flatnonzero(batch.sensors < 0).tolist():
+            self._stranger_rounds[batch.sensors[row, 0]] = batch.rounds[row], batch.rows[row]
+        if (bad := np.isnan(to_steps(valid, zeros[sensors], self._resolution[sensors]))).any():
             first = f"{names[sensors[bad.argmax()]]} in row {batch.rows[rows[bad.argmax()]]}"
             self._first_out_of_range = self._first_out_of_range or first
             self._out_of_range += int(np.count_nonzero(bad))
@@ -193,7 +215,7 @@ class SpoolWriter:
         rows, sensors, values = rows[finite], sensors[finite], values[finite]
         records = np.zeros(len(rows), _RECORD)
         records["place"], records["value"] = batch.rounds[rows] * self._sensors + sensors, values
-        records["row"], records["nearness"] = np.asarray(batch.rows)[rows], 1
+        records["row"], records["nearness"] = numbers[rows], 1
         if nearness is not None:
             records["nearness"], records["stamp"] = nearness[rows], batch.stamps[rows]
         return records

@@ -13,22 +13,17 @@ from typing import IO, Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.site import limits
+from oddspan.errors import UserError
 from oddspan.site.formats.autumn import RepeatedHour, near_repeated_hour
 from oddspan.site.formats.cache import Scratch
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.dates import NOT_A_TIME
+from oddspan.site.formats.interval import NoGrid, Series
 from oddspan.site.formats.sources import Batch, Source
-from oddspan.site.formats.table import shown
-from oddspan.site.formats.timeline import JITTER, Series, Timeline, lay_out, seconds, usual_interval
-from oddspan.site.formats.times import (
-    SECOND_US,
-    BadStamp,
-    Stamps,
-    Times,
-    named_zone,
-)
-from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_set, time_zone
+from oddspan.site.formats.text import shown
+from oddspan.site.formats.timeline import Timeline, lay_out
+from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, named_zone, seconds
+from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_add, how_to_set, time_zone
 
 LEAST_SERIES, SERIES = 20, 200
 SERIES_TIMES: Final = 2_000_000
@@ -87,12 +82,10 @@ class TimedReadings:
                 return
             source = self._source
             step_us = round((self._settings.interval_seconds or 0) * SECOND_US) or self._round_us
-            self.stamps = read_stamps(
-                source.stamps, source.columns.label, self._settings, source.numerals, step_us
-            )
+            self.stamps = read_stamps(source.stamps, source.label, self._settings, source.numerals, step_us)
             if self._settings.time_zone and source.columns.clock and not self.stamps.dated:
                 self.notices.append("not used, as time elapsed has no date without start_time: time_zone")
-            named, stated = named_zone(source.columns.label), self._settings.time_zone
+            named, stated = named_zone(source.label), self._settings.time_zone
             if named and stated and named != time_zone(stated):
                 self.notices.append(
                     f"not used, as the heading names {named}: time_zone; headings can rename it"
@@ -100,7 +93,9 @@ class TimedReadings:
             rows, indices, series, filled = self._near_repeated_hour()
             self._hour = RepeatedHour(self.stamps, indices, series)
             self._hour.settle(self.stamps)
-            self.timeline = self._grid or self._laid_out(self._series())
+            self.timeline = self._grid or self._laid_out(
+                self._series() or [Series(np.unique(self.stamps.first), 1)]
+            )
             try:
                 self._hour.require_told(self.timeline, filled)
             except BadStamp as bad:
@@ -110,7 +105,7 @@ class TimedReadings:
                 yield batch._replace(rounds=self.timeline.rounds(times)), self.timeline.nearness(times)
 
     def _laid_out(self, series: list[Series]) -> Timeline:
-        timeline, notices = lay_out(self.stamps, series, self._interval_us(series))
+        timeline, notices = lay_out(self.stamps, series, self._stated_us(), self._round_us)
         self.notices += notices
         if not self.stamps.zoned:
             self.notices.append("the times are taken as UTC; if they are local, set time_zone in [readings]")
@@ -132,6 +127,8 @@ class TimedReadings:
     def _naming_rows(self) -> Iterator[None]:
         try:
             yield
+        except NoGrid as no_grid:
+            raise UserError(f"{self._source.path}: {no_grid}") from None
         except BadStamp as bad:
             cell = self.written(bad.index)
             cause = bad.cause if self._source.columns.by_rows else f"time {shown(cell)} {bad.cause}"
@@ -156,14 +153,17 @@ class TimedReadings:
     def _waiting(self) -> Iterator[tuple[Batch, NDArray[np.bool_]]]:
         """With its rows that are near an hour which local time repeats."""
         for batch in self._again():
-            yield batch, self._near[batch.stamps] & (batch.sensors[:, 0] >= 0)
+            yield batch, self._near[batch.stamps] & (batch.sensors >= 0).all(1)
 
     def _near_repeated_hour(self) -> list[NDArray[Any]]:
         """Of each such row: its number, its stamp, its series, and whether it has a value."""
         self._near = near_repeated_hour(self.stamps)
         found: list[list[NDArray[Any]]] = [[np.empty(0, kind) for kind in (int, int, int, bool)]]
         for batch, near in self._waiting() if self._near.any() else ():
-            series, filled = np.broadcast_to(batch.sensors[:, 0], near.shape), ~np.isnan(batch.values).all(1)
+            series, filled = (
+                np.broadcast_to(batch.sensors[:, :1].sum(1), near.shape),
+                ~np.isnan(batch.values).all(1),
+            )
             found.append([np.asarray(each)[near] for each in (batch.rows, batch.stamps, series, filled)])
         return list(map(np.concatenate, zip(*found, strict=True)))
 
@@ -200,7 +200,7 @@ class TimedReadings:
             Series(np.unique(times[sensors == each]), float(n)) for each, n in zip(chosen, alike, strict=True)
         ]
 
-    def _interval_us(self, series: list[Series]) -> int:
+    def _stated_us(self) -> int:
         stated_us = round((self._settings.interval_seconds or 0) * SECOND_US)
         if interval_us := self._numbered_interval_us():
             if stated_us and stated_us != interval_us:
@@ -208,21 +208,7 @@ class TimedReadings:
                     f"not used: interval_seconds, as the rounds are {seconds(interval_us)} apart"
                 )
             return interval_us
-        if stated_us:
-            return stated_us
-        usual = usual_interval(series) or usual_interval([Series(np.unique(self.stamps.first), 1)])
-        usual_us, regular = usual or (0, False)
-        if usual_us > limits.MAX_ROUND_SECONDS * SECOND_US:
-            if regular:
-                self.notices.append(
-                    f"the records are {seconds(usual_us)} apart, and each round takes the next"
-                )
-                return usual_us
-            cure = f"for fewer empty rounds, {how_to_set('interval_seconds')}"
-            self.notices.append(f"the records keep to no interval, so a round is round_seconds; {cure}")
-        elif regular and usual_us > (1 + JITTER) * self._round_us:
-            self.notices.append(f"the records are {seconds(usual_us)} apart; set round_seconds to match")
-        return self._round_us
+        return stated_us
 
     def _numbered_interval_us(self) -> int | None:
         """A file with both rounds and times says itself what a round stands for."""
@@ -234,5 +220,7 @@ class TimedReadings:
             if first := min(self._rounds):
                 self.notices.append(f"its round {first:,} is round 0 in verdicts, events and revisions")
             return interval_us if rounds.any() else None
-        self.notices.append("not read: the column 'round', because it does not keep step with the times")
-        return None
+        source, settings = self._source, self._settings
+        by_time = how_to_add(settings, headings={(source.columns.round or 0) + 1: ""})
+        cure = f"to go by the times, {by_time}; to go by the rounds, do so for the times"
+        raise UserError(f"{source.path}: the column 'round' does not keep step with the times; {cure}")

@@ -1,28 +1,22 @@
 """Putting records on rounds, for readings files and the importer alike.
 
 Rounds lie on an even grid of the records' own time. A record belongs to the nearest round, and a round takes
-each sensor's nearest record. A *series* is the rising times of one logger or sensor: intervals are measured
-within a series, so that loggers which record at staggered times share their rounds.
+each sensor's nearest record.
 """
 
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from oddspan.site import limits
-from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime
+from oddspan.site.formats.interval import JITTER, Series, infer_interval
+from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime, seconds
 from oddspan.site.settings import how_to_set
 
-JITTER: Final = 0.25
-"""A gap within this share of the usual one is the usual one."""
-FAIR_SHARE: Final = 0.1
-"""Of all gaps between readings. Fewer, such as those of a gauge that soon died, set no interval."""
-STEADY_GAPS: Final = 5
-"""So many in a row at a faster rate are no mere jitter."""
 SHIFTS: Final = 10
 """The grids that are tried, if the one from the earliest record puts two of a series in one round."""
 STRAY_US: Final = 300 * 86_400 * SECOND_US
@@ -48,83 +42,18 @@ class Timeline:
         return np.asarray(2**32 - 1 - 2 * np.abs(offsets) + (offsets < 0), np.uint32)
 
 
-def seconds(time_us: float) -> str:
-    return f"{time_us / SECOND_US:,.10g} s"
-
-
-class Series(NamedTuple):
-    times: Times
-    sensors: float
-    """How many have these times."""
-
-
-def usual_interval(series: Sequence[Series]) -> tuple[int, bool] | None:
-    """The shortest interval that a fair share of the readings have, and whether they keep to it."""
-    own = [(np.diff(times), sensors) for times, sensors in series if len(times) > 1]
-    if not own:
-        return None
-    gaps = np.concatenate([each for each, _ in own])
-    weights = np.concatenate([np.full(len(each), sensors) for each, sensors in own])
-    order = np.argsort(gaps)
-    gaps, shares = gaps[order], np.append(0, np.cumsum(weights[order]) / weights.sum())
-
-    def share(interval_us: int, multiples: ArrayLike = 1) -> float:
-        low, high = (np.multiply(multiples, interval_us) + side * JITTER * interval_us for side in (-1, 1))
-        return float(
-            np.sum(shares[np.searchsorted(gaps, high, "right")] - shares[np.searchsorted(gaps, low)])
-        )
-
-    found = sorted(_interval(each) for each, _ in own)
-    common = [each for each in found if share(each[0]) >= FAIR_SHARE] or found
-    kept_to = [interval_us for interval_us, regular in common if regular]
-    # Sensors that miss many of their records still keep to the interval, in multiples of it.
-    short = gaps[np.searchsorted(shares, FAIR_SHARE) - 1]
-    short = _interval(gaps[np.abs(gaps - short) <= 2 * JITTER * short])[0]
-    slow = (kept_to or common[0])[0]
-    if short < (1 - JITTER) * slow and _switched_to(short, slow, own):
-        return short, True
-    if short < (1 - JITTER) * min([*kept_to, STRAY_US]) and share(short, range(1, 11)) >= 1 - FAIR_SHARE:
-        of_rows_us, regular = _interval(np.diff(np.unique(np.concatenate([each.times for each in series]))))
-        if not kept_to or share(kept_to[0]) < 0.5 or (regular and abs(of_rows_us - short) <= JITTER * short):
-            return short, True
-    return (kept_to[0], True) if kept_to else common[0]
-
-
-def _switched_to(fast_us: int, slow_us: int, own: list[tuple[Times, float]]) -> bool:
-    """Whether a fair share of the time goes by at a faster rate, and not in mere bursts."""
-    steady, longest = 0.0, 0
-    for gaps, sensors in own:
-        near = np.abs(gaps - fast_us) <= JITTER * fast_us
-        runs = np.diff(np.flatnonzero(np.diff(near, prepend=False, append=False)))[::2]
-        steady, longest = (
-            steady + sensors * runs[runs >= STEADY_GAPS].sum(),
-            max(longest, runs.max(initial=0)),
-        )
-    enough = steady * fast_us >= FAIR_SHARE * sum(float(gaps.sum()) * sensors for gaps, sensors in own)
-    return enough and longest * fast_us > (1 + JITTER) * slow_us
-
-
-def _interval(gaps: Times) -> tuple[int, bool]:
-    middle = int(np.sort(gaps)[(len(gaps) - 1) // 2])
-    usual = gaps[np.abs(gaps - middle) <= JITTER * middle]
-    regular = len(usual) >= max(2, len(gaps) / 2)
-    if np.count_nonzero(gaps == middle) > len(gaps) / 2:
-        return middle, regular
-    # With jitter, the roundest figure that keeps step with the records from first to last.
-    for grain in (3600 * SECOND_US, 60 * SECOND_US, 10 * SECOND_US, SECOND_US, 1000):
-        figure = round(usual.mean() / grain) * grain
-        if abs(int(usual.sum()) - figure * len(usual)) <= JITTER * middle:
-            return figure, regular
-    return round(usual.mean()), regular
-
-
-def lay_out(stamps: Stamps, records: Sequence[Series], interval_us: int) -> tuple[Timeline, list[str]]:
-    """The grid, and what the user should be told of it. Raises BadStamp."""
+def lay_out(
+    stamps: Stamps, records: Sequence[Series], stated_us: int, round_us: int
+) -> tuple[Timeline, list[str]]:
+    """The grid, and what the user should be told of it. Raises BadStamp, or NoGrid as `infer_interval`."""
     times = np.unique(stamps.first)
-    notices = _longest_gap(stamps, times, interval_us)
-    timeline, usual = Timeline(int(times[0]), interval_us), usual_interval(records)
-    series = [each.times for each in records]
-    if usual is None or usual[0] >= (1 - JITTER) * interval_us:
+    gap_us, gap = _longest_gap(stamps, times)
+    interval_us = stated_us or infer_interval(records, round_us)
+    notices = [gap] if gap_us > 10 * interval_us else []
+    if round_us and interval_us not in (stated_us, round_us):
+        notices.append(f"the records are {seconds(interval_us)} apart, and each round takes the next")
+    timeline, series = Timeline(int(times[0]), interval_us), [each.times for each in records]
+    if not any(_outruns(each, interval_us) for each in series):
         timeline = _fitted(timeline, series)
         furthest = max((int(np.abs(timeline.offsets(each)).max()) for each in series), default=0)
         if furthest > interval_us / 10:
@@ -135,13 +64,17 @@ def lay_out(stamps: Stamps, records: Sequence[Series], interval_us: int) -> tupl
     return timeline, notices
 
 
-def _longest_gap(stamps: Stamps, times: Times, interval_us: int) -> list[str]:
-    if len(times) < 2:
-        return []
+def _outruns(times: Times, interval_us: int) -> bool:
+    """Whether it has several records for most of its rounds."""
+    return bool(len(times) > 1 and np.median(np.diff(times)) < (1 - JITTER) * interval_us)
+
+
+def _longest_gap(stamps: Stamps, times: Times) -> tuple[int, str]:
+    """And a note on it, if it is most of the time."""
+    if 2 * np.diff(times).max(initial=0) <= times[-1] - times[0]:
+        return 0, ""
     before = int(np.diff(times).argmax())
     low, high = times[before : before + 2].tolist()
-    if high - low <= max((times[-1] - times[0]) / 2, 10 * interval_us):
-        return []
     ends = [
         f"{as_datetime(time):%Y-%m-%d %H:%M:%S}" if stamps.dated else seconds(time) for time in (low, high)
     ]
@@ -149,7 +82,7 @@ def _longest_gap(stamps: Stamps, times: Times, interval_us: int) -> list[str]:
         stray, other = (low, ends[1]) if before + 1 <= len(times) / 2 else (high, ends[0])
         cause = f"stands far apart from the records around {other}; was the clock unset? Correct or delete it"
         raise BadStamp(int((stamps.first == stray).argmax()), cause)
-    return [f"no records from {ends[0]} to {ends[1]}, which is most of the rounds"]
+    return high - low, f"no records from {ends[0]} to {ends[1]}, which is most of the rounds"
 
 
 def _fitted(plain: Timeline, series: Sequence[Times]) -> Timeline:

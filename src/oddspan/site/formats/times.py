@@ -69,6 +69,10 @@ def as_datetime(time_us: int) -> datetime:
     return EPOCH + int(time_us) * _MICROSECOND
 
 
+def seconds(time_us: float) -> str:
+    return f"{time_us / SECOND_US:,.10g} s"
+
+
 def as_us(time: datetime) -> int:
     """A time without a zone is taken as it stands."""
     return (time - (EPOCH if time.tzinfo else _PLAIN_EPOCH)) // _MICROSECOND

@@ -12,6 +12,7 @@ from tempfile import TemporaryFile
 from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
@@ -20,26 +21,14 @@ from oddspan.site.formats.cells import Cells, Clash
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import mixed_units, role
 from oddspan.site.formats.dates import NOT_A_TIME
+from oddspan.site.formats.interval import NoGrid, Series
 from oddspan.site.formats.logger_file import LoggerFile, read_logger_file
 from oddspan.site.formats.numerals import is_number
 from oddspan.site.formats.outline import write_outline
-from oddspan.site.formats.roster import Index, read_roster
-from oddspan.site.formats.table import shown
-from oddspan.site.formats.timeline import (
-    SET_BACK,
-    Series,
-    Timeline,
-    lay_out,
-    seconds,
-    usual_interval,
-    why_twice,
-)
-from oddspan.site.formats.times import (
-    SECOND_US,
-    BadStamp,
-    Times,
-    as_datetime,
-)
+from oddspan.site.formats.roster import TOTALS, Index, read_roster
+from oddspan.site.formats.text import shown
+from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, why_twice
+from oddspan.site.formats.times import SECOND_US, BadStamp, Times, as_datetime, seconds
 from oddspan.site.load import find_files
 from oddspan.site.settings import ReadingsSettings, read_settings, readings_settings
 from oddspan.site.write import write_csv
@@ -62,11 +51,12 @@ def import_toa5(
     paths: list[Path],
     every_s: float | None = None,
     replace: bool = False,
-    date_order: str | None = None,
-    time_zone: str | None = None,
-    encoding: str | None = None,
+    **options: str | None,
 ) -> list[str]:
-    """Write the folder's readings.csv, and the rest of a site if it has none. Returns a report."""
+    """Write the folder's readings.csv, and the rest of a site if it has none. Returns a report.
+
+    The `options` overrule the site's `[readings]`.
+    """
     files = find_files(folder) if folder.exists() else {}
     old = [files[name] for name in ("readings.csv", "readings.parquet") if name in files]
     for path in (folder / "readings.csv", *old):
@@ -75,18 +65,12 @@ def import_toa5(
     if old and not replace:
         raise UserError(f"{old[0]} exists already; add --replace to overwrite it")
     stated, channels = _site(folder, files) if files else (ReadingsSettings(), {})
-    options = {"date_order": date_order, "time_zone": time_zone, "encoding": encoding}
     for key in LAYOUT:
         if getattr(stated, key):
             raise UserError(f"{files['site.toml']} sets {key}, which would misread the import; take it out")
     asked = readings_settings("the option", {key: value for key, value in options.items() if value})
-    settings = ReadingsSettings(
-        date_order=asked.date_order or stated.date_order,
-        time_zone=asked.time_zone or stated.time_zone,
-        encoding=asked.encoding or stated.encoding,
-        interval_seconds=every_s or stated.interval_seconds,
-        missing=stated.missing,
-    )
+    given = {key: getattr(asked, key) for key, value in options.items() if value}
+    settings = structs.replace(stated, interval_seconds=every_s or stated.interval_seconds, **given)
     job = _Import([read_logger_file(path, settings) for path in paths])
     fields = job.match(list(channels) or job.new_names())
     timeline, values = job.place(fields, settings)
@@ -123,8 +107,8 @@ def _site(folder: Path, files: dict[str, Path]) -> tuple[ReadingsSettings, dict[
 
 
 def _headings(units: dict[str, str]) -> list[str]:
-    """A bare `Sensor` beside a `Value` would head a long file."""
-    return [f"{name}, {unit or '-'}" if role(name) == "sensor" else name for name, unit in units.items()]
+    """A sensor that is named like one of the file's own columns is told from it by its unit."""
+    return [f"{name}, {units[name] or '-'}" if role(name) in ("sensor", "round") else name for name in units]
 
 
 def _rows(timeline: Timeline, values: NDArray[np.float64], zoned: bool, mark: str) -> Iterator[list[object]]:
@@ -136,11 +120,7 @@ def _rows(timeline: Timeline, values: NDArray[np.float64], zoned: bool, mark: st
 
 class _Import:
     def __init__(self, files: list[LoggerFile]) -> None:
-        self.notes = [
-            f"{file.table.path}: {notice}"
-            for file in files
-            for notice in file.table.notices + file.table.weigh_marks()
-        ]
+        self.notes = [f"{file.table.path}: {notice}" for file in files for notice in file.table.notices]
         self.notes += [f"{file.table.path} has no records" for file in files if not file.rows]
         self.files = [file for file in files if file.rows]
         if not self.files:
@@ -156,7 +136,8 @@ class _Import:
         for file in self.files:
             shared = sum(station == file.station for station, _ in loggers) > 1
             choice = 0 if shared else 1 if len(loggers) > 1 else 2
-            names += [_names(file, column)[choice] for column in file.fields if column not in file.text]
+            ways = (_names(file, column) for column in file.fields if column not in file.text)
+            names += [each[1] if each[choice].casefold() in TOTALS else each[choice] for each in ways]
         return list(dict.fromkeys(names))
 
     def match(self, names: list[str]) -> dict[str, list[Field]]:
@@ -240,7 +221,8 @@ class _Import:
                 Series(np.unique(np.concatenate([self._times[file] for file in group])), len(names))
                 for group, names in groups.items()
             ]
-            timeline, notices = lay_out(stamps, series, _interval_us(series, settings.interval_seconds))
+            stated_us = round((settings.interval_seconds or 0) * SECOND_US)
+            timeline, notices = lay_out(stamps, series, stated_us, 0)
             for hour, own in hours:
                 try:
                     hour.require_told(timeline)
@@ -250,6 +232,8 @@ class _Import:
             counting_on = np.diff(records) == 1
             for index in np.flatnonzero(counting_on & (np.diff(owners) == 0) & (np.diff(times) < 0)).tolist():
                 raise BadStamp(index + 1, f"is before the record above it: correct the times; or {SET_BACK}")
+        except NoGrid as no_grid:
+            raise UserError(f"{self.files[0].table.path}: {no_grid}") from None
         except BadStamp as bad:
             row = [row for file in self.files for row in file.rows][bad.index]
             cause = f"TIMESTAMP {shown(cells[bad.index])} {bad.cause}"
@@ -326,15 +310,6 @@ def _runs(files: list[LoggerFile], records: NDArray[np.int64], times: Times) -> 
             alike.append(run := [own])
             runs.append(run)
     return list(map(np.concatenate, runs))
-
-
-def _interval_us(series: list[Series], stated_s: float | None) -> int:
-    if stated_s:
-        return round(stated_s * SECOND_US)
-    usual = usual_interval(series) or usual_interval(
-        [Series(np.unique(np.concatenate([each.times for each in series])), 1)]
-    )
-    return usual[0] if usual else SECOND_US
 
 
 def _names(file: LoggerFile, column: int) -> tuple[str, str, str]:

@@ -1,0 +1,275 @@
+"""Exports are cut, repeated, joined and reordered at every place, and the advice of each refusal is followed.
+
+What comes back is the readings that were written, or fewer of them, or a refusal: never another value.
+"""
+
+import random
+import re
+import tomllib
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from itertools import combinations
+
+import numpy as np
+import pytest
+import tomli_w
+
+from oddspan.errors import UserError
+from oddspan.site.formats import sheet
+from oddspan.site.formats.toa5 import import_toa5
+from oddspan.site.load import load_site
+
+START = datetime(2027, 3, 17, 8, tzinfo=UTC)
+NAMES = ["H1", "H2", "H12"]
+TIMES = [START + timedelta(seconds=30 * n) for n in range(5)]
+
+
+class Bench:
+    """One site's folder, in which file after file is read."""
+
+    def __init__(self, folder, names=NAMES):
+        self.folder, self.names = folder, names
+        (folder / "sensors.csv").write_text(
+            "sensor,channel,x,y,z\n" + "".join(f"{n},s,0,0,0\n" for n in names)
+        )
+        (folder / "gateways.csv").write_text("gateway,x,y,z\nG,0,0,0\n")
+
+    def read(self, text, **settings):
+        """The readings, by sensor and time."""
+        toml = {"channels": {"s": {"resolution": 0.1, "k": 1}}, "readings": settings}
+        (self.folder / "site.toml").write_text(tomli_w.dumps(toml), "utf-8")
+        if text.startswith('"TOA5"'):
+            (self.folder / "pier.dat").write_bytes(text.encode())
+            import_toa5(self.folder, [self.folder / "pier.dat"], replace=True)
+        else:
+            (self.folder / "readings.csv").write_bytes(text.encode())
+        self.site = site = load_site(self.folder)
+        values = site.values(range(site.sensors))
+        return {
+            (name, site.time_of(number)): value
+            for number in range(site.rounds)
+            for name, value in zip(self.names, values(number), strict=True)
+            if not np.isnan(value)
+        }
+
+    def advised(self, text, **settings):
+        """As `read`, with the first setting of each refusal pasted into site.toml."""
+        for _ in range(8):
+            try:
+                return self.read(text, **settings)
+            except UserError as refusal:
+                if not (advice := re.search(r"set (\w+ = .+?) in site\.toml", str(refusal))):
+                    raise
+                settings |= tomllib.loads(advice[1])
+        pytest.fail(f"the advice leads nowhere: {settings}")
+
+
+@pytest.fixture
+def bench(tmp_path):
+    return Bench(tmp_path)
+
+
+@dataclass
+class Export:
+    head: str
+    record: str
+    """A format for the time, the record's number and the three values."""
+    settings: dict = field(default_factory=dict)
+    decimals: int = 1
+
+    def __post_init__(self):
+        rng = random.Random(self.head)
+        table = [[round(rng.uniform(590, 610), self.decimals) for _ in NAMES] for _ in TIMES]
+        table[1] = [98.0] * 3  # so that a short number is nothing new
+        self.known = {
+            (name, time): row[n]
+            for time, row in zip(TIMES, table, strict=True)
+            for n, name in enumerate(NAMES)
+        }
+        self.records = [self.record.format(TIMES[n], n, *row) for n, row in enumerate(table)]
+        if ";" in self.head:
+            self.records = [re.sub(r"(;\d+)\.", r"\1,", each) for each in self.records]
+
+    def text(self, records=None, downloaded="13:05"):
+        return self.head.format(downloaded) + "".join(self.records if records is None else records)
+
+
+EXPORTS = {
+    "plain": Export("time,H1,H2,H12\n", "{0:%FT%TZ},{2},{3},{4}\n"),
+    "whole numbers": Export("round,H1,H2,H12\n", "{1},{2:g},{3:g},{4:g}\n", {"start_time": START}, 0),
+    "long": Export("time,sensor,value\n", "{0},H1,{2}\n{0},H2,{3}\n{0},H12,{4}\n"),
+    "a spreadsheet's": Export(
+        "\ufeffExport;17.03.2027 {};;;\r\nDate;Time;H1;H2;H12\r\n;;µε;µε;µε\r\n",
+        "{0:%d.%m.%Y;%T};{2:g};{3:g};{4:g}\r\n",
+    ),
+    "a node's": Export(
+        "Node ID,101\nCreated time,2027-03-17 {}\nTimestamp,H1,H2,H12,Battery\n",
+        "{0:%F %T},{2},{3},{4},3.6\n",
+    ),
+    "TOA5": Export(
+        '"TOA5","Pier","CR6","1","Std","CPU:p","{}","T"\r\n"TIMESTAMP","RECORD","H1","H2","H12"\r\n'
+        '"TS","RN","ue","ue","ue"\r\n"","","Smp","Smp","Smp"\r\n',
+        '"{0:%F %T}",{1},{2:g},{3:g},{4:g}\r\n',
+        {"interval_seconds": 30},
+    ),
+}
+
+
+@pytest.fixture(params=EXPORTS)
+def export(request):
+    return EXPORTS[request.param]
+
+
+def assert_whole_records(export, read, least):
+    """No value is wrong, and no record of a wide file is judged in part."""
+    assert read.items() <= export.known.items() and len(read) >= least * len(NAMES)
+    assert export is EXPORTS["long"] or len(read) == len(NAMES) * len({time for _, time in read})
+
+
+def test_a_file_that_ends_anywhere_gives_its_whole_records(bench, export):
+    text = export.text()
+    for end in range(len(export.text(export.records[:4])), len(text)):
+        assert_whole_records(export, bench.advised(text[:end], **export.settings), 4)
+    assert bench.read(text.rstrip(), **export.settings) == export.known
+
+
+@pytest.mark.parametrize("place", [0, 3])
+@pytest.mark.parametrize("after", ["\n", "\0" * 9, ""], ids=["a line end", "NUL bytes", "the next record"])
+def test_a_record_that_is_cut_anywhere_gives_no_wrong_value(bench, export, place, after):
+    lines = export.records[place].splitlines(keepends=True)
+    # A line that is cut within its last cell and then ended is a sound one; only a `range` can tell.
+    last = lines[0].rindex(";" if ";" in lines[0] else ",") + 1 if after == "\n" else len(lines[0].rstrip())
+    # Nor does anything show that a record ran into the number of a round.
+    first = 2 if export is EXPORTS["whole numbers"] and not after else 1
+    for end in range(first, last):
+        records = export.records.copy()
+        records[place] = lines[0][:end] + after + "".join(lines[1:])
+        try:
+            assert_whole_records(
+                export, bench.advised(export.text(records), **export.settings), 3 + bool(after)
+            )
+        except UserError as refusal:
+            assert not after and ", row " in str(refusal)
+
+
+@pytest.mark.parametrize("batch_cells", [sheet.BATCH_CELLS, 5])
+def test_downloads_that_are_joined_anywhere_in_either_order_give_all_records(
+    bench, export, monkeypatch, batch_cells
+):
+    monkeypatch.setattr(sheet, "BATCH_CELLS", batch_cells)
+    for start, stop in [*combinations(range(6), 2), *((n, n) for n in range(6))]:
+        parts = export.text(export.records[:stop]), export.text(export.records[start:], "14:20")
+        for text in "".join(parts), "".join(parts[::-1]):
+            assert bench.read(text, **export.settings) == export.known
+
+
+@pytest.mark.parametrize(
+    ("name", "old", "new"),
+    [
+        ("plain", "H1,H2", "H2,H1"),
+        ("a node's", "H1,H2", "H2,H1"),
+        ("a node's", "Timestamp", "Timestamp (UTC+2)"),
+        ("a spreadsheet's", "µε", "mm/m"),
+        ("TOA5", "Pier", "Tower"),
+        ("TOA5", '"ue"', '"mm"'),
+    ],
+)
+def test_a_joined_download_with_other_columns_or_units_or_of_another_logger_is_refused(bench, name, old, new):
+    export = EXPORTS[name]
+    second = export.text(export.records[3:], "14:20").replace(old, new)
+    with pytest.raises(UserError, match=r"this head differs|another logger's"):
+        bench.read(export.text(export.records[:3]) + second, **export.settings)
+
+
+def test_a_record_may_be_moved_or_repeated_anywhere(bench, export):
+    for source in range(5):
+        for target in range(6):
+            moved, repeated = export.records.copy(), export.records.copy()
+            moved.insert(target, moved.pop(source))
+            repeated.insert(target, repeated[source])
+            for records in moved, repeated:
+                assert bench.read(export.text(records), **export.settings) == export.known
+
+
+def long(records, head="time,sensor,value"):
+    """Each sensor reads the number of its record."""
+    return f"{head}\n" + "".join(
+        f"{START + timedelta(seconds=s)},{name},{n}\n" for s, name, n in sorted(records)
+    )
+
+
+def staggered(interval_s, count=8, apart=0.13):
+    return [((n + apart * k) * interval_s, name, n) for n in range(count) for k, name in enumerate(NAMES)]
+
+
+@pytest.mark.parametrize("interval_s", [30, 60, 120, 300, 3600])
+@pytest.mark.parametrize("repeaters", [0, 1, 3])
+@pytest.mark.parametrize("delays", [[0.002], [0.02], [0.01, 0.02, 0.04]])
+def test_staggered_sensors_share_their_rounds_though_records_come_twice(bench, interval_s, repeaters, delays):
+    records = staggered(interval_s, apart=0.2)
+    again = [
+        (s + d * interval_s, name, n) for s, name, n in records if name in NAMES[:repeaters] for d in delays
+    ]
+    wanted = {(name, START + timedelta(seconds=n * interval_s)): n for _, name, n in records}
+    assert bench.advised(long(records + again)) == wanted
+
+
+@pytest.mark.parametrize("fast_s", [1, 30, 60, 300])
+@pytest.mark.parametrize("place", [0, 10, 23])
+def test_a_short_fast_spell_sets_no_interval_wherever_it_lies(bench, fast_s, place):
+    seconds = {*range(0, 25 * 1800, 1800), *range(place * 1800, (place + 1) * 1800, fast_s)}
+    read = bench.read(long((s, "H1", s / 1800) for s in seconds))
+    assert (bench.site.interval_s, list(read.values())) == (1800, list(range(25)))
+
+
+@pytest.mark.parametrize(
+    "seconds",
+    [
+        pytest.param([*range(0, 14_400, 60), *range(14_400, 50_000, 1800)], id="a long fast spell"),
+        pytest.param([*range(0, 36_000, 30), *range(36_000, 50_000, 1800)], id="a slow spell"),
+        pytest.param([0, 3600], id="one gap"),
+        pytest.param([0, 420, 1980, 2820, 9000, 12_060], id="readings by hand"),
+    ],
+)
+def test_records_that_lie_on_no_one_grid_need_their_interval(bench, seconds):
+    text = long((s, name, 1) for s in seconds for name in NAMES)
+    with pytest.raises(UserError, match="set interval_seconds = "):
+        bench.read(text)
+    assert len(bench.advised(text)) > 0.7 * len(NAMES) * bench.site.rounds
+
+
+def test_outages_are_no_rate_though_they_are_alike(bench):
+    bench.read(long((day * 7200 + 30 * n, "H1", 1) for day in range(8) for n in range(6)))
+    assert bench.site.interval_s == 30
+
+
+@pytest.mark.parametrize(
+    "head", ["Date,Sensor,Pressure (kPa)", "time,sensor_id,value", "Timestamp,Gauge,Strain"]
+)
+def test_the_advice_for_a_long_files_own_headings_reads_it(bench, head):
+    assert bench.advised(long(staggered(30, apart=0), head)) == bench.read(long(staggered(30, apart=0)))
+
+
+def test_each_piece_of_advice_keeps_what_the_one_before_has_set(bench):
+    rows = ["600,1,2,ERR", "-9999,1,2,601", "OVER,1,2,9999", "602,1,2,603", "60"]
+    text = "time,H1,Volts,Signal,H2\n" + "".join(f"{t},{row}\n" for t, row in zip(TIMES, rows, strict=True))
+    assert sorted(bench.advised(text).values()) == [600, 601, 602, 603]
+
+
+@pytest.mark.parametrize("channels", [56, 500])
+def test_the_header_is_found_below_a_list_of_channels(tmp_path, channels):
+    names = [f"{4100 + n}:ch1" for n in range(channels)]
+    text = "Channel,Type,Unit,Gain\n" + "".join(f"{name},discrete,uStrain,2.5\n" for name in names)
+    text += f"Time,{','.join(names)}\n" + "".join(f"{time}{',600.5' * channels}\n" for time in TIMES)
+    assert Bench(tmp_path, names).read(text) == {(name, time): 600.5 for name in names for time in TIMES}
+
+
+@pytest.mark.parametrize(
+    "name", ["Round", "round (s)", "Time", "Date", "AM_PM", "Total", "Note", "Value", "Index"]
+)
+def test_an_import_writes_a_site_that_loads_whatever_a_field_is_called(tmp_path, name):
+    export = EXPORTS["TOA5"]
+    (tmp_path / "pier.dat").write_text(export.text().replace('"H1"', f'"{name}"'), newline="")
+    import_toa5(tmp_path / "site", [tmp_path / "pier.dat"])
+    (site := load_site(tmp_path / "site")).check()
+    assert site.values(range(3))(4).tolist() == [export.known[each, site.time_of(4)] for each in NAMES]
