@@ -1,7 +1,8 @@
 """A gateway for wired loggers: `logger | python gateway.py cluster.toml [ROW]`. See docs/gateway-port.md.
 
-Each line of standard input is `sensor,value`. A round takes each sensor's last line since the round before.
-An empty value means that the sensor has no reading, and a sensor without a line is unreached.
+Each line of standard input is `sensor,value,time`, with the time of the reading in ISO 8601. A line without
+a time says that its reading was taken just now. A round takes each sensor's last line since the round before,
+and a sensor without one is unreached. An empty value, or a marker such as -7999, is no reading.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
+from datetime import datetime
 
 from oddspan import UserError
 from oddspan.gateway import Ask, Port
@@ -35,20 +37,39 @@ def timed_lines(round_seconds: float) -> Iterator[tuple[float, str]]:
         now_s = time.monotonic()
         if select.select([0], [], [], 0)[0]:
             chunk = os.read(0, 1 << 20)
-            *lines, rest = re.split(rb"[\r\n]", rest + (chunk or b"\n"))
+            *lines, rest = re.split(rb"[\r\n]", rest + chunk)  # A last line without its end may be cut.
             yield from ((empty_s[0], line.decode("utf-8-sig", "replace")) for line in lines if line.strip())
         else:
             empty_s.append(now_s)
             time.sleep(LOOK_SECONDS)
 
 
+def parse(port: Port, line: str) -> tuple[str, float, float | None]:
+    """The sensor, its value, and the reading's age in seconds if the line has a time."""
+    name, cell, *stamp = (cell.strip() for cell in next(csv.reader([line])))
+    stated = port.site.settings.readings
+    markers = ["", *stated.doubted, *(stated.missing or ())]
+    value = math.nan if cell in markers or float(cell) in markers else float(cell)
+    if not stamp:
+        return name, value, None
+    taken = datetime.fromisoformat(",".join(stamp))
+    if not taken.tzinfo:
+        raise ValueError("the time needs its offset, such as Z or +02:00")
+    if (age_s := time.time() - taken.timestamp()) < -port.site.round_seconds:
+        raise ValueError("the time lies ahead; set the logger's clock")
+    return name, value, age_s
+
+
 def read_input(port: Port, arrived: dict[str, tuple[float, float]]) -> None:
     for time_s, line in timed_lines(port.site.round_seconds):
         try:
-            name, value = (cell.strip() for cell in next(csv.reader([line])))
-            arrived[name] = time_s, float(value) if value else math.nan
+            name, value, age_s = parse(port, line)
         except (ValueError, csv.Error) as error:
-            print(f"left out {line.strip()!r}, as it is not `sensor,value`: {error}", file=sys.stderr)
+            print(f"left out {line.strip()!r}, as it is not `sensor,value,time`: {error}", file=sys.stderr)
+            continue
+        taken_s = time_s if age_s is None else time.monotonic() - age_s
+        if taken_s >= arrived.get(name, (-math.inf,))[0]:
+            arrived[name] = taken_s, value
 
 
 async def serve(port: Port) -> None:
@@ -63,7 +84,7 @@ async def serve(port: Port) -> None:
             readings = {name: value for name, (time_s, value) in lines.items() if time_s >= oldest_s}
             port.tell(port.answer(round, readings))
             if old := len(lines) - len(readings):
-                why = "their lines may be old, after a pause or from a logger that writes without a break"
+                why = "their lines are old, or have no time and may have waited"
                 print(f"left out {old} of {len(lines)} sensors: {why}", file=sys.stderr)
             if unknown := sorted(readings.keys() - port.sensors.keys()):
                 print(f"left out {', '.join(map(repr, unknown))}: no such sensor", file=sys.stderr)

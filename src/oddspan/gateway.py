@@ -24,7 +24,7 @@ from oddspan.net.transport import Handler
 from oddspan.net.uplink import Uplink
 from oddspan.site.history import Revision
 from oddspan.site.load import load_site
-from oddspan.site.model import Site, to_steps
+from oddspan.site.model import Site, in_range, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND
 
 __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of"]
@@ -101,14 +101,14 @@ class Port:
     def answer(self, round: int, readings: Mapping[str, float], ask: Ask | None = None) -> Answer:
         """From the round's readings, by sensor name and in their channels' units. NaN is no reading.
 
-        A name that is not in the roster is passed over: a revision may retire it, or add it later.
+        So is a value outside its channel's `range`. A name that is not in the roster is passed over: a
+        revision may retire it, or add it later.
         """
         site, queries = self.site, ask.queries if ask else self._plan
         values = {self.sensors[name]: value for name, value in readings.items() if name in self.sensors}
         heard = np.array(sorted(values.keys() - set(ask.exclude if ask else ())), np.int64)
-        steps = to_steps(
-            np.array([values[each] for each in heard]), site.zeros(heard), site.resolutions(heard)
-        )
+        valid = in_range(np.array([values[each] for each in heard]), site.channels, site.channels_of(heard))
+        steps = to_steps(valid, site.zeros(heard), site.resolutions(heard))
         known = ~np.isnan(steps)
         triples = np.column_stack([heard, site.lanes_of(heard), steps])[known].astype(np.int64).tolist()
         decoded = map(Query.decode, queries)

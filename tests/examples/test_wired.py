@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from contextlib import nullcontext, suppress
-from datetime import datetime
+from datetime import datetime, timedelta
 from importlib.util import find_spec
 from pathlib import Path
 from types import SimpleNamespace
@@ -341,3 +341,47 @@ def test_nor_is_one_that_waited_for_the_gateway_to_start():
         write(reader, b"H2,2\n")
         written_s = time.monotonic()
         assert date_of(reader, b"H2") <= written_s
+
+
+def arrivals(monkeypatch, cluster, lines, settings=""):
+    """The age and the value of what the example makes of each sensor's lines, which all come now."""
+    read_input = runpy.run_path(str(EXAMPLE / "gateway.py"))["read_input"]
+    monkeypatch.setitem(
+        read_input.__globals__, "timed_lines", lambda _: ((time.monotonic(), x) for x in lines)
+    )
+    edit(cluster.with_name("site") / "site.toml", "top = 1", f"top = 1\n[readings]\n{settings}")
+    read_input(SimpleNamespace(site=load_site(cluster.with_name("site"), live=True)), arrived := {})
+    return {name: (time.monotonic() - time_s, value) for name, (time_s, value) in arrived.items()}
+
+
+def test_the_example_takes_no_marker_for_a_reading(monkeypatch, cluster):
+    lines = ["H1,-7999", "H2,7999.0", "H3,-1", "H4,ERR", "H5,NAN", "H6,999", "H7,600"]
+    found = arrivals(monkeypatch, cluster, lines, 'missing = [-1, "ERR"]\nnot_missing = [999]')
+    assert [str(value) for _, value in found.values()] == ["nan"] * 5 + ["999.0", "600.0"]
+
+
+def test_the_example_dates_a_line_by_its_own_time(monkeypatch, cluster):
+    now, hour = datetime.now().astimezone(), timedelta(hours=1)
+    lines = [
+        f"H1,1,{now - hour}",
+        f"H2,2,{now}",
+        f"H2,3,{now - hour}",
+        f"H3,4,{now + hour}",
+        f"H4,5,{now:%F %T}",
+        "H5,600,5",
+    ]
+    found = arrivals(monkeypatch, cluster, lines)
+    assert {name: (round(age_s / 3600), value) for name, (age_s, value) in found.items()} == {
+        "H1": (1, 1),
+        "H2": (0, 2),
+    }
+
+
+def test_markers_values_out_of_range_and_old_lines_are_not_judged_in_saved_rounds(processes, cluster):
+    edit(cluster.with_name("site") / "site.toml", "top = 1", "top = 1\nrange = [100, 900]")
+    url = start_stations(processes, cluster)
+    lines = LINES.replace(b"402.6", b"-7999").replace(b"700.4", b"70") + b"H7,600,2026-03-17T08:00:00Z\n"
+    start_gateway(processes, cluster, lines)
+    saved = await_round(processes, url, covered=4)
+    assert (saved["unreached"], saved["no_reading"]) == (["H7"], ["H4", "H6", "H8"])
+    assert saved["channels"]["strain"]["threshold"] == []

@@ -70,16 +70,15 @@ def up_to(tmp_path, processes, site):
     )
 
 
-def test_a_misspelt_name_in_the_next_download_is_noted_by_up_and_by_the_host(tmp_path, site, up_to):
+def test_a_misspelt_name_in_the_next_download_is_refused_by_up(tmp_path, site, up_to):
     download(site, records := times(DAY, 3))
     up_to(records[-1])
     download(site, times(NEXT_DAY, 6))
     path, told = site.folder / "readings.csv", []
     path.write_text(path.read_text().replace(f",{site.names[1]},", ",Misspelt,"))
-    note, data = "no revision has these names: 1 ('Misspelt')", tmp_path / "data"
-    with serving(load_site(site.folder, lenient=True), data, UpOptions(speed=60), told.append):
-        assert any(note in line for line in told)
-        until(lambda: any(note in log.read_text() for log in data.rglob("host*.log")))
+    refused = pytest.raises(UserError, match="'Misspelt' is not in sensors")
+    with refused, serving(load_site(site.folder, lenient=True), tmp_path / "data", UpOptions(), told.append):
+        pass
 
 
 def test_the_next_download_is_played_from_its_first_record(site, up_to):

@@ -425,7 +425,7 @@ def how_to_add(stated: ReadingsSettings, **more: Any) -> str:
 def _as_toml(value: object) -> str:
     if isinstance(value, dict):
         return "{" + ", ".join(f"{key} = {_as_toml(each)}" for key, each in value.items()) + "}"
-    return json.dumps(value, ensure_ascii=False)
+    return json.dumps(value, ensure_ascii=False).removesuffix(".0")
 
 
 def time_zone(name: str) -> tzinfo:

@@ -69,6 +69,10 @@ class _Gaps:
                 return figure
         return round(float(like.mean()))
 
+    def chief(self) -> int:
+        """The gap that most of the time goes by in."""
+        return self.quantile(0.5, self.time)
+
     def near(self, gap: int) -> NDArray[np.bool_]:
         return (self.sizes >= (1 - JITTER) * gap) & (self.sizes <= (1 + JITTER) * gap)
 
@@ -89,23 +93,25 @@ def infer_interval(series: Sequence[Series], round_us: int) -> int:
     """`round_us` is for records that a radio's round could keep up with; 0 in an import. Raises NoGrid."""
     if all(len(each.times) < 2 for each in series):
         series = [Series(np.unique(np.concatenate([each.times for each in series])), 1)]
-    if not (gaps := _Gaps(series, round_us / 2)).most:
+    if not _Gaps(series, round_us / 2).most:
         return round_us or SECOND_US
+    longest = _Gaps(series, round_us / 2).chief()
     # Repeats that come a few rounds late can hide a slow rate.
-    if (coarse := _Gaps(series, ODD_SHARE * gaps.quantile(0.5, gaps.time))).rates.any():
-        gaps = min(gaps, coarse, key=lambda each: len(each.sizes))
+    if not (gaps := _Gaps(series, max(round_us / 2, ODD_SHARE * longest))).rates.any():
+        gaps = _Gaps(series, round_us / 2)
     steady = gaps.time * (gaps.rates > 0)
-    chief = gaps.quantile(0.5, steady if steady.any() else gaps.time)
+    chief = gaps.quantile(0.5, steady) if steady.any() else longest
     middle, least = gaps.quantile(0.5, gaps.sensors), gaps.quantile(ODD_SHARE, gaps.sensors)
     found = max(filter(gaps.keep_to, {chief, middle, least}), default=0)
     if round_us and (found or middle) <= limits.MAX_ROUND_SECONDS * SECOND_US:
         found, slow = round_us, gaps.rates > (SPARSEST + JITTER) * round_us
         fits = gaps.time[slow].sum() <= ODD_SHARE * steady.sum()
     else:  # A single gap may be an outage among rounds of `round_us`.
-        fits = np.count_nonzero(gaps.sizes <= OUTAGE * found) > bool(round_us)
+        fits = found > 0 and np.sum(gaps.near(found) | (gaps.sizes % found == 0)) > bool(round_us)
     if not (fits and _share_rounds(series, found)):
-        cure = how_to_set(interval_seconds=chief / SECOND_US if chief % SECOND_US else chief // SECOND_US)
-        raise NoGrid(f"the records fill no one grid of rounds; for a round every {seconds(chief)}, {cure}")
+        advised = chief if chief > round_us else longest
+        cure = how_to_set(interval_seconds=advised / SECOND_US)
+        raise NoGrid(f"the records fill no one grid of rounds; for a round every {seconds(advised)}, {cure}")
     return found
 
 
