@@ -43,19 +43,15 @@ class Markers:
             (near,) = np.nonzero(np.abs(values - marker) <= max(NEAR, abs(marker) / 1000))
             for channel in np.unique(channels[near]).tolist():
                 own = near[channels[near] == channel]
-                hits = own[values[own].astype(np.float32) == np.float32(marker)]
-                others = values[own][~np.isin(values[own].astype(np.float32), np.float32(USUAL_MARKERS))]
-                self._counts[marker, channel].update(
-                    np.round(others - marker, 2).tolist() + [marker] * len(hits)
-                )
-                if len(hits):
-                    self._first_rows.setdefault((marker, channel), int(rows[hits[0]]))
+                self._counts[marker, channel].update(values[own].round(3).tolist())
+                for row in rows[own][values[own].round(3) == marker][:1].tolist():
+                    self._first_rows.setdefault((marker, channel), row)
 
     def refuse_doubted(self, error: Callable[[int, str], UserError]) -> None:
         doubted: dict[float, int] = {}
         for (marker, channel), row in sorted(self._first_rows.items(), key=lambda each: each[1]):
             counts = self._counts[marker, channel]
-            if counts.pop(marker) > 2 * max(counts.values(), default=0):
+            if counts[marker] > 2 * max((counts[each] for each in counts.keys() - USUAL_MARKERS), default=0):
                 doubted.setdefault(marker, row)
         for marker, row in doubted.items():
             cures = (
