@@ -1,30 +1,21 @@
 """The alarms that the saved rounds imply, as docs/alarms.md has it, and whether each station listed those.
 
-The verdicts settle most of that. Where an alarm depends on values too, `outliers.py` judges it.
+The stations' events are asked only when something happened between two rounds: a reset, or a rise from late
+verdicts or from a page. Whether it was allowed to happen is judged here.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cache
 from itertools import count, takewhile
 
 import numpy as np
 
-from harness.promises.outliers import Claims
+from harness.promises.outliers import Episode, Outliers, in_steps
 from harness.promises.truth import EXACT
 
 LAG_ROUNDS = 3
 """By which a station and the clients may differ in the rounds that they know."""
-
-
-@dataclass
-class Episode:
-    raised: int
-    sensors: int
-    cleared: float = np.inf
-    escalations: list[int] = field(default_factory=list)
-    """The rounds in which it was raised again."""
 
 
 def tag(alarm):
@@ -50,107 +41,112 @@ def _evidence(round, truth):
     }
 
 
-class Growth:
-    """Whether an active outlier has become much worse. Everything is in steps."""
-
-    def __init__(self, value, distance, number):
-        self.size, self.baseline, self.number, self.streak = distance, value, number, 0
-        self.value, self.distance = value, distance
-        self.new_value = self.new_distance = False
-
-    def revise(self, sensor, old, new):
-        scale, name = old.step[sensor] / new.step[sensor], new.channel_of[sensor]
-        self.size, self.baseline = round(self.size * scale), self.baseline * scale
-        self.value, self.distance = self.value * scale, self.distance * scale
-        moved = (old.zero != new.zero) | (old.channel_of != new.channel_of)
-        self.new_value |= moved[sensor]
-        peers = (old.channel_of == name) | (new.channel_of == name)
-        other_k = old.channels.get(name, {}).get("k") != new.channels[name]["k"]
-        self.new_distance |= other_k or moved[peers].any()
-
-    def doubled(self, value, distance, number, d, on):
-        # What a revision adds is no growth.
-        moved = value - self.value
-        self.baseline += moved * self.new_value
-        if self.new_distance:
-            self.size += max(0, round(distance - self.distance - abs(moved) * (not self.new_value)))
-        self.value, self.distance = value, distance
-        self.new_value = self.new_distance = False
-        reach, self.number = d / 4 * (number - self.number), number
-        self.baseline += np.clip(value - self.baseline, -reach, reach)
-        grown = max(distance - self.size, int(abs(value - self.baseline)))
-        self.streak = (self.streak + 1) * (grown >= self.size)
-        if self.streak >= on:
-            self.__init__(value, self.size + grown, number)
-            return True
-        return False
+def _delay(kind, truth):
+    return truth.alarms["on_rounds" if kind == "outlier" else "unreached_rounds"]
 
 
-def _listed(round, truth):
-    """By sensor, each outlier's value and distance in steps, and whether it is certain."""
-    entries = (entry for verdict in round["channels"].values() for entry in verdict["threshold"])
-    numbered = ((truth.number[entry["sensor"]], entry) for entry in entries)
-    return {
-        s: (*np.rint(np.array([each["value"], each["distance"]]) / truth.step[s]), each.get("certain"))
-        for s, each in numbered
-    }
+def late_rises(history, truth):
+    """The kinds and the sensors for which a run of late verdicts reaches the delay."""
+    reached, runs = set(), {}
+    for verdict in max((each["verdicts"] for each in history.events["late"]), key=len, default=()):
+        terms, (last, counts) = truth.of(verdict), runs.get(verdict["clock"], (-np.inf, {}))
+        if verdict["status"] == "refused" or verdict["tick"] == last:
+            continue
+        counts = counts if 0 < verdict["tick"] - last <= terms.alarms["off_rounds"] else {}
+        for kind, (present, absent) in _evidence(verdict, terms).items():
+            counts[kind] = np.maximum(counts.get(kind, 0) + present - absent / 2, 0)
+            reached |= {(kind, sensor) for sensor in np.flatnonzero(counts[kind] >= _delay(kind, terms))}
+        runs[verdict["clock"]] = verdict["tick"], counts
+    return reached
 
 
-def _escalate(round, listed, now, found, growths, claims, truth):
-    number = round["round"]
-    for alarm, (sensor, *_) in ((a, its) for a, its in now.items() if a.startswith("outlier")):
-        implied = False
-        if (entry := listed.get(sensor)) and alarm in growths:
-            implied = growths[alarm].doubled(*entry[:2], number, truth.d(sensor), truth.alarms["on_rounds"])
-        elif entry:
-            growths[alarm] = Growth(*entry[:2], number)
-        if found[alarm].raised < number and claims.raised_again(round, truth, sensor, entry, implied):
-            found[alarm].escalations.append(number)
+def paged(history):
+    changes = (change for each in history.events["delivery"] for change in each["body"]["changes"])
+    return {change["alarm"] for change in changes if change["change"] == "unsaved_raised"}
 
 
-def _revise(old, new, timers, growths):
-    for raised, streak in timers.values():
-        raised[~new.in_use], streak[~new.in_use] = -1, 0
-    for alarm, growth in growths.items():
-        if new.in_use[sensor := int(alarm.split("-")[1])]:
-            growth.revise(sensor, old, new)
+def _between_rounds(history, truth):
+    """By the round before, the resets that an operator sent, and the rises that have other grounds."""
+    late, pages = late_rises(history, truth), paged(history) | {*history.events["paged before"]}
+    resets = {act["comment"]: act for act in history.events["resetting"]}
+    served = {event["number"]: event for page in history.events["events"] for event in page["events"]}
+    between = defaultdict(list)
+    for _, event in sorted(served.items()):
+        act = resets.get(event["comment"])
+        if event["change"] == "reset" and act and act["alarm"] == event["alarm"]:
+            between[event["round"]].append(event | {"seen": act["round"]})
+        elif event["change"] == "raised" and (event.get("late") or event["alarm"] in pages):
+            kind = event["alarm"].split("-")[0]
+            sensors = [sensor for span in event["sensors"]["ranges"] for sensor in range(*span)]
+            if event["alarm"] in pages or all((kind, sensor) in late for sensor in sensors):
+                between[event["round"]].append(event | {"kind": kind, "sensors": sensors})
+    return between
+
+
+class Shared:
+    """The alarms of one kind that sensors share."""
+
+    def __init__(self, kind, found, sensors):
+        self.kind, self.found = kind, found
+        self.alarm, self.streak = np.full(sensors, "", object), np.zeros(sensors)
+
+    def take(self, number, truth, present, absent):
+        before, up = {*self.alarm}, self.alarm != ""
+        rising = np.maximum(self.streak + present - absent / 2, 0)
+        self.streak = np.where(up, (self.streak + absent) * ~present, rising) * truth.in_use
+        turned = self.streak >= np.where(up, truth.alarms["off_rounds"], _delay(self.kind, truth))
+        self.alarm[turned | ~truth.in_use], self.streak[turned] = "", 0
+        for alarm in before - {*self.alarm, ""}:
+            self.found[alarm].cleared = number
+        self.open(f"{self.kind}-{number}", number, np.flatnonzero(turned & ~up))
+
+    def open(self, alarm, number, sensors, between=False):
+        if free := [sensor for sensor in sensors if not self.alarm[sensor]]:
+            self.alarm[free], self.streak[free] = alarm, 0
+            self.found[alarm] = Episode(number, len(free), between=between)
 
 
 def episodes(history, truth):
     """Every alarm by its id, and how many rounds that was worked out from."""
-    found, growths, active, timers, revision = {}, {}, set(), {}, 0
-    numbers, claims = list(takewhile(history.rounds.__contains__, count())), Claims(history)
+    found, revision, between = {}, 0, _between_rounds(history, truth)
+    outliers = Outliers(found, len(truth.names))
+    shared = {kind: Shared(kind, found, len(truth.names)) for kind in ("unreached", "no_reading")}
+    numbers = list(takewhile(history.rounds.__contains__, count()))
     for number in numbers:
-        now = {}
-        while revision < history.rounds[number]["revision"] and revision + 1 in truth.under:
+        round = history.rounds[number]
+        while revision < round["revision"] and revision + 1 in truth.under:
             revision += 1
-            old, truth = truth.followed_by(truth.under[revision], number)
-            _revise(old, truth, timers, growths)
-            claims.revise(old, truth, number)
-        listed = _listed(history.rounds[number], truth)
-        for kind, (present, absent) in _evidence(history.rounds[number], truth).items():
-            on = truth.alarms["on_rounds" if kind == "outlier" else "unreached_rounds"]
-            raised, streak = timers.setdefault(kind, (np.full(len(present), -1), np.zeros(len(present))))
-            up = raised >= 0
-            streak[:] = np.where(
-                up, (streak + absent) * ~present, np.maximum(streak + present - absent / 2, 0)
-            )
-            turned = streak >= np.where(up, truth.alarms["off_rounds"], on)
-            if kind == "outlier":
-                due = turned & np.where(up, absent, present)
-                turned = claims.turns(history.rounds[number], truth, listed, up, streak, due)
-                streak[due & ~turned & ~up] -= 1
-            raised[turned], streak[turned] = np.where(up, -1, number)[turned], 0
-            for sensor in np.flatnonzero(raised >= 0):
-                name = f"{kind}-{sensor}" if kind == "outlier" else kind
-                now.setdefault(f"{name}-{raised[sensor]}", []).append(sensor)
-        for alarm in active - now.keys():
-            found[alarm].cleared = number
-        for alarm in now.keys() - active:
-            found[alarm] = Episode(number, len(now[alarm]))
-        _escalate(history.rounds[number], listed, now, found, growths, claims, truth)
-        active = set(now)
+            outliers.revise(truth, truth := truth.under[revision])
+        evidence = _evidence(round, truth)
+        if round["status"] == "refused":
+            outliers.hold(number)
+        else:
+            outliers.take(round, truth, evidence["outlier"][1])
+        for kind, alarms in shared.items():
+            alarms.take(number, truth, *evidence[kind])
+        for event in between[number]:
+            if event["change"] == "reset":
+                outliers.reset(event["alarm"], number, event["seen"])
+            elif event["alarm"] not in found and event["kind"] in shared:
+                shared[event["kind"]].open(event["alarm"], number, event["sensors"], between=True)
+            elif event["alarm"] not in found and event["kind"] == "outlier":
+                entry = in_steps(event["reading"], truth)
+                outliers.open(event["alarm"], Episode(number, 1, between=True), entry, truth)
     return found, len(numbers)
+
+
+def late_alarms(history, truth, found):
+    alarmed = {tag(alarm) for alarm in found}
+    for kind, sensor in sorted(late_rises(history, truth)):
+        if kind == "outlier" and f"outlier-{sensor}" not in alarmed:
+            yield "alarms", f"a run of late verdicts lists {truth.names[sensor]}, which has had no alarm"
+
+
+def _states(episode, number):
+    """After that round: without an acknowledgement, and with one. A reset after it may show or not."""
+    if number < episode.cleared or (number == episode.cleared and episode.resettable):
+        return "new", "standing"
+    return ("closed" if episode.resettable else "returned"), "closed"
 
 
 def listings(history, found, rounds):
@@ -167,18 +163,20 @@ def listings(history, found, rounds):
         since_s = history.first_s[raised_again] if raised_again else -np.inf
         return min((ack["notes"] for ack in acks[alarm] if ack["sent"] > since_s), default=np.inf)
 
+    reset_in = {each["alarm"]: each["notes"] for each in history.events["reset"] if each["code"] == 200}
     shelvings = {event["comment"]: tag(event["alarm"]) for event in history.events["shelving"]}
     for listing in history.events["alarms"]:
         number = listing["round"]
         if number is None or number >= rounds:
             continue
+        newest = history.newest_before(listing["t"]) + 1
         who = f"after round {number}, station {listing['station']}"
         raised = {alarm: episode for alarm, episode in found.items() if episode.raised <= number}
         for alarm in sorted(listing["states"].keys() - raised.keys()):
             yield "alarms", f"{who} lists {alarm}, which the rounds do not raise"
         for alarm, episode in raised.items():
             state, shelf = listing["states"].get(alarm, "closed"), listing["shelves"].get(alarm)
-            unseen, seen = ("new", "standing") if number < episode.cleared else ("returned", "closed")
+            unseen, seen = _states(episode, number)
             allowed = {seen} if sent_s.get(alarm, np.inf) < listing["t"] else set()
             raised_again = max((each for each in episode.escalations if each <= number), default=None)
             if saved_in(alarm, raised_again) > listing["notes"]:
@@ -189,12 +187,26 @@ def listings(history, found, rounds):
                 and holds(shelf, history.rounds[number])
             ):
                 allowed = {"shelved"}
+            elif reset_in.get(alarm, np.inf) <= listing["notes"] or unseen == "closed":
+                allowed = {"closed"}
+            is_just_reset = episode.resettable and number == episode.cleared
+            if is_just_reset or (episode.between and number == episode.raised):
+                allowed.add("closed")
+            # A station that cannot save its events judges on, ahead of the list's round.
+            ready = {each in episode.resettable for each in range(number, max(number, newest) + 1)}
+            if state in ("new", "standing") and (alarm in listing.get("resettable", ())) not in ready:
+                yield "alarms", f"{who} is wrong about whether {alarm} can be reset"
             if state not in allowed and (listing["whole"] or state != "closed"):
                 yield "alarms", f"{who} shows {alarm} as {state}, not as {' or '.join(sorted(allowed))}"
 
 
 def refusals(history, found):
-    """An action gets 409 only if its alarm was raised again while it was on its way."""
+    """An action gets 409 only if its alarm was raised again while it was on its way, or cannot be reset."""
+    for event in (each for each in history.events["reset"] if each["code"] == 409):
+        episode, last = found.get(event["alarm"]), history.newest_before(event["t"]) + LAG_ROUNDS
+        rounds = range(event["round"], last + 1)
+        if episode and all(episode.can_be_reset(each, event["round"]) for each in rounds):
+            yield "answers", f"refused, though {event['alarm']} could be reset: {event}"
     asked = {event["comment"]: event for event in history.events["act"] + history.events["shelving"]}
     for event in history.events["ack"] + history.events["try"] + history.events["shelved"]:
         if event["code"] == 409:

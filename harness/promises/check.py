@@ -64,6 +64,7 @@ def judge(truth, history, faults, speed, before=None):
         *rules.answers(history),
         *rules.nothing_lost(history),
         *alarms.listings(history, episodes, rounds),
+        *alarms.late_alarms(history, truth, episodes),
         *alarms.refusals(history, episodes),
         *pending.breaches(history, faults),
         *events.breaches(history),

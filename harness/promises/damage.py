@@ -4,8 +4,6 @@ Hangers and deck gauges share a channel. Some hangers slide into the deck's read
 and some are mended. Gauges of another channel miss a reading now and then.
 """
 
-from collections import defaultdict
-
 import numpy as np
 
 from harness.promises.truth import EXACT
@@ -16,12 +14,6 @@ CHANNELS = {name: {"k": K, "threshold": THRESHOLD, "top": 5} for name in ("strai
 HANGER, DECK = 6000, 2000
 BLANK = range(40, 70)
 """The rounds in which two gauges have no reading. Only the first is out of service."""
-CLEARING_ROUNDS = 40
-"""`off_rounds`, the 24 that the watch list may wait, and a few to spare."""
-UNKNOWN_HOME = "no earlier value shows whether it belongs there"
-"""A mended sensor's alarm may stand with this reason alone, unless a sound value was saved just before."""
-HOME_ROUNDS = 60
-"""Half of the 120 for which a value is remembered, as the alarm may rise well after the damage."""
 
 
 class Damage:
@@ -52,33 +44,25 @@ class Damage:
         site = {"gateways": gateways, "seed": seed, "channels": CHANNELS, "channel_of": self.channel_of}
         random_site(folder, sensors=SENSORS, readings=self.readings, **site)
 
-    def breaches(self, events, rounds, truth, valued=()):
-        """`events` are as `/api/events` gives them, and `valued` has (round, name) for each saved value.
-
-        A sensor whose zero was revised is left out.
-        """
+    def breaches(self, events, rounds, truth):
+        """`events` are as `/api/events` gives them. A sensor whose zero was revised is left out."""
         kept = np.all([terms.zero == 0 for terms in truth.under.values()], axis=0)
-        last, active, changes, reasons = max(rounds), {}, defaultdict(list), {}
+        last, waiting, reset = max(rounds), {}, set()
         for event in events:
             if event["kind"] == "outlier" and kept[sensor := truth.number[event["reading"]["sensor"]]]:
-                changes[sensor].append(event["change"])
-                reasons[sensor] = event.get("reason") or ""
                 if event["change"] == "raised":
-                    active[sensor] = event["alarm"]
-                elif event["change"] == "cleared":
-                    del active[sensor]
-                    if (off := self.offsets[event["round"], sensor]) and not event["ended_by_revision"]:
-                        yield "stands", f"{event['alarm']} cleared in round {event['round']}, {off:+g} off"
-        for sensor, alarm in active.items():
-            back = max(np.flatnonzero(self.offsets[: last + 1, sensor]), default=-1) + 1
+                    waiting[sensor] = event
+                elif event["change"] == "hidden":
+                    waiting.pop(sensor, None)
+                elif event["change"] == "reset":
+                    reset.add(event["alarm"])
+                elif event["change"] == "cleared" and event["alarm"] not in reset:
+                    yield "stands", f"{event['alarm']} cleared by itself in round {event['round']}"
+        for sensor, rise in waiting.items():
+            back = max([rise["round"], *np.flatnonzero(self.offsets[: last + 1, sensor])]) + 1
             heard = (_covers(rounds[number], f"S{sensor}") for number in range(back, last + 1))
-            began = min(np.flatnonzero(self.offsets[:, sensor]), default=0)
-            homed = any((number, f"S{sensor}") in valued for number in range(began - HOME_ROUNDS, began))
-            if sum(heard) > CLEARING_ROUNDS and (homed or UNKNOWN_HOME not in reasons[sensor]):
-                yield "clears", f"{alarm} stands, though its sensor is sound since round {back}"
-        *hidden, hider = self.slack
-        if all("hidden" in changes[sensor] for sensor in hidden) and kept[hider] and not changes[hider]:
-            yield "stands", f"S{hider} hides {len(hidden)} slack hangers, and has no alarm"
+            if sum(heard) >= truth.alarms["off_rounds"]:
+                yield "resettable", f"{rise['alarm']} cannot be reset, though it is sound since round {back}"
         blanks = (each for each in events if (each["kind"], each["change"]) == ("no_reading", "raised"))
         if f"S{self.excused}" in {name for event in blanks for name in event["sensors"]["names"]}:
             yield "works", f"S{self.excused} raised an alarm while it was out of service"

@@ -33,7 +33,11 @@ def _one_record(history, record):
                 yield f"{who} gave {event}, which was {record[number]}"
     for number, event in record.items():
         round = history.rounds.get(event["round"])
-        if round and not event["comment"] and event["time"] != round["time"]:
+        cause = record.get(number - 1, {})
+        if cause.get("change") == "reset":
+            if (event["change"], event["alarm"], event["time"]) != ("cleared", cause["alarm"], cause["time"]):
+                yield f"event {number} follows a reset, and is {event}"
+        elif round and not event["comment"] and event["time"] != round["time"]:
             yield f"event {number} has the time {event['time']}, and its round {round['time']}"
 
 
@@ -66,6 +70,8 @@ def _once(history, record):
     for comment in sorted(saved.keys() | _confirmed(history)):
         if saved[comment] != 1:
             yield f"action {comment} is saved {saved[comment]} times"
-    answers = history.events["ack"] + history.events["try"] + history.events["shelved"]
+    answers = (
+        history.events["ack"] + history.events["try"] + history.events["shelved"] + history.events["reset"]
+    )
     for comment in sorted({answer["comment"] for answer in answers if answer["code"] == 409} & saved.keys()):
         yield f"action {comment} was refused with 409, and is saved"

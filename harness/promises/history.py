@@ -37,8 +37,8 @@ class History:
 
     def confirmed_actions(self):
         """Each has its `comment`, when it was first `sent`, and the time `t` by which it was confirmed."""
-        shelved = [event for event in self.events["shelved"] if event["code"] == 200]
-        return self.confirmed + shelved + self.events["insisted"]
+        others = [event for event in self.events["shelved"] + self.events["reset"] if event["code"] == 200]
+        return self.confirmed + others + self.events["insisted"]
 
     def newest_before(self, t):
         return max((number for number, first_s in self.first_s.items() if first_s < t), default=-1)
@@ -123,7 +123,7 @@ def caught_up(history, faults):
 
 def answers(history):
     reads = "open", "page", "single", "pending", "status", "alarms", "events", "health", "revisions"
-    for kind in (*reads, "ack", "try", "shelved"):
+    for kind in (*reads, "ack", "try", "shelved", "reset"):
         allowed = (None, 200, 503, 404 if kind == "single" else None if kind in reads else 409)
         for event in history.events[kind]:
             status = event.get("status")
@@ -143,7 +143,7 @@ def nothing_lost(history):
         yield "nothing lost", "the record ends without an audit of every station"
         return
     last, sent = history.events["stop"][0]["last"], defaultdict(set)
-    for act in history.events["act"]:
+    for act in history.events["act"] + history.events["resetting"]:
         sent[act["alarm"]].add(act["comment"])
     claimed = [e["status"]["last_saved"] or 0 for e in history.events["status"] if e["status"]]
     if max(claimed, default=0) > max(history.rounds, default=0):

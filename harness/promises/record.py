@@ -32,6 +32,7 @@ WATCH_S = 1.0
 PATIENCE_S = 0.3
 """An action with a key goes to the next station too when it has had no answer for this long."""
 EVENT_FIELDS = "number", "round", "time", "change", "alarm", "comment"
+RISE_FIELDS = *EVENT_FIELDS, "late", "sensors", "reading"
 SETTLE_S = 60.0
 """How long, at the end, the stations and followers have to reach the last round that anyone was served."""
 
@@ -195,7 +196,10 @@ class Recorder:
     async def read_events(self, station, after, audit=False):
         """Returns how many came, or None if the station gave no page."""
         fields, page = await self.ask(station, f"/api/events?after={after}&limit=1000")
-        events = [{key: event[key] for key in EVENT_FIELDS} for event in page or ()]
+        events = [
+            {key: event[key] for key in (RISE_FIELDS if event["change"] == "raised" else EVENT_FIELDS)}
+            for event in page or ()
+        ]
         self.log("events", **fields, after=after, audit=audit, events=events)
         return None if page is None else len(page)
 
@@ -225,7 +229,7 @@ class Recorder:
         self.log("revisions", **fields, audit=audit, revisions=revisions)
 
     async def watch(self, station):
-        """Reads all alarms and the radio's figures, and now and then shelves an alarm for a few rounds."""
+        """Reads all alarms and the radio's figures, resets some alarms, and now and then shelves one."""
         dice = random.Random(station)
         for turn in _turns():
             await asyncio.sleep(WATCH_S)
@@ -235,9 +239,26 @@ class Recorder:
             self.log("health", **fields, shares=health["recent_shares"][-3:-1] if health else [])
             fields, listed = await self.ask(station, "/api/alarms?limit=1000")
             self.log("alarms", **fields, **(_in_brief(listed) if listed else {"round": None}))
+            outliers = [each for each in listed["alarms"] if each["kind"] == "outlier"] if listed else []
+            chosen = [each for each in outliers if dice.random() < (0.1 if each["resettable"] else 0.005)]
+            for place, each in enumerate(chosen[:3]):
+                await self.reset(station, each["id"], f"reset-{station}-{turn}-{place}", listed["round"])
             if listed and listed["alarms"] and dice.random() < 0.1:
                 alarm, rounds = dice.choice(listed["alarms"])["id"], dice.randint(1, 5)
                 await self.shelve(station, alarm, f"shelf-{station}-{turn}", rounds)
+
+    async def reset(self, station, alarm, comment, seen):
+        named = {"alarm": alarm, "comment": comment, "round": seen}
+        self.log("resetting", **named)
+        request = {"alarms": [alarm], "comment": comment, "round": seen}
+        fields, answer = await self.ask(station, "/api/alarms/reset", request)
+        self.log("reset", **fields, **named, notes=answer and answer["notes"])
+
+    async def read_late(self, station):
+        verdicts = []
+        while page := (await self.ask(station, f"/api/late?after={len(verdicts) - 1}"))[1]:
+            verdicts += page
+        self.log("late", station=station, verdicts=verdicts)
 
     async def shelve(self, station, alarm, comment, rounds):
         """Returns whether that was confirmed."""
@@ -279,6 +300,7 @@ class Recorder:
                 await asyncio.sleep(0.5)
             alarms[sensor] = history and {alarm["id"]: _acknowledgement(alarm) for alarm in history["alarms"]}
         await self.read_revisions(station, audit=True)
+        await self.read_late(station)
         self.log("audit", station=station, last=after, notes=listed and listed["notes"], alarms=alarms)
 
 
@@ -295,6 +317,7 @@ def _in_brief(listed):
         "notes": listed["notes"],
         "whole": len(alarms) == sum(listed["counts"].values()),
         "states": {alarm["id"]: alarm["state"] for alarm in alarms},
+        "resettable": [alarm["id"] for alarm in alarms if alarm["resettable"]],
         "shelves": {alarm["id"]: alarm["shelved"] for alarm in alarms if alarm["shelved"]},
     }
 

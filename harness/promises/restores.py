@@ -6,15 +6,17 @@ the loss and one from then on. Each is judged by itself, and the rules here join
 
 from collections import Counter
 
+from harness.promises.alarms import paged
 from harness.promises.events import SHARED, as_served
 from harness.promises.outages import IN_FLIGHT_S
 from harness.promises.webhook import handled
 
 
 def carry_over(before, after):
-    """Tells the later record which actions were sent before it began."""
-    for kind in "act", "shelving":
+    """Tells the later record which actions and pages were sent before it began."""
+    for kind in "act", "shelving", "resetting":
         after.events[kind][:0] = before.events[kind]
+    after.events["paged before"] = [*paged(before)]
 
 
 def breaches(before, after, backup_s):

@@ -61,34 +61,16 @@ class Truth:
         self.channel_of = np.array([row.get("channel", "") for row in roster])
         self.zero = np.array([float(row.get("zero") or 0) for row in roster])
         self.step = np.array([self.channels[row["channel"]]["resolution"] if row else 1 for row in roster])
-        self.last_channel = self.channel_of
-        """After `followed_by`, that of a retired sensor too."""
         self._count_steps()
 
     def _count_steps(self):
         self.steps = np.rint((self.values - self.zero) / self.step)
         self.steps[(self.steps < -(2**31)) | (self.steps >= 2**31)] = np.nan
 
-    def followed_by(self, new, number):
-        """This truth and the one that takes over in round `number`, with all before it in the new units."""
-        old, new = copy.copy(self), copy.copy(new)
-        factors = {name: _conversion(its, new.channels.get(name, its)) for name, its in old.channels.items()}
-        new.conversion = np.array([factors.get(name, 1) for name in old.last_channel])
-        new.last_channel = np.where(new.in_use, new.channel_of, old.last_channel)
-        old.zero, old.step = old.zero * new.conversion, old.step * new.conversion
-        old.zero = np.where(np.isclose(old.zero, new.zero, 1e-9, 0), new.zero, old.zero)
-        if old.values is not new.values or (new.conversion != 1).any():
-            new.values = np.vstack([old.values[:number] * new.conversion, new.values[number:]])
-            new._count_steps()
-        return old, new
-
     def mask(self, names):
         mask = np.zeros(len(self.names), bool)
         mask[[self.number[name] for name in names if name in self.number]] = True
         return mask
-
-    def peers(self, sensor):
-        return self.channel_of == self.channel_of[sensor]
 
     def query(self, sensor):
         return self.channels[self.channel_of[sensor]]
@@ -180,13 +162,6 @@ def readings(folder):
 def _threshold_steps(query):
     """Or 1 if it has no threshold."""
     return math.ceil(Fraction(str(query.get("threshold", 0))) / Fraction(str(query["resolution"]))) or 1
-
-
-def _conversion(old, new):
-    """New units for an old one. A new unit is only a label, unless the threshold is converted with it."""
-    renamed = old.get("unit") != new.get("unit") and _threshold_steps(old) == _threshold_steps(new)
-    converted = renamed and old.get("threshold") != new.get("threshold")
-    return new["resolution"] / old["resolution"] if converted else 1
 
 
 def _roster(folder, name="sensors.csv"):

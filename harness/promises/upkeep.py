@@ -25,15 +25,15 @@ from harness.promises.damage import BLANK, Damage
 from harness.promises.truth import EXACT
 
 PROMISES = {
-    "stands": "an outlier's alarm stands until its own value is back, and one that hides others alarms",
-    "clears": "a mended sensor's alarm clears, or says that its home is unknown",
+    "stands": "an outlier's alarm stands until it is reset",
+    "resettable": "a mended sensor's alarm can be reset after `off_rounds`",
     "values": "saved values are true, and the same at every station",
     "pins": "a confirmed pin is kept, and its sensor has a value in every exact round that covers it",
     "works": "confirmed works are in the log once, end once, and excuse their sensors",
     "notice": "the webhook is told when no rounds are saved, and when they are again",
 }
 BY_VERDICTS = "alarms", "webhook"
-"""check.py's rules that know no works. Its rule for events still holds the webhook."""
+"""check.py's rules that know no works, and so count only for outliers."""
 SILENCE_S = 25.0
 """Longer than the 15 s after which the webhook is told."""
 PIN_ROUNDS = 2
@@ -208,14 +208,14 @@ def report(out, damage, speed):
     sent, audits = json.loads((out / "upkeep.json").read_text())
     events = audits[0]["events"]
     broken, _ = check.judge(truth, history, [each | {"free": True} for each in faults], speed)
-    broken = {promise: texts for promise, texts in broken.items() if promise not in BY_VERDICTS}
+    for promise in BY_VERDICTS:
+        if of_outliers := [text for text in broken.pop(promise, ()) if "outlier-" in text]:
+            broken[promise] = of_outliers
     # The recorder goes on after the audit, which reads the events before the values.
     last = min(max(history.rounds), audits[0]["values"][-1]["round"] - 1)
     rounds = {number: history.rounds[number] for number in range(last + 1)}
-    columns = ((each["round"], own) for each in audits[0]["values"] for own in each["channels"].values())
-    valued = {(number, name) for number, own in columns for name in own["sensors"]}
     for promise, text in (
-        *damage.breaches([each for each in events if each["round"] <= last], rounds, truth, valued),
+        *damage.breaches([each for each in events if each["round"] <= last], rounds, truth),
         *values(audits, history, truth),
         *pins(sent, audits, history, last),
         *works(sent, events),

@@ -39,29 +39,36 @@ def breaches(history, found, speed):
 
 
 def _repeats(history):
-    bodies, accepted, again, stopped = {}, set(), set(), {}
+    """A station that cannot save may send one more copy of each delivery that it has not seen accepted."""
+    bodies, accepted_s, again, stopped = {}, {}, set(), {}
     for delivery in history.events["delivery"]:
         sequence = delivery["body"]["sequence"]
         if not is_saved(delivery["body"]):
-            # A station that cannot save cannot note its progress either.
-            accepted.clear()
             for change in delivery["body"]["changes"]:
                 if change["change"] == "not_saving" and "cannot save" in change["reason"]:
-                    stopped[change["alarm"]] = change["round"], set()
+                    stopped[change["alarm"]] = change["round"], _noted(history, accepted_s, change["round"])
                 elif change["change"] == "saving_again":
                     stopped.pop(change["alarm"], None)
             continue
         if bodies.setdefault(sequence, delivery["body"]) != delivery["body"]:
             yield f"delivery {sequence} came again with other content"
-        again = again | {sequence} if sequence in accepted else set()
+        number = min((change["round"] for change in delivery["body"]["changes"]), default=math.inf)
+        senders = [known for end, known in stopped.values() if number < end and sequence not in known]
+        if senders:
+            senders[0].update([sequence] * delivery["accepted"])
+            continue
+        again = again | {sequence} if sequence in accepted_s else set()
         if len(again) > MOST_REPEATS:
             yield f"more than {MOST_REPEATS} deliveries came again, from {min(again)} on"
             again = set()
-        # Nor can it note the backlog that it sends after `not_saving`.
-        number = min((change["round"] for change in delivery["body"]["changes"]), default=math.inf)
-        unnoted = (sent for end, sent in stopped.values() if number < end and sequence not in sent)
         if delivery["accepted"]:
-            next(unnoted, accepted).add(sequence)
+            accepted_s.setdefault(sequence, delivery["t"])
+
+
+def _noted(history, accepted_s, rounds):
+    """The deliveries that a log of so many rounds must know as accepted."""
+    saved_s = history.first_s.get(rounds - 2, -math.inf)
+    return {*[sequence for sequence, t in accepted_s.items() if t < saved_s][:-MOST_REPEATS]}
 
 
 def _of_rounds(history, changes, found):
@@ -69,12 +76,16 @@ def _of_rounds(history, changes, found):
     due = Counter()
     for alarm, episode in found.items():
         rises = [("raised", number) for number in (episode.raised, *episode.escalations)]
-        for change, number in (*rises, ("cleared", episode.cleared)):
+        for change, number in (
+            *rises,
+            *(("hidden", each) for each in episode.hidden),
+            ("cleared", episode.cleared),
+        ):
             due[number, change, alarm, episode.sensors] = int(number <= last)
     given = Counter(
         (change["round"], change["change"], change["alarm"], change["sensors"]["count"])
         for change in changes
-        if change["change"] in ("raised", "cleared") and change["round"] <= last
+        if change["change"] in ("raised", "hidden", "cleared") and change["round"] <= last
     )
     for what, wrong in (("never came", due - given), ("came unfounded", given - due)):
         for number, change, alarm, sensors in sorted(wrong):
@@ -92,6 +103,7 @@ def _of_actions(history, changes):
     """Each action has a comment of its own. One that was confirmed before another was sent comes first."""
     sent = {act["comment"]: ("acknowledged", act["alarm"]) for act in history.events["act"]}
     sent |= {act["comment"]: ("shelved", act["alarm"]) for act in history.events["shelving"]}
+    sent |= {act["comment"]: ("reset", act["alarm"]) for act in history.events["resetting"]}
     places, seen = {}, set()
     for place, change in enumerate(change for change in changes if change["action"]):
         comment = change["action"]["comment"]
@@ -149,8 +161,8 @@ def _shelves(history, changes):
             action = change["action"]
             end = datetime.fromisoformat(action["time"]) + spans.get(action["comment"], timedelta())
             until[shelf] = next((each for each, time in times if each > number and time >= end), math.inf)
-        # An acknowledgement may be of an older alarm, which the shelf does not hold.
+        # An acknowledgement may be of an older alarm, and a merging of another name. No shelf holds those.
         if change["shelved"] != (shelf in until) and (
-            change["shelved"] or change["change"] != "acknowledged"
+            change["shelved"] or change["change"] not in ("acknowledged", "merged")
         ):
             yield f"{change['alarm']} was {change['change']} in round {number}, with a wrong `shelved`"

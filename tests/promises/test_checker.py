@@ -12,14 +12,13 @@ from functools import partial
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.promises import reviser
 from harness.promises.alarms import episodes
 from harness.promises.check import PROMISES, judge
 from harness.promises.history import History
 from harness.promises.truth import Truth, kth_gaps
 from harness.sites import write_site
-from harness.web.fake import as_watched, decide_exactly, served
+from harness.web.fake import decide_exactly, served
 from harness.web.helpers import answered, get
 
 READINGS = [100, 101, 103, 106, 110, 115, 500, 900, 905, np.nan, 102, 104]
@@ -245,6 +244,13 @@ def postdate_shelving(run):
         body["sequence"] = 2 * place
 
 
+def save_late_verdicts(run):
+    lists = {"strain": {"too_few": False, "threshold": entries((0, 500), certain=True)}}
+    run.add(
+        "late", 1201, verdicts=[saved_round(n) | {"clock": 7, "tick": n, "channels": lists} for n in range(3)]
+    )
+
+
 def send_a_fifth(run):
     run.add("health", 1100, shares=[(36, 0.2)])
 
@@ -458,6 +464,11 @@ DOCTORED = {
     "an alarm clears while its outlier stays": ("alarms", lambda run: run.list_alarms(20, S7="returned")),
     "a confirmed acknowledgement does not show": ("alarms", lambda run: run.list_alarms(5, 9, 99, S8="new")),
     "an alarm is acknowledged by nobody": ("alarms", lambda run: run.list_alarms(5, 9, 99, S7="standing")),
+    "a listed outlier is offered for a reset": (
+        "alarms",
+        lambda run: (run.list_alarms(20), run.extra[-1].update(resettable=["outlier-7-2"])),
+    ),
+    "a run of late verdicts raises nothing": ("alarms", save_late_verdicts),
     "a shelf outlasts its time": ("alarms", shelve_too_long),
     "a shelf is lengthened by a late date": ("webhook", postdate_shelving),
     "a raised alarm is not delivered": ("webhook", lose_delivery("raised")),
@@ -622,12 +633,14 @@ def test_the_checkers_alarms_skip_missing_data_and_share_one_for_lost_sensors(tr
         run.lists(number)["threshold"] = entries((7, 400)) if number != 20 and number < 23 else []
     run.give_up(16)
     found, _ = episodes(run.history(), truth)
-    assert {alarm: (each.raised, each.cleared, each.sensors) for alarm, each in found.items()} == {
-        "outlier-6-2": (2, 12, 1),
-        "outlier-7-2": (2, 32, 1),
-        "outlier-8-2": (2, 25, 1),
-        "no_reading-9": (9, np.inf, 1),
-        "unreached-12": (12, 25, 2),
+    assert {
+        alarm: (each.raised, each.hidden, each.cleared, each.sensors) for alarm, each in found.items()
+    } == {
+        "outlier-6-2": (2, [12], np.inf, 1),
+        "outlier-7-2": (2, [32], np.inf, 1),
+        "outlier-8-2": (2, [25], np.inf, 1),
+        "no_reading-9": (9, [], np.inf, 1),
+        "unreached-12": (12, [], 25, 2),
     }
 
 
@@ -647,99 +660,6 @@ def test_the_checker_and_the_product_agree_on_flickering_and_worsening_outliers(
     rises = {(alarm, number) for alarm, each in found.items() for number in (each.raised, *each.escalations)}
     assert rises == {(event["alarm"], event["round"]) for event in events if event["change"] == "raised"}
     assert len(rises) > len(found) > 3
-
-
-@pytest.fixture(scope="module")
-def hiding(tmp_path_factory):
-    """S0 slides into the deck, S1 to S3 go slack in turn, S4 is mended, and S5 flickers."""
-    folder, rng = tmp_path_factory.mktemp("hiding"), np.random.default_rng(0)
-    rows = np.rint(np.repeat([6000, 1500], 20) + rng.normal(0, 20, (120, 40)))
-    rows[5:, 0], rows[15:, 0], rows[5:30, 4] = 5000, 1500, 7000
-    rows[10:, 1], rows[20:, 2], rows[30:, 3] = 3000, 3000, 3000
-    rows[:, 5] += 400 * (rng.random(120) < 0.4)
-    site = write_site(folder / "site", rows, [(0, 40)], channels={"strain": {"k": 2, "threshold": 200}})
-    with served(site, folder) as cluster:
-        for number, row in enumerate(rows):
-            cluster.save(as_watched(site, decide_exactly(site, number, row), row, range(40)))
-        url = f"{cluster.urls[0]}/api"
-        return Truth(site.folder), get(f"{url}/rounds", limit=200), answered(f"{url}/events", limit=1000)
-
-
-@known_issue("failed neighbours cannot be told from a load on it and them")
-def test_a_gauge_that_is_mended_among_failed_neighbours_clears(hiding):
-    assert ("cleared", "outlier-4-7") in {(each["change"], each["alarm"]) for each in hiding[2]}
-
-
-def test_a_gauge_that_is_mended_as_its_neighbours_fail_says_why_its_alarm_stands(hiding):
-    """A load that reaches them all, and only makes it seem mended, gives the same readings."""
-    raised, hidden = (each for each in hiding[2] if each["alarm"] == "outlier-4-7")
-    assert (raised["change"], hidden["change"], hidden["round"]) == ("raised", "hidden", 39)
-    assert "the sensors round it have moved" in hidden["reason"]
-    assert "reset the alarm" in hidden["reason"]
-
-
-def silent(alarm):
-    return lambda events: [each for each in events if each["alarm"] != alarm or each["change"] == "raised"]
-
-
-def also(kind, alarm, number):
-    return lambda events: [*events, {"change": kind, "alarm": alarm, "round": number}]
-
-
-@pytest.mark.parametrize(
-    ("doctor", "disputed"),
-    [
-        pytest.param(list, set(), id="as the stations told it"),
-        pytest.param(also("cleared", "outlier-0-7", 24), {"outlier-0-7"}, id="it clears in the deck"),
-        pytest.param(also("cleared", "outlier-1-12", 39), {"outlier-1-12"}, id="it clears when joined"),
-        pytest.param(also("raised", "outlier-25-40", 40), {"outlier-25-40"}, id="a deck gauge is accused"),
-        pytest.param(also("raised", "outlier-4-7", 20), {"outlier-4-7"}, id="it rises without growth"),
-        pytest.param(silent("outlier-4-7"), {"outlier-4-7"}, id="it stands, and says nothing"),
-    ],
-)
-def test_the_checker_grants_the_stations_alarms_only_what_the_values_bear_out(hiding, doctor, disputed):
-    (truth, rounds, events), run = hiding, Run()
-    run.rounds, run.followed, run.served_s = rounds, range(120), range(120)
-    run.add("events", 120, events=(events := doctor(events)))
-    found, _ = episodes(run.history(), truth)
-    granted = {(alarm, "raised", n) for alarm, its in found.items() for n in (its.raised, *its.escalations)}
-    granted |= {(alarm, "cleared", its.cleared) for alarm, its in found.items() if its.cleared < 120}
-    told = {(e["alarm"], e["change"], e["round"]) for e in events if e["change"] in ("raised", "cleared")}
-    assert {alarm for alarm, _, _ in granted ^ told} == disputed
-    assert {"outlier-0-7", "outlier-3-32"} <= found.keys()
-
-
-@pytest.mark.parametrize(
-    ("value", "zero", "rise", "implied"),
-    [
-        pytest.param(1500, 0, 22, [22], id="it reads like the deck"),
-        pytest.param(6000, 0, 22, [], id="it is mended"),
-        pytest.param(1500, 7, 22, [], id="it has a new zero"),
-        pytest.param(1500, 0, 17, [83], id="it is still retired"),
-        pytest.param(1500, 0, 21, [83], id="too soon"),
-        pytest.param(1500, 0, 90, [83], id="much later"),
-    ],
-)
-def test_the_checker_grants_a_put_back_sensor_only_the_promised_alarm(tmp_path, value, zero, rise, implied):
-    """S0 goes slack in round 5, is retired in 15, and is put back in 20. By round 83 its alarm is overdue."""
-    rows = np.tile(np.repeat([6000.0, 1500.0], 20), (100, 1))
-    rows[5:, 0], rows[20:, 0] = 4000, value
-    site = write_site(tmp_path / "site", rows, [(0, 40)], channels={"strain": {"k": 2, "threshold": 200}})
-    truth, run = Truth(site.folder, revised=[site.folder] * 2), Run()
-    truth.under[1].in_use[0], truth.under[2].zero[0] = False, zero
-    slack = {"sensor": "S0", "value": 4000, "distance": 2000, "certain": True}
-    run.rounds = [
-        saved_round(number)
-        | {"revision": (number >= 15) + (number >= 20), "no_reading": []}
-        | {"channels": {"strain": {"too_few": False, "threshold": [slack] * (5 <= number < 15), "top": []}}}
-        for number in range(100)
-    ]
-    run.followed = run.served_s = range(100)
-    run.add(
-        "events", 100, events=[{"change": "raised", "alarm": f"outlier-0-{n}", "round": n} for n in (7, rise)]
-    )
-    found, _ = episodes(run.history(), truth)
-    assert list(found) == [f"outlier-0-{number}" for number in (7, *implied)]
 
 
 def test_a_host_that_stops_all_rounds_is_a_breach_also_where_deadlines_are_not_judged(truth):

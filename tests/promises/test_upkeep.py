@@ -7,7 +7,6 @@ import pytest
 
 from harness.promises import upkeep
 from harness.promises.damage import SENSORS, Damage
-from oddspan.alarms.homes import WORDS
 
 ROUNDS = {
     number: {"round": number, "time": f"{number:03}", "status": "complete", "unreached": [], "no_reading": []}
@@ -20,31 +19,24 @@ def broken(breaches):
 
 
 @pytest.mark.parametrize(
-    ("slack", "cleared", "wrong"),
-    [(True, False, set()), (True, True, {"stands"}), (False, True, set()), (False, False, {"clears"})],
+    ("slack", "changes", "wrong"),
+    [
+        (True, [], set()),
+        (True, ["hidden", "cleared"], {"stands"}),
+        (False, ["hidden"], set()),
+        (False, ["hidden", "reset", "cleared"], set()),
+        (False, ["hidden", "cleared"], {"stands"}),
+        (False, [], {"resettable"}),
+    ],
 )
-def test_an_alarm_must_last_as_long_as_its_damage(slack, cleared, wrong):
+def test_an_alarm_must_last_until_its_reset_and_a_mended_one_must_allow_that(slack, changes, wrong):
     damage = Damage(0, 1000)
     truth = SimpleNamespace(number={f"S{sensor}": sensor for sensor in range(SENSORS)})
-    truth.under = {0: SimpleNamespace(zero=np.zeros(SENSORS))}
+    truth.under, truth.alarms = {0: SimpleNamespace(zero=np.zeros(SENSORS))}, {"off_rounds": 10}
     reading = {"sensor": f"S{damage.slack[0]}" if slack else damage.sound[0]}
     rise = {"kind": "outlier", "alarm": "a", "reading": reading, "round": 30, "change": "raised"}
-    end = rise | {"round": 50, "change": "cleared", "ended_by_revision": None}
-    assert broken(damage.breaches([rise] + [end] * cleared, ROUNDS, truth)) == wrong
-
-
-@pytest.mark.parametrize(
-    ("reason", "valued_in", "wrong"),
-    [("unknown", 11, set()), ("unknown", 10, {"clears"}), ("moved", 11, {"clears"})],
-)
-def test_a_mended_sensors_alarm_may_stand_only_for_want_of_a_home(reason, valued_in, wrong):
-    damage = Damage(0, 1000)
-    damage.offsets[11:20, int((name := damage.sound[0])[1:])] = 1000
-    truth = SimpleNamespace(number={f"S{sensor}": sensor for sensor in range(SENSORS)})
-    truth.under = {0: SimpleNamespace(zero=np.zeros(SENSORS))}
-    rise = {"kind": "outlier", "alarm": "a", "reading": {"sensor": name}, "change": "raised"}
-    events = [rise, rise | {"change": "hidden", "reason": WORDS[reason]}]
-    assert broken(damage.breaches(events, ROUNDS, truth, {(valued_in, name)})) == wrong
+    later = [rise | {"round": 50, "change": change} for change in changes]
+    assert broken(damage.breaches([rise, *later], ROUNDS, truth)) == wrong
 
 
 @pytest.mark.parametrize(("first", "wrong"), [(13, set()), (14, {"pins"})])

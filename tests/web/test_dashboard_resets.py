@@ -31,7 +31,7 @@ def review(page):
 def test_a_resettable_row_shows_its_values_and_is_gone_once_it_is_reset(cluster, visit):
     mend_one_of_two(cluster)
     page = visit(f"{cluster.urls[0]}/#sensor=S4")
-    values = "Latest 300.2 microstrain · just now.*Raised at 400.0.*5 min ago.*Before 300.0.*7 min ago"
+    values = "Latest 300.2 microstrain · just now.*Raised at 400.0.*5 min ago.*Before 300.0.*6.5 min ago"
     expect(alarms(page, "new").filter(has_text="S4")).to_contain_text(re.compile(values))
     expect(page.get_by_role("button", name="Reset S30")).to_have_count(0)
     send_note(page, "Reset S4", "Inspected")

@@ -28,7 +28,7 @@ class Letters(Struct, omit_defaults=True):
         heirs = np.array([places.get(channel.name, -1) for channel in old.channels])
         moved = heirs[old.channels_of(sensors)] != new.channels_of(sensors)
         changed[sensors] = moved | (old.zeros(sensors) != new.zeros(sensors)) | ~old.in_use(sensors)
-        self.waiting, self.waited = ranges((), [*self.waiting, *ranges_of(changed)]), 0
+        self.waiting, self.waited = common(ranges((), [*self.waiting, *ranges_of(changed)]), new.roster), 0
 
     def take(self, decision: Decision, site: Site) -> set[int]:
         """Returns the channels in which a sensor still waits."""

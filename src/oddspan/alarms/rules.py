@@ -136,7 +136,8 @@ class Tracker(Struct, omit_defaults=True):
         """Follows an active alarm that it has not raised itself. Sensors that have another keep that."""
         name = alarm.origin.alarm
         if name.kind in LATCHED:
-            self.latches[alarm.id] = Latch(name.raised, alarm.resettable, alarm.announced or alarm.resettable)
+            listed = min(name.raised, self.rounds - 1)  # A paged id may name a round that is still to come.
+            self.latches[alarm.id] = Latch(listed, alarm.resettable, alarm.announced or alarm.resettable)
             if name.kind == "limit":
                 self.limits.adopt(alarm)
             else:

@@ -71,7 +71,7 @@ class Course(Struct, array_like=True):
         if site.revision != self.terms.revision:
             self._convert(Terms.of(outlier.sensor, site), outlier.value)
         distance = self._trusted_distance(outlier)
-        creep = self.terms.threshold * (round - self.seen) / CREEP_ROUNDS
+        creep = self.terms.threshold * max(round - self.seen, 0) / CREEP_ROUNDS
         self.baseline += min(max(outlier.value - self.baseline, -creep), creep)
         self.seen = round
         growth = int(max(distance - self.size, abs(outlier.value - self.baseline)))

@@ -16,7 +16,10 @@ const GROUPS = {
 const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve", reset: "Reset" };
 const MOST_NAMES = 3;
 
-const worstFirst = (alarms) => alarms.toSorted((a, b) => a.uncertain - b.uncertain || b.severity - a.severity);
+// Severities of different kinds do not compare, and what the structure does comes before what the mesh does.
+const rank = ({ kind }) => ({ limit: 0, outlier: 1 })[kind] ?? 2;
+const worstFirst = (alarms) =>
+  alarms.toSorted((a, b) => a.uncertain - b.uncertain || rank(a) - rank(b) || b.severity - a.severity);
 
 const sensorTitle = (alarm, place) => [
   sensorLink(alarmTitle(alarm), alarm.id ?? `unsaved ${alarm.alarm}`),

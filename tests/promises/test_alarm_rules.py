@@ -1,0 +1,137 @@
+"""The checker works out just the stations' alarms, and takes no event on trust."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from harness.hangers import with_doubts
+from harness.promises.alarms import episodes, refusals
+from harness.promises.history import History
+from harness.promises.truth import Truth
+from harness.promises.webhook import _of_rounds
+from harness.sites import edit_site, with_cells, write_site
+from harness.web.fake import decide_exactly, served
+from harness.web.helpers import answered, get, http, without
+from oddspan.site.load import load_site
+
+ROUNDS, SENSORS = 120, 40
+EDITS = {
+    25: without("S6"),
+    45: {},
+    60: {"sensors": with_cells("zero", S7="900")},
+    80: {"toml": {"resolution = 1": "resolution = 0.5"}},
+}
+
+
+def readings():
+    """S0 slides into the deck, S1 to S3 go slack in turn, S4 is mended and fails again, and S5 flickers."""
+    rng = np.random.default_rng(0)
+    rows = np.rint(np.repeat([6000, 1500], 20) + rng.normal(0, 20, (ROUNDS, SENSORS)))
+    rows[5:, 0], rows[15:, 0], rows[5:30, 4], rows[70:, 4] = 5000, 1500, 7000, 7000
+    rows[10:, 1], rows[20:, 2], rows[30:, 3] = 3000, 3000, 3000
+    rows[:, 5] += 400 * (rng.random(ROUNDS) < 0.4)
+    rows[:, 6], rows[:, 7] = 9000, 1000 - 60 * np.arange(ROUNDS)
+    return rows
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory):
+    """With a reset after round 50, an outage, and a run of late verdicts in which S30 is far out."""
+    folder, rows = tmp_path_factory.mktemp("hiding"), readings()
+    links, channels = [(s, SENSORS) for s in range(SENSORS)], {"strain": {"k": 2, "threshold": 200}}
+    site = write_site(folder / "site", rows, links, channels=channels)
+    drafts = {n: edit_site(site.folder, folder / str(n) / "site", **edit) for n, edit in EDITS.items()}
+    with served(site, folder) as cluster:
+        url = f"{cluster.urls[0]}/api"
+
+        def verdict(number, row, gone=()):
+            now, sensors = cluster.site, np.arange(SENSORS)
+            steps = np.rint((row - now.zeros(sensors)) / now.channels[0].resolution)
+            steps[~now.in_use(sensors)] = np.nan
+            decision = with_doubts(now, decide_exactly(now, number, steps, gone), steps)
+            return replace(decision, revision=now.revision, no_reading=[])
+
+        for number, row in enumerate(rows):
+            if number in drafts:
+                cluster.revise(load_site(drafts[number], need_readings=False).files)
+            cluster.save(verdict(number, row, [(9, 20)] * (85 <= number < 100)))
+            if number == 50:
+                http.post(f"{url}/alarms/reset", json={"alarms": ["outlier-4-7"], "comment": "sent"})
+            if 52 <= number < 55:
+                cluster.save_late(
+                    replace(verdict(number, row + 20_000 * (np.arange(SENSORS) == 30)), clock=7)
+                )
+        events = answered(f"{url}/events", limit=1000)
+        rounds, late = get(f"{url}/rounds", limit=ROUNDS), get(f"{url}/late")
+    return Truth(site.folder, revised=[*drafts.values()]), rounds, late, events
+
+
+def history_of(record, events, *more):
+    _, rounds, late, _ = record
+    lines = [{"kind": "body", "hash": each["round"], "body": each} for each in rounds]
+    lines += [
+        {"kind": "start", "stations": 1},
+        {"kind": "page", "t": 0, "station": 0, "rounds": [(n, n) for n in range(ROUNDS)]},
+        {"kind": "late", "verdicts": late},
+        {"kind": "resetting", "alarm": "outlier-4-7", "comment": "sent", "round": 50},
+        {"kind": "resetting", "alarm": "outlier-0-7", "comment": "stale", "round": 10},
+        {"kind": "resetting", "alarm": "outlier-6-2", "comment": "listed", "round": 50},
+        {"kind": "events", "events": [each | {"number": n} for n, each in enumerate(events)]},
+        {"kind": "stop", "last": ROUNDS - 1},
+    ]
+    return History([*lines, *more])
+
+
+def also(alarm, number, *changes, **fields):
+    event = {"alarm": alarm, "round": number, "comment": None, "sensors": {"count": 1, "ranges": [[25, 26]]}}
+    return lambda events: [*events, *(event | fields | {"change": change} for change in changes)]
+
+
+def lacking(alarm, change):
+    return lambda events: [each for each in events if (each["alarm"], each["change"]) != (alarm, change)]
+
+
+def disputes(record, doctor):
+    events = sorted(doctor(record[3]), key=lambda each: each["round"])
+    history = history_of(record, events)
+    return list(_of_rounds(history, events, episodes(history, record[0])[0]))
+
+
+def test_the_checker_and_the_stations_agree_through_revisions_outages_resets_and_late_verdicts(record):
+    assert disputes(record, list) == []
+    seen = {(each["change"], each["escalated"], each["late"]) for each in record[3]}
+    assert seen >= {("raised", True, False), ("hidden", False, True), ("reset", False, False)}
+
+
+@pytest.mark.parametrize(
+    "doctor",
+    [
+        pytest.param(also("outlier-0-7", 24, "cleared"), id="it clears in the deck"),
+        pytest.param(also("outlier-1-12", 39, "cleared"), id="it clears when joined"),
+        pytest.param(also("outlier-6-2", 25, "cleared"), id="it clears when retired"),
+        pytest.param(also("outlier-6-47", 47, "raised"), id="it has a second alarm when put back"),
+        pytest.param(also("outlier-25-40", 40, "raised"), id="a deck gauge is accused"),
+        pytest.param(also("outlier-25-40", 40, "raised", late=True), id="late verdicts are blamed for that"),
+        pytest.param(also("outlier-4-7", 20, "raised"), id="it rises without growth"),
+        pytest.param(also("outlier-0-7", 40, "hidden"), id="it is announced twice"),
+        pytest.param(also("outlier-0-7", 50, "reset", "cleared"), id="nobody sent the reset"),
+        pytest.param(also("outlier-0-7", 50, "reset", "cleared", comment="stale"), id="a stale reset"),
+        pytest.param(
+            also("outlier-6-2", 50, "reset", "cleared", comment="listed"), id="a reset while listed"
+        ),
+        pytest.param(lacking("outlier-4-7", "hidden"), id="it is mended, and says nothing"),
+        pytest.param(lacking("outlier-4-7", "cleared"), id="it outlasts its reset"),
+    ],
+)
+def test_the_checker_disputes_an_event_that_the_rules_do_not_give(record, doctor):
+    assert len(disputes(record, doctor)) == 1
+
+
+@pytest.mark.parametrize(("alarm", "breaches"), [("outlier-0-7", 1), ("outlier-6-2", 0)])
+def test_a_reset_may_be_refused_only_with_cause(record, alarm, breaches):
+    history = history_of(
+        record, record[3], {"kind": "reset", "t": 1, "code": 409, "alarm": alarm, "round": 50}
+    )
+    found, _ = episodes(history, record[0])
+    history.first_s = {50: 0}
+    assert len(list(refusals(history, found))) == breaches
