@@ -78,7 +78,7 @@ And after the fixes for power cuts, cascades and revisions that add up, by the m
 | `runbook hosts restore --speed 6` | 31a7ed7 | 118, then 172 | Passed |
 | `disks sectors outages --speed 6` | 31a7ed7 | 143 | Passed |
 | `partitions long_partitions --speed 6` | 31a7ed7 | 56 | **Failed** on repeated deliveries (6). No other breach |
-| `upkeep late_station no_host full_disks new_zeros` | 31a7ed7 | 144 | **Failed** on [an alarm that stands after its repair](bugs/first-listed-in-an-outage-open.md), now a known issue. No other breach |
+| `upkeep late_station no_host full_disks new_zeros` | 31a7ed7 | 144 | **Failed** on [an alarm that stands after its repair](bugs/first-listed-in-an-outage.md), now a known issue. No other breach |
 | `failover one_host standstill`, in real time | 289c192 | 33 | **Failed**: one round was served after 31.5 s (7). No other breach |
 
 The runs with `revisions` or `restore` had no steady round, so their share of raw was not judged.

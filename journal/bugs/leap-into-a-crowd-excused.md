@@ -22,7 +22,7 @@ This had been feared to bring back [a flood](flood-of-false-alarms.md). It does 
 In 150 seeds each, the alarms that stood on sound gauges went from 64 to 74 on `DamagedSite`, from 74 to 83 on `HarshSite`, and from 163 to 177 on `UnseenSite`.
 Nothing changed on `WideSite`, or on the saved rounds of `steady` and `drift`. In 480 rounds of `field`, only four alarms had been excused at all, and all were first listed as the mesh formed.
 
-A leap before the first saved value is [still open](first-saved-value-is-damage-open.md).
+A leap before the first saved value is [still open](first-saved-value-is-damage.md).
 
 ## Test
 

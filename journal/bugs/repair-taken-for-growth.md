@@ -8,7 +8,7 @@
 
 **Fix and cost.** Outlines are kept for every channel. In an only crowd, home also takes in the value before a leap of the last 3 rounds, unless it has leapt back.
 That widens home by the leap, within the crowd. A move home, or toward it into the only crowd, is no growth. Working out the alarms of `steady`, `drift` and the bridge takes as long as before.
-[Some cases remain](rough-shift-keeps-an-alarm-open.md).
+[Some cases remain](rough-shift-keeps-an-alarm.md).
 
 **Test.** `test_a_hanger_that_fails_under_a_lorry_clears_when_it_is_mended`, `test_an_earlier_value_moves_with_the_only_crowd`, and the seeds of `WideSite`, in `tests/alarms/test_proof.py`.
 

@@ -13,3 +13,5 @@
 **Attempts that failed.** Moving the earlier value by the mean of its crowd's edges mended most such seeds, but not those in which the shift goes wrong after the listing.
 To go by the anchor where home is unknown cleared hangers that had failed alike unseen.
 In 238feaa a gauge was also back at its anchor, if its neighbours were at theirs. That left 2 seeds in 600, but [cleared real damage](return-of-neighbours-cleared-damage.md), and was undone.
+
+**Closed** by [the latch](../latched-alarms.md). No rule guesses a sensor's home any more: an unlisted alarm stays active, shows its values, and awaits a reset.

@@ -1,4 +1,4 @@
-# A hanger that a revision leaves among the deck's gauges clears when it goes slack (open)
+# A hanger that a revision leaves among the deck's gauges clears when it goes slack
 
 **Found by** seeds 758, 766, 885 and 982 of `RevisedSite`, out of 1,000.
 
@@ -10,3 +10,5 @@
 
 **Attempts that failed.** [Counting the revisions just before a listing](left-behind-gauge-took-a-new-home.md) mended three such seeds of seven, but not these.
 Left to try: an unknown home for any sensor that is listed just after a change of its channel's members. Each such alarm would then need a reset.
+
+**Closed** by [the latch](../latched-alarms.md). No rule guesses a sensor's home any more: an unlisted alarm stays active, shows its values, and awaits a reset.

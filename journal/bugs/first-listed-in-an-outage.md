@@ -1,4 +1,4 @@
-# A mended hanger keeps its alarm if it was first listed in an outage (open)
+# A mended hanger keeps its alarm if it was first listed in an outage
 
 **Found by** the promise check's `upkeep`, when damage happened to begin as the hosts restarted.
 
@@ -10,3 +10,5 @@ The repair raised its alarm again, which then stood and asked for a reset. The r
 **Test.** `test_a_mended_hanger_that_was_first_listed_in_an_outage_clears_by_its_saved_value` is expected to fail for the older value.
 
 **Attempts that failed.** None was made. Home could be sought again in the first whole round.
+
+**Closed** by [the latch](../latched-alarms.md). No rule guesses a sensor's home any more: an unlisted alarm stays active, shows its values, and awaits a reset.

@@ -1,4 +1,4 @@
-# A gauge whose last saved value was from a jam has two homes (open)
+# A gauge whose last saved value was from a jam has two homes
 
 **Found by** a model testing the fix for [a jam](jam-gave-two-homes.md).
 
@@ -11,3 +11,5 @@ neighbours have values in the very round of the first listing, before any is wat
 
 **An attempt that failed.** In c7644c6 an anchor remembered which neighbours were away with it, and their return showed a load. But the anchor itself can be
 from a jam. Their return is then a second jam, and [a damaged gauge's alarm cleared](return-of-neighbours-cleared-damage.md). It was undone.
+
+**Closed** by [the latch](../latched-alarms.md). No rule guesses a sensor's home any more: an unlisted alarm stays active, shows its values, and awaits a reset.

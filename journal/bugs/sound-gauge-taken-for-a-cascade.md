@@ -1,4 +1,4 @@
-# The rule for cascades keeps sound gauges in alarm (open)
+# The rule for cascades keeps sound gauges in alarm
 
 **Found by** a model testing the stations.
 
@@ -11,3 +11,5 @@ A jam reaches one gauge four rounds early, and eases over ten. A gauge is mended
 
 **Attempts that failed.** [Sparing a gauge whose crowd comes back](share-of-a-load-kept-an-alarm.md) mends none of these. Nothing else was tried, as each has the readings of real damage:
 a cascade to a gauge that was slack from the start, a cascade and then a change of temperature, and a slow cascade to a gauge that is unheard. The rule stays, since a false clear is worse.
+
+**Closed** by [the latch](../latched-alarms.md). No rule guesses a sensor's home any more: an unlisted alarm stays active, shows its values, and awaits a reset.

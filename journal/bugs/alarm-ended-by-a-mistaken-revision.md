@@ -1,4 +1,4 @@
-# An alarm that a mistaken revision ends does not return (open)
+# An alarm that a mistaken revision ends does not return
 
 **Found by** a model testing the stations.
 
@@ -10,3 +10,5 @@ If it had a slight new zero while it was still listed, a later mistake clears it
 **Test.** `test_a_hidden_alarm_that_a_mistaken_revision_has_ended_is_back_once_that_is_undone` and `test_a_zero_that_is_undone_ends_no_alarm_that_has_outlasted_an_earlier_one`, in `tests/alarms/test_many_revisions.py`, are expected to fail.
 
 **Attempts that failed.** None was made. Left to try: keep such a home as that of a retired sensor is kept, and compare with every revision under which a listing confirmed the alarm.
+
+**Closed** by [the latch](../latched-alarms.md). No rule guesses a sensor's home any more: an unlisted alarm stays active, shows its values, and awaits a reset.

@@ -1,4 +1,4 @@
-# A hanger whose first saved value is already damage has its home there (open)
+# A hanger whose first saved value is already damage has its home there
 
 **Found by** a model mending [the excuse after an outage](leap-into-a-crowd-excused.md). It is what remains of that bug.
 
@@ -20,3 +20,5 @@ Without them, 30 of 131 alarms stand on mended gauges in 40 seeds of `DamagedSit
    alternate along the bridge, the slack hanger still clears.
 
 The sensor cannot supply what is missing. It keeps its reading for one round, and the test's hanger has none from before its damage.
+
+**Closed** by [the latch](../latched-alarms.md). No rule guesses a sensor's home any more: an unlisted alarm stays active, shows its values, and awaits a reset.

@@ -1,4 +1,4 @@
-# A load lets a cascade clear its alarms (open)
+# A load lets a cascade clear its alarms
 
 **Found by** a model testing the stations.
 
@@ -12,4 +12,6 @@ So does one that stays near where a load had put all, if that load was there fro
 **Test.** `test_no_load_clears_them_however_it_leaves`, and one case each of `test_so_does_one_that_felt_little_of_the_load_unless_it_snapped_under_it` and `test_a_hanger_that_stays_where_a_load_put_it_awaits_no_crowd`, in `tests/alarms/test_cascade.py`, are expected to fail.
 
 **Attempts that failed.** None was made. Shared leaps cannot just be left out, as a repair of all hangers at once is one.
-Left to try: require the leaps to undo the move of home, and end `deserted` at a leap. Both would keep [more sound gauges](sound-gauge-taken-for-a-cascade-open.md) in alarm.
+Left to try: require the leaps to undo the move of home, and end `deserted` at a leap. Both would keep [more sound gauges](sound-gauge-taken-for-a-cascade.md) in alarm.
+
+**Closed** by [the latch](../latched-alarms.md). No rule guesses a sensor's home any more: an unlisted alarm stays active, shows its values, and awaits a reset.
