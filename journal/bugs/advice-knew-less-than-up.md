@@ -13,7 +13,7 @@ answers with the place if the readings bear it out. The status names that place,
 **Cost.** A new field each way between hosts and stations. A start on a changed file waits for the host's search; one on an appended file does not.
 Of 5,200 random cases with a known truth, 1,247 end wrongly or are held without need, where db56c4d had 1,724. But in 18 the status's first advice is worse than db56c4d's outcome:
 17 skip records, up to 300, and one repeats a record. Thirteen have readings that repeat exactly, and five have other decimals along with corrected dates.
-In all 18, `up` errs alike, and the status's second advice is no worse than before. The README lists this with [rounded files](rounded-and-redated-file-open.md).
+In all 18, `up` errs alike, and the status's second advice is no worse than before. The README lists this with [rounded files](rounded-and-redated-file.md).
 
 **Tests.** `test_the_advice_repeats_no_record_of_an_overlap_that_is_dated_otherwise` and `test_no_host_starts_where_a_corrected_zone_closes_a_gap_that_the_log_has_passed`.
 

@@ -13,7 +13,7 @@ an AM or PM that agrees with it, after ISO 8601 with a zone, and after Unix time
 Another model found seven more spellings refused, such as `2026-06-21 09:00:00+00:00`. So the cell is now also passed over wherever the hour agrees with it, and after a bare number,
 unless `time_column` or `time_format` calls for it. Its heading no longer hides a zone in the time's.
 A column that disagrees with the times, or a `time_format` without `%p` whose hour has no colon after it, can still be refused until `time_column` leaves the column out.
-At the upgrade, an afternoon's file can be [played again](file-whose-own-times-move-open.md).
+At the upgrade, an afternoon's file can be [played again](file-whose-own-times-move.md).
 
 **Tests.** `test_a_column_of_am_and_pm_is_part_of_the_time`, `test_a_column_of_am_and_pm_may_repeat_what_the_time_says`
 and `test_a_column_of_am_and_pm_that_agrees_with_the_times_changes_nothing`.

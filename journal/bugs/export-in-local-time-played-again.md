@@ -1,6 +1,6 @@
 # A file that was exported again in local time was played again
 
-**Found by** a model testing [the rule for rounded files](rounded-and-redated-file-open.md), which caused it. No release had it.
+**Found by** a model testing [the rule for rounded files](rounded-and-redated-file.md), which caused it. No release had it.
 
 **How it showed.** A file in UTC came again in local time, with its clock mended by 5 minutes and `time_zone` set. The log was shorter than the offset. `up` played every record again.
 

@@ -13,7 +13,7 @@ The log's end is dated by the saved specimen, as a station without the file date
 
 **Cost.** No round is made until `first_round` is set, and the readings wait. The cluster file has a new key, `placed`, so that no station doubts what `up` has worked out.
 
-**Partly open.** [A log of 0.2.0 has no specimen](next-download-with-the-upgrade-open.md).
+**Partly open.** [A log of 0.2.0 has no specimen](next-download-with-the-upgrade.md).
 
 **Test.** `test_processes_that_are_started_by_hand_skip_and_repeat_no_record_of_the_next_download` and
 `test_no_host_starts_where_it_would_skip_or_repeat_records`.

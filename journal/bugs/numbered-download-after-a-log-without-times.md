@@ -6,6 +6,6 @@
 
 **Cause.** Other readings with dates were played from the first only if the file had times.
 
-**Fix and cost.** A changed `start_time` counts as well. So [the same file is played again](rounded-and-redated-file-open.md) if it gets a `start_time` and other gauge factors at once.
+**Fix and cost.** A changed `start_time` counts as well. So [the same file is played again](rounded-and-redated-file.md) if it gets a `start_time` and other gauge factors at once.
 
 **Test.** `test_a_numbered_download_with_its_own_start_time_is_played_whole_after_a_log_without_times`. No attempt failed.

@@ -21,7 +21,7 @@ four for each doubling in between. The leader saves it as a note once a round ha
 a new `start_time` reads the whole file once more. The unreleased note `placement-N` is gone.
 
 **What no rule can know.** Elapsed times that share under six records with the last file go by their `start_time` alone. If the log's was too late,
-records are passed over. A file that never varies is played again when its `start_time` changes. Both get a note. [A rounded file that is also redated](rounded-and-redated-file-open.md) can be misplaced.
+records are passed over. A file that never varies is played again when its `start_time` changes. Both get a note. [A rounded file that is also redated](rounded-and-redated-file.md) can be misplaced.
 
 **Test.** `test_a_corrected_time_zone_plays_no_record_again`, `test_a_healthy_site_plays_each_record_once_through_any_downloads_and_corrections` and
 `test_slow_readings_that_carry_on_in_the_next_download_are_no_overlap`.

@@ -1,4 +1,4 @@
-# A file that is both rounded and redated can be misplaced (partly open)
+# A file that is both rounded and redated can be misplaced
 
 **Found by** a model reading [the rule for rounded files](same-file-taken-for-new.md), and one testing next downloads.
 
@@ -23,3 +23,5 @@ Dropping the comparison to half a step lost some slow files that it knows.
 and `test_a_redated_file_is_known_by_decimals_that_are_finer_than_a_step_though_it_has_lost_some`. Marked `known_issue` are
 `test_a_numbered_file_that_gets_a_gauge_factor_and_its_first_start_time_plays_no_record_again`,
 `test_a_redated_file_that_was_rounded_and_varied_by_less_than_a_step_plays_each_record_once` and `test_a_rounded_overlap_with_a_later_start_time_plays_each_record_once`.
+
+**Closed** by [bookmarks](../bookmarks.md). Such a file is now asked about, and `tests/sim/host/test_joining.py` has the case.

@@ -1,4 +1,4 @@
-# A next download that comes with the upgrade loses records, if the processes are started by hand (partly open)
+# A next download that comes with the upgrade loses records, if the processes are started by hand
 
 **Found by** the model that fixed [the same loss at later starts](next-download-skipped-without-up.md).
 
@@ -38,3 +38,5 @@ again, as in db56c4d, now with a warning.
 
 **Attempts that failed.** Stopping the hosts on every disagreement with the log's times and outliers gave [false stops, with advice that did harm](next-download-skipped-without-up.md).
 A round of 0.2.0 does not say whether a file, an earlier zone or a clock dated it.
+
+**Closed** by [bookmarks](../bookmarks.md). Such a file is now asked about, and `tests/sim/host/test_joining.py` has the case.

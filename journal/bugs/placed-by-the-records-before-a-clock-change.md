@@ -1,4 +1,4 @@
-# A file was placed by its records before a clock change (partly open)
+# A file was placed by its records before a clock change
 
 **Found by** a model testing next downloads.
 
@@ -14,3 +14,5 @@ Hosts that are started by hand have only the specimen. A fix must keep the file'
 
 **Tests.** `test_an_overlap_under_a_corrected_zone_is_placed_by_the_records_after_the_clock_change`, and
 `test_a_file_that_is_exported_again_with_its_offsets_skips_no_record`, whose last case is marked `known_issue`.
+
+**Closed** by [bookmarks](../bookmarks.md). Such a file is now asked about, and `tests/sim/host/test_joining.py` has the case.

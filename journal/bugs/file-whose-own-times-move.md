@@ -1,4 +1,4 @@
-# A file whose own times move is played again, or loses its first hours (open)
+# A file whose own times move is played again, or loses its first hours
 
 **Found by** two models testing next downloads.
 
@@ -18,3 +18,5 @@ Nothing was tried for the east, for lack of time. Playing a file whole wherever 
 
 **Tests.** `test_a_file_that_is_exported_again_with_a_western_offset_plays_no_record_again` and `test_a_next_download_that_is_the_first_with_an_eastern_offset_skips_no_record`.
 The second case of each is marked `known_issue`.
+
+**Closed** by [bookmarks](../bookmarks.md). Such a file is now asked about, and `tests/sim/host/test_joining.py` has the case.

@@ -1,4 +1,4 @@
-# `up` misses the overlap of an undated download from a fast logger (open)
+# `up` misses the overlap of an undated download from a fast logger
 
 **Found by** a model testing next downloads.
 
@@ -10,3 +10,5 @@ off its grid, as two in three do. `up` passes over as many rounds as the log has
 **Attempts.** None, for lack of time. A fix must read the file again at each phase of the grid.
 
 **Test.** The second case of `test_an_undated_overlap_of_a_logger_that_is_faster_than_the_rounds_skips_no_round` is marked `known_issue`.
+
+**Closed** by [bookmarks](../bookmarks.md). Such a file is now asked about, and `tests/sim/host/test_joining.py` has the case.
