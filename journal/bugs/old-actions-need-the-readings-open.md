@@ -8,7 +8,7 @@ had. An export of its backup had none.
 **Cause.** Version 0.2.0 counted these actions by the readings' interval, and saved it neither in them nor in the rounds' times.
 Without the file, they are counted by `round_seconds`.
 
-**Test.** `test_the_last_releases_actions_on_elapsed_times_are_the_same_without_the_readings`, a known issue.
+**Test.** `test_unconverted_actions_on_elapsed_times_are_the_same_without_the_readings`, a known issue.
 
 **Why it is open.** No fix is possible for a backup from before the upgrade. Two files with the same records, an hour and a minute apart, give the
 same rounds and notes, yet 0.2.0 ended their shelves in different rounds. Counting by `round_seconds` everywhere would make all agree,
@@ -20,3 +20,7 @@ been right then went wrong for good, and an alarm lost its acknowledgement. It w
 
 **One that was not built.** The note could be saved only if the file's readings are shown to be those in the log. But readings do not show an interval:
 the two files above both pass. If the elapsed times were corrected before the upgrade, the note would again make a right export wrong for good.
+
+**Narrowed in 0.4.0.** The log is [converted once](../saved-events.md), so all stations and later backups agree. A conversion that has
+no readings says that those rounds are unknown. It still counts by `round_seconds`: that is right for numbered readings, whose logs look
+the same, and whose events must not change. A conversion beside another file than 0.2.0 played is wrong for good, and says nothing.

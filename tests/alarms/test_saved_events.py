@@ -11,10 +11,12 @@ import pytest
 from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, served
 from harness.web.helpers import answered, bridge, eventually, get, http, small_site
 from oddspan.alarms import index
-from oddspan.alarms.findings import Findings, Part, as_notes
+from oddspan.alarms.events import GROUP, AlarmId, Rise
+from oddspan.alarms.findings import Findings, Paged, Part, as_notes
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
 from oddspan.alerting import indexer
+from oddspan.alerting.paging import Page, Paging
 from oddspan.log.record import MAX_NOTE_BYTES
 from oddspan.results import Results
 from tests.alarms.test_index import ALARM, busy_log, post, states
@@ -145,3 +147,13 @@ def test_the_events_of_a_period_are_fetched_without_those_before_it(tmp_path, mo
         )
         assert list(results.events(range(560, 600))) == [each for each in whole if each.round >= 560] != []
     assert len(served_events) < len(whole) / 2
+
+
+def test_every_paged_id_fits_a_note_however_many_sensors_its_alarm_has(tmp_path):
+    history, paging = Log(small_site(tmp_path)).history, Paging(tmp_path)
+    scattered = [(sensor, sensor + 1) for sensor in range(0, 400_000, 2)]
+    rises = [Rise(AlarmId("unreached", GROUP, round), scattered, None, 6) for round in range(3)]
+    paging.keep(Page(rise, history.digests[0]) for rise in rises)
+    notes = paging.notes(history)
+    told = [rise.alarm for note in notes for rise in msgspec.msgpack.decode(note, type=Paged).rises]
+    assert told == [rise.alarm for rise in rises] and max(map(len, notes)) < MAX_NOTE_BYTES

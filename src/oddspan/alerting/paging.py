@@ -12,12 +12,11 @@ from typing import Final, NamedTuple
 import msgspec
 
 from oddspan.alarms.events import Rise
-from oddspan.alarms.findings import Paged
+from oddspan.alarms.findings import PART_BYTES, Paged
 from oddspan.net.files import write_whole
 from oddspan.site.history import History
 
 _PREFIX: Final = "paged-"
-_IN_A_NOTE: Final = 1000
 
 
 class Page(NamedTuple):
@@ -54,8 +53,7 @@ class Paging:
         pages = (page for kept in self.kept.values() for page in kept)
         rises = {rise.alarm: rise for rise, digest in pages if history.has(rise.revision, digest)}
         ordered = sorted(rises.values(), key=lambda rise: (rise.alarm.raised, rise.alarm))
-        starts = range(0, len(ordered), _IN_A_NOTE)
-        return [msgspec.msgpack.encode(Paged(ordered[start : start + _IN_A_NOTE])) for start in starts]
+        return _in_notes(ordered) if ordered else []
 
     def forget(self) -> None:
         while self.kept:
@@ -64,3 +62,13 @@ class Paging:
 
     def _path(self, body: bytes) -> Path:
         return self._folder / f"{_PREFIX}{hashlib.sha256(body).hexdigest()}"
+
+
+def _in_notes(rises: list[Rise]) -> list[bytes]:
+    """An alarm of more scattered sensors than a note can hold goes with the first of them."""
+    if len(note := msgspec.msgpack.encode(Paged(rises))) <= PART_BYTES:
+        return [note]
+    if half := len(rises) // 2:
+        return _in_notes(rises[:half]) + _in_notes(rises[half:])
+    sensors = rises[0].sensors
+    return _in_notes([rises[0]._replace(sensors=sensors[: len(sensors) // 2])])

@@ -24,3 +24,5 @@ end of works can name the wrong ones.
 
 **Tests.** `test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up`, and the known issue and its proof in
 `tests/alarms/test_given_up.py`.
+
+**Closed in 0.4.0.** Events are now [saved in the log](../saved-events.md), so no lost record moves them. See `test_events_stay_and_go_on_whichever_record_is_given_up`.

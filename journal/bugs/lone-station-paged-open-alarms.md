@@ -13,3 +13,5 @@ such an id back. That was built, as a new kind of change for each id that the lo
 whose rounds were saved as `refused`, and that page would have been closed too.
 
 **Test.** `test_a_station_that_missed_an_alarm_s_rise_tells_of_it_under_no_id_that_is_never_raised`, a known issue.
+
+**Closed in 0.4.0.** A station now keeps what it has paged, and [tells the log](../saved-events.md), which raises that id or records it as another name. See `test_an_id_that_was_paged_by_a_station_that_missed_the_rise_becomes_another_name_of_the_alarm`.
