@@ -18,6 +18,8 @@ from harness.web.helpers import small_site, with_sensor
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.alarms.rules import Tracker
+from oddspan.alarms.watched import wanted
+from oddspan.site.nearest import nearest
 
 FIVE = [2, 5, 11, 14, 17]
 OTHERS = [sensor for sensor in range(HANGERS) if sensor != SLACK]
@@ -123,6 +125,14 @@ def test_in_a_flood_every_alarm_gets_a_fresh_value_though_pins_have_neighbours(t
     rows[5:15] = 500 * np.arange(HANGERS + DECK)
     active = Played(tmp_path, rows, pins=[22, 27], watched_sensors=8).active
     assert {sensor: alarm.latest.value for sensor, alarm in active.items()} == dict(enumerate(rows[-1]))
+
+
+def test_a_flood_that_awaits_its_reset_leaves_the_neighbours_of_real_damage_watched(tmp_path):
+    site, tracker = small_site(tmp_path, 600), Tracker()
+    for number in range(13):
+        flood = dict.fromkeys(range(400) if number < 3 else (), (0, 50))
+        tracker.take(decide(site, number, flood | {500: (0, 5000)}), site)
+    assert {*nearest(site, 500)} <= wanted(site, tracker, ()).pressing
 
 
 def test_on_a_running_cluster_a_slack_hanger_and_a_mended_one_both_await_a_reset_with_their_values(tmp_path):

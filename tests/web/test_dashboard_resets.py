@@ -64,14 +64,15 @@ def test_a_new_zero_is_shown_and_is_no_move(cluster, visit):
 def test_a_flood_is_reset_in_one_action_which_leaves_those_that_were_listed_meanwhile(tmp_path, visit):
     with served(small_site(tmp_path, 1500), tmp_path) as cluster:
         cluster.save(outliers=range(1500), times=3)
-        cluster.save(times=10)
+        cluster.save(outliers=[999], times=10)
         page = visit(cluster.urls[0])
-        expect(review(page)).to_have_count(100)
+        expect(alarms(page, "new").locator(".name").first).to_have_text("S999")
+        expect(review(page)).to_contain_text(["10 rounds old"] * 100)
         page.locator("#note-review").get_by_role("button", name="Next").click()
         page.get_by_role("button", name="Choose all").click()
         cluster.save(outliers=[7])
         page.click("#note-send")
-        expect(alarms(page, "new").locator(".name")).to_have_text(["S7"])
+        expect(alarms(page, "new").locator(".name")).to_have_text(["S7", "S999"])
         expect(page.locator("#left-notes")).to_contain_text("1 alarm could no longer be reset")
         assert len(cluster.actions) == 1
 

@@ -50,7 +50,8 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
     pinned, alarmed = first(pins), first(sorted(cases, key=size, reverse=True))
     worst, overdue = alarmed[:WORST_ALARMS], [*filter(lacks_a_value, unlisted)]
     overdue += [each.shown for each in tracker.limits.incidents.values() if each.shown is not None]
-    needed = first(pinned, overdue, worst, around(worst), unlisted)
+    turn = (site.alarms.watched_sensors + 1) // 2  # A flood must leave room for the trends of real damage.
+    needed = first(pinned, overdue[:turn], worst, around(worst), overdue, unlisted)
     sensors = first(needed, around(pinned), alarmed, around(alarmed))
-    pressing = {*first(pinned, overdue, worst, around(worst), around(pinned))}.intersection(sensors)
+    pressing = {*pinned, *overdue, *worst, *around(worst), *around(pinned)}.intersection(sensors)
     return Wanted(sensors, frozenset(pressing), frozenset(pinned))

@@ -18,8 +18,9 @@ const MOST_NAMES = 3;
 
 // Severities of different kinds do not compare, and what the structure does comes before what the mesh does.
 const rank = ({ kind }) => ({ limit: 0, outlier: 1 })[kind] ?? 2;
+const isOver = ({ resettable }) => Boolean(resettable);
 const worstFirst = (alarms) =>
-  alarms.toSorted((a, b) => a.uncertain - b.uncertain || rank(a) - rank(b) || b.severity - a.severity);
+  alarms.toSorted((a, b) => isOver(a) - isOver(b) || a.uncertain - b.uncertain || rank(a) - rank(b) || b.severity - a.severity);
 
 const sensorTitle = (alarm, place) => [
   sensorLink(alarmTitle(alarm), alarm.id ?? `unsaved ${alarm.alarm}`),

@@ -137,9 +137,16 @@ function renderSensor(site, name, version, held) {
 function wantAlarms(version) {
   const alarms = want("the alarms", `/api/alarms?limit=${MOST_ALARMS}`, version).value;
   // A flood must not push a shelf out of reach, as it silences its sensor until someone ends it.
-  const crowded = alarms?.alarms.length === MOST_ALARMS && alarms.counts.shelved > 0;
+  const crowded = alarms?.alarms.length >= MOST_ALARMS && alarms.counts.shelved > 0;
   const shelves =
     crowded && want("the shelves", `/api/alarms?state=shelved&limit=${MOST_ALARMS}`, version).value;
+  // Nor may one that only awaits its reset bury the damage that is still listed.
+  const buried = alarms?.alarms.length >= MOST_ALARMS && alarms.resettable > 0;
+  const rest = buried && want("the other alarms", `/api/alarms?resettable=false&limit=${MOST_ALARMS}`, version).value;
+  if (rest && rest.notes >= alarms.notes) {
+    const known = new Set(alarms.alarms.map(({ id }) => id));
+    alarms.alarms.push(...rest.alarms.filter(({ id }) => !known.has(id)));
+  }
   return { alarms, shelves };
 }
 

@@ -31,10 +31,11 @@ export function sampleWords({ values }, which) {
   return sample && [measure(sample.value, sample.settings), otherZero(sample, values)];
 }
 
-function sampleCell(alarm, which) {
+function sampleCell(alarm, which, round) {
   const sample = alarm.values?.[which];
   if (!sample) return h("span", { class: "note" }, "not saved");
-  return [sampleWords(alarm, which), h("time", null, moment(sample.time).replace(" UTC", ""))];
+  const old = which === "latest" && sample.round < round && h("strong", null, `${plural(round - sample.round, "round")} old`);
+  return [sampleWords(alarm, which), h("time", null, moment(sample.time).replace(" UTC", "")), old];
 }
 
 /** Every alarm that can be reset, as far as one request can reset them, and the round of the first page. */
@@ -74,7 +75,7 @@ export class Review {
   }
 
   #take({ alarms, round }) {
-    const size = (alarm) => Math.abs(moved(alarm) ?? 0);
+    const size = (alarm) => Math.abs(moved(alarm) ?? 0) / (alarm.values?.latest.settings.threshold || 1);
     this.#alarms = alarms.toSorted((a, b) => size(b) - size(a));
     this.#round = round;
     this.#trouble = alarms.length === 0 && "No alarm can be reset now.";
@@ -99,7 +100,7 @@ export class Review {
       onchange: ({ target }) => this.#choose([alarm], target.checked),
     });
     const shown = alarm.beyond?.furthest && `; the values are those of ${alarm.beyond.furthest.sensor}`;
-    const samples = ["before", "raised", "latest"].map((which) => sampleCell(alarm, which));
+    const samples = ["before", "raised", "latest"].map((which) => sampleCell(alarm, which, this.#round));
     return row([h("label", null, box, alarmTitle(alarm), shown), ...samples, movedWords(alarm)]);
   }
 
