@@ -13,7 +13,7 @@ import numpy as np
 
 from benchmarks.tables import print_table
 from harness.scenes import played, unreached
-from oddspan.net.life import Basis, ChargeRecord, projected_uc, years_of
+from oddspan.net.life import Basis, ChargeRecord, cautious_uc, projected_uc, years_of
 from oddspan.sim.local import WARMUP_ROUNDS
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
@@ -23,7 +23,7 @@ from oddspan.site.write import write_generated
 LENGTHS = 25, 50, 100, 200, 400, 800, 1600
 
 
-def recorded(site, rounds, seed, note):
+def recorded(site, rounds, seed, note, protocol="detector"):
     """The run, and `note(meters)` after each round."""
     notes, close_round = [], Meters.close_round
 
@@ -32,25 +32,24 @@ def recorded(site, rounds, seed, note):
         notes.append(note(meters))
 
     with patch.object(Meters, "close_round", closing):
-        return played(site, rounds=rounds, seed=seed), notes
+        return played(site, rounds=rounds, seed=seed, protocol=protocol), notes
 
 
-def errors(folder, rounds, seed):
+def errors(folder, rounds, seed, protocol):
     """Above 1 is false comfort."""
     site = load_site(folder)
-    result, charges = recorded(site, rounds, seed, Meters.last_round)
+    result, charges = recorded(site, rounds, seed, Meters.last_round, protocol)
     rings = np.zeros(site.sensors, int)
     rings[result.meters.loads.sensor] = result.meters.loads.ring
     truth_uc = np.mean([total for _, total in charges[WARMUP_ROUNDS:]], axis=0).max()
-    rules = {"own mean": 0, "as built": result.meters.basis.shift_rounds}
+    rules = {"rate so far": cautious_uc, "with turns": projected_uc}
     rows = [{"site": folder.name, "years": f"{years_of(truth_uc, site):.1f}", "rule": name} for name in rules]
     record = ChargeRecord(site.sensors)
     for length, charge in enumerate(charges, 1):
         record.add(*charge)
-        for row, shift_rounds in zip(rows, rules.values(), strict=True) if length in LENGTHS else ():
-            lasting_uc = projected_uc(
-                record.loads(np.arange(site.sensors), rings), Basis(length, shift_rounds)
-            )
+        for row, rule in zip(rows, rules.values(), strict=True) if length in LENGTHS else ():
+            basis = Basis(length, result.meters.basis.shift_rounds)
+            lasting_uc = rule(record.loads(np.arange(site.sensors), rings), basis)
             row[f"{length:,}"] = f"{truth_uc / lasting_uc.max():.2f}"
     return rows
 
@@ -81,12 +80,13 @@ def main():
     parser.add_argument("--rounds", type=int, default=2880)
     parser.add_argument("--sensors", type=int, default=600)
     parser.add_argument("--capacity-mah", type=float, default=0.25)
+    parser.add_argument("--protocol", choices=["detector", "planned"], default="detector")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     if options.what == "deaths":
         print_table(deaths(options.sensors, options.capacity_mah, options.seed))
     for folder in options.sites:
-        print_table(errors(folder, options.rounds, options.seed))
+        print_table(errors(folder, options.rounds, options.seed, options.protocol))
 
 
 if __name__ == "__main__":

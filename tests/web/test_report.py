@@ -3,6 +3,7 @@
 import re
 import subprocess
 import sys
+from contextlib import contextmanager
 from datetime import timedelta
 
 import numpy as np
@@ -13,7 +14,7 @@ from playwright.sync_api import expect
 import oddspan
 from harness.sites import edit_site, write_site
 from harness.web.fake import START, decide, served
-from harness.web.helpers import http, small_site, without
+from harness.web.helpers import answered, http, small_site, without
 from oddspan.api.downloads import note_of
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
@@ -48,6 +49,15 @@ def save_from(cluster, minute, rounds, released=False, **made_up):
         decision = decide(cluster.site, cluster.tip.rounds, **made_up)
         decision = replace(decision, version=3) if released else decision
         cluster.save(replace(decision, time_ms=int(time.timestamp() * 1000)))
+
+
+@contextmanager
+def stopped(cluster):
+    """A station finds an earlier version's rounds only at its start."""
+    cluster.stop(0)
+    yield
+    cluster.start(0)
+    answered(f"{cluster.urls[0]}/api/intervals")
 
 
 def act(cluster, alarm, comment, verb="acknowledge", **more):
@@ -213,9 +223,10 @@ def test_works_and_a_revisions_author_and_ended_alarms_are_on_record(cluster, re
 
 @pytest.mark.parametrize("released", [False, True])
 def test_hourly_records_have_no_standstill_between_them(cluster, read, released):
-    cluster.save_note(note_of(Download(0, unix_ms(START), 3600.0)))
-    for hour in 0, 1, 2, 3, 5:
-        save_from(cluster, 60 * hour, 1, released)
+    with stopped(cluster):
+        cluster.save_note(note_of(Download(0, unix_ms(START), 3600.0)))
+        for hour in 0, 1, 2, 3, 5:
+            save_from(cluster, 60 * hour, 1, released)
     assert [row[:3] for row in rows(read(), "#gaps")] == [
         ["2027-03-02 12:30:00", "2027-03-02 13:30:00", "60 min"]
     ]

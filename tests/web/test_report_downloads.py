@@ -15,7 +15,7 @@ from oddspan.site.load import load_site
 from oddspan.web import service
 from tests.alarms.test_actions import hourly_site
 from tests.web import dashboard
-from tests.web.test_report import save_from
+from tests.web.test_report import save_from, stopped
 from tests.web.test_report_truth import words
 
 cluster = pytest.fixture(dashboard.one_station)
@@ -100,8 +100,9 @@ def test_a_period_that_ends_on_a_slow_record_counts_it_for_its_own_time(
     """The next download cuts it short, or a standstill follows. Of 0.2.0's rounds only 30 s are known."""
     if not released:
         cluster.save_note(note_of(Download(0, unix_ms(START), 3600.0)))
-    for minute in 0, 60, 120, 180:
-        save_from(cluster, minute, 1, released, status=None if minute else "refused")
+    with stopped(cluster):
+        for minute in 0, 60, 120, 180:
+            save_from(cluster, minute, 1, released, status=None if minute else "refused")
     download(cluster, following, 10, 2)
     assert availability(cluster, None, min(following, 290)) == available
 
@@ -113,7 +114,8 @@ def test_in_real_time_records_without_dates_hide_no_standstill(tmp_path, monkeyp
     rows = [f"{3600 * hour},{row.partition(',')[2]}" for hour, row in enumerate(rows)]
     (folder / "readings.csv").write_text("\n".join([heading.replace("time", "time (s)"), *rows, ""]))
     with served(load_site(folder), tmp_path, real_time=True) as cluster:
-        save_from(cluster, 0, 1, released=True)
+        with stopped(cluster):
+            save_from(cluster, 0, 1, released=True)
         save_from(cluster, 19.5, 1)
         assert availability(cluster) == 5
 

@@ -21,7 +21,7 @@ from oddspan.report.page import report
 from oddspan.web import service
 from oddspan.web.sources import write_run
 from tests.web import dashboard
-from tests.web.test_report import act, http, save_from
+from tests.web.test_report import act, http, save_from, stopped
 
 cluster = pytest.fixture(dashboard.one_station)
 
@@ -107,8 +107,9 @@ def test_a_small_channel_is_no_gap_while_another_lacks_a_sensor(tmp_path):
 
 def play(cluster, minutes, interval_minutes, *period):
     """The report on rounds of version 0.2.0, of a site whose present download has this interval."""
-    for minute in minutes:
-        save_from(cluster, minute, 1, released=True)
+    with stopped(cluster):
+        for minute in minutes:
+            save_from(cluster, minute, 1, released=True)
     now = replace(oddspan.Results(cluster.urls[0]).overview(), interval_seconds=60 * interval_minutes)
     with patch.object(oddspan.Results, "overview", return_value=now):
         return words(cluster, *period)
@@ -357,8 +358,9 @@ def test_an_earlier_versions_run_does_not_say_whether_a_channel_was_small_or_bli
 
 @pytest.mark.parametrize("released", [False, True])
 def test_exactly_even_outages_are_not_taken_for_the_interval(cluster, released):
-    for minute in 0, 2.5, 5, 7.5:
-        save_from(cluster, minute, 1, released)
+    with stopped(cluster):
+        for minute in 0, 2.5, 5, 7.5:
+            save_from(cluster, minute, 1, released)
     assert "Availability 25.00%" in words(cluster)
     assert ("it is not known" in words(cluster)) == released
 
