@@ -6,7 +6,8 @@ from typer.testing import CliRunner
 import oddspan
 from harness.sites import with_cells
 from harness.web.fake import served
-from harness.web.helpers import answered, http, small_site
+from harness.web.helpers import answered, eventually, http, small_site
+from oddspan.alarms.panel import Panel
 from oddspan.cli.main import app
 from oddspan.log.values import Value
 
@@ -154,3 +155,16 @@ def test_the_command_shows_the_values_and_resets_only_what_is_named_and_confirme
     assert ("no alarm of S8 can be reset" in str(refused.exception), still) == (True, active)
     assert command("S4", answer="y")[1] == ["S2", "S6", "S8"]
     assert command("--all", "--yes")[1] == ["S8"]
+
+
+def test_a_reset_is_confirmed_though_its_events_take_longer_than_a_question_waits(cluster, monkeypatch):
+    cluster.save(outliers=[4], times=3)
+    cluster.save(times=10)
+    take_act = Panel.take_act
+
+    def slow(*given):
+        eventually(lambda: http.get(f"{cluster.urls[0]}/api/alarms").status_code == 503)
+        return take_act(*given)
+
+    monkeypatch.setattr(Panel, "take_act", slow)
+    assert reset(cluster).status_code == 200

@@ -85,11 +85,19 @@ async def _save(station: Service, note: Action) -> tuple[bytes, str | None]:
         async with asyncio.timeout(SAVE_TIMEOUT_S):
             await station.backend.submit(encode_note(note))
             # The station's status may trail its answer, and the operator must see the action in the list.
-            while not (saved := await station.ask(lambda index: index.act(note.nonce))):
+            while not (saved := await _outcome(station, note)):
                 await station.watch.next_round_or_tick()
     except TimeoutError:
         raise Unavailable("this was not saved in time; it may still be") from None
     return saved
+
+
+async def _outcome(station: Service, note: Action) -> tuple[bytes, str | None] | None:
+    """None while it is being worked out, which for thousands of alarms takes longer than a question waits."""
+    station.require_serving()
+    with suppress(Unavailable):
+        return await station.ask(lambda index: index.act(note.nonce))
+    return None
 
 
 def sensor_number(station: Service, name: str) -> int:
