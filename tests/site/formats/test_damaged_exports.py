@@ -250,6 +250,12 @@ def test_the_advice_for_a_long_files_own_headings_reads_it(bench, head):
     assert bench.advised(long(staggered(30, apart=0), head)) == bench.read(long(staggered(30, apart=0)))
 
 
+def test_the_advice_gives_each_meaning_of_an_exports_dates_and_numbers(bench):
+    text = "Zeit;H1;H2;H12\n" + "".join(f"02.03.2027 {time:%T};1,250;1,251;1,252\n" for time in TIMES)
+    assert bench.advised(text)["H1", START.replace(month=2, day=3)] == 1250
+    assert bench.advised(text, decimal_mark=",", date_order="dmy")["H1", START.replace(day=2)] == 1.25
+
+
 def test_each_piece_of_advice_keeps_what_the_one_before_has_set(bench):
     rows = ["600,1,2,ERR", "-9999,1,2,601", "OVER,1,2,9999", "602,1,2,603", "60"]
     text = "time,H1,Volts,Signal,H2\n" + "".join(f"{t},{row}\n" for t, row in zip(TIMES, rows, strict=True))

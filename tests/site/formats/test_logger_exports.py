@@ -59,7 +59,7 @@ SETTLED = {
     "a row of dates": (CATMAN.replace("Zeit", "Time"), "first_row", {"first_row": 9}, (None, 30)),
     "no times": (
         LVM,
-        "set time_column in site.toml's [readings] to 'none'",
+        'set time_column = "none"',
         {
             "time_column": "none",
             "interval_seconds": 60,

@@ -274,7 +274,7 @@ def test_an_encoding_that_has_no_mark_is_never_guessed(site_with, clean):
     tables = {
         name: text.replace("Süd", "Věž").encode("cp1250") for name, text in clean.items() if "csv" in name
     }
-    with pytest.raises(UserError, match=r"sensors.csv is not UTF-8 text.*set encoding in site.toml"):
+    with pytest.raises(UserError, match=r"sensors.csv is not UTF-8 text.*set encoding = "):
         site_with(**tables)
     site = site_with(**tables, site_toml=clean["site.toml"] + '[readings]\nencoding = "windows-1250"')
     assert site.names[1] == "Věž 2"

@@ -121,9 +121,6 @@ class Columns:
             raise UserError(f"{path} has a row for each reading, so time_column cannot be {NO_TIMES!r}")
         self.clock = [] if self.by_rows else list(map(self._find, stated.time_column or [])) or self._clock()
         """The columns that give the time, such as a date and a time of day."""
-        half = None if stated.time_column else self._only("half")
-        self.optional_half = half in self.clock and "%I" not in (stated.time_format or "")
-        """The clock ends in a column of AM and PM that no setting calls for."""
         used = [self.round, *self.clock, *(self._only(each) for each in ("sensor", "value") if self.long)]
         self.of_sensors = self._of_sensors([None if n in used else each for n, each in enumerate(named)])
         """For a wide file, the column of each sensor that has one."""
@@ -183,12 +180,14 @@ class Columns:
         time = [column for column in times if column not in gauges or "date" not in self._roles][:1]
         for column in (each for each in times if time and each not in time):
             both = f"{shown(self._header[time[0]])} and {shown(self._header[column])}"
-            self._pass_over(column, f"{both} could each be the time; {how_to_set('time_column')}")
+            self._pass_over(column, f"{both} could each be the time; {how_to_set(time_column=time[0] + 1)}")
         if self.round is not None and not times:
             return []
         if not (clock := [column for column in (self._only("date"), *time) if column is not None]):
-            cure = f"{how_to_set('time_column')}, or header_row if {shown(self._header[0])} begins no header"
-            raise UserError(f"{self._path} has no column 'round' or 'time'; {cure}")
+            cure = f"if {shown(self._header[0])} heads the time, {how_to_set(time_column=1)}"
+            raise UserError(
+                f"{self._path} has no column 'round' or 'time'; {cure}; if it is no heading, set header_row"
+            )
         return clock + [column for column in [self._only("half")] if column is not None]
 
     def _find(self, stated: str | int) -> int:

@@ -123,7 +123,7 @@ def _split(cell: str) -> tuple[str | None, datetime]:
 
 def _days(first_cells: dict[str, int], stated: str | None) -> dict[str, timedelta]:
     """The time since 1970 of each date, if every order that fits them all gives the same."""
-    fitting: list[dict[str, datetime]] = []
+    fitting: dict[str, dict[str, datetime]] = {}
     furthest = 0
     for order in [stated] if stated else DATE_ORDERS:
         dates = {}
@@ -134,13 +134,14 @@ def _days(first_cells: dict[str, int], stated: str | None) -> dict[str, timedelt
                 furthest = max(furthest, index)
                 break
         else:
-            fitting.append(dates)
+            fitting[order] = dates
     if not fitting:
         raise BadStamp(furthest, f"does not fit date_order {stated!r}" if stated else NOT_A_TIME)
     for text, index in first_cells.items():
-        if len(meanings := {f"{dates[text]:%Y-%m-%d}" for dates in fitting}) > 1:
-            raise BadStamp(index, f"could be {' or '.join(sorted(meanings))}; {how_to_set('date_order')}")
-    return {text: date - EPOCH.replace(tzinfo=None) for text, date in fitting[0].items()}
+        if len(meanings := {f"{dates[text]:%Y-%m-%d}": order for order, dates in fitting.items()}) > 1:
+            cure = f"for the first, {how_to_set(date_order=meanings[min(meanings)])}"
+            raise BadStamp(index, f"could be {' or '.join(sorted(meanings))}; {cure}")
+    return {text: date - EPOCH.replace(tzinfo=None) for text, date in fitting.popitem()[1].items()}
 
 
 def _date(text: str, order: str, stated: bool) -> datetime:

@@ -106,7 +106,7 @@ class Headed(Sheet):
 
     def why_no_number(self, cell: str) -> str:
         cure = how_to_add(self._stated, missing=[cell.strip()])
-        return f"{NOT_A_NUMBER}; if it marks no value, {cure}; if the records begin below, set first_row"
+        return f"{NOT_A_NUMBER}; correct it, or if it marks no value, {cure}; if the records begin below, set first_row"
 
     def _cells(self, line: str) -> Row:
         return split_row([line], self.separator)[0]

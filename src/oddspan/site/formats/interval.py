@@ -22,8 +22,8 @@ ODD_SHARE: Final = 0.1
 """Of the time, which may go by at other rates."""
 STEADY_GAPS: Final = 5
 """So many like gaps in a row are a rate. Fewer are outages, or stray records."""
-SPARSEST: Final = 2
-"""Records may fill only every second round. Any fewer raise alarms for sensors that have no reading."""
+BY_CHANCE: Final = 2
+"""Among faster records, a sensor can happen to miss every second one for a while."""
 OUTAGE: Final = 4
 """A gap of more rounds is an outage, whose length counts for nothing."""
 
@@ -80,7 +80,7 @@ class _Gaps:
         """Whether there is no other rate, shorter gaps are rare, and longer ones rare or multiples."""
         steps, rates, usual = self.sizes / interval_us, self.rates / interval_us, self.near(interval_us)
         short, off_grid = steps < 1 - JITTER, (steps > 1) & (np.abs(steps - steps.round()) > JITTER)
-        other_rate = (rates > 0) & (np.abs(rates - rates.round().clip(1, SPARSEST)) > ODD_SHARE)
+        other_rate = (rates > 0) & (np.abs(rates - rates.round().clip(1, BY_CHANCE)) > ODD_SHARE)
         count = self.sensors[usual].sum()
         spare_us = ODD_SHARE * interval_us * (self.sensors * steps.clip(max=OUTAGE))[~short].sum()
         strays = self.sensors[short].sum() <= JITTER * count
@@ -104,7 +104,8 @@ def infer_interval(series: Sequence[Series], round_us: int) -> int:
     middle, least = gaps.quantile(0.5, gaps.sensors), gaps.quantile(ODD_SHARE, gaps.sensors)
     found = max(filter(gaps.keep_to, {chief, middle, least}), default=0)
     if round_us and (found or middle) <= limits.MAX_ROUND_SECONDS * SECOND_US:
-        found, slow = round_us, gaps.rates > (SPARSEST + JITTER) * round_us
+        chance = 1 if found > (1 + JITTER) * round_us else BY_CHANCE
+        found, slow = round_us, gaps.rates > (chance + JITTER) * round_us
         fits = gaps.time[slow].sum() <= ODD_SHARE * steady.sum()
     else:  # A single gap may be an outage among rounds of `round_us`.
         fits = found > 0 and np.sum(gaps.near(found) | (gaps.sizes % found == 0)) > bool(round_us)

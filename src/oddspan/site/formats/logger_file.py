@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.numerals import BadNumber, is_empty, is_number
+from oddspan.site.formats.numerals import SET_MARK, BadNumber, is_empty, is_number
 from oddspan.site.formats.records import Records
 from oddspan.site.formats.sheet import Rows
 from oddspan.site.formats.text import check_size, heading, logger_format, shown
-from oddspan.site.settings import ReadingsSettings, how_to_set
+from oddspan.site.settings import ReadingsSettings
 
 CLOCKS: Final = ("timestamp", "tmstamp")
 COUNTERS: Final = ("record", "recnbr")
@@ -88,7 +88,7 @@ def read_logger_file(path: Path, stated: ReadingsSettings) -> LoggerFile:
         if title[0] == table.title[0] and title[:4] != table.title[:4]:
             raise table.error(row, "another logger's download begins here; give each logger its own file")
     if unproved := table.numerals.unproved():
-        raise table.error(None, f"{unproved}; {how_to_set('decimal_mark')}")
+        raise table.error(None, f"{unproved}; {SET_MARK}")
     for column, batches in parts.items():
         values = np.concatenate(batches)
         file.values[column] = np.where(values == LONG_NAN, np.nan, values)

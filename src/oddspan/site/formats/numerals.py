@@ -13,7 +13,10 @@ from typing import Final, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from oddspan.site.settings import how_to_set
+
 EMPTY: Final = frozenset({"", "nan", "na", "n/a", "#n/a", "null", "none", "-", "–", "—"})
+SET_MARK: Final = f'{how_to_set(decimal_mark=".")}, or "," if decimals follow a comma'
 NOT_A_NUMBER: Final = "is not a number"
 _TWO_WAYS: Final = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
 _MAY_BE_TWO_WAYS: Final = re.compile(r"\.\d{3}\b(?<!\d{4}\.\d{3})(?<!\b0\.\d{3})")
@@ -131,7 +134,7 @@ class Numerals:
         text = _tidy(cell)
         whole = text.replace(mark, "")
         choice = f"could be {whole} or {text.replace(mark, '.')}"
-        fix = f"write {whole} or {text}0, or for readings set decimal_mark in site.toml's [readings]"
+        fix = f"write {whole} or {text}0, or for readings {SET_MARK}"
         # Of the two, the one that came later is the likelier slip.
         if rival in cells and (cell not in cells or cells.index(cell) < cells.index(rival)):
             return BadNumber(cells.index(rival), f"means that {text!r} {choice}; correct it, {fix}")

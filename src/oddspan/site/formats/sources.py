@@ -23,11 +23,6 @@ from oddspan.site.formats.text import check_size, logger_format
 from oddspan.site.settings import ReadingsSettings, how_to_add
 
 RECENT_TIMES: Final = 2**18
-_NEEDLESS_HALF: Final = re.compile(
-    r"(\d{10}[\d.]*|[\d-]+T[\d:.]+(Z|[+-][\d:]+)|.*[\sT](1[3-9]|2\d):[\d:.,]+(?= pm)|.*([ap]m)(?= \4)) [ap]m",
-    re.IGNORECASE,
-)
-"""A time that is whole without the cell of AM or PM after it."""
 _HALF: Final = re.compile(r"(?<![a-z])([ap])\.?m\b\.?")
 _HOUR: Final = re.compile(r"(?:[\s,t_](?=\d\d?:|\d{6}$)|(?<=\d)t)(\d\d?)")
 
@@ -64,13 +59,13 @@ def _joined(date: str, time: str, *milliseconds: str) -> str:
         elif theirs <= ours:
             date = ""
     whole = " ".join([date, time, *milliseconds]).strip()
-    if whole.endswith(("M", "m")) and (bare := _NEEDLESS_HALF.fullmatch(whole)):
-        return bare[1]
     return re.sub(r"(?<=:\d\d:\d\d) (\d{1,3})$", lambda ms: f".{ms[1]:0>3}", whole)
 
 
 def _joined_with_half(*cells: str) -> str:
-    """The last cell is AM or PM. It is passed over if the time is in that half of the day without it."""
+    """A last cell of AM or PM is passed over if the time is in that half of the day without it."""
+    if not (half := _HALF.fullmatch(cells[-1].lower())):
+        return _joined(*cells)
     time = _joined(*cells[:-1]) if len(cells) > 2 else cells[0]
     if own := _HALF.search(time.lower()):
         halves = own[1]
@@ -78,8 +73,7 @@ def _joined_with_half(*cells: str) -> str:
         halves = "p" if 12 <= int(hour[1]) < 24 else "a"
     else:
         halves = "ap" if re.fullmatch(r"-?\d+([.,]\d+)?", time) else ""
-    half = _HALF.fullmatch(cells[-1].lower())
-    return time if half and half[1] in halves else _joined(*cells)
+    return time if half[1] in halves else _joined(*cells)
 
 
 class Written:
@@ -146,7 +140,7 @@ class Source(ABC):
 
     def numbered(self, *parts: list[str]) -> NDArray[np.int64]:
         """Takes the cells of the clock's columns."""
-        join = _joined_with_half if self.columns.optional_half else _joined
+        join = _joined if "%I" in (self.stated.time_format or "") else _joined_with_half
         return self.stamps.numbered(list(map(join, *parts)) if len(parts) > 1 else parts[0] if parts else [])
 
     def unused(self) -> list[str]:

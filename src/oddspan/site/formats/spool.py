@@ -20,6 +20,7 @@ from oddspan.site.formats.cells import Cells, Clash, by_region, cell_type, value
 from oddspan.site.formats.clock import start_of
 from oddspan.site.formats.columns import mixed_units
 from oddspan.site.formats.markers import Markers
+from oddspan.site.formats.numerals import SET_MARK
 from oddspan.site.formats.roster import Passed, Roster, some
 from oddspan.site.formats.sealed import SealedFile
 from oddspan.site.formats.sources import Batch, Source
@@ -147,7 +148,7 @@ class SpoolWriter:
             raise UserError("; ".join([f"{self._source.path} has no readings", *self._source.notices]))
         # In one channel, `1.002` beside `998` speaks against the convention of CSV.
         if unproved := self._source.numerals.unproved(even_in_csv=bool(self._sizes[:, 1:3].all(1).any())):
-            raise UserError(f"{self._source.path}: {unproved}; {how_to_set('decimal_mark')}")
+            raise UserError(f"{self._source.path}: {unproved}; {SET_MARK}")
         self._markers.refuse_doubted(self._source.error)
         contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
         contents.passed = self._source.sensors.passed

@@ -57,7 +57,7 @@ def open_text(path: Path, encoding: str | None) -> Iterator[TextIO]:
         with as_text(path.open("rb"), encoding) as file:
             yield file
     except UnicodeError:
-        cure = f"save it as 'CSV UTF-8', or {how_to_set('encoding')}: Western Windows uses 'windows-1252'"
+        cure = f"save it as 'CSV UTF-8', or {how_to_set(encoding='windows-1252')} (Western Windows)"
         raise UserError(f"{path} is not {encoding or 'UTF-8'} text; {cure}") from None
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from None

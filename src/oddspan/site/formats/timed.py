@@ -137,7 +137,7 @@ class TimedReadings:
             if bad.cause == NOT_A_TIME:
                 cause += f"; {how_to_set('time_format')}, or am_pm, or first_row if the records begin below"
             if not cell.strip():
-                cause = f"time is empty; if no row has one, {how_to_set('time_column')} to {NO_TIMES!r}"
+                cause = f"time is empty; if no row has one, {how_to_set(time_column=NO_TIMES)}"
             raise self._source.error(self._first_rows[bad.index], cause) from None
 
     def _survey(self, batch: Batch) -> None:
