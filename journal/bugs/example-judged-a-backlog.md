@@ -13,3 +13,5 @@ while the pipe is empty still passes for new. A logger that never lets the pipe 
 testing the fix found that this happened in silence, so the example now says how many sensors it leaves out, and why.
 
 **Test.** `test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one`, behind a full pipe, and `test_nor_is_one_that_waited_for_the_gateway_to_start`. No attempt failed.
+
+**Later.** A line can now bear its reading's time, which ends both faults for such lines: `test_the_example_dates_a_line_by_its_own_time`.

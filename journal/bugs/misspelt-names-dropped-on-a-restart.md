@@ -12,3 +12,6 @@ new sensor must get its readings before its revision, and a restart in between m
 
 **Tests.** `test_only_the_names_of_revisions_are_passed_over_in_silence`, `test_an_event_for_a_name_of_no_revision_is_noted`,
 `test_a_misspelt_name_in_the_next_download_is_noted_by_up_and_by_the_host`.
+
+**Later.** Such a name is now [refused](../site-one-meaning.md#names) where a sensor lacks its reading. The tests are
+`test_a_name_of_no_revision_is_refused_where_a_sensor_lacks_its_reading` and `test_an_event_for_a_name_of_no_revision_is_refused`.

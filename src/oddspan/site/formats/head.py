@@ -105,8 +105,8 @@ class Headed(Sheet):
         raise self.error(row, cause)
 
     def why_no_number(self, cell: str) -> str:
-        cure = how_to_add(self._stated, missing=[cell.strip()])
-        return f"{NOT_A_NUMBER}; correct it, or if it marks no value, {cure}; if the records begin below, set first_row"
+        cure = f"correct it, or if it marks no value, {how_to_add(self._stated, missing=[cell.strip()])}"
+        return f"{NOT_A_NUMBER}; {cure}; if the records begin below, set first_row"
 
     def _cells(self, line: str) -> Row:
         return split_row([line], self.separator)[0]

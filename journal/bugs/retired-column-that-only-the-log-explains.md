@@ -10,3 +10,5 @@
 sensor with two columns has no readings. A fix must put off reading the file until the log is known, which was not tried.
 
 **Test.** `test_a_retired_column_that_only_the_log_explains_stops_no_start`.
+
+**Fixed** by [keeping each objection](../site-one-meaning.md#names) until the log's names are known.

@@ -1,0 +1,83 @@
+# A file is read only where it has one meaning
+
+## The problem
+
+[The first rules](site-files.md) refused much, but still guessed in five places, and printed a note. Models that tested the readers turned each guess into a wrong result.
+
+| guess | what it gave |
+|---|---|
+| A short row is whole unless its last cell is shorter than in ten rows above | A row cut to four of nine cells gave a `complete` round with three false `certain` outliers. No value was wrong: the five absent ones were the sound gauges' neighbours |
+| The interval is the shortest gap that a tenth of the readings have | One sensor whose messages were stored twice gave rounds of 30 s for records of 300 s, with one reading each and no alarm. A fast half hour gave 1,501 rounds, 1,446 of them empty |
+| `1,234` is decimal unless a `998` is near | Values a thousand times too small |
+| 9999 and 999 are readings | False outliers |
+| On a restart, any unknown name is another revision's | A misspelt sensor was never judged |
+
+The rule is now that what has two meanings is refused, with a line of TOML to paste. The line includes what the site has set already, because
+advice that replaced `headings` or `missing` led in circles. `test_damaged_exports.py` pastes it mechanically.
+
+## Short rows
+
+| option | result |
+|---|---|
+| Drop only the last cell | Leaves the false outliers, which come from the absent cells |
+| Leave out every short row, with a note | Empties the rest of a file whose last gauge died, if its program drops trailing empty cells |
+| Read them if all rows, or a run of rows, end in one column | Built, and taken out before it was committed. A buffer of fixed length cuts every row alike |
+| Refuse until `uneven_rows` says which | Chosen. A TOA5 import needs no setting, as a logger writes every field |
+
+A last line without its end is common in sound files, so refusing all of them was too much. It is whole if its last number has its column's usual decimals or,
+without decimals, the column's greatest length. We first asked for the column's *most* decimals, and that dropped a whole `-600.9` after `-601.25`.
+The price is that `-600.95` cut to `-600.9` passes where most cells have one decimal.
+
+A line cut in its last cell and then ended cannot be told from a sound one at all. A channel's `range` is the only fact that helps. It is applied when a round is
+fetched, so each revision has its own, and to real gateways' values too.
+
+## Markers
+
+Refusing every 999 is the pure rule, but the built-in bridge reads up to 1,050: of 300 seeds at 100 sensors and 120 rounds, 224 hold 999.0 or 999.9. So a number is doubted only if its
+channel has it over twice as often as any value within 10 of it. That refused none of 1,540 bridges, of which 642 held such a number. It does catch a gauge that sticks at
+-7999 among readings like it, which the old test of the values' span did not. One marker within 10 of true readings still passes for one of them.
+
+## The interval
+
+| option | result |
+|---|---|
+| Always require `interval_seconds` | Every hourly file that loads would stop |
+| The finest grid that holds every record | The file with a fast half hour lies on a grid of 60 s, so it stays empty |
+| The gap that most of the time goes by in | One long outage becomes the interval |
+| The longest gap that is the only *rate*, where a rate is five like gaps in a row; then check that sensors share their rounds | Chosen |
+
+We first measured other rates against the time at the usual gap alone. Among 2,000 generated files, chance runs of missed records then refused about ten. Short outages now count as time too, and
+a run of doubled gaps among faster records is no rate. Records 60 s apart in rounds of 30 s seemed harmless, and raised a false `no_reading` alarm in round 37. They are refused. Giving
+them a round each would have moved every event and revision of such a site in silence.
+
+Version 0.3.0 and this one read the same 4,000 generated sites:
+
+| files | the same | refused now | other rounds now |
+|---|---|---|---|
+| 2,000 in every documented shape | 2,000 | 0 | 0 |
+| 2,000 with jitter, stagger, drift, absences or outages | 1,706 | 266 | 28 |
+
+Of the refused, 249 have records 60 or 120 s apart. Those that we looked at among the rest, and among the changed, have three or six records with heavy jitter or outages. For those 0.3.0 had
+found such intervals as 540 s for 600, or 30 s for a day.
+
+## Names
+
+A process reads its folder before it knows the log. Reading it later would have changed how every process starts. In its place, each objection to a column or a name is kept with
+the recording, and raised once the revisions' names are known. That also lets a retired `Time_2` pass. An unknown name is only noted while every sensor has its reading,
+so a new sensor can still get its readings before its revision.
+
+## What it cost
+
+The guess at cuts, the tests for thousands by column, the old search for an interval and one of two rules for AM and PM are gone. Yet `site/formats` grew from 3,610 lines to about 3,900,
+where we had expected it to shrink. Zones' letters, each record's zone, joined heads and advice took more than the guesses had, and `table.py` became five modules. What is left to delete
+reads files that have one meaning: the repeated autumn hour, zones in headings, and dates in any order.
+
+CPU seconds to read a file, from three alternating runs on a shared machine:
+
+| file | 0.3.0 | now |
+|---|---|---|
+| 8 sensors × 20 rounds | 0.016 to 0.021 | 0.017 to 0.028 |
+| 6,000 × 500, wide | 2.5 to 3.0 | 1.4 to 1.8 |
+| 600 × 2,000, long | 3.3 to 4.5 | 3.8 to 4.3 |
+| 8 × 200,000, wide | 1.9 to 2.6 | 1.6 to 2.9 |
+| 6,000 × 1,000, Float32 Parquet | 4.9 to 5.9 | 3.9 to 4.4 |
