@@ -43,15 +43,14 @@ class Records:
         self.roster, self._zones = roster.revision, contents.zones
         self._start_ms = 1000 * dating.start.timestamp() if dating.start else 0
         self.interval_ms = 1000 * dating.interval_s
-        read = site.recording.values(roster.gauges.read_by(site.reads_by), roster.gauges.names)
         checksums, running, so_far = bytearray(), bytearray(), sha256()
-        for record in range(contents.rounds):
+        for block in site.recording.blocks(roster.gauges.read_by(site.reads_by)):
             # There are many NaNs and two zeros. No reading is infinite, so that can stand for none.
-            values = np.fmin(read(record), np.inf) + 0.0
-            checksum = sha256(values.astype("<f8", copy=False).data).digest()[:_CHECKSUM_BYTES]
-            so_far.update(checksum)
-            checksums += checksum
-            running += so_far.digest()[:_CHECKSUM_BYTES]
+            for values in np.ascontiguousarray(np.fmin(block, np.inf) + 0.0, "<f8"):
+                checksum = sha256(values).digest()[:_CHECKSUM_BYTES]
+                so_far.update(checksum)
+                checksums += checksum
+                running += so_far.digest()[:_CHECKSUM_BYTES]
         self._checksums, self._running = np.frombuffer(checksums, "<u8"), np.frombuffer(running, "<u8")
 
     def __len__(self) -> int:

@@ -15,6 +15,7 @@ from typing import IO, Final, NamedTuple
 
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site.formats.cache import NoScratchError, cached
@@ -159,18 +160,30 @@ class Recording:
         return self._first.read_by(structs.replace(stated, missing=self._own.settings.readings.missing))
 
     def values(self, gauges: Gauges, names: Sequence[str]) -> Readings:
+        copy = self._played_copy(gauges)
+        return copy.values(names) if copy else lambda number: np.full(len(names), np.nan)
+
+    def blocks(self, gauges: Gauges) -> Iterable[NDArray[np.float64]]:
+        """Their values in every record, some rows at a time."""
+        if (copy := self._played_copy(gauges)) is None:
+            return [np.full((1, len(gauges.names)), np.nan)] * self.contents(gauges.settings.readings).rounds
+        return copy.spool.blocks(
+            np.array([copy.numbers.get(name, len(copy.numbers)) for name in gauges.names])
+        )
+
+    def _played_copy(self, gauges: Gauges) -> Copy | None:
         """A saved revision must be played. So what it cannot read is no reading, and the log says why."""
         added, self._played = not self._played.issuperset(gauges.names), set(gauges.names)
         try:
-            return self._saved_copy(gauges, anew=added).values(names)
+            return self._saved_copy(gauges, anew=added)
         except NoScratchError:
             raise
         except UserError as error:
             log.error("%s; sensors lack readings until that is mended and this host is restarted", error)
         with suppress(UserError):
             first = self._first.read_by(gauges.settings.readings)
-            return (self._copies.get(gauges.manner) or self._copy(first)).values(names)
-        return lambda number: np.full(len(names), np.nan)
+            return self._copies.get(gauges.manner) or self._copy(first)
+        return None
 
     def check(self, revisions: Collection[tuple[Site, Site]], starting: bool = False) -> list[str]:
         """Each after the one before. Raises UserError if any is unfit, or returns notes for the user.

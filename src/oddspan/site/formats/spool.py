@@ -32,6 +32,7 @@ from oddspan.site.model import Readings, in_range, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
 
 ANEW: Final = "that needs a new data folder"
+_BLOCK_BYTES: Final = 2**20
 _RECORD: Final = np.dtype(
     [("place", "i8"), ("value", "f8"), ("nearness", "u4"), ("row", "u4"), ("stamp", "u4")]
 )
@@ -75,6 +76,15 @@ class Spool:
             return steps
 
         return in_round
+
+    def blocks(self, sensors: NDArray[np.int64]) -> Iterator[NDArray[np.float64]]:
+        """Their values in every round, some rows at a time."""
+        rounds, row_bytes = self.contents.rounds, self._sensors * self._cell.itemsize
+        step, listed = max(1, _BLOCK_BYTES // row_bytes), sensors < self._sensors
+        for first in range(0, rounds, step):
+            data = self._file.read_at(first * row_bytes, min(step, rounds - first) * row_bytes)
+            values = values_of(np.frombuffer(data, self._cell)).reshape(-1, self._sensors)
+            yield np.where(listed, values.take(sensors, axis=1, mode="clip"), np.nan)
 
 
 class SpoolWriter:
