@@ -2,6 +2,7 @@
 
 import re
 from datetime import UTC, datetime, timedelta
+from functools import partial
 
 import pytest
 
@@ -9,11 +10,15 @@ from harness.deployment import HOST, Deployment
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
+from oddspan.launch.cluster import earlier_cluster
+from oddspan.launch.download import answer_for
 from oddspan.launch.ports import Ports
 from oddspan.launch.up import UpOptions, serving
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader
 from oddspan.net.config import load_cluster
+from oddspan.net.downloads import Stated
+from oddspan.site.history import History
 from oddspan.site.load import load_site
 from tests.upgrade.archives import unpack
 from tests.web.test_report_truth import words
@@ -365,6 +370,61 @@ def test_hosts_that_are_started_by_hand_ask_about_each_file_without_dates_and_th
         cluster.start(HOST)
         rounds = processes.rounds(cluster.url(), at_least=5 + len(records))
     assert judged(site, rounds) == first + second[:4] + second[5:]
+
+
+@pytest.mark.parametrize(
+    ("named", "outcome"),
+    [
+        ("2027-03-01T02:02+01:00", 36),
+        ("8", 32),
+        ("9", "has only 8 records"),
+        ("2027-03-01T01:02", "a time with its offset"),
+        ("-1", "counted from 0"),
+    ],
+)
+def test_from_names_a_record_by_its_number_or_by_a_time_with_its_offset(tmp_path, named, outcome):
+    site, data = load_site(unpack("06183f1.tar.xz", tmp_path) / "site"), tmp_path / "data"
+    download(site, times(DAY + timedelta(hours=1), 8))
+    ask = partial(
+        answer_for, History.begin(load_site(site.folder)), data, earlier_cluster(data), named, print
+    )
+    if isinstance(outcome, str):
+        with pytest.raises(UserError, match=outcome):
+            ask()
+    else:
+        assert ask() == Stated(first_round=outcome, answer=1)
+
+
+@pytest.mark.parametrize("release", ["06183f1", "5b05740", "aa77a72", "91df9bd"])
+def test_a_log_of_each_release_goes_on_with_its_file_and_asks_about_one_that_lacks_its_start(
+    tmp_path, release
+):
+    folder, data, told = unpack(f"{release}.tar.xz", tmp_path) / "site", tmp_path / "data", []
+    if release == "5b05740":
+        for table in folder.glob("*.csv"):
+            table.write_text(table.read_text("windows-1252"), "utf-8")
+
+    def start():
+        site = load_site(folder, lenient=True)
+        history = read_history(Reader(data / "b"), site) or History.begin(site)
+        return answer_for(history, data, earlier_cluster(data), None, told.append)
+
+    assert start() == Stated() and "no bookmark yet" in told[0]
+    header, *rows = (folder / "readings.csv").read_text().splitlines()
+    moved = (
+        f"{row.partition(',')[0]},{later.partition(',')[2]}"
+        for row, later in zip(rows, rows[20:], strict=False)
+    )
+    (folder / "readings.csv").write_text("\n".join([header, *moved, ""]))
+    with pytest.raises(UserError, match="add --from 0"):
+        start()
+
+
+def test_up_reads_the_cluster_file_in_which_0_3_0_wrote_placed(tmp_path):
+    file = unpack("91df9bd.tar.xz", tmp_path) / "data" / "cluster.toml"
+    text = re.sub(r"(?m)^placed = .*\n", "", file.read_text())
+    file.write_text(f'placed = "2027-03-01T00:00:00+00:00 in round 0, every 30 s"\n{text}')
+    assert earlier_cluster(file.parent).station_names == ["a", "b", "c"]
 
 
 def test_up_says_that_an_edit_back_is_not_in_force(tmp_path, processes):

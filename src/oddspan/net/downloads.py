@@ -61,7 +61,7 @@ class Unmarked(Struct, frozen=True, array_like=True):
     """What a log without bookmarks, as of an earlier release, knows of its readings."""
 
     rounds: tuple[bytes, ...]
-    """The last, and the last few that hold any values."""
+    """The last, and some that hold values."""
     sample: bytes
     """The last note that 0.3.0 saved on a file, if any."""
 

@@ -25,7 +25,7 @@ from oddspan.net.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Wa
 GATHER_S: Final = 3.0
 """An offer waits this long for the other hosts, which may have begun later rounds."""
 KEPT_BOOKMARKS: Final = 1000
-SEARCHED_ROUNDS, SHOWN_ROUNDS = 2000, 8
+SEARCHED_ROUNDS, SHOWN_ROUNDS = 2000, 32
 """In a log without bookmarks, so many of the last rounds are searched for so many that hold values."""
 OTHER_FILE: Final = "its readings are not another host's; restart both on one file"
 
@@ -78,8 +78,11 @@ class PlacingNotes:
         rounds = islice(chain(() if self.count else due, self._backwards(0, unmarked)), SEARCHED_ROUNDS)
         if (last := next(rounds, None)) is None:
             return end
-        shown = last, *islice(filter(sensors_with_values, rounds), SHOWN_ROUNDS)
-        return structs.replace(end, unmarked=Unmarked(tuple(each.encode() for each in shown), self._sample()))
+        valued, sample = list(filter(sensors_with_values, rounds)), self._sample()
+        # A log with a sample may have played other files before its last.
+        step = 1 if sample else 1 + len(valued) // SHOWN_ROUNDS
+        shown = last, *valued[::step][:SHOWN_ROUNDS]
+        return structs.replace(end, unmarked=Unmarked(tuple(each.encode() for each in shown), sample))
 
     def _backwards(self, start: int, stop: int) -> Iterator[Decision]:
         for number in reversed(range(start, stop)):
