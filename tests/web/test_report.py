@@ -8,6 +8,7 @@ from datetime import timedelta
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
@@ -15,6 +16,7 @@ import oddspan
 from harness.sites import edit_site, write_site
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, http, small_site, without
+from oddspan.alarms.findings import Started
 from oddspan.api.downloads import note_of
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
@@ -53,9 +55,10 @@ def save_from(cluster, minute, rounds, released=False, **made_up):
 
 @contextmanager
 def stopped(cluster):
-    """A station finds an earlier version's rounds only at its start."""
+    """A station finds an earlier version's rounds only at its start, which it notes in the log."""
     cluster.stop(0)
     yield
+    cluster.save_note(msgpack.encode(Started("a", 0)))
     cluster.start(0)
     answered(f"{cluster.urls[0]}/api/intervals")
 
