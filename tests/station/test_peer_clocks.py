@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from oddspan.station.peer_clocks import ClockSample, PeerClocks
+from oddspan.log.messages import ClockSample
+from oddspan.station.peer_clocks import PeerClocks
 
 DAY_S = 86_400
 

@@ -127,4 +127,13 @@ class Patch(Struct, frozen=True, array_like=True, tag="patch"):
     records: tuple[LogRecord, ...]
 
 
+class ClockSample(Struct, frozen=True, array_like=True, tag="clock"):
+    """A station asks for another's wall clock, or answers. This shares the log's connections."""
+
+    asked_s: float
+    """By the asker's monotonic clock."""
+    wall_s: float | None = None
+    """None in a request."""
+
+
 Message = Beat | Fetch | Chunk | Mend | Patch

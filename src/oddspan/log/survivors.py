@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Callable
 
 from oddspan.errors import UserError
-from oddspan.log.messages import Beat, Chunk, Fetch, Mend, Message, Patch
+from oddspan.log.messages import Beat, Chunk, ClockSample, Fetch, Mend, Message, Patch
 from oddspan.log.record import LogRecord
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Endpoint, Handler
@@ -27,7 +27,9 @@ class Survivors:
         self._news = asyncio.Event()
 
         async def dial() -> Endpoint:
-            endpoint = Endpoint(cluster, name, round_slots, {"station": Handler(Message, self._take)})
+            endpoint = Endpoint(
+                cluster, name, round_slots, {"station": Handler(Message | ClockSample, self._take)}
+            )
             for other in self._others:
                 endpoint.dial(other)
             return endpoint
@@ -58,7 +60,7 @@ class Survivors:
     def close(self) -> None:
         self._runner.run(self._endpoint.close())
 
-    def _take(self, peer: str, message: Message) -> None:
+    def _take(self, peer: str, message: Message | ClockSample) -> None:
         if isinstance(message, Beat):
             self._beats[peer] = message
         elif isinstance(message, Chunk | Patch):

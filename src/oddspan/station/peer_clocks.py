@@ -9,21 +9,13 @@ from collections.abc import Callable, Mapping, Sequence
 from statistics import median_low
 from typing import Final
 
-from msgspec import Struct
-
 from oddspan.log.calendar import AGREEMENT_MS
+from oddspan.log.messages import ClockSample
 from oddspan.net.transport import Endpoint
 
 ASK_S: Final = 1.0
 """An answer that takes longer is passed over, as it may have waited through a pause."""
 KEPT_S: Final = 60.0
-
-
-class ClockSample(Struct, frozen=True, array_like=True, tag="clock"):
-    asked_s: float
-    """By the asker's monotonic clock."""
-    wall_s: float | None = None
-    """None in a request."""
 
 
 class PeerClocks:

@@ -17,13 +17,14 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any, Final
 
+from oddspan.log.messages import ClockSample
 from oddspan.net.config import Address, Cluster, Role
 from oddspan.net.files import exclusive
 from oddspan.net.process import run_process, together
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
-from oddspan.station.peer_clocks import ClockSample, PeerClocks
+from oddspan.station.peer_clocks import PeerClocks
 from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
 log = logging.getLogger(__name__)
