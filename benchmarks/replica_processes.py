@@ -21,7 +21,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from oddspan.launch.ports import Ports
-from oddspan.log import election, intake
+from oddspan.log import election, numbering, queue
 from oddspan.log.decision import refused
 from oddspan.log.messages import Message
 from oddspan.log.node import TICK_S, ReplicaNode
@@ -39,7 +39,7 @@ ROUND_S = 0.1
 async def _station(cluster, name, pipe, silence_s, batch, backlog):
     logging.disable()
     election.SILENCE_S = silence_s
-    intake.BATCH_ROUNDS = batch
+    numbering.BATCH_ROUNDS = queue.BATCH_ROUNDS = batch
     replica_node = ReplicaNode(Store(cluster.folder(name)), name, NAMES, site="site")
     for number in range(backlog):
         replica_node.decide(refused(number, "x" * 1500))
@@ -51,7 +51,7 @@ async def _station(cluster, name, pipe, silence_s, batch, backlog):
         if before.duty and before.leader == name and now_s - decided_s >= ROUND_S:
             decided_s = now_s
             replica_node.decide(refused(before.duty.next_round, "x" * 1500))
-        sends = replica_node.step(now_s)
+        sends, _ = replica_node.step(now_s)
         if replica_node.status != before:
             pipe.send((time.monotonic(), replica_node.status))
         return sends
@@ -78,7 +78,7 @@ def _main(*arguments):
 
 
 class Processes:
-    def __init__(self, folder, silence_s=election.SILENCE_S, batch=intake.BATCH_ROUNDS):
+    def __init__(self, folder, silence_s=election.SILENCE_S, batch=numbering.BATCH_ROUNDS):
         self._ports = Ports()
         self._options = silence_s, batch
         self.processes, self._pipes, self.statuses = {}, {}, {}
@@ -191,7 +191,7 @@ def main():
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("--busy", type=int, default=0, help="processes that only burn CPU; use with taskset")
     parser.add_argument("--silence", type=float, default=election.SILENCE_S)
-    parser.add_argument("--batch", type=int, default=intake.BATCH_ROUNDS)
+    parser.add_argument("--batch", type=int, default=numbering.BATCH_ROUNDS)
     parser.add_argument("--backlog", type=int, default=0, help="time the saving of this many pending rounds")
     options = parser.parse_args()
     for _ in range(options.busy):

@@ -159,10 +159,10 @@ def serve(plan, name, data, out):
     It kills itself if it leads when the leader is to be killed.
     """
     from oddspan.mesh.wire import Answer
-    from oddspan.station.pacing import PacedDesk
+    from oddspan.station.desk import Desk
     from oddspan.station.process import run_station
 
-    note, receive = out / f"{name}.start", PacedDesk.receive
+    note, receive = out / f"{name}.start", Desk.receive
     earliest_s = float(note.read_text()) if note.exists() else float("inf")
     kill_slot = Kills.of(plan).leader_round * load_site(plan / "site").round_slots + KILL_S * SLOTS_PER_SECOND
 
@@ -170,7 +170,7 @@ def serve(plan, name, data, out):
         nonlocal earliest_s, kill_slot
         if report.slot >= kill_slot:
             kill_slot = float("inf")
-            if desk._term is not None:
+            if desk.clock.term is not None:
                 signal.raise_signal(signal.SIGKILL)
         arrived_s = time.time() - (time.monotonic() - now_s)
         start_s = arrived_s - report.pace / SLOTS_PER_SECOND
@@ -182,7 +182,7 @@ def serve(plan, name, data, out):
                 print(*row, f"{arrived_s:.2f}", sep=",", file=answers)
         receive(desk, host, report, now_s)
 
-    PacedDesk.receive = timed
+    Desk.receive = timed
     with (out / f"{name}.answers.csv").open("a", buffering=1) as answers:
         print("round,gateway,slot,queries,missing,mending,last,arrived_s", file=answers)
         run_station(load_cluster(plan / "cluster.toml"), name, data, None)

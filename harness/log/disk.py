@@ -26,7 +26,6 @@ class Image:
     state: State = field(default_factory=lambda: State(lost=True))
     chains: dict = field(default_factory=lambda: {"round": [], "note": []})
     pending: dict = field(default_factory=dict)
-    late: tuple = ()
     disks: Disks = field(default_factory=Disks)
 
 
@@ -128,7 +127,7 @@ class FakeStore:
     def unfinished(self):
         return False
 
-    def remains(self):
+    def rescue(self):
         return None, []
 
     def write(self, write):
@@ -140,13 +139,12 @@ class FakeStore:
             chain = image.chains[chain_of(record)]
             assert record.number == len(chain), "a saved record was written twice, or out of order"
             chain.append(record)
-        pending = {number: draft for number, draft in image.pending.items() if number not in write.stale}
-        pending |= {draft.round: draft for draft in write.drafts}
-        pending = {number: draft for number, draft in pending.items() if number >= write.state.saved.rounds}
+        pending = image.pending | {draft.position: draft for draft in write.drafts}
+        for position in write.settled:
+            del pending[position]
         disk.damaged -= {(chain_of(record), record.number) for record in write.mended}
         proposed = write.state.proposal.records if write.state.proposal else ()
-        late = (*image.late, *(draft.body for draft in write.late))
-        image = Image(write.identity, write.state, image.chains, pending, late, write.disks or image.disks)
+        image = Image(write.identity, write.state, image.chains, pending, write.disks or image.disks)
         disk.write(image, (*write.records, *proposed))
         self.sync()
 
@@ -180,12 +178,8 @@ class FakeStore:
     def notes(self, first, limit):
         return list(self.records("note", first, limit))
 
-    def drafts(self, first, limit):
-        pending = self.disk.cached.pending
-        return islice((pending[number] for number in sorted(pending) if number >= first), limit)
-
-    def pending_end(self):
-        return max(self.disk.cached.pending, default=-1) + 1
+    def drafts(self):
+        return list(self.disk.cached.pending.values())
 
     def late(self, first, limit):
         return list(filter(is_late, self._notes()))[first : first + limit]
@@ -194,7 +188,7 @@ class FakeStore:
         return sum(map(is_late, self._notes()))
 
     def kept_apart(self):
-        return list(self.disk.cached.late)
+        return []
 
     def note(self, note_id):
         found = [note.number for note in self._notes() if note.id == note_id]

@@ -4,6 +4,7 @@ from harness.log.faults import RECOVERY_S, Faults
 from harness.log.stations import BrokenPromise, Stations
 from harness.log.workload import SENSORS, exact
 from oddspan.log.decision import Decision, refused
+from oddspan.log.draft import EXACT
 from oddspan.log.node import ReplicaNode
 from oddspan.log.record import Entry
 
@@ -32,7 +33,7 @@ class Gateway:
         stations, duties = self.stations, {}
         for name in stations.running():
             replica_node = stations.machines[name].replica_node
-            replica_node.gateways = int(name in self.reach)
+            replica_node.set_gateways(int(name in self.reach))
             if name in self.reach and (duty := stations.duty(name)):
                 duties[name] = duty
         for name, duty in duties.items():
@@ -75,8 +76,8 @@ class Holdings:
                     self._judge(name, Decision.decode(record.body))
 
     def _exact_rounds(self, machine):
-        drafts = machine.replica_node.drafts(0, 1000) if machine.replica_node else ()
-        return [draft.round for draft in drafts if draft.merit[0] == 2]
+        drafts = machine.replica_node._queue.drafts.values() if machine.replica_node else ()
+        return [draft.name.tick for draft in drafts if draft.grade == EXACT]
 
     def _link(self, one, other):
         return {(one, other), (other, one)}.isdisjoint(self.stations.cuts)
@@ -140,7 +141,7 @@ class UplinkFaults(Faults):
 
 
 def simulate(seed, seconds=60, replica_node=ReplicaNode):
-    """Every verdict that reached a disk must end up saved or kept apart, unless that disk lost its data."""
+    """Every verdict that reached a disk must end up in the log, unless that disk lost its data."""
     stations = Stations(seed, "abc" if seed % 4 else "ab", replica_node=replica_node)
     gateway, synced = Gateway(stations), {name: set() for name in stations.names}
     holdings = Holdings(stations)
@@ -148,7 +149,7 @@ def simulate(seed, seconds=60, replica_node=ReplicaNode):
     def note_verdicts():
         for name, machine in stations.machines.items():
             pending = machine.disk.synced.pending.values()
-            synced[name] |= {draft.round for draft in pending if draft.merit[0] == 2}
+            synced[name] |= {draft.name.tick for draft in pending if draft.grade == EXACT}
             if name in stations.lost:
                 synced[name].clear()
 
@@ -162,8 +163,8 @@ def simulate(seed, seconds=60, replica_node=ReplicaNode):
         is None
     ):
         raise BrokenPromise(f"no recovery: {[stations.status(name) for name in stations.names]}")
-    saved = {each.round for each in stations.decisions() if each.status == "complete"}
-    for name, machine in stations.machines.items():
-        if gone := synced[name] - saved - {Decision.decode(body).round for body in machine.disk.synced.late}:
+    saved = {each.round for each in (*stations.decisions(), *stations.late()) if each.status == "complete"}
+    for name in stations.names:
+        if gone := synced[name] - saved:
             raise BrokenPromise(f"{name} has thrown away its verdicts on the rounds {sorted(gone)}")
     return stations, gateway

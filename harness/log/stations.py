@@ -15,10 +15,13 @@ import msgspec
 
 from harness.log.disk import FakeDisk, Image, PowerCut
 from oddspan.log.decision import Decision
+from oddspan.log.late import is_late, verdict_digest, verdict_of
 from oddspan.log.messages import Message
-from oddspan.log.node import NOBODY_DECIDED, TICK_S, ReplicaNode
+from oddspan.log.node import TICK_S, ReplicaNode
+from oddspan.log.numbering import NOBODY_DECIDED
 from oddspan.log.record import Identity
 from oddspan.log.store import StoreError
+from oddspan.station.dating import ClockCalendar
 
 START_TIME = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
 _DECODER = msgspec.msgpack.Decoder(Message)
@@ -51,6 +54,10 @@ class Machine:
     checked: dict | None = None
 
 
+def dating_node(*given, **named):
+    return ReplicaNode(*given, calendar=ClockCalendar(), **named)
+
+
 class Stations:
     def __init__(
         self,
@@ -58,7 +65,7 @@ class Stations:
         names="abc",
         *,
         site="site",
-        replica_node=ReplicaNode,
+        replica_node=dating_node,
         disks=None,
         tick_s=TICK_S,
     ):
@@ -81,6 +88,7 @@ class Stations:
         self._site = site
         self._replica_node = replica_node
         self._decided = set()
+        self._holders = {}
         self._in_flight = []
         self._order = count()
         if disks is None:
@@ -110,18 +118,26 @@ class Stations:
         return max(leading, key=lambda status: status.term).name if leading else None
 
     def decide(self, name, decision):
-        """A refusal that withholds a verdict may be saved as either, but never as both in one."""
-        self._decided.add(msgspec.structs.replace(decision, withheld=None).encode())
-        if decision.withheld:
-            held = Decision.decode(decision.withheld.body)
-            self._decided.add(msgspec.structs.replace(held, time_ms=None).encode())
+        self.expect(decision)
         self.machines[name].replica_node.decide(decision)
+
+    def expect(self, decision):
+        """It may be saved from now on. Of a refusal that withholds a verdict, only that verdict may."""
+        self._decided.add(_unlabelled(decision.opened() if decision.withheld else decision))
 
     def submit(self, name, note_id, body=b"note"):
         return self.machines[name].replica_node.submit(note_id, body)
 
     def decisions(self):
         return [Decision.decode(entry.body) for entry in self.rounds]
+
+    @property
+    def verdicts(self):
+        """The digests of all that are saved, as rounds or late."""
+        return {digest for digest, record in self._holders.items() if self._is_saved(record)}
+
+    def late(self):
+        return [verdict_of(note) for note in self.notes if is_late(note)]
 
     # Time
 
@@ -206,7 +222,7 @@ class Stations:
     def _step(self, name, machine):
         syncs = machine.disk.syncs
         try:
-            sends = machine.replica_node.step(machine.clock_offset_s + self.now_s * machine.clock_rate)
+            sends, _ = machine.replica_node.step(machine.clock_offset_s + self.now_s * machine.clock_rate)
         except PowerCut:
             self.kill(name)
             return
@@ -259,14 +275,35 @@ class Stations:
         if chain == "note":
             if any(note.id == record.id for note in self.notes):
                 raise BrokenPromise(f"note {record.id} was saved twice")
+            if is_late(record):
+                self._check_once(verdict_of(record), record)
             return
         decision = Decision.decode(record.body)
-        undated = (
-            msgspec.structs.replace(decision, time_ms=None).encode() if decision.time_ms else record.body
-        )
         if decision.round != record.round or (
-            undated not in self._decided and decision.reason != NOBODY_DECIDED
+            _unlabelled(decision) not in self._decided and decision.reason != NOBODY_DECIDED
         ):
             raise BrokenPromise(f"round {record.round} is not what any station decided for it")
-        if self.rounds and record.previous != self.rounds[-1].digest:
-            raise BrokenPromise(f"round {record.round} does not continue the chain")
+        self._check_once(decision, record)
+        for last in self.rounds[-1:]:
+            if record.previous != last.digest:
+                raise BrokenPromise(f"round {record.round} does not continue the chain")
+            before = Decision.decode(last.body, explained=False)
+            if decision.revision < before.revision:
+                raise BrokenPromise(f"round {record.round} goes back to an earlier revision")
+            if decision.clock == before.clock and decision.tick != before.tick + 1:
+                raise BrokenPromise(f"round {record.round} does not have the next tick of its clock")
+
+    def _check_once(self, decision, record):
+        digest = verdict_digest(decision)
+        if digest in self._holders and self._is_saved(self._holders[digest]):
+            raise BrokenPromise(f"the verdict on {decision.name} was saved twice")
+        self._holders[digest] = record
+
+    def _is_saved(self, record):
+        """A test that accepts a loss cuts these lists short."""
+        return any(record in chain[record.number : record.number + 1] for chain in (self.rounds, self.notes))
+
+
+def _unlabelled(decision):
+    """Without the number and the time that the stations give it."""
+    return msgspec.structs.replace(decision.numbered(decision.tick), time_ms=None).encode()

@@ -4,22 +4,31 @@ Each gateway reads the moment into its first sensor, so a saved verdict shows wh
 """
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from contextlib import contextmanager
+from dataclasses import dataclass, field
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
+import msgspec
+
 from harness.log.stations import Stations
 from harness.sites import random_site
 from oddspan import gateway
-from oddspan.log.calendar import Calendar
 from oddspan.log.node import ReplicaNode
+from oddspan.net import kept
 from oddspan.net.config import Cluster, Station
-from oddspan.net.port import REPORT_S
+from oddspan.net.names import RoundName
+from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
 from oddspan.site.load import load_site
-from oddspan.station import desk_thread
+from oddspan.station import clock, desk_thread
+from oddspan.station.dating import ClockCalendar
 from oddspan.station.revisions import Revisions
+
+SILENCE_S = 3.5
+"""An end gives up a connection on which it has heard nothing for so long of its own running time."""
+_REPORTS, _REPLIES = map(msgspec.msgpack.Decoder, (GatewayToStation, StationToGateway))
 
 
 class _Port(gateway.Port):
@@ -27,11 +36,21 @@ class _Port(gateway.Port):
         await asyncio.sleep(0)
 
 
+@dataclass
+class _End:
+    """Of a connection. One whose process is paused reads its messages afterwards."""
+
+    process: object
+    coming: deque = field(default_factory=deque)
+    silent_s: float = 0.0
+    open: bool = True
+
+
 class Wired:
     """Call it at every step of its `stations`. Gateways go by row, and stations by name."""
 
     def __init__(self, site, seed=0):
-        calendar = partial(Calendar.of, site)
+        calendar = partial(ClockCalendar.of, site)
         self.stations = Stations(
             seed,
             site=site.fingerprint,
@@ -39,22 +58,23 @@ class Wired:
         )
         self.site, names = site, self.stations.names
         listed = tuple(Station(name, f"{name}:1") for name in names)
-        self.cluster = Cluster(
-            str(site.folder), listed, gateways=site.gateways, data=str(site.folder / "data")
-        )
+        self.cluster = Cluster(str(site.folder), listed, gateways=site.gateways)
         self.reach = {row: set(names) for row in range(site.gateways)}
         """The stations to which each gateway has a link."""
+        self.suspended = set()
+        """The gateways whose machines sleep."""
         self.taken = []
-        """The row, the round and the moment of each reading."""
+        """The row, the round's name and the time of each reading."""
         self.judged = []
         """The station, and the Decision, of each verdict."""
         self.errors_s = {}
         """How far ahead the wall clock of a station, or of a gateway, is."""
-        self._unread = {name: deque() for name in names}
+        self.files = defaultdict(list)
+        """By path, all that each file of a gateway has held."""
         self.ports, self.desks, self._machine = {}, {}, None
-        self._programs, self._beat_s, self._links, self._replies = {}, {}, set(), deque()
-        for row in self.reach:
-            self.start(row)
+        self._programs, self._beat_s = {}, {}
+        self._links = {}
+        """By row and station, the gateway's end and the station's."""
 
     def start(self, row):
         """As after a reboot."""
@@ -68,10 +88,16 @@ class Wired:
         self._programs[row].send(None)
 
     def stop(self, row):
-        if port := self.ports.pop(row, None):
-            port._reached._writer.shutdown()
+        self.suspended.discard(row)
+        if self.ports.pop(row, None):
             self._programs.pop(row).close()
-        self._connect()
+
+    def files_of(self, row):
+        return {path.name: held for path, held in self.files.items() if path.parent.name == f"gateway_{row}"}
+
+    def lose_folder(self, row):
+        for held in self.files_of(row).values():
+            held.clear()
 
     def run(self, seconds):
         self.stations.run(seconds, self)
@@ -80,115 +106,134 @@ class Wired:
         """At the machine whose turn it is."""
         return self.stations.identity.start_s + self.stations.now_s + self.errors_s.get(self._machine, 0)
 
-    @contextmanager
-    def _at(self, machine):
-        before, self._machine = self._machine, machine
-        yield
-        self._machine = before
-
     def moments(self, decision):
         """Of the readings in it, by row."""
         home = {int(self.site.members(row)[0]): row for row in self.reach}
-        listed = (each for channel in decision.channels for each in channel.threshold)
+        verdict = decision.opened() if decision.withheld else decision
+        listed = (each for channel in verdict.channels for each in channel.threshold)
         return {home[each.sensor]: each.value % 10**6 for each in listed if each.sensor in home}
 
     def __call__(self):
         stations = self.stations
-        for name, machine in stations.machines.items():
+        self._follow_replica_nodes()
+        awake = [row for row in self.ports if row not in self.suspended]
+        for self._machine in awake:
+            self._turn_of_gateway(self._machine)
+        for self._machine in stations.running():
+            self._turn_of_station(self._machine)
+
+    def _follow_replica_nodes(self):
+        for name, machine in self.stations.machines.items():
             node = machine.replica_node
             if name in self.desks and self.desks[name]._pair.replica_node is not node:
                 del self.desks[name]
-                self._unread[name].clear()
-                self._connect()
             if node and name not in self.desks:
+                node.decide = partial(self._decide, name)
                 pair = SimpleNamespace(replica_node=node, subscribers=[], busy_s=0, wake=lambda: None)
-                pair.revisions, pair.calendar = Revisions(node, self.site, self.cluster), node._calendar
+                pair.revisions = Revisions(node, self.site, self.cluster)
                 self.desks[name] = desk_thread.DeskThread(self.cluster, self.site, pair)
-        self._connect()
-        stations.random.shuffle(self._replies)
-        while self._replies:
-            name, row, port, replies = self._replies.popleft()
-            for reply in replies if (row, name) in self._links and self.ports[row] is port else ():
-                with self._at(row):
-                    port._receive(name, reply)
-        for row, port in self.ports.items():
-            with self._at(row):
-                if stations.now_s - self._beat_s[row] >= REPORT_S:
-                    self._beat_s[row] = stations.now_s
-                    port._report([])
-                for _ in range(2):
-                    self._programs[row].send(None)
-        for name in stations.running():
-            self._read(name)
-            with self._at(name):
-                self._step(name)
 
-    def _step(self, name):
+    def _turn_of_gateway(self, row):
+        port, stations = self.ports[row], self.stations
+        for name in stations.random.sample(stations.names, len(stations.names)):
+            own, other = self._ends(row, name)
+            if own.open:
+                while own.coming:
+                    port._receive(name, _REPLIES.decode(own.coming.popleft()))
+                if self._ends_now(row, name, own, other):
+                    port._forget(name)
+            elif not other.open and name in self.reach[row] and name in stations.running():
+                self._links[row, name] = _End(port), _End(self.desks[name])
+                port._repeat()
+        if stations.now_s - self._beat_s[row] >= REPORT_S:
+            self._beat_s[row] = stations.now_s
+            port._report([])
+        for _ in range(2):
+            self._programs[row].send(None)
+
+    def _turn_of_station(self, name):
+        desk, peers = self.desks[name], self.cluster.peer_names
+        for row, peer in enumerate(peers):
+            other, own = self._ends(row, name)
+            if own.open:
+                while own.coming:
+                    desk.handler.message(peer, _REPORTS.decode(own.coming.popleft()))
+                if self._ends_now(row, name, own, other):
+                    desk.handler.down(peer)
+
         def send(peer, reply):
-            row = self.cluster.peer_names.index(peer)
-            self._replies.append((name, row, self.ports.get(row), [reply]))
+            self._put(self._ends(peers.index(peer), name)[0], reply)
 
         def refuse(peer, fault):
-            self._drop(self.cluster.peer_names.index(peer), name)
+            raise AssertionError(f"{peer} {fault}")
 
-        self.desks[name]._pair.replica_node.decide = partial(self._decide, name)
-        if rest := self.desks[name]._step():
+        if rest := desk._step():
             rest(SimpleNamespace(send=send, refuse=refuse))
 
-    def _decide(self, name, decision):
-        self.stations._decided.add(decision.encode())
-        self.judged += [(name, decision)] * (decision.status != "refused")
-        ReplicaNode.decide(self.stations.machines[name].replica_node, decision)
+    def _ends(self, row, name):
+        ends = self._links.get((row, name)) or (_End(None, open=False),) * 2
+        for end, process in zip(ends, (self.ports.get(row), self.desks.get(name)), strict=True):
+            end.open &= end.process is process
+        return ends
 
-    def _connect(self):
-        links = {(row, name) for row in self.ports for name in self.reach[row] if name in self.desks}
-        for link in sorted(self._links - links):
-            self._drop(*link)
-        for row, name in sorted(links - self._links):
-            self._links.add((row, name))
-            with self._at(row):
-                self.ports[row]._report(self.ports[row]._told)
+    def _ends_now(self, row, name, own, other):
+        """A cut and a death show at once. Only silence shows that the other end is paused, or has left."""
+        own.silent_s += self.stations.tick_s
+        alive = other.process in (self.ports.get(row), self.desks.get(name))
+        if other.open and row not in self.suspended and name in self.stations.running():
+            own.silent_s = 0.0
+        own.open = alive and name in self.reach[row] and own.silent_s < SILENCE_S
+        return not own.open
 
-    def _drop(self, row, name):
-        self._links.discard((row, name))
-        if row in self.ports:
-            self.ports[row]._forget(name)
-        if name in self.desks:
-            self.desks[name].handler.down(self.cluster.peer_names[row])
+    @staticmethod
+    def _put(end, message):
+        if end.open:
+            end.coming.append(msgspec.msgpack.encode(message))
 
     def _send(self, row, report):
-        for name in self.stations.names:
-            if (row, name) in self._links:
-                self._unread[name].append((self.cluster.peer_names[row], report))
-                self._read(name)
+        for name in sorted(self.reach[row]):
+            self._put(self._ends(row, name)[1], report)
 
-    def _read(self, name):
-        """A station that is paused gets its reports afterwards."""
-        while self._unread[name] and not self.stations.machines[name].paused:
-            with self._at(name):
-                self.desks[name].handler.message(*self._unread[name].popleft())
+    def _decide(self, name, decision):
+        self.stations.expect(decision)
+        if decision.status != "refused" or (decision.withheld and decision.opened().status != "refused"):
+            self.judged.append((name, decision))
+        ReplicaNode.decide(self.stations.machines[name].replica_node, decision)
 
     async def _program(self, port):
         first, *others = (self.site.names[each] for each in self.site.members(port.row))
-        async for number in port.rounds():
-            moment = round(self.stations.now_s)
-            self.taken.append((port.row, number, moment))
-            readings = dict.fromkeys(others, 0) | {first: (port.row + 1) * 10**6 + moment}
-            port.tell(port.answer(number, readings))
-            while isinstance(word := await port.hear(number), gateway.Ask):
-                port.tell(port.answer(number, readings, word))
+        async for tick in port.rounds():
+            self.taken.append((port.row, RoundName(port.clock, tick), self.stations.now_s))
+            readings = dict.fromkeys(others, 0) | {first: (port.row + 1) * 10**6 + round(self.stations.now_s)}
+            port.tell(port.answer(tick, readings))
+            while isinstance(word := await port.hear(tick), gateway.Ask):
+                port.tell(port.answer(tick, readings, word))
 
 
 @contextmanager
 def wired(folder, gateways=2, round_seconds=5, seed=0):
     random_site(folder, "star", 6 * gateways, gateways=gateways, round_seconds=round_seconds)
-    site, cluster = load_site(folder, need_readings=False, live=True), None
+    cluster = Wired(load_site(folder, need_readings=False, live=True), seed)
 
-    def now_s():
+    def steady_s():
         return cluster.stations.now_s
 
-    clock = SimpleNamespace(monotonic=now_s, time=lambda: cluster.wall_s())
-    with patch.object(gateway, "time", clock), patch.multiple(desk_thread, time=clock, wall_s=clock.time):
-        yield (cluster := Wired(site, seed))
-        for port in cluster.ports.values():
-            port._reached._writer.shutdown()
+    def load(file):
+        return (cluster.files[file._path] or [file._type()])[-1]
+
+    def store(file, content):
+        cluster.files[file._path].append(content)
+
+    with (
+        patch.multiple(gateway, steady_s=steady_s, time=SimpleNamespace(time=cluster.wall_s)),
+        patch.multiple(desk_thread, steady_s=steady_s, wall_s=cluster.wall_s),
+        patch.multiple(kept._Kept, _load=load, _store=store),
+        patch.object(clock, "secrets", SimpleNamespace(randbelow=cluster.stations.random.randrange)),
+    ):
+        for row in cluster.reach:
+            cluster.start(row)
+        try:
+            yield cluster
+        finally:
+            for row in cluster.reach:
+                cluster.stop(row)

@@ -1,6 +1,11 @@
 """A stand-in for the mesh and the conductors, for tests of the stations alone."""
 
+from msgspec import structs
+
+from oddspan.log.calendar import Sightings
 from oddspan.log.decision import Decision, refused
+from oddspan.log.draft import draft_of
+from oddspan.net.names import RoundName
 
 SENSORS = 10
 
@@ -10,6 +15,21 @@ def exact(number, covered=SENSORS, decided_slot=0):
     return Decision(
         number, "partial" if unreached else "complete", None, decided_slot, covered, unreached, [], []
     )
+
+
+def named(clock, tick, *after, **options):
+    """An exact verdict on a drawn clock. `after` has pairs of a clock and a tick."""
+    return structs.replace(exact(tick, **options), clock=clock, after=tuple(map(RoundName._make, after)))
+
+
+def queued(position, body):
+    return structs.replace(draft_of(exact(position)), position=position, body=body)
+
+
+def sighted(stations, station, name, own_s, peer_s):
+    """The round began so long after the log was made, by the station's clock and by its peer's."""
+    times_ms = (round(1000 * (stations.identity.start_s + each)) for each in (own_s, peer_s))
+    stations.machines[station].replica_node.sight(Sightings(RoundName(*name), *times_ms))
 
 
 class Rounds:

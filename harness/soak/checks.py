@@ -6,7 +6,7 @@ from fractions import Fraction
 import numpy as np
 
 from harness.log.stations import BrokenPromise
-from oddspan.log.node import NOBODY_DECIDED
+from oddspan.log.numbering import NOBODY_DECIDED
 
 
 def require(condition, complaint):

@@ -16,6 +16,7 @@ from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.gateway.files import Files
 from oddspan.net.hostlink import Heard
 from oddspan.sim.host.paced import PacedHost
+from oddspan.station.clock import Clock, State
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluation
 
@@ -136,6 +137,27 @@ def lost_frames_counted():
     return patch.object(PacedHost, "_meet", counting)
 
 
+def hosts_draw_clocks():
+    """A start gives the hosts' rounds a new clock, so their ticks need not stay the rounds' numbers."""
+    end_waiting = Clock._end_waiting
+
+    def drawing(clock, era, now_s):
+        end_waiting(clock, era, now_s)
+        if clock.state is State.STARTING and clock._start:
+            clock.id = clock._start
+
+    return patch.object(Clock, "_end_waiting", drawing)
+
+
+def hosts_lag_behind_the_log():
+    """Hosts start from their own checkpoints, and are not moved up to the log's end."""
+    return patch.multiple(
+        Clock,
+        _first_slot=lambda clock: max(clock._peers.ready.values()) // clock.round_slots * clock.round_slots,
+        _catch_up=lambda clock, next_round, era: None,
+    )
+
+
 def skipped_sync():
     return patch.object(simulation, "Stations", partial(Stations, replica_node=SkipsASync))
 
@@ -156,6 +178,8 @@ BUGS = [
     gives_up_on_the_absent,
     replayed_slots,
     lost_frames_counted,
+    hosts_draw_clocks,
+    hosts_lag_behind_the_log,
     skipped_sync,
     vote_before_catching_up,
 ]

@@ -30,9 +30,9 @@ class Shelf:
 
 
 class _ShelvedRevisions(KeptRevisions):
-    def __init__(self, shelf, folder, stations):
+    def __init__(self, shelf, folder):
         self._shelf = shelf
-        super().__init__(folder, stations)
+        super().__init__(folder)
 
     def _load(self):
         return self._shelf.revisions
@@ -61,8 +61,9 @@ def simulated_time(clock):
     time = SimpleNamespace(monotonic=clock)
     asyncio = SimpleNamespace(to_thread=_Inline, ensure_future=lambda done: done, wait=lambda done: done[0])
     with ExitStack() as patches:
-        for module in host, paced, desk_thread:
+        for module in host, paced:
             patches.enter_context(patch.object(module, "time", time))
+        patches.enter_context(patch.object(desk_thread, "steady_s", clock))
         patches.enter_context(patch.object(paced, "asyncio", asyncio))
         yield
 
@@ -123,6 +124,7 @@ class SimulatedHost(paced.PacedHost):
     @types.coroutine
     def _change(self, within_s):
         yield within_s
+        self._require_same_log()
 
     def turn(self, now_s):
         """Returns whether there was anything to do."""
@@ -144,16 +146,24 @@ class SimulatedDesk(desk_thread.DeskThread):
 
     def __init__(self, cluster, site, replica_node, decide, network):
         self.replica_node = replica_node
-        self._front = SimpleNamespace(status=replica_node.status, gateways=0, decide=decide)
+        self._front = SimpleNamespace(status=replica_node.status, decide=decide, sight=replica_node.sight)
+        self._front.set_gateways = replica_node.set_gateways
         self._front.reader, self._front.submit = replica_node.reader, replica_node.submit
         self.revisions = Revisions(replica_node, site)
         pair = SimpleNamespace(
             replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None, busy_s=0
         )
-        pair.calendar = replica_node._calendar
         super().__init__(cluster, site, pair)
         self._endpoint = network.attach(replica_node.status.name, {"host": self.handler})
         self._due_s = 0.0
+
+    def _answer(self, replies, faults, endpoint):
+        """A host that lags behind the log plays no round wrongly, so that is caught here."""
+        last = self._front.status.rounds - 1
+        for _, reply in replies:
+            if reply.term is not None and reply.clock is not None:
+                require(reply.clock // self._round_slots >= last, "a host is left behind the log's end")
+        super()._answer(replies, faults, endpoint)
 
     def wake(self):
         self._due_s = 0.0
@@ -165,5 +175,4 @@ class SimulatedDesk(desk_thread.DeskThread):
         self._front.status, self._due_s = self.replica_node.status, now_s + desk_thread.TICK_S
         if rest := self._step():
             rest(self._endpoint)
-        self.replica_node.gateways = self._front.gateways
         return True

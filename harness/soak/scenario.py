@@ -2,6 +2,7 @@
 
 import random
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
@@ -85,7 +86,7 @@ class Scenario:
 
     def write(self, folder):
         round_slots = 100 * self.round_seconds
-        site = write_site(
+        write_site(
             folder,
             self.readings,
             self.links,
@@ -100,9 +101,12 @@ class Scenario:
             burst_slots=self.burst_slots,
             capacity_mah=self.capacity_mah,
         )
-        if not self.revisions:
-            return site
-        self.script.write(folder)
+        settings = Path(folder, "site.toml")  # A random reading may look like a logger's marker.
+        settings.write_text(
+            settings.read_text().replace("[channels.", "[readings]\nmissing = []\n[channels.", 1)
+        )
+        if self.revisions:
+            self.script.write(folder)
         return load_site(folder)
 
     @contextmanager

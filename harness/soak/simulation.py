@@ -30,6 +30,8 @@ from oddspan.log.revisions import revision_id
 from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.timeline import Timeline
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
+from oddspan.net.names import FIRST_CLOCK
+from oddspan.sim.host.paced import NewLogError
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluator, ParsedAnswer
 from oddspan.station.setup import settings_for
@@ -116,9 +118,8 @@ class World:
         self._kill_in_mid_revision()
         self._follow_replica_nodes()
         self.network.upkeep()
-        now_s = self.now_s()
         for _ in range(_MOST_TURNS):
-            if not self.network.deliver() + sum([each.turn(now_s) for each in self._processes.values()]):
+            if not self.network.deliver() + sum([self._turn(name) for name in list(self._processes)]):
                 break
         else:
             raise BrokenPromise("the processes keep each other busy while no time passes")
@@ -129,9 +130,18 @@ class World:
             require(not overcounts, f"{one} counts frames that {other} never had")
         for entry in self.stations.rounds[len(self.saved) :]:
             self.saved.append(decision := Decision.decode(entry.body))
+            require(decision.name == (FIRST_CLOCK, decision.round), "a host's tick is not its round's number")
             check_round(self.scenario, decision)
             require(decision.revision >= self.saved[-2:][0].revision, "a round went back to an old revision")
             self._tell(f"saved {_gist(decision)}")
+
+    def _turn(self, name):
+        try:
+            return self._processes[name].turn(self.now_s())
+        except NewLogError:  # A restore has lost the placing of its readings.
+            self.kill_host(name, quietly=False)
+            self.start_host(name)
+            return True
 
     def _kill_in_mid_revision(self):
         """Half of the leaders die once they have synced a revision's proposal. They are soon back."""

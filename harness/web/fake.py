@@ -212,7 +212,7 @@ class FakeBackend:
         self.serving = self.fit = True
         self.frozen = self.warning = self.wanted = None
         self.rounds_read, self.doubted, self.stalls = 0, 0, {}
-        self.recounted, self.from_backup = 0, False
+        self.recounted = 0
         self.lent = {}
 
     @property
@@ -272,9 +272,6 @@ class FakeBackend:
 
     def borrowed(self, seal):
         return self.lent.get(seal)
-
-    def restored(self):
-        return self.from_backup
 
     def recounts(self):
         return self.recounted

@@ -16,3 +16,6 @@ A fix needs something that tells the two apart.
 
 **Attempts that failed.** Showing a backup's verdicts failed [the promise check](../promise-check-0.3.md), which saw some under a lost revision.
 Taking every unknown mark for an earlier one had gateways forget a saved revision.
+
+**Fix of (1).** Nothing needs to tell the two apart any more. A verdict under a lost revision is saved as late, and the station judged under the
+borrowed one in any case. So a backup shows those verdicts. It passes the revision to every gateway, except one that names a loss which the lender does not know.

@@ -1,6 +1,6 @@
 # A lone station leaves out a gateway that missed the same revision
 
-**Found by** a model testing [the revisions that gateways keep](verdicts-under-a-left-revision-open.md), which made it possible after a power cut too.
+**Found by** a model testing [the revisions that gateways keep](verdicts-under-a-left-revision.md), which made it possible after a power cut too.
 
 **How it showed.** Station c and one of two gateways miss a revision. After a power cut, c and both gateways return. All 47 rounds are `partial`, and a crack at that gateway is not paged.
 Before that change the crack was paged, but all 47 were saved as `refused`. That was judged worse, so the change stays.

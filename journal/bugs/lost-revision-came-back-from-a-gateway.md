@@ -1,6 +1,6 @@
 # A revision that a restore had lost came back from a gateway's disk
 
-**Found by** a model testing [the revisions that gateways keep](verdicts-under-a-left-revision-open.md), which caused it.
+**Found by** a model testing [the revisions that gateways keep](verdicts-under-a-left-revision.md), which caused it.
 
 **How it showed.** The stations were rebuilt from a backup while the gateway was off. It returned when one station was alone. That judged under the lost
 revision's threshold, paged no crack, and had all 15 of its rounds saved as `refused`.

@@ -15,7 +15,7 @@ A survivor that restarts on a sound disk cannot tell that from an old one. So it
 stay out of `/api/pending` until it has caught up. They are kept, counted in the status, and saved as before.
 
 If every gateway has restarted too and forgotten its clock, nothing tells the station which numbers are taken. What it then lists are
-new readings under used numbers, which end as late records. That is [open](old-disk-and-restarted-hosts-open.md).
+new readings under used numbers, which end as late records. That is [open](old-disk-and-restarted-hosts.md).
 
 **Test.** `test_on_an_old_disk_it_calls_no_saved_round_pending`, `test_of_rounds_that_may_be_saved_none_is_listed_and_only_verdicts_raise_alarms`,
 and those on `first_new` in `tests/station/test_desk.py`.

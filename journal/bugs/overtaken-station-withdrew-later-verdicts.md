@@ -1,6 +1,6 @@
 # A cut-off station withdrew verdicts from after the pair's last round
 
-**Found by** a model testing [the fix for skipped numbers](log-skipped-to-a-superseded-stand-in-open.md), which caused it.
+**Found by** a model testing [the fix for skipped numbers](log-skipped-to-a-superseded-stand-in.md), which caused it.
 
 **How it showed.** One of two real gateways restarted beside the pair, and then went back to the cut-off station, with which the other had stayed.
 An exact round that this station had decided in between was never saved.

@@ -7,7 +7,7 @@
 **Cause.** At a start, it held its pending rounds against the last saved one, as if that were news.
 
 **Fix and cost.** Only a round that the log has newly overtaken is late. One that preceded the log already was dated knowingly, and the leader takes it so too.
-A station that had also missed saved rounds gives their numbers twice, which was [another bug](missed-rounds-and-clocks-set-back-open.md).
+A station that had also missed saved rounds gives their numbers twice, which was [another bug](missed-rounds-and-clocks-set-back.md).
 
 **Test.** `test_verdicts_from_after_the_clocks_were_set_back_outlive_a_restart`.
 

@@ -11,7 +11,7 @@ The log saved a's rounds under those numbers, so the alarm that b had paged was 
 That is one small synced write for each round, in the background. If a never returns, its rounds are now saved as `refused`.
 
 A pair does not go by the note, as it would refuse the rounds of a station that is only cut off. Nor does a backup, or a log that has accepted a loss since.
-So numbers [can still be given twice](numbers-given-twice-after-a-power-cut-open.md) there, or if no gateway has its file. A power cut between a verdict and that write can cost one verdict.
+So numbers [can still be given twice](numbers-given-twice-after-a-power-cut.md) there, or if no gateway has its file. A power cut between a verdict and that write can cost one verdict.
 Verdicts are also still late if the clocks were set back among the missed rounds: 4 of 8 in a trial, where it was 7.
 
 **Test.** `test_after_a_power_cut_a_station_that_was_down_gives_no_number_again` and `test_only_a_lone_station_of_the_same_log_goes_on_from_a_kept_round`.

@@ -14,7 +14,7 @@ monotonic clock. The first fix lacked that, and dated a round late by the pause 
 A station that restarts during the standstill has no such lead. So a leader tells each real gateway its last saved round and that round's time, and the gateway
 repeats them in its reports. The clock that goes on evenly from there counts. That is about 20 bytes in each report and reply, and none on the air.
 
-A gateway that restarts again forgets this. What is left of the bug then is [the case that no station can tell](missed-rounds-and-clocks-set-back-open.md).
+A gateway that restarts again forgets this. What is left of the bug then is [the case that no station can tell](missed-rounds-and-clocks-set-back.md).
 
 **Test.** `test_the_monotonic_clock_decides_between_two_that_show_different_gaps`, `test_one_slow_clock_makes_no_verdict_late_after_a_standstill`.
 

@@ -1,6 +1,6 @@
 # A revision stopped a gateway or a host while its disk hung
 
-**Found by** a model testing [the revisions that gateways keep](verdicts-under-a-left-revision-open.md), which caused it.
+**Found by** a model testing [the revisions that gateways keep](verdicts-under-a-left-revision.md), which caused it.
 
 **How it showed.** A gateway's `fsync` took 25 s. After a revision, 12 rounds were refused.
 

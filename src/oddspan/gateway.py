@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Self
+from typing import Final, Self
 
 import numpy as np
 from msgspec import structs
@@ -17,10 +17,12 @@ from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
-from oddspan.net.kept import KeptRevisions, KeptRound
-from oddspan.net.port import GatewayToStation, Reached, Saved, StationToGateway, to_repeat
-from oddspan.net.revisions import Follower, lent
-from oddspan.net.transport import Handler
+from oddspan.net.kept import KeptNames, KeptRevisions
+from oddspan.net.port import LEAD_ROUNDS, REPORT_S, GatewayToStation, Saved, StationToGateway
+from oddspan.net.port_client import PortClient
+from oddspan.net.revisions import lent
+from oddspan.net.steady import steady_s
+from oddspan.net.transport import Handler, stretch
 from oddspan.net.uplink import Uplink
 from oddspan.site.history import Revision
 from oddspan.site.load import load_site
@@ -28,6 +30,9 @@ from oddspan.site.model import Site, in_range, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND
 
 __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of"]
+
+FRESH_S: Final = 3 * REPORT_S
+"""A reply that is older, as after a pause, would start the gateway in a round that is past."""
 
 
 class Port:
@@ -38,24 +43,21 @@ class Port:
         if not 0 <= row < cluster.gateways:
             raise UserError(f"{cluster_file} has gateways = {cluster.gateways}, so no gateway in row {row}")
         self.row = row
-        self._follower = Follower(load_site(cluster.site, need_readings=False, live=True))
+        site = load_site(cluster.site, need_readings=False, live=True)
         folder = cluster.folder(cluster.peer_names[row])
-        self._kept, self._reached = KeptRevisions(folder, len(cluster.stations)), KeptRound(folder)
+        self._names = KeptNames(folder)
+        self._client = PortClient[StationToGateway](site, KeptRevisions(folder), self._names.names)
         self._plan: list[bytes] = []
         """That of the last Finish, if any."""
-        self._adopt(self._follower.history.site)
+        self._adopt(self._client.follower.history.site)
         self._zero_s: float | None = None
-        """The monotonic time of slot 0, once a station has told the clock."""
+        """The steady time of slot 0, once a station has told the clock."""
+        self._joined_ms = -1
+        """When it took that clock."""
         self._next_round = 0
-        self._log = ""
         self._saved: Saved | None = None
-        self._finished = 0
         self._void = False
-        """The round that it last yielded was counted by a clock that it has since forgotten."""
-        self._told: list[Answer] = []
-        self._terms: dict[str, int] = {}
-        self._words: dict[str, Ask | Finish] = {}
-        """The last of each station, until it is heard."""
+        """The round that it last yielded was counted by a clock that it has since left."""
         self._news = asyncio.Event()
         self._reporting = threading.RLock()
         """Held while the clock or the log changes, as the uplink's thread makes reports too."""
@@ -65,14 +67,14 @@ class Port:
         """Under the revision that is in force. It changes only as a round begins."""
         self.sensors = {site.names[sensor]: sensor for span in site.roster for sensor in range(*span)}
         """Each sensor's number, by name."""
-        self._digest = self._follower.history.digests[site.revision]
+        self._digest = self._client.follower.history.digests[site.revision]
         self._gateway = site.gateway_in(self.row)
         """Its number. None while the site has no gateway for this row."""
         self._own = set() if self._gateway is None else set(site.members(self._gateway).tolist())
         self._plan = [plan for plan in self._plan if len(Query.decode(plan).lanes) == site.lane_count]
 
     async def __aenter__(self) -> Self:
-        handler = Handler(StationToGateway, self._receive, lambda _: self._report(self._told), self._forget)
+        handler = Handler(StationToGateway, self._receive, lambda _: self._repeat(), self._forget)
         name = self._cluster.peer_names[self.row]
         self._uplink = Uplink(self._cluster, name, self.site.round_slots, handler, lambda: self._report([]))
         await self._uplink.open()
@@ -82,20 +84,28 @@ class Port:
         await self._uplink.close()
 
     @property
+    def clock(self) -> int:
+        """The id of the clock that it runs on. With a tick, it names a round."""
+        return self._client.clock_id
+
+    @property
     def slot(self) -> int:
-        """The slot clock, counted from the start of round 0."""
-        return 0 if self._zero_s is None else int((time.monotonic() - self._zero_s) * SLOTS_PER_SECOND)
+        """Counted from the start of that clock's tick 0."""
+        return 0 if self._zero_s is None else int((steady_s() - self._zero_s) * SLOTS_PER_SECOND)
 
     async def rounds(self) -> AsyncIterator[int]:
-        """Yields each round's number as it begins. One that has passed meanwhile is left out."""
+        """Yields each round's tick as it begins. One that has passed meanwhile is left out."""
         while True:
             await asyncio.sleep(0)  # A program that is always late must still hear the stations.
             while self._zero_s is None or self.slot < self._next_round * self.site.round_slots:
                 await self._wait(self._next_round)
             round = self.slot // self.site.round_slots
             self._next_round, self._void = round + 1, False
-            if (site := self._follower.in_force(round)) is not self.site:
+            if (site := self._client.follower.in_force(round)) is not self.site:
                 self._adopt(site)
+            with self._reporting:
+                self._client.begin(round)
+            self._names.keep(self._client.known)
             yield round
 
     def answer(self, round: int, readings: Mapping[str, float], ask: Ask | None = None) -> Answer:
@@ -135,14 +145,14 @@ class Port:
         digest = self._digest if answer.revision == self.site.revision else b""
         own = structs.replace(answer, gateway=self._gateway, digest=answer.digest or digest)
         new = [] if self._gateway is None else [own]
-        self._told = to_repeat(self._told, new, self.slot, self.site.round_slots) if new else []
+        self._client.tell(new, self.slot, self.site.round_slots)
         self._report(new)
 
     async def hear(self, round: int) -> Ask | Finish | None:
-        """The next word on this round from the station with the highest term. None once the round is over."""
+        """The next word on this round from the station that it obeys. None once the round is over."""
         while not self._void and self.slot < (round + 1) * self.site.round_slots:
-            station = max(self._terms, key=self._terms.__getitem__, default="")
-            if (word := self._words.pop(station, None)) and word.round == round:
+            if words := [word for _, _, word in self._client.take_words() if word.round == round]:
+                word = words[-1]
                 if isinstance(word, Finish) and word.plan:
                     self._plan = [word.plan]
                 return word
@@ -157,73 +167,74 @@ class Port:
                 await self._news.wait()
         self._news.clear()
 
+    def _repeat(self) -> None:
+        with self._reporting:
+            self._report(self._client.repeated if self._gateway is not None else [])
+
     def _report(self, told: list[Answer], revisions: Sequence[Revision] = ()) -> None:
         with self._reporting:
-            report = GatewayToStation(
-                self.slot, self._zero_s is not None, told, log=self._log, revisions=[*revisions]
-            )
-            history = self._follower.history
-            report.revision, report.digest = history.site.revision, history.digests[-1]
-            report.last_loss = self._kept.last_loss
+            report = GatewayToStation(self.slot, self._zero_s is not None, told, revisions=[*revisions])
+            report.sent_ms = int(1000 * steady_s())
             if report.running:
                 age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
                 report.began, report.saved = (age_ms, round(1000 * time.time()) - age_ms), self._saved
-                report.finished = self._finished
-            else:
-                report.reached = self._reached.before
-            self._uplink.send(report)
+            self._uplink.send(self._client.stamped(report, self._client.follower.history))
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
         with self._reporting:
             self._take(station, reply)
-
-    def _take(self, station: str, reply: StationToGateway) -> None:
-        if not reply.is_of(self._log):
-            if not reply.leads(len(self._cluster.station_names)):
-                return
-            self._terms.clear()
-            self._forget_clock()
-        elif reply.afresh and self._obeys(reply) and self.slot > (reply.clock or 0) + self.site.round_slots:
-            self._forget_clock()
-        self._log = reply.log or self._log
-        if reply.leads(len(self._cluster.station_names)):
-            finished = (word.round for _, _, word in reply.words if isinstance(word, Finish))
-            self._saved, self._finished = reply.saved, max(finished, default=self._finished)
-        for _, _, word in reply.words if self._obeys(reply) else ():
-            if isinstance(word, Finish) and word.round + 1 == self._next_round:
-                now_ms = max(round(1000 * time.time()), reply.saved[1] if reply.saved else 0)
-                self._reached.keep(Reached(self._log, reply.last_loss, self._next_round, now_ms))
-        if self._follower.take(reply):
-            self._told = []
-        if self._zero_s is None and reply.clock is not None and not reply.more:
-            missed = self._kept.missed(self._log, self._follower.history, [reply])
-            self._follower.take(StationToGateway(revisions=missed))
-        self._kept.keep(self._log, self._follower.history, [reply])
-        if (revisions := lent(self._follower.history, reply)) or reply.revisions or reply.kept:
-            self._report([], revisions)
-        if reply.clock is not None and (
-            not reply.more if self._zero_s is None else reply.clock > self.slot and self._obeys(reply)
-        ):
-            if self._zero_s is None:
-                self._next_round = -(-reply.clock // self.site.round_slots)
-            self._zero_s = time.monotonic() - reply.clock / SLOTS_PER_SECOND
-        if reply.term is None:
-            self._forget(station)
-        else:
-            self._terms[station] = reply.term
-            self._words.update((station, word) for _, _, word in reply.words)
         self._news.set()
 
-    def _obeys(self, reply: StationToGateway) -> bool:
-        return reply.term is not None and reply.term >= max(self._terms.values(), default=0)
+    def _take(self, station: str, reply: StationToGateway) -> None:
+        client = self._client
+        if not reply.is_of(client.log):
+            if not reply.leads:
+                return
+            client.change_log(reply.log)
+            self._leave_clock()
+        client.hear(station, reply)
+        if reply.leads:
+            self._saved = reply.saved
+        if client.follower.take(reply):
+            client.repeated = []
+        if reply.clock is not None:
+            self._follow_clock(station, reply, reply.clock)
+        if self._zero_s is not None:
+            client.follower.due_by(self._next_round + LEAD_ROUNDS)
+        client.keep_revisions()
+        if (revisions := lent(client.follower.history, reply)) or reply.revisions or reply.kept:
+            self._report([], revisions)
 
-    def _forget_clock(self) -> None:
-        self._zero_s, self._void, self._told, self._finished = None, True, [], 0
-        self._reached.before = None
-        self._words.clear()
-        self._follower.forget_clock()
+    def _follow_clock(self, station: str, reply: StationToGateway, slot: int) -> None:
+        client = self._client
+        if self._zero_s is None:
+            if self._is_fresh(reply) and not client.awaits_revisions:
+                if missed := client.missed_revisions():
+                    client.follower.take(missed)
+                self._join(reply.clock_id, slot)
+        elif station == client.voice:
+            if reply.clock_id == client.clock_id:
+                self._zero_s = min(self._zero_s, steady_s() - slot / SLOTS_PER_SECOND)
+            elif self._is_fresh(reply):
+                self._leave_clock()
+                self._join(reply.clock_id, slot)
+
+    def _is_fresh(self, reply: StationToGateway) -> bool:
+        """A station that has yet to hear of the present clock may be about to take it."""
+        if reply.echo_ms is None:
+            return True
+        recent = steady_s() - reply.echo_ms / 1000 <= FRESH_S * stretch(self._cluster)
+        return recent and reply.echo_ms > self._joined_ms
+
+    def _join(self, clock_id: int, slot: int) -> None:
+        now_s = steady_s()
+        self._client.clock_id, self._joined_ms = clock_id, int(1000 * now_s)
+        self._zero_s, self._next_round = now_s - slot / SLOTS_PER_SECOND, -(-slot // self.site.round_slots)
+
+    def _leave_clock(self) -> None:
+        self._zero_s, self._void = None, True
+        self._client.leave_clock()
 
     def _forget(self, station: str) -> None:
-        self._terms.pop(station, None)
-        self._words.pop(station, None)
+        self._client.drop(station)
         self._news.set()

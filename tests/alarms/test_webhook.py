@@ -5,7 +5,6 @@ from contextlib import closing
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
 from harness.sites import edit_site, with_cells
 from harness.web.fake import Cluster, decide, served
 from harness.web.helpers import answered, eventually, get, http, small_site, with_sensor
@@ -187,19 +186,6 @@ def test_a_lone_station_shows_the_verdict_under_a_borrowed_revision_while_it_is_
         (shown,) = eventually(lambda: get(f"{cluster.urls[0]}/api/pending"))
         listed = [each["sensor"] for channel in shown["channels"].values() for each in channel["threshold"]]
         assert (shown["revision"], shown["status"], listed) == (1, "complete", [site.names[4]])
-        cluster.backends[0].from_backup = True
-        assert [each["status"] for each in get(f"{cluster.urls[0]}/api/pending")] == ["refused"]
-
-
-@known_issue("a backup cannot tell a revision that it missed from one that a restore will lose")
-def test_so_does_one_on_a_backup_if_that_revision_is_saved(tmp_path):
-    with served(site := small_site(tmp_path), tmp_path) as cluster:
-        cluster.backends[0].lent[b"seal"] = history_to_lend(cluster, tmp_path)
-        cluster.backends[0].from_backup = True
-        cluster.pending.append(withheld(site, 0, [4]))
-        cluster.saving = False
-        (shown,) = eventually(lambda: get(f"{cluster.urls[0]}/api/pending"))
-        assert shown["status"] == "complete"
 
 
 def test_pending_rounds_raise_alarms_under_numbers_that_were_withdrawn(tmp_path):

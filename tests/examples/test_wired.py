@@ -28,7 +28,7 @@ from oddspan.net.config import load_cluster
 from oddspan.net.port import GatewayToStation, StationToGateway
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.load import load_site
-from oddspan.station.pacing import gateway_desk
+from oddspan.station.desk import Desk
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "wired"
 LINES = (EXAMPLE / "lines.csv").read_bytes()
@@ -110,6 +110,56 @@ def test_lines_on_standard_input_become_saved_verdicts_also_after_the_gateway_re
     assert "oddspan.station.desk" in output and "oddspan.sim" not in output
 
 
+def judged_by_a_station_that_is_then_paused(processes, cluster):
+    """Its process and its verdicts, and the URL of the pair, under which the gateway has since restarted."""
+    ports = processes.enter_context(Ports())
+    address, http = (ports.prefer("127.0.0.1") for _ in range(2))
+    with cluster.open("a") as file:
+        file.write(f"[[stations]]\nname = 'c'\naddress = '{address}'\nhttp = '{http}'\n")
+    edit(cluster.with_name("site") / "site.toml", "round_seconds = 2", "round_seconds = 1")
+    url = start_stations(processes, cluster, pair := [])
+    third = processes.start("station", "--cluster", cluster, "--name", "c")
+    gateway = start_gateway(processes, cluster, LINES)
+    processes.rounds(f"http://{http}", at_least=2)
+
+    def restart_gateway(value, paused, resumed):
+        gateway.kill()
+        for station in paused:
+            station.send_signal(signal.SIGSTOP)
+        for station in resumed:
+            station.send_signal(signal.SIGCONT)
+        return start_gateway(processes, cluster, LINES.replace(b"402.6", value))
+
+    def ten_pending():
+        pending = processes.http.get(f"http://{http}/api/pending").raise_for_status().json()
+        own = [each for each in map(gist, pending) if each[2] == [300]]
+        return len(own) >= 10 and own
+
+    gateway = restart_gateway(b"300", paused=pair, resumed=[])
+    judged = until(ten_pending)
+    restart_gateway(b"200", paused=[third], resumed=pair)
+    return third, judged, url
+
+
+def gist(round):
+    return round["clock"], round["tick"], [each["value"] for each in round["channels"]["strain"]["top"]]
+
+
+def test_a_paused_station_s_verdicts_are_served_though_the_gateway_has_restarted_under_the_others(
+    processes, cluster
+):
+    third, judged, url = judged_by_a_station_that_is_then_paused(processes, cluster)
+
+    def served(*kinds):
+        pages = (processes.http.get(f"{url}/api/{kind}?limit=1000").raise_for_status() for kind in kinds)
+        return [gist(each) for page in pages for each in page.json()]
+
+    until(lambda: any(values == [200] for *_, values in served("pending", "rounds")))
+    third.send_signal(signal.SIGCONT)
+    until(lambda: judged[-1] in served("rounds", "late"))
+    assert [served("rounds", "late").count(each) for each in judged] == [1] * len(judged)
+
+
 def test_a_restarted_gateway_loses_no_reading_of_a_sensor_that_its_folder_lacks(processes, cluster):
     url, edited = start_stations(processes, cluster), cluster.with_name("edited")
     gateway = start_gateway(processes, cluster, LINES + b"H9,600\n")
@@ -175,7 +225,7 @@ def test_readings_that_were_taken_under_a_replaced_site_do_not_count(cluster):
     port._receive("a", StationToGateway(term=3, clock=0))
     round = asyncio.run(anext(port.rounds()))
     edit_site(site, site, sensors=with_cells("zero", H4=-200))
-    desk = gateway_desk(load_cluster(cluster), load_site(site, need_readings=False, live=True))
+    desk = Desk(load_cluster(cluster), load_site(site, need_readings=False, live=True))
     desk.lead(3, round)
 
     readings, ask, decisions = {"H1": 600, "H2": 600, "H3": 600, "H4": 400}, None, []

@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
 from harness.processes import assert_exact, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.gateway import Port
@@ -21,6 +20,7 @@ from oddspan.net.config import load_cluster
 from oddspan.net.port import GatewayToStation, Notice, StationToGateway
 from oddspan.net.revisions import Loan
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.results import Results
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from tests.launch.test_edits import grown, rounds_under
@@ -84,9 +84,9 @@ def test_it_raises_the_alarms_of_a_revision_that_it_has_missed(tmp_path, process
     assert [(each["kind"], each["settings"]["k"]) for each in until(raised)] == [("outlier", 3)] * 2
 
 
-@pytest.mark.parametrize(("on_a_backup", "shown"), [(False, ("complete", 1)), (True, ("refused", 0))])
-def test_after_a_restore_it_shows_those_verdicts_unless_it_is_on_a_backup(
-    tmp_path, processes, on_a_backup, shown
+@pytest.mark.parametrize("on_a_backup", [False, True])
+def test_a_lone_station_shows_its_verdicts_under_a_borrowed_revision_also_after_a_restore(
+    tmp_path, processes, on_a_backup
 ):
     site = random_site(tmp_path / "site", "star", 10, rounds=3000)
     edit_site(site.folder, tmp_path / "edited", toml={"k = 3": "k = 2"})
@@ -116,13 +116,13 @@ def test_after_a_restore_it_shows_those_verdicts_unless_it_is_on_a_backup(
     until(lambda: processes.status(url).get("pending"))
 
     def withheld():
-        drafts = Reader(Path(cluster["c"]["data"])).drafts(0, 3000)
-        numbers = {each.round for each in drafts if withholds(each.body)}
+        drafts = Reader(Path(cluster["c"]["data"])).drafts()
+        numbers = {each.name.tick for each in drafts if withholds(each.body)}
         rounds = processes.http.get(f"{url}/api/pending").raise_for_status().json()
         return [(each["status"], each["revision"]) for each in rounds if each["round"] in numbers][5:]
 
-    until(lambda: shown in withheld())
-    assert {revision for _, revision in withheld()} == {shown[1]}
+    until(lambda: ("complete", 1) in withheld())
+    assert {revision for _, revision in withheld()} == {1}
 
 
 def alone_on_an_old_disk(tmp_path, processes):
@@ -160,11 +160,8 @@ def test_on_an_old_disk_it_calls_no_saved_round_pending(tmp_path, processes):
     until(verdicts)
 
 
-@known_issue("nothing that is running knows which numbers are taken")
-def test_on_an_old_disk_it_calls_no_saved_round_pending_though_the_host_has_lost_its_clock(
-    tmp_path, processes
-):
-    """Without a checkpoint it goes back furthest, as a real gateway does at any restart."""
+def test_rounds_that_an_old_disk_and_a_restarted_host_judge_again_change_no_saved_round(tmp_path, processes):
+    """Without a checkpoint it goes back furthest."""
     cluster, served = alone_on_an_old_disk(tmp_path, processes)
     kill(cluster["host-0"])
     (tmp_path / "data" / "host-0" / "checkpoint").unlink(missing_ok=True)
@@ -173,7 +170,19 @@ def test_on_an_old_disk_it_calls_no_saved_round_pending_though_the_host_has_lost
     url = cluster["c"]["url"]
     until(lambda: processes.status(url).get("pending"))
     rounds = until(lambda: processes.http.get(f"{url}/api/pending").raise_for_status().json())
-    assert rounds[0]["round"] >= served
+    assert rounds[0]["round"] < served
+    saved = [each.digest for each in Results(cluster["a"]["data"]).rounds()]
+    for name in "ab":
+        processes.spawn(cluster[name]["argv"])
+    after = processes.rounds(url, at_least=len(saved) + 2)
+    assert [each["digest"] for each in after[: len(saved)]] == saved
+
+    def kept():
+        both = [*processes.rounds(url), *processes.http.get(f"{url}/api/late").raise_for_status().json()]
+        return [(each["tick"], each["channels"], each["unreached"]) for each in both]
+
+    judged = [(each["tick"], each["channels"], each["unreached"]) for each in rounds if each["covered"]]
+    until(lambda: all(each in kept() for each in judged))
 
 
 def test_a_wired_gateway_lends_a_revision_that_it_has_from_another_station(tmp_path, processes):

@@ -71,9 +71,9 @@ def test_a_new_log_begins_with_round_0_and_a_station_on_the_old_one_moves_no_clo
 @pytest.mark.parametrize(
     ("reply", "followed"),
     [
-        (StationToGateway(4, clock=0, log="new"), True),
-        (StationToGateway(4, clock=0, log="old", afresh=True), True),
-        (StationToGateway(1, clock=0, log="old", afresh=True), False),
+        (StationToGateway(4, leads=True, clock=0, log="new"), True),
+        (StationToGateway(4, leads=True, clock=0, log="old", clock_id=7), True),
+        (StationToGateway(1, clock=0, log="old", clock_id=7), False),
         (StationToGateway(1, clock=10**8, log="new"), False),
         (StationToGateway(1, clock=10**8, log="old"), False),
         (StationToGateway(None, clock=10**8, log="old"), False),
@@ -93,7 +93,7 @@ def test_a_gateway_forgets_its_clock_only_on_a_leader_s_word(tmp_path, processes
         async with Port(file) as port, asyncio.timeout(60):
             while not (a.is_up(name) and b.is_up(name)):
                 await reports.get()
-            a.send(name, StationToGateway(3, clock=500 * site.round_slots, log="old"))
+            a.send(name, StationToGateway(3, leads=True, clock=500 * site.round_slots, log="old"))
             rounds = port.rounds()
             first = number = await anext(rounds)
             b.send(name, reply)

@@ -10,11 +10,12 @@ import pytest
 from msgspec import structs
 
 from harness.log.disk import FakeDisk
+from harness.log.earlier import keep_apart
 from harness.log.stations import Machine, Stations
 from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.disks import Disks
-from oddspan.log.intake import draft_of
+from oddspan.log.draft import draft_of
 from oddspan.log.record import Tip, is_placeholder, placeholder
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, DisplacedStoreError, Reader, Store, Write, connect, initialise
@@ -395,9 +396,8 @@ def test_verify_checks_every_digest(tmp_path, row):
     with closing(Store(tmp_path / "a")) as store:
         tip, draft = store.open()[1].saved, draft_of(exact(9))
         entry = placeholder(tip.next_round(b""), b"digest")
-        store.write(
-            Write(IDENTITY, State(9, tip.after([entry])), [entry], [draft], late=[draft], disks=Disks())
-        )
+        store.write(Write(IDENTITY, State(9, tip.after([entry])), [entry], [draft], disks=Disks()))
+    keep_apart(tmp_path / "a", exact(9))
     assert verify(tmp_path / "a").faults == []
     table = {"pending": "pending", "late": "damaged"}.get(row, "meta")
     execute(

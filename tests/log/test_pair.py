@@ -14,7 +14,7 @@ from oddspan.errors import UserError
 from oddspan.log.decision import Decision, refused
 from oddspan.log.late import is_late
 from oddspan.log.messages import CHUNK_RECORDS, MESSAGE_BYTES, Chunk, Message
-from oddspan.log.node import NOBODY_DECIDED
+from oddspan.log.numbering import NOBODY_DECIDED
 from oddspan.log.record import MAX_NOTE_BYTES, Identity, Tip
 from oddspan.log.store import StoreError
 from oddspan.net.transport import SILENT_BEATS
@@ -159,10 +159,10 @@ def test_two_leaders_at_once_save_one_record_of_a_round():
 def test_a_leader_that_reaches_fewer_gateways_gives_way_once():
     stations, rounds = saving()
     for name, gateways in zip("abc", (0, 3, 3), strict=True):
-        stations.machines[name].replica_node.gateways = gateways
+        stations.machines[name].replica_node.set_gateways(gateways)
     stations.run(4, rounds)
     term = stations.status("b").term
-    stations.machines["a"].replica_node.gateways = 3
+    stations.machines["a"].replica_node.set_gateways(3)
     stations.run(8, rounds)
     assert (stations.leader(), stations.status("b").term) == ("b", term)
 
@@ -170,10 +170,10 @@ def test_a_leader_that_reaches_fewer_gateways_gives_way_once():
 def test_a_leader_that_is_cut_off_from_the_gateways_gives_way_within_five_seconds():
     stations, rounds = saving()
     for machine in stations.machines.values():
-        machine.replica_node.gateways = 3
+        machine.replica_node.set_gateways(3)
     stations.run(1, rounds)
     for name, gateways in zip("abc", (0, 3, 3), strict=True):
-        stations.machines[name].replica_node.gateways = gateways
+        stations.machines[name].replica_node.set_gateways(gateways)
     stations.run(5 - SILENT_BEATS, rounds)  # A cut connection counts for that many beats of a second.
     assert stations.leader() in ("b", "c")
 
@@ -184,17 +184,17 @@ def test_but_not_one_that_a_gateway_only_dials_again(dropped, later_s):
     term = stations.status("a").term
     for without, seconds in ("", 1), (dropped, 0.1), ("a", later_s), ("", 5):
         for name, machine in stations.machines.items():
-            machine.replica_node.gateways = int(name not in without)
+            machine.replica_node.set_gateways(int(name not in without))
         stations.run(seconds, rounds)
     assert (stations.leader(), stations.status("a").term) == ("a", term)
 
 
 def test_a_leader_that_is_unfit_gives_way_once_and_no_round_is_lost():
     stations, rounds = saving()
-    stations.machines["a"].replica_node.fit = False
+    stations.machines["a"].replica_node.set_fit(False)
     stations.run(4, rounds)
     term = stations.status("b").term
-    stations.machines["a"].replica_node.fit = True
+    stations.machines["a"].replica_node.set_fit(True)
     stations.run(8, rounds)
     assert (stations.leader(), stations.status("b").term) == ("b", term)
     assert set(statuses(stations)) == {"complete"}
@@ -205,8 +205,8 @@ def test_an_unfit_leader_stays_if_no_other_could_do_better(others):
     stations, rounds = saving()
     term = stations.status("a").term
     for name, machine in stations.machines.items():
-        machine.replica_node.fit = name != "a" and others != "unfit too"
-        machine.replica_node.gateways = int(name == "a" or others != "without gateways")
+        machine.replica_node.set_fit(name != "a" and others != "unfit too")
+        machine.replica_node.set_gateways(int(name == "a" or others != "without gateways"))
     stations.run(10, rounds)
     assert (stations.leader(), stations.status("a").term) == ("a", term)
 
@@ -337,7 +337,7 @@ def test_with_all_disks_full_one_station_goes_on_judging_and_its_rounds_are_save
     first = rounds.due
     stations.run(20, rounds)
     (conductor,) = (name for name in stations.names if stations.duty(name))
-    held = [draft.round for draft in stations.machines[conductor].replica_node.drafts(first, 100)]
+    held = [draft.round for draft in stations.machines[conductor].replica_node.pending(first, 100)]
     assert held == list(range(first, first + 20))
     stations.heal()
     assert settles(stations, rounds)
@@ -654,7 +654,7 @@ def test_damaged_messages_that_still_decode_crash_nothing():
             continue
         taken += 1
         replica_node.receive(rng.choice("ac"), message)
-        for _, reply in replica_node.step(1e7 + number):
+        for _, reply in replica_node.step(1e7 + number).sends:
             msgspec.msgpack.encode(reply)
     assert taken > 1000
     assert replica_node.reader.rounds(0, 4) == stations.rounds[:4]

@@ -14,10 +14,9 @@ import pytest
 
 from harness.log.disk import RealDisk
 from harness.log.stations import Stations
-from harness.log.workload import Rounds
+from harness.log.workload import Rounds, queued
 from oddspan.errors import UserError
 from oddspan.log import tools
-from oddspan.log.messages import Draft
 from oddspan.log.record import Identity, Tip, digest_of
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, DamagedRecordError, Reader, Store, StoreError, Write, initialise
@@ -144,14 +143,13 @@ def test_a_typical_round_takes_under_2_kb(tmp_path):
     assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 2000 * 2000
 
 
-def test_pending_rounds_go_once_saved_and_a_damaged_one_is_skipped(tmp_path):
+def test_pending_verdicts_go_once_settled_and_a_damaged_one_is_skipped(tmp_path):
     fill(tmp_path, 2)
-    drafts = [Draft(number, (2, 10), b"x") for number in range(6)]
+    drafts = [queued(number, b"x") for number in range(6)]
     with closing(Store(tmp_path)) as store:
-        store.write(Write(*store.open(), drafts=drafts))
+        store.write(Write(*store.open(), drafts=drafts, settled=[0, 1]))
         execute(tmp_path, "UPDATE pending SET value = x'00' WHERE number IN (3, 5)")
-        assert list(store.drafts(0, 9)) == [drafts[2], drafts[4]]
-        assert store.pending_end() == 5
+        assert store.drafts() == [drafts[2], drafts[4]]
 
 
 def test_a_log_is_made_only_once(tmp_path):

@@ -9,12 +9,11 @@ import pytest
 
 from harness.log.disk import RealDisk
 from harness.log.stations import Stations
-from harness.log.workload import exact
+from harness.log.workload import exact, queued
 from oddspan.log import tools, transfer
 from oddspan.log.decision import refused
-from oddspan.log.intake import draft_of
-from oddspan.log.messages import Draft
-from oddspan.log.node import NOBODY_DECIDED
+from oddspan.log.draft import draft_of
+from oddspan.log.numbering import NOBODY_DECIDED
 from oddspan.log.record import Tip
 from oddspan.log.store import FILE, Reader, Store, StoreError, Write
 from tests.log.test_store import IDENTITY, fill
@@ -132,7 +131,7 @@ def root_of(stopped, name):
 
 def test_a_file_that_is_set_aside_hands_over_the_pending_rounds_that_can_be_read(stopped, tmp_path):
     assert pending_kept(stopped, tmp_path / "index", root_of(stopped, "notes_by_id")) == PENDING
-    (first,) = Reader(shutil.copytree(stopped.closed / "a", tmp_path / "copy")).drafts(SAVED, 1)
+    first, *_ = Reader(shutil.copytree(stopped.closed / "a", tmp_path / "copy")).drafts()
     page = sector_of(stopped.closed / "a" / FILE, first) // 4
     assert 0 < pending_kept(stopped, tmp_path / "pending", 4 * page) < PENDING
 
@@ -150,17 +149,17 @@ def test_pending_rounds_outlast_a_spoilt_header(stopped, tmp_path):
 def test_the_pages_yield_pending_rounds_of_any_size_and_no_withdrawn_one(tmp_path, ending):
     rng = random.Random(0)
     sizes = [200] * 400 + [*range(16_290, 16_320), 40_000, 65_000]
-    drafts = [Draft(5 + number, (2, 9), rng.randbytes(size)) for number, size in enumerate(sizes)]
+    drafts = [queued(number, rng.randbytes(size)) for number, size in enumerate(sizes, 5)]
     fill(tmp_path / "closed", 5)
     with closing(Store(tmp_path / "closed")) as store:
         state = store.open()[1]
         store.write(Write(IDENTITY, state, drafts=drafts))
-        store.write(Write(IDENTITY, state, stale=range(5, 305)))
+        store.write(Write(IDENTITY, state, settled=range(5, 305)))
         shutil.copytree(tmp_path / "closed", tmp_path / "killed")
     spoil(tmp_path / ending / FILE, 0)
     origin, found = Store(tmp_path / ending).remains()
     assert origin == Tip.origin(IDENTITY).round_digest
-    assert sorted(found, key=lambda draft: draft.round) == drafts[300:]
+    assert found == drafts[300:]
 
 
 def test_the_pending_rounds_of_another_log_are_not_taken_from_its_pages(stopped, tmp_path):

@@ -13,12 +13,12 @@ from oddspan.net import kept
 from oddspan.net.port import Notice, StationToGateway
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.station.desk import Era
+from oddspan.station.peers import Era
 from tests.station.test_clocks import report
 from tests.station.test_reach import revised, wired
 
 ALONE = StationToGateway(2, clock=0, log="log", alone=True)
-LEADER = StationToGateway(3, clock=0, log="log")
+LEADER = StationToGateway(3, leads=True, clock=0, log="log")
 
 
 @pytest.fixture
@@ -37,13 +37,15 @@ def started(tmp_path, *replies):
     for reply in replies:
         port._receive("a", reply)
     port._report([])
-    port._kept._writer.shutdown()
+    port._client._kept._writer.shutdown()
     return reports[-1].revision, reports[-1].digest
 
 
 def telling(history, term=3, **more):
     notices = [Notice(each, 0) for each in history.revisions[1:]]
-    return StationToGateway(term, clock=0, revisions=notices, log="log", digest=history.digests[-1], **more)
+    return StationToGateway(
+        term, leads=term >= 3, clock=0, revisions=notices, log="log", digest=history.digests[-1], **more
+    )
 
 
 @pytest.mark.parametrize("known", [1, 2])
@@ -65,7 +67,7 @@ def test_but_not_for_a_leader_a_backup_or_another_log(tmp_path, history, reply):
 @pytest.mark.parametrize("running", [False, True])
 def test_nor_once_a_leader_has_shown_that_a_restore_lost_them(tmp_path, history, running):
     if running:
-        started(tmp_path, telling(history), StationToGateway(3, kept=2, log="log"))
+        started(tmp_path, telling(history), StationToGateway(3, leads=True, kept=2, log="log"))
     else:
         started(tmp_path, telling(history))
         started(tmp_path, telling(history.first(2)))
@@ -129,7 +131,7 @@ def test_a_failed_write_is_tried_again_and_logged_once(tmp_path, history, caplog
         if mended:
             (tmp_path / "data").unlink()
         port._receive("a", telling(history))
-        port._kept._writer.submit(int).result()
+        port._client._kept._writer.submit(int).result()
     assert (started(tmp_path, ALONE)[0], caplog.text.count("cannot write")) == (2, 1)
 
 
@@ -147,5 +149,5 @@ def test_a_gateway_that_is_started_afresh_plays_no_scripted_revision_early(tmp_p
     port._uplink = SimpleNamespace(send=lambda report: None)
     notices = [Notice(first, 45), Notice(second, 50)]
     port._receive("a", StationToGateway(3, clock=44 * port.site.round_slots, revisions=notices, log="log"))
-    port._receive("a", StationToGateway(3, clock=20 * port.site.round_slots, log="log", afresh=True))
-    assert [port._follower.in_force(number).revision for number in (21, 49, 50)] == [1, 1, 2]
+    port._receive("a", StationToGateway(3, clock=20 * port.site.round_slots, log="log", clock_id=7))
+    assert [port._client.follower.in_force(number).revision for number in (21, 49, 50)] == [1, 1, 2]

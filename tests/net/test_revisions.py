@@ -18,7 +18,7 @@ from oddspan.net.revisions import AHEAD_S, Dispatch, Follower
 from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
 from oddspan.station import desk_thread
-from oddspan.station.pacing import gateway_desk
+from oddspan.station.desk import Desk
 from oddspan.station.revisions import Revisions
 
 
@@ -56,7 +56,7 @@ def following(history):
 
 
 def test_a_peer_without_a_clock_starts_under_the_revision_of_the_last_saved_round(site):
-    desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
+    desk = Desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
     desk.lead(2, 0)
     desk.receive(0, GatewayToStation(40 * site.round_slots), 0)
     for judged in 0, 2:
@@ -90,13 +90,14 @@ def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s,
         status=Status("a", pair=("a", "b"), duty=Duty(3, 0)),
         reader=SimpleNamespace(note=lambda _: None),
         submit=None,
+        set_gateways=int,
     )
     known = SimpleNamespace(tend=lambda *_: log, behind=False)
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=busy_s)
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
     thread = desk_thread.DeskThread(cluster, site, pair)
     for now_s in range(6):
-        monkeypatch.setattr(desk_thread, "time", SimpleNamespace(monotonic=lambda now_s=now_s: now_s))
+        monkeypatch.setattr(desk_thread, "steady_s", lambda now_s=now_s: now_s)
         thread.handler.message(cluster.peer_names[0], report_of(peer, 100 * now_s))
         thread._step()(SimpleNamespace(send=lambda _, reply: replies.append(reply)))
     assert {reply.kept for reply in replies} == kept
@@ -110,14 +111,17 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
     monkeypatch.setattr("oddspan.station.revisions.read_revisions", unreadable)
     reader = SimpleNamespace(note=lambda _: None)
     node = SimpleNamespace(
-        status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)), reader=reader, submit=None
+        status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)),
+        reader=reader,
+        submit=None,
+        set_gateways=int,
     )
     known, replies = Revisions(node, site), []
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0)
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
     thread = desk_thread.DeskThread(cluster, site, pair)
     for now_s in range(6):
-        monkeypatch.setattr(desk_thread, "time", SimpleNamespace(monotonic=lambda now_s=now_s: now_s))
+        monkeypatch.setattr(desk_thread, "steady_s", lambda now_s=now_s: now_s)
         thread.handler.message(cluster.peer_names[0], report_of(history_of(site, 1), 100 * now_s))
         thread._step()(SimpleNamespace(send=lambda _, reply: replies.append(reply)))
     assert {reply.kept for reply in replies} == {None}
@@ -152,7 +156,7 @@ def test_no_message_grows_with_the_history(site, monkeypatch):
 
 @pytest.mark.parametrize(("zero", "judged"), [(1, [1]), (7, [])])
 def test_an_answer_that_came_early_is_judged_only_under_its_own_revision(site, zero, judged):
-    desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
+    desk = Desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
     desk.lead(3, 0)
     peer = history_of(site, 1)
     answer = Answer(0, 0, 9, [], [], [], [], [], 0, 0, last=True, revision=1)
@@ -163,7 +167,7 @@ def test_an_answer_that_came_early_is_judged_only_under_its_own_revision(site, z
 
 
 def test_a_peer_is_not_dropped_for_a_gateway_of_a_lost_revision(site):
-    desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
+    desk = Desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), site)
     desk.follow(history_of(site, 7), 0)
     desk.receive(0, report_of(history_of(site, 1), dark=[1]), 0)
     assert desk.drain(0)[0][0][1].revisions

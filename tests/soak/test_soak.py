@@ -72,6 +72,8 @@ def test_a_seed_repeats_its_run():
             CLUSTER_ONLY | {"sensors": 40, "hosts": 3},
             "await each other|never had",
         ),
+        (planted.hosts_draw_clocks, CLUSTER_ONLY, "tick is not its round's number"),
+        (planted.hosts_lag_behind_the_log, CLUSTER_ONLY, "left behind the log's end"),
         (planted.skipped_sync, CLUSTER_ONLY, "have not synced"),
         (
             planted.vote_before_catching_up,

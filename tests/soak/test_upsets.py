@@ -52,7 +52,7 @@ def test_a_cut_off_host_is_not_heard_while_it_reads_by_other_settings():
     write, steps = Plan.write, Plan.steps
 
     def marking(plan, folder, settings):
-        write(plan, folder, settings.replace("[channels.", "[readings]\nmissing = [7]\n[channels.", 1))
+        write(plan, folder, settings.replace("missing = []", "missing = [7]"))
 
     def blanked(plan, values):
         return steps(plan, values + [float("nan") if plan.kinds and each == 7 else 0 for each in values])

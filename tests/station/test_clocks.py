@@ -1,25 +1,22 @@
-"""Which peers' clocks a desk believes."""
+"""Which clock a desk goes by, and the names that it gives."""
 
 from types import SimpleNamespace
 
 import pytest
 
-from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
-from oddspan.log.election import Duty
-from oddspan.log.status import Status
 from oddspan.mesh.wire import Ask
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.hostlink import HostToStation, StationToHost
-from oddspan.net.port import GatewayToStation, Reached
+from oddspan.net.names import FIRST_CLOCK, RoundName
+from oddspan.net.port import GatewayToStation
 from oddspan.sim.host.paced import PacedHost
-from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
-from oddspan.station import desk_thread
-from oddspan.station.desk import GATHER_S, Era
-from oddspan.station.pacing import gateway_desk
+from oddspan.station.clock import GATHER_S, REGATHER_S
+from oddspan.station.desk import Desk
+from oddspan.station.peers import Era
 from tests.station.test_desk import ROUND, answer, connect, desk_for, tell
 
 DAY_S = 86_400
@@ -32,9 +29,7 @@ def site(tmp_path):
 
 @pytest.fixture
 def wired(site):
-    desk = gateway_desk(
-        Cluster("", (Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")), gateways=2), site
-    )
+    desk = Desk(Cluster("", (Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")), gateways=2), site)
     desk.era = Era("log", 0, DAY_S)
     desk.lead(3, 0)
     return desk
@@ -46,34 +41,6 @@ def report(desk, gateway, now_s, slot, **fields):
     return dict(replies).get(gateway), decisions
 
 
-@pytest.mark.parametrize(
-    ("term", "lost", "reached", "first"),
-    [
-        (1, False, Reached("log", 0, 40), 40),
-        (1, False, Reached("log", 0, 2), 5),
-        (3, False, Reached("log", 0, 40), 5),
-        (1, True, Reached("log", 0, 40), 5),
-        (1, False, Reached("other", 0, 40), 5),
-        (1, False, Reached("log", 7, 40), 5),
-        (1, False, Reached("log", 0, 2**30), 5),
-    ],
-)
-def test_only_a_lone_station_of_the_same_log_goes_on_from_a_kept_round(wired, term, lost, reached, first):
-    wired.era = wired.era._replace(lost=lost)
-    wired.lead(term, 5)
-    report(wired, 1, 0, 0, running=False, reached=reached)
-    assert report(wired, 0, 0, 0, running=False)[0].clock == first * ROUND
-
-
-@pytest.mark.parametrize(("time_ms", "first"), [(9000, 40), (7000, 5)])
-def test_but_not_from_one_whose_numbers_the_log_has_given_anew_since(wired, time_ms, first):
-    wired.era = wired.era._replace(last=(4, 8000))
-    wired.lead(1, 5)
-    report(wired, 1, 0, 0, running=False, reached=Reached("log", 0, 40, time_ms))
-    assert report(wired, 0, 0, 0, running=False)[0].clock == first * ROUND
-
-
-@known_issue("each reconnection of the only peer begins the wait for the others again")
 def test_two_programs_on_one_row_make_rounds_while_the_other_row_is_empty(wired):
     decided = []
     for now_s in range(100):
@@ -82,33 +49,74 @@ def test_two_programs_on_one_row_make_rounds_while_the_other_row_is_empty(wired)
     assert decided
 
 
-@pytest.mark.parametrize(("restarting", "clock"), [([1], 5 * ROUND), ([0, 1], None)])
-def test_the_wait_for_an_absent_station_begins_again_only_if_every_gateway_has_left(wired, restarting, clock):
-    wired.follow_log(5, 5, True)
-    for now_s in range(int(GATHER_S) + 2):
-        for gateway in () if now_s % 10 else restarting:
+def start(desk, now_s):
+    report(desk, 1, now_s, 0, running=False)
+    return report(desk, 0, now_s, 0, running=False)[0]
+
+
+def test_gateways_start_at_the_expected_number_without_a_wait_for_an_absent_station(wired):
+    wired.follow_log(3, 5, True)
+    assert start(wired, 0).clock == 5 * ROUND
+
+
+def test_a_clock_that_has_stopped_is_never_resumed(wired):
+    ids = [FIRST_CLOCK]
+    for now_s in range(3):
+        ids.append(start(wired, now_s).clock_id)
+        for gateway in 0, 1:
+            report(wired, gateway, now_s, 0, clock_id=ids[-1])
+        for gateway in 0, 1:
             wired.peer_down(gateway)
-        report(wired, 1, now_s, 0, running=False)
-        reply, _ = report(wired, 0, now_s, 0, running=False)
-    assert reply.clock == clock
+    assert len(set(ids)) == 4
 
 
-@pytest.mark.parametrize(
-    "flapping", [[1], pytest.param([1, 2], marks=known_issue("each return after 30 s begins the wait again"))]
-)
-def test_gateways_that_return_by_turns_hold_up_no_sound_one(tmp_path, flapping):
+def test_a_gateway_that_restarts_joins_the_running_clock_as_it_stands_now(wired):
+    report(wired, 0, 0, 300, clock_id=7)
+    report(wired, 0, 90, 400, clock_id=7)  # It has waited through a pause of the station.
+    reply, _ = report(wired, 1, 90, 0, running=False)
+    assert (reply.clock_id, reply.clock) == (7, 3 * ROUND + 300)
+
+
+def test_a_verdict_has_what_its_gateways_knew_and_not_what_the_station_knows_by_now(wired):
+    for gateway, name in enumerate([RoundName(5, 9), RoundName(6, 2)]):
+        report(wired, gateway, 0, 300, clock_id=7, told=[answer(gateway, 0)], after={0: (name,)})
+    wired.era = wired.era._replace(names=(RoundName(5, 20),))
+    reply, (decision,) = report(wired, 0, 30, ROUND, clock_id=7)
+    assert (decision.name, decision.after) == ((7, 0), ((5, 9), (6, 2)))
+    assert set(reply.names) == {(5, 20), (7, 0)}
+
+
+def test_the_last_answers_of_a_clock_are_judged_under_its_name(wired):
+    for gateway in 0, 1:
+        report(wired, gateway, 0, 300, clock_id=7, told=[answer(gateway, 0)])
+    wired.peer_down(1)
+    assert [each.name for each in report(wired, 0, 1, 9 * ROUND + 5, clock_id=8)[1]] == [(7, 0)]
+
+
+def test_a_station_whose_clock_has_lost_its_last_gateway_takes_the_commonest(tmp_path):
+    cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=4)
+    desk = Desk(cluster, random_site(tmp_path, "star", 12, gateways=4))
+    told = [report(desk, gateway, 0, 300, clock_id=each)[0] for gateway, each in enumerate([5, 6, 7, 7])]
+    assert {reply.clock_id for reply in told} == {5}
+    desk.peer_down(0)
+    assert report(desk, 1, 1, 400, clock_id=6)[0].clock_id == 7
+
+
+@pytest.mark.parametrize("flapping", [[1], [1, 2]])
+@pytest.mark.parametrize(("first", "wait_s"), [(5, REGATHER_S), (0, 2 * GATHER_S)])
+def test_gateways_that_return_by_turns_hold_up_no_sound_one(tmp_path, flapping, first, wait_s):
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=3)
-    desk = gateway_desk(cluster, random_site(tmp_path, "star", 9, gateways=3))
+    desk, told = Desk(cluster, random_site(tmp_path, "star", 9, gateways=3)), []
     desk.lead(3, 0)
-    desk.follow_log(5, 5, True)
-    for now_s in range(600):
+    desk.follow_log(first, first, True)
+    for now_s in range(int(wait_s) + 2):
         for gateway in flapping:
             if (now_s + 25 * gateway) % 50 < 10:
                 report(desk, gateway, now_s, 0, running=False)
             else:
                 desk.peer_down(gateway)
-        reply, _ = report(desk, 0, now_s, 0, running=False)
-    assert reply.clock == 5 * ROUND
+        told.append(report(desk, 0, now_s, 0, running=False)[0].clock)
+    assert first * ROUND in told
 
 
 @pytest.mark.parametrize("connected", [True, False])
@@ -139,27 +147,42 @@ def test_a_leap_that_the_log_s_age_allows_counts_only_on_a_new_connection(site):
     connect(desk, 0)
     with pytest.raises(DecodeError, match="leaps"):
         tell(desk, 0, 1, 4000 * ROUND)
-    desk.peer_down(0)
+    for host in 0, 1:
+        desk.peer_down(host)
+    tell(desk, 1, 2, 4000 * ROUND)
     assert len(tell(desk, 0, 2, 4000 * ROUND)[1]) == 4000
 
 
-def test_a_gateway_that_returns_ahead_of_the_running_ones_is_started_afresh(wired):
-    report(wired, 0, 0, 10)
-    reply, decisions = report(wired, 1, 1, 20 * ROUND, told=[answer(1, 20)])
-    assert (reply.afresh, reply.clock, decisions) == (True, 10, [])
-    assert not report(wired, 1, 2, 210)[0].afresh
+def test_a_gateway_that_returns_on_another_clock_is_told_that_of_the_running_ones(wired):
+    report(wired, 0, 0, 10, clock_id=7)
+    reply, decisions = report(wired, 1, 1, 20 * ROUND, clock_id=8, told=[answer(1, 20)])
+    assert (reply.clock_id, reply.clock, decisions) == (7, 110, [])
+
+
+def test_a_host_that_returns_ahead_of_the_running_ones_waits_for_them(site):
+    desk = desk_for(site, 2)
+    connect(desk, 0)
+    desk.peer_down(0)
+    replies, decisions = tell(desk, 0, 1, 9 * ROUND + 400, told=[answer(0, 9)])
+    assert (replies[0].hold, replies[0].clock, decisions) == (True, 0, [])
+    tell(desk, 1, 2, 8 * ROUND + 300)
+    assert tell(desk, 0, 2, 9 * ROUND + 400)[0][0].hold
+    replies, _ = tell(desk, 1, 3, 9 * ROUND + 300, told=[answer(1, 9)])
+    assert not replies[0].hold
+    assert [word.round for host in (0, 1) for _, _, word in replies[host].words] == [9, 9]
 
 
 @pytest.mark.parametrize(("rounds", "believed"), [(2000, True), (4500, False)])
 def test_a_lone_gateway_is_believed_as_far_as_the_log_is_old(wired, rounds, believed):
-    assert report(wired, 0, 0, rounds * ROUND)[0].afresh != believed
-    assert len(wired.drain(10)[1]) == rounds * believed
+    report(wired, 0, 0, rounds * ROUND, clock_id=7)
+    reply, _ = report(wired, 0, 60, (rounds + 2) * ROUND, clock_id=7)
+    assert (reply.clock_id == 7, reply.clock) == (believed, (rounds + 2) * ROUND * believed)
 
 
 def test_the_clock_of_another_log_counts_for_nothing(wired):
     reply, _ = report(wired, 0, 0, 20 * ROUND, log="other")
     assert (reply.log, reply.clock, wired.gateways_up, wired.drain(10)[1]) == ("log", None, 0, [])
-    assert (reply.is_of("other"), reply.leads(2)) == (False, True)
+    assert (reply.is_of("other"), reply.leads) == (False, True)
 
 
 def test_real_gateways_go_on_beyond_the_rounds_that_a_site_may_have(wired):
@@ -180,20 +203,21 @@ def test_a_station_whose_gateways_were_started_afresh_by_a_leader_forgets_its_cl
         report(wired, 1, 30 * number, number * ROUND + 300, told=[answer(1, number)])
     wired.lead(None, 0)
     for gateway in 0, 1:
-        reply, _ = report(wired, gateway, 760, 9 * ROUND + 100)
-    assert reply.clock == 9 * ROUND + 100
+        reply, _ = report(wired, gateway, 760, 9 * ROUND, clock_id=7)
+    assert (reply.clock_id, reply.clock) == (7, 9 * ROUND)
     wired.lead(4, 9)
-    assert report(wired, 0, 761, 9 * ROUND + 200)[1] == []
-    decisions = [each for n in range(10, 27) for each in report(wired, 0, 30 * n + 490, n * ROUND)[1]]
-    assert [each.round for each in decisions] == list(range(9, 26))
+    assert report(wired, 0, 761, 9 * ROUND + 100, clock_id=7)[1] == []
+    decided = (report(wired, 0, 30 * n + 490, n * ROUND, clock_id=7)[1] for n in range(10, 27))
+    decisions = [each for batch in decided for each in batch]
+    assert [each.name for each in decisions] == [(7, tick) for tick in range(9, 26)]
     assert {each.reason for each in decisions} == {"no gateway's answer reached a station in time"}
 
 
 def mixes(desk, now_s, number):
     """Whether it takes gateway 0's old Answer for one to this round, which gateway 1 now answers."""
     desk.lead(4, number)
-    report(desk, 1, now_s, number * ROUND + 1)
-    report(desk, 1, now_s + 4, number * ROUND + 400, told=[answer(1, number)])
+    report(desk, 1, now_s, number * ROUND + 1, clock_id=7)
+    report(desk, 1, now_s + 4, number * ROUND + 400, clock_id=7, told=[answer(1, number)])
     return {each.gateway for each in desk._conductor._kept() if each.round == number} != {1}
 
 
@@ -213,7 +237,7 @@ def test_a_gateway_on_another_clock_adds_no_answer_to_a_round_of_the_running_one
     wired.lead(None, 0)
     for old in range(5):
         report(wired, 0, 30 * old + 3, old * ROUND + 300, told=[answer(0, old)])
-    report(wired, 1, 124, 2 * ROUND + 300, told=[answer(1, 2)])
+    report(wired, 1, 124, 2 * ROUND + 300, clock_id=7, told=[answer(1, 2)])
     assert {each.gateway for each in wired._conductor._kept()} == {0}
 
 
@@ -227,52 +251,13 @@ def test_a_follower_tells_a_host_that_was_started_anew_neither_its_old_clock_nor
     assert (reply.clock, reply.pace) == (5 * ROUND, 5 * ROUND)
 
 
-@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
-def test_a_new_leader_does_not_skip_to_the_numbers_that_its_log_has_given_up(site, monkeypatch, order):
-    node = SimpleNamespace(
-        status=Status("a", rounds=40, duty=Duty(0, 40)),
-        reader=SimpleNamespace(note=lambda _: None),
-        submit=None,
-        decide=(decisions := []).append,
-    )
-    log = History.begin(site)
-    known = SimpleNamespace(tend=lambda *_: log, behind=False)
-    pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0, wake=lambda: None)
-    cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2)
-    thread, replies = desk_thread.DeskThread(cluster, site, pair), {}
-
-    def hear(gateway, now_s, slot):
-        monkeypatch.setattr(desk_thread, "time", SimpleNamespace(monotonic=lambda: now_s))
-        thread.handler.message(cluster.peer_names[gateway], GatewayToStation(slot))
-        thread._step()(SimpleNamespace(send=replies.__setitem__))
-        return replies.pop(cluster.peer_names[gateway])
-
-    hear(0, 0, 41 * ROUND)
-    hear(0, 5, 41 * ROUND + 500)
-    assert [each.round for each in decisions] == [40]
-    node.status = Status("a", pair=("a", "b"), rounds=12, duty=Duty(4, 12), recounts=1, given_up=40)
-    for now_s in 6, 12:
-        heard = {g: hear(g, now_s, (41, 12)[g] * ROUND + 100 * now_s) for g in order}
-    assert (heard[0].afresh, heard[1].afresh, heard[1].clock) == (True, False, 12 * ROUND + 1200)
-    assert (len(decisions), node.heeded) == (1, 1)
-
-
-def test_a_clock_that_was_given_up_counts_again_once_the_log_has_gone_on_by_it(wired):
-    report(wired, 0, 0, 41 * ROUND)
-    wired.lead(None, 0)
-    wired.give_up(40)
-    assert report(wired, 0, 1, 41 * ROUND + 100)[0].afresh
-    wired.era = Era("log", 41, DAY_S)
-    assert not report(wired, 0, 2, 41 * ROUND + 200)[0].afresh
-
-
-def test_a_desk_that_is_on_the_log_s_clock_already_keeps_the_answers_of_the_present_round(wired):
-    report(wired, 0, 0, 2 * ROUND + 300, told=[answer(0, 2)])
-    wired.lead(None, 0)
-    report(wired, 0, 100, 2 * ROUND + 200, told=[new := answer(0, 2, 200)])
-    wired.era = Era("log", 2, DAY_S)
-    wired.give_up(2)
-    assert wired._conductor._kept() == [new]
+def test_no_tick_is_refused_that_a_real_gateway_s_clock_had_passed_before_the_station_heard_it(wired):
+    wired.lead(4, 12)
+    decisions = []
+    for now_s in 0, 30, 60:
+        for gateway in 0, 1:
+            decisions += report(wired, gateway, now_s, 41 * ROUND + 500 + 100 * now_s, clock_id=7)[1]
+    assert [each.name for each in decisions] == [(7, 42)]
 
 
 def test_a_running_host_takes_the_clock_only_from_the_station_that_it_obeys(site, tmp_path):
@@ -281,7 +266,7 @@ def test_a_running_host_takes_the_clock_only_from_the_station_that_it_obeys(site
     paces = []
     host._running, host._pace = True, SimpleNamespace(hear=paces.append)
     host._medium = SimpleNamespace(now=5 * ROUND)
-    host._hear_station("b", StationToHost(7, clock=5 * ROUND, pace=5 * ROUND))
+    host._hear_station("b", StationToHost(7, leads=True, clock=5 * ROUND, pace=5 * ROUND))
     host._hear_station("a", StationToHost(0, clock=22 * ROUND, pace=22 * ROUND))
     assert (host._clock(), paces) == (5 * ROUND, [5 * ROUND])
 
@@ -296,7 +281,7 @@ def test_a_station_that_is_alone_on_a_backup_starts_no_host(site, outdated):
 @pytest.mark.parametrize("returns", [False, True])
 def test_a_round_stays_open_a_while_for_the_last_gateway_if_that_owes_an_answer(tmp_path, returns):
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
-    desk = gateway_desk(cluster, random_site(tmp_path, "star", 8))
+    desk = Desk(cluster, random_site(tmp_path, "star", 8))
     desk.lead(3, 0)
     reply, _ = report(desk, 0, 3, 300, told=[answer(0, 0)])
     assert [type(word) for _, _, word in reply.words] == [Ask]

@@ -12,16 +12,16 @@ from oddspan.net.health import Gauge
 from oddspan.net.hostlink import HostToStation, Outage
 from oddspan.net.transport import HOSTS_PER_S
 from oddspan.sim.host.paced import next_turn_s
+from oddspan.station.clock import GATHER_S, REGATHER_S
 from oddspan.station.conductor import REFUSAL_CALL
-from oddspan.station.desk import GATHER_S, REGATHER_S
-from oddspan.station.pacing import gateway_desk
+from oddspan.station.desk import Desk
 
 ROUND = 3000
 
 
 def desk_for(site, hosts):
     stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
-    desk = gateway_desk(Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:3",)), speed=10), site)
+    desk = Desk(Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:3",)), speed=10), site)
     desk.lead(3, 0)
     return desk
 
@@ -277,24 +277,17 @@ def test_a_restarted_host_begins_after_the_rounds_that_another_station_has_broug
     assert tell(desk, 1, 40, 0, running=False)[0][0].clock == 44 * ROUND
 
 
-@pytest.mark.parametrize(("away_s", "wait_s"), [(5, 5), (3600, GATHER_S)])
 @pytest.mark.parametrize("returns", [False, True])
-def test_peers_that_forgot_the_clock_wait_a_while_for_a_station_that_may_know_it(
-    desk, away_s, wait_s, returns
-):
+def test_hosts_start_without_a_wait_for_an_absent_station_and_are_moved_up_if_it_returns(desk, returns):
     connect(desk, 3 * ROUND + 5)
     desk.peer_down(0)
     desk.peer_down(1)
     desk.follow_log(3, 3, unsure=True)
-    tell(desk, 0, away_s, 0, running=False)
-    tell(desk, 1, away_s, 0, running=False)
-    assert tell(desk, 0, away_s + wait_s - 0.1, 0, running=False)[0][0].clock is None
+    tell(desk, 0, 3600, 0, running=False)
+    assert tell(desk, 1, 3600, 0, running=False)[0][0].clock == 4 * ROUND
     if returns:
         desk.follow_log(3, 9, unsure=False)
-    assert (
-        tell(desk, 0, away_s + wait_s - 0.1 * returns, 0, running=False)[0][0].clock
-        == (4 + 5 * returns) * ROUND
-    )
+    assert tell(desk, 0, 3601, 0, running=False)[0][0].clock == (4 + 5 * returns) * ROUND
 
 
 def test_a_host_that_is_gone_no_longer_counts_as_reporting(desk):
@@ -302,7 +295,7 @@ def test_a_host_that_is_gone_no_longer_counts_as_reporting(desk):
     for host in 0, 1:
         tell(desk, host, 0, 0, health=Gauge(host, sensors, sensors).report(0, 1, 10, charge_uc, charge_uc))
     desk.peer_down(0)
-    assert list(desk.health) == [1]
+    assert list(desk.peers.health) == [1]
 
 
 def test_hosts_report_at_the_last_call_of_a_round_that_still_waits(cut):

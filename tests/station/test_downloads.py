@@ -14,7 +14,7 @@ from oddspan.net.hostlink import HostToStation
 from oddspan.sim.host.download import Download
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History
-from oddspan.station.pacing import gateway_desk
+from oddspan.station.desk import Desk
 
 STATIONS = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
 CLUSTER = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10)
@@ -73,7 +73,7 @@ def test_hosts_on_downloads_without_dates_are_compared_by_their_readings(tmp_pat
 
 
 def test_a_station_dates_rounds_by_the_placing_and_not_by_a_file_of_its_own(rig, tmp_path):
-    desk = gateway_desk(CLUSTER, own := dated(tmp_path / "own", 2, 9))
+    desk = Desk(CLUSTER, own := dated(tmp_path / "own", 2, 9))
     desk.lead(1, 0)
     desk.receive(0, HostToStation(5 * own.round_slots, download=Playing(rig.download.placing)), 0)
     assert f"{own.time_of(4):%d %H}" == "01 04" and desk.standstill == "the readings have ended"
@@ -84,7 +84,7 @@ def test_a_host_gets_no_clock_until_it_has_the_revisions_and_the_placing(rig, tm
     edited = edit_site(site.folder, tmp_path / "edited", toml={"top = 3": "top = 2"})
     history = History.begin(site)
     history = history.then(history.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
-    desk, playing = gateway_desk(CLUSTER, site), Playing(rig.download.placing)
+    desk, playing = Desk(CLUSTER, site), Playing(rig.download.placing)
     desk.follow(history, 1)
     desk.lead(1, 0)
     desk.receive(0, HostToStation(5, revision=1, digest=history.digests[1], download=playing), 0)
@@ -102,7 +102,7 @@ def test_a_host_gets_no_clock_until_it_has_the_revisions_and_the_placing(rig, tm
 
 @pytest.mark.parametrize(("term", "clock"), [(None, None), (1, 5)])
 def test_a_station_that_lacks_a_host_s_revision_starts_it_only_if_it_conducts(tmp_path, term, clock):
-    desk = gateway_desk(CLUSTER, dated(tmp_path, 1))
+    desk = Desk(CLUSTER, dated(tmp_path, 1))
     desk.lead(term, 0)
     desk.receive(0, HostToStation(5), 0)
     desk.receive(1, HostToStation(0, running=False, revision=1, digest=b"later"), 0)

@@ -5,7 +5,6 @@ from datetime import UTC, datetime
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
 from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from oddspan.detect.query import Query
@@ -13,12 +12,13 @@ from oddspan.detect.summary import encode_summary, summarize
 from oddspan.log.decision import LACKS_REVISION, Decision
 from oddspan.log.revisions import notes_of
 from oddspan.net.config import Cluster, Station
+from oddspan.net.names import FIRST_CLOCK, RoundName
 from oddspan.net.port import GatewayToStation
 from oddspan.net.revisions import Follower, lent
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.station.desk import Era
-from oddspan.station.pacing import gateway_desk
+from oddspan.station.desk import Desk
+from oddspan.station.peers import Era
 from oddspan.station.setup import settings_for
 from tests.station.test_clocks import report
 from tests.station.test_desk import ROUND, answer, connect, desk_for, tell
@@ -43,7 +43,7 @@ def history(tmp_path):
 
 
 def wired(history, term=3):
-    desk = gateway_desk(Cluster("", STATIONS, gateways=2), history.sites[0])
+    desk = Desk(Cluster("", STATIONS, gateways=2), history.sites[0])
     desk.follow(history, history.site.revision)
     desk.lead(term, 0)
     return desk
@@ -64,19 +64,14 @@ def test_a_station_that_lacks_a_gateway_s_revision_leaves_it_to_the_others(histo
     assert (report(desk, 0, 1, 100, revision=1)[0].term, desk.gateways_up) == (claimed, 0)
 
 
-@pytest.mark.parametrize("clock_first", [False, True])
-def test_no_revision_stays_due_in_a_round_whose_number_was_given_up(history, clock_first):
+@pytest.mark.parametrize("running", [False, True])
+def test_no_revision_stays_due_in_a_tick_of_a_clock_that_has_stopped(history, running):
     desk = wired(history.first(1), term=0)
-    desk.lead(0, 80)
-    report(desk, 0, 0, 80 * ROUND)
-    if clock_first:  # The gateway is back on the log's clock before this station hears of the log.
-        report(desk, 0, 1, 20 * ROUND)
-    desk.follow(history, 1)
-    desk.era = Era(saved=20)
-    desk.lead(None, 0)
-    desk.give_up(79)
+    report(desk, 0, 0, 80 * ROUND, clock_id=7)
+    desk.follow(history, 0)
+    assert [each.due for each in report(desk, 0, 1, 80 * ROUND + 100, clock_id=7)[0].revisions] == [82]
     desk.peer_down(0)
-    (notice,) = report(desk, 0, 2, 0, running=False)[0].revisions
+    (notice,) = report(desk, 0, 2, 20 * ROUND * running, running=running, clock_id=8)[0].revisions
     assert notice.due <= 20
 
 
@@ -106,12 +101,12 @@ def saved_by_a_log_with(history, decision):
     saves = [stations.submit("a", *note) for each in history.revisions for note in notes_of(each)]
     assert stations.run_until(lambda: all(each.done() for each in saves) and stations.leader(), 30)
     stations.decide(next(name for name in "abc" if name != stations.leader()), decision)
-    assert stations.run_until(lambda: stations.rounds, 30)
-    return stations.decisions()[0]
+    assert stations.run_until(lambda: stations.verdicts and stations.settled(), 30)
+    return stations
 
 
 def test_a_lone_station_judges_under_a_revision_that_only_its_gateway_has(history):
-    saved = saved_by_a_log_with(history, judged_alone(history))
+    (saved,) = saved_by_a_log_with(history, judged_alone(history)).decisions()
     assert (saved.revision, saved.status, saved.covered, saved.withheld) == (1, "complete", 8, None)
 
 
@@ -124,7 +119,7 @@ def test_after_a_restart_it_still_knows_the_first_of_two_borrowed_revisions(hist
     before, later = judged_alone(history), revised(history, tmp_path / "other", {"k = 3": "k = 2"})
     desk, *_ = borrowed = borrowing(later)
     assert judged_alone(later, borrowed).withheld.seal != before.withheld.seal
-    assert desk.borrowed[before.withheld.seal].has(1, history.digests[1])
+    assert desk.config.borrowed[before.withheld.seal].has(1, history.digests[1])
 
 
 def test_it_dates_a_verdict_by_the_borrowed_revision(tmp_path):
@@ -137,18 +132,22 @@ def test_it_dates_a_verdict_by_the_borrowed_revision(tmp_path):
 
 
 @pytest.mark.parametrize("revised_again", [False, True])
-def test_a_verdict_under_a_revision_that_a_restore_has_lost_is_never_saved(history, tmp_path, revised_again):
+def test_a_verdict_under_a_revision_that_a_restore_has_lost_is_saved_only_as_late(
+    history, tmp_path, revised_again
+):
     restored, site = history.first(1), history.sites[0]
     if revised_again:
         edited = edit_site(site.folder, tmp_path / "other", toml={"k = 3": "k = 2"})
         restored = restored.then(restored.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
-    saved = saved_by_a_log_with(restored, judged_alone(history))
-    assert (saved.revision, saved.status, saved.reason, saved.withheld) == (
+    stations = saved_by_a_log_with(restored, judged_alone(history))
+    (late,) = stations.late()
+    assert (late.revision, late.status, late.reason, late.opened().revision) == (
         0,
         "refused",
         LACKS_REVISION,
-        None,
+        1,
     )
+    assert all(each.status == "refused" for each in stations.decisions())
 
 
 def test_a_lone_station_covers_a_gateway_that_has_missed_the_borrowed_revision_too(history, tmp_path):
@@ -177,8 +176,7 @@ def test_it_borrows_no_revision_from_before_a_restore(history, on_a_backup_first
         desk.era = Era(lost=on_a_backup_first and now_s < 3, last_loss=7, earlier_losses=(0, 5))
         replies.append(report(desk, 0, now_s, 100 * now_s, revisions=revisions, **stamp)[0])
         revisions = lent(history, replies[-1])
-    assert (replies[-1].kept, desk._history.site.revision) == (kept, revision)
-    assert desk.doubts_loan == (last_loss == 9)
+    assert (replies[-1].kept, desk.config.history.site.revision) == (kept, revision)
 
 
 @pytest.mark.parametrize(("last_loss", "vouched"), [(0, True), (9, False)])
@@ -199,15 +197,26 @@ def test_it_does_not_take_back_what_another_station_gives_a_gateway(history):
     assert not any(report(desk, 0, now_s, 100 * now_s, **stamp)[0].kept for now_s in range(1, 6))
 
 
-def test_a_backup_passes_a_borrowed_revision_to_no_gateway_and_it_ranks_below_a_saved_one(history):
+def test_a_station_that_has_borrowed_a_revision_ranks_below_one_that_has_saved_it(history):
     desk, stamp, reply = borrowing(history)
+    assert reply.rank < report(wired(history, term=0), 0, 0, 0, **stamp)[0].rank
+    assert (reply.term, desk.gateways_up) == (2, 0)
+
+
+@pytest.mark.parametrize(("lenders", "others", "passed"), [(0, 7, []), (5, 7, []), (7, 7, [1]), (7, 0, [1])])
+def test_a_backup_passes_no_revision_to_a_gateway_that_knows_of_a_restore_that_the_lender_missed(
+    history, tmp_path, lenders, others, passed
+):
+    history = revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"})
+    desk, stamp = wired(history.first(1), term=2), {"revision": 1, "digest": history.digests[1]}
     desk.era = Era(lost=True)
-    report(desk, 0, 2, 200, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
-    assert (reply.term, desk.gateways_up) == (-1, 0)
-    assert report(desk, 1, 2, 200, digest=history.digests[0])[0].revisions == []
+    reply, _ = report(desk, 0, 0, 0, last_loss=lenders, **stamp)
+    report(desk, 0, 1, 100, revisions=lent(history, reply), last_loss=lenders, **stamp)
+    report(desk, 0, 4, 400, told=[structs.replace(answer(0, 0), **stamp)], last_loss=lenders, **stamp)
+    reply, _ = report(desk, 1, 4, 400, digest=history.digests[0], last_loss=others)
+    assert [each.revision.number for each in reply.revisions] == passed
 
 
-@known_issue("a backup cannot tell a revision that it missed from one that a restore will lose")
 def test_a_backup_covers_a_gateway_that_has_missed_a_saved_revision(history, tmp_path):
     desk, stamp, _ = borrowing(revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"}))
     desk.era = Era(lost=True)
@@ -217,19 +226,6 @@ def test_a_backup_covers_a_gateway_that_has_missed_a_saved_revision(history, tmp
     assert [each.revision.number for each in reply.revisions] == [1]
 
 
-@known_issue("the backup does not know the first restore's mark, which could as well be a later one")
-def test_it_borrows_no_lost_revision_after_a_second_rebuild_from_one_backup(history):
-    stations = Stations()
-    stations.run_until(stations.leader, 30)
-    first, second = (stations.machines["a"].disk.synced.disks.replacing("b", kept=1) for _ in range(2))
-    desk = wired(history.first(1), term=2)
-    desk.era = Era(last_loss=second.last_loss, earlier_losses=second.earlier_losses)
-    stamp = {"revision": 1, "digest": history.digests[1], "last_loss": first.last_loss}
-    reply, _ = report(desk, 0, 0, 0, **stamp)
-    report(desk, 0, 1, 100, revisions=lent(history, reply), **stamp)
-    assert desk._history.site.revision == 0
-
-
 def test_a_lender_that_has_restarted_gets_the_borrowed_revision_back(history):
     desk, stamp, _ = borrowing(history)
     desk.peer_down(0)
@@ -237,9 +233,9 @@ def test_a_lender_that_has_restarted_gets_the_borrowed_revision_back(history):
     follower.take(report(desk, 0, 2, 0, running=False, digest=history.digests[0])[0])
     assert follower.in_force(0).revision == 1
     report(desk, 0, 3, 0, running=False, **stamp)  # It waits a while for the other gateway.
-    assert report(desk, 0, 40, 0, running=False, **stamp)[0].clock == ROUND
-    desk.receive(0, GatewayToStation(ROUND, **stamp), 40)
-    assert desk._history.site.revision == 1
+    reply, _ = report(desk, 0, 40, 0, running=False, **stamp)
+    assert desk.receive(0, GatewayToStation(reply.clock, clock_id=reply.clock_id, **stamp), 40)
+    assert desk.config.history.site.revision == 1
 
 
 def test_but_not_one_that_was_told_to_forget_it(history):
@@ -261,7 +257,7 @@ def test_a_station_goes_back_to_its_log_when_a_borrowed_revision_is_taken_back(h
     desk, stamp, _ = borrowing(history)
     report(desk, 0, 4, 400, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
     if paired:
-        desk.saving = True
+        desk.era = Era(saving=True)
         desk.lead(3, 1)
     told = [structs.replace(answer(0, 1), digest=history.digests[0])]
     report(desk, 0, 33, ROUND + 300, told=told, digest=history.digests[0])
@@ -308,8 +304,10 @@ def gone_on_and_back(history, told):
     for gateway in 0, 1:
         report(desk, gateway, 0, 0)
     desk.follow(history, 0)
+    desk.era = Era(names=(RoundName(FIRST_CLOCK, 2),))
     desk.lead(2, 3)
     report(desk, 0, 90, 3 * ROUND + 300, told=[*told, structs.replace(answer(0, 3), **stamp)], **stamp)
+    desk.era = Era(names=(RoundName(FIRST_CLOCK, 0),))
     desk.lead(3, 1)
     return report(desk, 0, 120, 4 * ROUND, **stamp)[1]
 

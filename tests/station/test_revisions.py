@@ -80,6 +80,8 @@ def test_a_station_with_an_edited_folder_goes_by_the_log_and_says_so(site):
 
 def test_saved_rounds_never_go_back_to_an_earlier_revision(site):
     stations, _ = started(site)
+    notes = [stations.submit(stations.leader(), records.revision_id(number)) for number in (1, 2)]
+    assert stations.run_until(lambda: all(each.done() for each in notes), 30)
     for number, revision in enumerate([0, 2, 1, 2]):
         stations.decide(stations.leader(), replace(refused(number, "judged"), revision=revision))
     assert stations.run_until(lambda: len(stations.rounds) == 4, 30)

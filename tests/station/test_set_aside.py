@@ -44,4 +44,4 @@ def test_its_pending_rounds_are_stored_again_first_if_it_copies_the_same_log(
         )
         with pytest.raises(LogExchanged):
             thread._step()
-    assert [draft.round for draft in Reader(folder).drafts(0, 9)] == kept
+    assert [draft.name.tick for draft in Reader(folder).drafts()] == kept

@@ -50,5 +50,6 @@ def test_damage_and_threads_that_hang_are_stalls(disk_s, desk_s, damage, stalls,
         SimpleNamespace(replica_node=replica_node, busy_s=disk_s, revisions=revisions),
         SimpleNamespace(desk=SimpleNamespace(standstill=None), busy_s=desk_s),
     )
+    replica_node.set_fit = lambda fit: setattr(replica_node, "fit", fit)
     backend.set_fit(True)
     assert (list(backend.status().stalls), backend.status().saving, replica_node.fit) == (stalls, saving, fit)

@@ -1,14 +1,14 @@
-"""Real gateways, after a partition has given the same numbers to different moments."""
+"""Real gateways, after a partition or a power cut has put them on a second clock."""
 
-import shutil
 from dataclasses import replace
 from itertools import pairwise
 
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
 from harness.log.wired import wired
+from oddspan.log.patience import LEAST_WAIT_S
+from oddspan.station.clock import State
 
 ROUND_S = 2
 EVERY = set("abc")
@@ -23,11 +23,13 @@ def cut_off(cluster):
 
 
 def renumber(cluster, row):
-    """This gateway restarts beside the pair, who save a few rounds under the numbers of c's."""
+    """This gateway restarts beside the pair, who give up on c and save their own rounds."""
     cut_off(cluster)
     cluster.reach[row], goal = {"a", "b"}, len(cluster.stations.rounds) + 4
     cluster.start(row)
-    assert cluster.stations.run_until(lambda: len(cluster.stations.rounds) >= goal, 60, cluster)
+    assert cluster.stations.run_until(
+        lambda: len(cluster.stations.rounds) >= goal, LEAST_WAIT_S + 10, cluster
+    )
 
 
 def healed(cluster):
@@ -42,6 +44,10 @@ def healed(cluster):
 
     assert stations.run_until(gone_on, 30, cluster)
     return stations.decisions()
+
+
+def late(cluster):
+    return [*map(cluster.moments, cluster.stations.late())]
 
 
 def made_up(log):
@@ -61,7 +67,7 @@ def test_a_stand_in_starts_no_restarted_gateway_at_its_old_numbers(tmp_path, see
         assert all(each.status == "complete" for each in healed(cluster))
 
 
-def test_nor_does_it_move_a_gateway_there_during_a_failover(tmp_path):
+def test_a_stand_in_on_an_old_clock_makes_up_no_round_during_a_failover(tmp_path):
     with wired(tmp_path, 1, ROUND_S) as cluster:
         renumber(cluster, 0)
         cluster.reach[0] = EVERY
@@ -96,10 +102,8 @@ def test_what_a_stand_in_goes_on_to_judge_under_its_old_numbers_is_saved(tmp_pat
         assert len(judged) > 5 and all(each in saved for each in judged)
 
 
-@pytest.mark.parametrize(
-    "rounds", [8, pytest.param(1, marks=known_issue("the log skips to no rounds that are so little later"))]
-)
-def test_so_is_what_it_judged_with_another_gateway_just_after_the_pair_s_last_round(tmp_path, rounds):
+@pytest.mark.parametrize("rounds", [8, 1])
+def test_what_a_stand_in_judged_with_another_gateway_after_the_pair_s_last_round_is_saved(tmp_path, rounds):
     with wired(tmp_path, 2, ROUND_S) as cluster:
         renumber(cluster, 0)
         cluster.reach[0], last_s = set(), cluster.moments(cluster.stations.decisions()[-1])[0]
@@ -108,12 +112,14 @@ def test_so_is_what_it_judged_with_another_gateway_just_after_the_pair_s_last_ro
             judged = (cluster.moments(each) for _, each in cluster.judged)
             return [each for each in judged if each.get(1, 0) > last_s]
 
-        assert cluster.stations.run_until(later, 2 * ROUND_S, cluster)
+        assert cluster.stations.run_until(later, 2 * ROUND_S, cluster) is not None
         cluster.reach[0] = {"c"}
         cluster.run(rounds * ROUND_S)
         judged = later()
         saved = [*map(cluster.moments, healed(cluster))]
-        assert [each for each in judged if each not in saved] == []
+        # The first was taken before any of c's gateways knew of the pair's rounds.
+        assert judged[0] in saved + late(cluster)
+        assert [each for each in judged[1:] if each not in saved] == []
 
 
 @pytest.mark.parametrize(
@@ -122,10 +128,10 @@ def test_so_is_what_it_judged_with_another_gateway_just_after_the_pair_s_last_ro
         (1, None),
         (2, None),
         (1, "c"),
-        pytest.param(1, 0, marks=known_issue("nothing that it reaches knows of the pair's rounds")),
+        (1, 0),
     ],
 )
-def test_it_skips_no_number_for_that(tmp_path, gateways, restarted):
+def test_the_log_skips_no_number_for_a_stand_in_on_an_old_clock(tmp_path, gateways, restarted):
     with wired(tmp_path, gateways, ROUND_S) as cluster:
         renumber(cluster, 0)
         cluster.reach[0] = {"c"}
@@ -175,8 +181,8 @@ def test_after_a_power_cut_a_station_that_was_down_gives_no_number_again(tmp_pat
         assert [*map(cluster.moments, healed(cluster))][: len(judged)] == judged
 
 
-def lost_once_it_has_judged(cluster, rounds):
-    """The moments of all verdicts that are not saved after so many more, and a heal."""
+def unnumbered_once_it_has_judged(cluster, rounds):
+    """The moments of all verdicts that are not saved as rounds after so many more, and a heal."""
     goal = len(cluster.judged) + rounds
     if not cluster.stations.run_until(lambda: len(cluster.judged) >= goal, 70, cluster):
         pytest.fail("nobody judges")
@@ -196,19 +202,17 @@ def power_cut(cluster, down="bc"):
 
 
 @pytest.mark.parametrize("down", ["c", "bc"])
-def test_nor_is_a_number_given_again_if_the_gateway_s_clock_is_slow(tmp_path, down):
+def test_a_gateway_s_slow_wall_clock_makes_no_verdict_late_after_a_power_cut(tmp_path, down):
     with wired(tmp_path, 1, ROUND_S) as cluster:
         cluster.errors_s[0] = -3600
         power_cut(cluster, down)
         cluster.start(0)
         cluster.stations.start("c")
-        assert lost_once_it_has_judged(cluster, 4) == []
+        assert unnumbered_once_it_has_judged(cluster, 4) == []
 
 
-@pytest.mark.parametrize(
-    "error_s", [0, pytest.param(-3600, marks=known_issue("its kept round is dated before the log's end"))]
-)
-def test_nor_if_the_station_that_used_it_had_missed_rounds(tmp_path, error_s):
+@pytest.mark.parametrize("error_s", [0, -3600])
+def test_two_stations_that_judge_alone_by_turns_make_no_verdict_late(tmp_path, error_s):
     with wired(tmp_path, 1, ROUND_S) as cluster:
         cluster.errors_s[0] = error_s
         power_cut(cluster, "c")
@@ -222,44 +226,41 @@ def test_nor_if_the_station_that_used_it_had_missed_rounds(tmp_path, error_s):
         cluster.run(1)
         cluster.start(0)
         cluster.stations.start("a")
-        assert lost_once_it_has_judged(cluster, 4) == []
+        assert unnumbered_once_it_has_judged(cluster, 4) == []
 
 
-@known_issue("nothing that it goes by tells the station which numbers are taken")
 @pytest.mark.parametrize("fault", ["backup", "folder"])
-def test_nor_on_a_backup_or_if_the_gateway_has_lost_its_folder(tmp_path, fault):
+def test_a_lone_station_loses_no_verdict_on_a_backup_or_if_the_gateway_has_lost_its_folder(tmp_path, fault):
     with wired(tmp_path, 1, ROUND_S) as cluster:
         power_cut(cluster)
         if fault == "backup":
             image = cluster.stations.machines["c"].disk.synced
             cluster.stations.restore("c", replace(image, state=structs.replace(image.state, lost=True)))
         else:
-            shutil.rmtree(cluster.cluster.data)
+            cluster.lose_folder(0)
         cluster.start(0)
         cluster.stations.start("c")
-        assert lost_once_it_has_judged(cluster, 4) == []
+        unnumbered = unnumbered_once_it_has_judged(cluster, 4)
+        assert unnumbered == (late(cluster)[:4] if fault == "folder" else [])
 
 
-@known_issue("a pair goes on from its log, whatever the gateway has kept")
-def test_nor_by_a_pair_while_the_station_that_used_it_is_cut_off(tmp_path):
+def test_a_cut_off_station_s_verdicts_are_saved_as_late_if_the_pair_has_gone_on(tmp_path):
     with wired(tmp_path, 1, ROUND_S) as cluster:
         renumber(cluster, 0)
-        assert lost_once_it_has_judged(cluster, 1) == []
+        unnumbered = unnumbered_once_it_has_judged(cluster, 1)
+        assert unnumbered == late(cluster)
 
 
-@known_issue("verdicts that are dated among the missed rounds pass for older ones")
 def test_no_verdict_is_lost_if_the_clocks_were_set_back_among_the_missed_rounds(tmp_path):
     with wired(tmp_path, 1, ROUND_S) as cluster:
         power_cut(cluster)
         cluster.errors_s = dict.fromkeys([*EVERY, 0], -40)
         cluster.start(0)
         cluster.stations.start("c")
-        assert lost_once_it_has_judged(cluster, 8) == []
+        assert unnumbered_once_it_has_judged(cluster, 8) == []
 
 
-@pytest.mark.parametrize(
-    "ahead_s", [-3600, pytest.param(3600, marks=known_issue("its date makes the kept round look new"))]
-)
+@pytest.mark.parametrize("ahead_s", [-3600, 3600])
 def test_a_kept_round_whose_number_was_given_anew_makes_up_no_rounds(tmp_path, ahead_s):
     with wired(tmp_path, 2, ROUND_S) as cluster:
         stations, cluster.errors_s[1] = cluster.stations, ahead_s
@@ -269,7 +270,7 @@ def test_a_kept_round_whose_number_was_given_anew_makes_up_no_rounds(tmp_path, a
         cluster.reach, goal = dict.fromkeys(cluster.reach, EVERY), len(stations.rounds) + 4
         stations.kill("c")
         cluster.start(0)
-        stations.run_until(lambda: len(stations.rounds) >= goal, 60, cluster)
+        assert stations.run_until(lambda: len(stations.rounds) >= goal, LEAST_WAIT_S + 10, cluster)
         stations.start("c")
         power_cut(cluster)
         stations.start("a")
@@ -343,10 +344,13 @@ def test_a_pause_does_not_make_the_first_round_after_a_standstill_late(tmp_path)
         cluster.run(20)
         cluster.start(0)
         station, taken = cluster.stations.machines["a"], len(cluster.taken)
-        assert cluster.stations.run_until(lambda: cluster.desks["a"].desk._start, 60, cluster)
+        assert cluster.stations.run_until(
+            lambda: cluster.desks["a"].desk.clock.state is State.STARTING, 60, cluster
+        )
         station.paused = True
         cluster.run(7)
         station.paused = False
         cluster.run(10)
-        _, number, moment = cluster.taken[taken]
-        assert abs(healed(cluster)[number].time_ms / 1000 - cluster.stations.identity.start_s - moment) <= 2
+        _, name, moment = cluster.taken[taken]
+        (saved,) = (each for each in healed(cluster) if each.name == name)
+        assert abs(saved.time_ms / 1000 - cluster.stations.identity.start_s - moment) <= 2

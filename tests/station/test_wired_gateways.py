@@ -9,7 +9,7 @@ from oddspan.log.decision import members
 from oddspan.mesh.wire import Answer, Ask
 from oddspan.net.config import Cluster, Station
 from oddspan.net.port import GatewayToStation
-from oddspan.station.pacing import gateway_desk
+from oddspan.station.desk import Desk
 from tests.station.test_conductor import check, paced
 
 STEPS = np.arange(12.0)
@@ -31,7 +31,7 @@ def test_the_others_are_asked_in_time_though_one_is_always_nearly_a_round_late()
 
 def test_a_gateway_without_a_plan_is_asked_in_time_though_no_report_moves_the_clock(tmp_path):
     site = random_site(tmp_path, "star", 8, gateways=2, round_seconds=2)
-    desk = gateway_desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2), site)
+    desk = Desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2), site)
     desk.lead(3, 0)
     desk.receive(1, GatewayToStation(0), 0)
     desk.receive(0, GatewayToStation(5, told=[Answer(0, 0, 5, [], [], [], [], [], 0, 0)]), 0.05)

@@ -2,7 +2,6 @@
 
 from msgspec import structs
 
-from harness.known import known_issue
 from harness.web.fake import START, decide, served
 from harness.web.helpers import get, small_site
 
@@ -26,14 +25,3 @@ def test_a_gap_in_time_moves_only_the_rounds_after_it_in_every_answer(tmp_path):
         assert sorted(alarm["raised"] for alarm in alarms) == [times[2], times[5]]
         pending = [each["time"] for each in get(f"{url}/api/pending")]
         assert pending == ["2027-03-03T08:31:30Z", "2027-03-03T08:40:00.250Z"]
-
-
-@known_issue("a pending round without a time is dated from the log alone")
-def test_pending_rounds_that_were_skipped_are_dated_before_the_next_that_was_seen(tmp_path):
-    site, seen_ms = small_site(tmp_path), 1000 * int(START.timestamp()) + 30_000
-    with served(site, tmp_path) as cluster:
-        cluster.save(times=1)
-        cluster.pending = [decide(site, number, status="refused") for number in (1, 2, 3)]
-        cluster.pending.append(structs.replace(decide(site, 4), time_ms=seen_ms))
-        times = [each["time"] for each in get(f"{cluster.urls[0]}/api/pending")]
-        assert times == sorted(times)

@@ -76,9 +76,6 @@ class Backend(Protocol):
     def borrowed(self, seal: bytes) -> History | None:
         """The revisions of a pending round's withheld verdict, if a gateway has lent them since the start."""
 
-    def restored(self) -> bool:
-        """Whether a borrowed revision may be one that the log has lost."""
-
     def recounts(self) -> int:
         """How often pending rounds have been withdrawn, so that their numbers come again."""
 

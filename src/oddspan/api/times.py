@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 from functools import cached_property, lru_cache
 from typing import Final, Protocol
 
-from oddspan.log.calendar import Calendar, Sighting
+from oddspan.log.calendar import Calendar, Dated
 from oddspan.log.decision import time_of
 from oddspan.log.record import Entry
 from oddspan.site.model import Site
@@ -48,7 +48,7 @@ class Times:
 
     def expected(self, round: int, last: int) -> str:
         """As it was foreseen when `last` was the last saved round, which makes it the same for ever."""
-        before = Sighting.of(last, self._stored_ms(last)) if last >= 0 else None
+        before = Dated.of(last, self._stored_ms(last)) if last >= 0 else None
         return self.of_record(round, self._calendar.infer(round, before))
 
     def ms_of(self, entries: Iterable[Entry]) -> list[int]:

@@ -55,7 +55,7 @@ def replace_station(
     """Prepare a new folder for a lost station. Run it on the new machine, while all the others run."""
     import asyncio
 
-    from oddspan.log.survivors import Survivors
+    from oddspan.cli.survivors import Survivors
     from oddspan.log.tools import prepare_replacement, unproved
     from oddspan.net.config import load_cluster
     from oddspan.net.files import exclusive

@@ -116,10 +116,10 @@ class Decision(Struct, frozen=True):
     earlier: list[tuple[int, int]] = []
     """By rising sensor, what some of its new outliers read in the round before. Only 0.3.0 saved any."""
     withheld: Withheld | None = None
-    """Only in a refusal that is not saved yet."""
+    """Only in a refusal that is pending or late."""
     clock: int = FIRST_CLOCK
     tick_offset: int = 0
-    """How far its tick is ahead of its number. Only `numbered` sets it."""
+    """How far its tick is ahead of its number."""
     after: Names = ()
     """The names that its gateways knew before they took its readings."""
     placing: int = 0
@@ -137,12 +137,18 @@ class Decision(Struct, frozen=True):
 
     def numbered(self, number: int) -> "Decision":
         """The same verdict with the same name, as round `number` of the log."""
-        return structs.replace(self, round=number, tick_offset=self.tick - number)
+        version = self.version if number == self.tick else max(self.version, _FIRST_NAMED_VERSION)
+        return structs.replace(self, round=number, tick_offset=self.tick - number, version=version)
+
+    def like(self, other: "Decision") -> "Decision":
+        """For a refusal beside that saved round: on its clock, and under its revision and placing."""
+        inherited = "clock", "tick_offset", "revision", "placing", "bookmark"
+        return structs.replace(self, **{field: getattr(other, field) for field in inherited})
 
     def opened(self) -> "Decision":
         """The verdict that it withholds."""
         assert self.withheld
-        return Decision.decode(dated(self.withheld.body, self.time_ms))
+        return Decision.decode(dated(self.withheld.body, self.time_ms)).numbered(self.round)
 
     def encode(self) -> bytes:
         out = Writer()

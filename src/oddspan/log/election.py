@@ -13,6 +13,8 @@ import math
 from collections.abc import Callable
 from typing import Final, NamedTuple
 
+from msgspec import structs
+
 from oddspan.log.messages import BATCH_ROUNDS, Beat, Standing
 from oddspan.log.patience import Patience
 from oddspan.log.replica import Replica, Role
@@ -45,7 +47,7 @@ class Election:
         self._heard_s: dict[int, float] = {}
         self._ever_saved = 0
         self._yield_s = math.inf
-        self._now_s = self._led_s = self._alone_s = self._whole_s = self._level_s = now_s
+        self._now_s = self._led_s = self._alone_s = self._whole_s = now_s
         self._gateways_before = 0
         self._dark = False
         """It has lost its last gateway, and another station has had some ever since."""
@@ -55,11 +57,15 @@ class Election:
         """The last beat of each peer that is not silent."""
         self.gateways = 0
         self.fit = True
-        self.frontier = 0
+        self.frontier = self.placing = 0
         self.disputed = False
         """A peer has shown a log that does not go with this station's."""
 
     def hear(self, peer: int, beat: Beat, now_s: float) -> None:
+        saved, theirs = self._replica.state.saved.rounds, beat.report.state
+        # A backup that is ahead of a voter may hold other rounds, so it counts only once copied.
+        if theirs.lost and theirs.saved.rounds > saved and self._replica.role is not Role.RECOVERING:
+            beat = structs.replace(beat, frontier=saved, queued=0, offer=None, names=())
         self.beats[peer] = beat
         self._heard_s[peer] = now_s
         if not beat.report.state.lost:
@@ -88,8 +94,6 @@ class Election:
             self._led_s = now_s
         if not self.gateways or any(each.reach > 0 for each in self.present.values()):
             self._alone_s = now_s
-        if not self._overtaken:
-            self._level_s = now_s
         self._tell_patience()
 
     def _tell_patience(self) -> None:
@@ -153,19 +157,15 @@ class Election:
         return max(state.saved.rounds for state in states)
 
     @property
-    def _overtaken(self) -> bool:
-        """It has pending rounds, and has yet to copy saved ones that may have taken their numbers."""
-        return self._replica.state.saved.rounds < min(self.frontier, self.furthest_saved)
-
-    @property
     def reach(self) -> int:
         far_behind = self.furthest_saved > self._replica.state.saved.rounds + 2 * BATCH_ROUNDS
         return -1 if far_behind else self.gateways
 
     @property
     def horizon(self) -> int:
-        """The first round that neither this station nor one that is present has decided."""
-        return max(self.frontier, self._ever_saved, *(each.frontier for each in self.present.values()))
+        """The number that a new verdict is expected to get, after the queues of the stations present."""
+        theirs = (each.frontier for each in self.present.values() if each.placing >= self.placing)
+        return max(self.frontier, self._ever_saved, *theirs)
 
     @property
     def outdated(self) -> bool:
@@ -175,9 +175,6 @@ class Election:
     @property
     def duty(self) -> Duty | None:
         replica = self._replica
-        # It would move the gateways on to numbers that it may be about to give up.
-        if self._overtaken and self._now_s - self._level_s < SILENCE_S:
-            return None
         if replica.role >= Role.CANDIDATE:
             proposal = replica.state.proposal
             return Duty(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))

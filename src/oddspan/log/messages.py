@@ -1,14 +1,16 @@
 """What stations send each other. Any message may be lost, repeated or late."""
 
-from typing import Annotated, Final
+from collections.abc import Callable, Iterable, Iterator
+from typing import Annotated, Final, TypeVar
 
 from msgspec import Meta, Struct
 
 from oddspan.log.calendar import Sighting
 from oddspan.log.disks import Disks
-from oddspan.log.record import Chain, Count, Gap, Identity, LogRecord, Tip
+from oddspan.log.draft import Draft
+from oddspan.log.record import Chain, Count, Gap, Identity, LogRecord, Tip, Unchained
 from oddspan.log.replica import ReplicaReport, Role
-from oddspan.net.port import Milliseconds
+from oddspan.net.names import Names
 
 CHUNK_RECORDS: Final = 2048
 """The most records in one message of catching up. More is faster, and holds up the sender for longer."""
@@ -20,25 +22,29 @@ MESSAGE_BYTES: Final = 1 << 20
 Reach = Annotated[int, Meta(ge=-1, le=2**62)]
 
 
-class Draft(Struct, frozen=True, array_like=True):
-    """A pending round: decided, but not saved."""
+_Bodied = TypeVar("_Bodied", bound=LogRecord | Draft | Unchained)
 
-    round: Count
-    merit: tuple[Count, Count]
-    """Of two drafts for a round, the one with the greater merit is saved."""
-    body: bytes
-    even_ms: Milliseconds | None = None
-    """If the clocks were set back: its time, had the log that its station knew gone on evenly."""
+
+def bounded(items: Iterable[_Bodied]) -> Iterator[_Bodied]:
+    """As many as fit in a message, and always one."""
+    size_bytes = 0
+    for item in items:
+        yield item
+        size_bytes += len(item.body)
+        if size_bytes >= MESSAGE_BYTES:
+            return
 
 
 class Offer(Struct, frozen=True, array_like=True):
-    """All the pending rounds that a station has from `first` up to, but not including, `end`."""
+    """A part of a station's queue: the first `drafts` from position `first` on, and how many follow them."""
 
-    first: Count
-    end: Count
     drafts: tuple[Draft, ...]
-    clocked: bool = True
-    """Their times are by the clocks. The readings' own say nothing of which came first."""
+    rest: Count = 0
+    first: Count = 0
+
+    def first_wanted(self, settles: Callable[[Draft], bool]) -> int:
+        end = self.drafts[-1].position + 1 if self.drafts else self.first
+        return next((draft.position for draft in self.drafts if not settles(draft)), end)
 
 
 class Standing(Struct, frozen=True, array_like=True):
@@ -47,8 +53,10 @@ class Standing(Struct, frozen=True, array_like=True):
     reach: Reach
     fit: bool
     votes: bool
-    saved: Count
     frontier: Count
+    placing: Count
+    queued: Count
+    names: Names
     offer: Offer | None
 
 
@@ -66,7 +74,7 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     reach: Reach = 0
     """How many gateways it is connected to, or -1 while it is far behind or cannot open its store."""
     frontier: Count = 0
-    """The first round after all that it has saved or holds as pending."""
+    """How many rounds its log would have, if that took its own queue alone."""
     lag_s: Annotated[float, Meta(ge=0, le=60)] = 0.0
     """How long its writes have lately kept it silent."""
     stalled: bool = False
@@ -84,23 +92,34 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
     """The number of its latest poll of how far the log may reach."""
     poll_echo: tuple[int, Count] | None = None
     """The start and the `poll` of the last beat that it heard from the receiver."""
-    frontier_ms: Milliseconds | None = None
-    """The time of its last pending round, if that is by the clocks."""
     third: Standing | None = None
     """That of the station which neither sends nor gets this, passed on in case those two have no link."""
     disks: Disks = Disks()
     gaps: tuple[Gap, ...] = ()
     """Where its log has placeholders."""
-    frontier_even_ms: Milliseconds | None = None
-    """The `even_ms` of its last pending round."""
+    placing: Count = 0
+    """The latest that its log has. A later one makes its queue late, and its `frontier` void."""
+    queued: Count = 0
+    """How many drafts it holds."""
+    names: Names = ()
+    """Of the last rounds in its log and its queue."""
+    wanted: Count = 0
+    """Its log needs nothing from before this position in the receiver's queue."""
+
+    @property
+    def leads(self) -> bool:
+        """Or campaigns."""
+        return self.report.role >= Role.CANDIDATE
 
     @property
     def standing(self) -> Standing | None:
         """None if the sender does not hear the receiver, or cannot tell what it holds."""
         if not self.hears or (self.stalled and self.reach < 0):
             return None
-        votes, saved = self.report.role is not Role.RECOVERING, self.report.state.saved.rounds
-        return Standing(self.reach, self.fit, votes, saved, self.frontier, self.offer)
+        votes = self.report.role is not Role.RECOVERING
+        return Standing(
+            self.reach, self.fit, votes, self.frontier, self.placing, self.queued, self.names, self.offer
+        )
 
 
 class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):

@@ -1,9 +1,9 @@
-"""How long a leader waits for an absent station before it saves a round as less than exact.
+"""How long a leader waits for an absent station before it saves an inexact round, or one of a new clock.
 
-"I have not heard" is not "nobody decided": the gateways may have obeyed that station meanwhile, and a verdict
-cannot be made again. Later rounds stay pending during the wait, so it is in proportion to what is at stake.
+"I have not heard" is not "nobody decided": the gateways may have obeyed that station meanwhile, and its
+verdicts would be late. Later rounds stay pending during the wait, so it is in proportion to the stake.
 
-A beat may be of any age, as after a pause. So a refusal also waits until the peers have answered a poll.
+A beat may be of any age, as after a pause. So it also waits until the peers have answered a poll.
 """
 
 import math
@@ -14,7 +14,9 @@ GRACE_S: Final = 3.0
 """For a single round. After a network has healed, the stations' links return within this of each other."""
 LEAST_WAIT_S: Final = 60.0
 MOST_WAIT_S: Final = 600.0
-"""A backlog of refusals waits for as long as no round had been saved, within these limits."""
+"""Several missing rounds are awaited for as long as no round had been saved, within these limits."""
+MOST_CHANGE_WAIT_S: Final = 30.0
+"""Any other change of clock waits for as long as a round was overdue, up to this. Most are mere restarts."""
 
 
 class Patience:
@@ -24,10 +26,10 @@ class Patience:
         self._poll = poll
         self._now_s = self._saved_s = self._until_s = now_s
         self._doubted_s = -math.inf
-        self._since_s: float | None = None
+        self._since_s = math.inf
         self._waited_s = 0.0
         """For how long a pair has held rounds back since the last was saved, under whichever leader."""
-        self._saved = self._given_up = self._doubtful = self._vouched = 0
+        self._saved = self._given_up = self._missing = self._vouched = 0
         self._asked: tuple[int, int] | None = None
         """An open poll, and the horizon when it began."""
         self._absent = False
@@ -47,7 +49,7 @@ class Patience:
         if saved != self._saved:
             self._saved_s, self._waited_s = now_s, 0.0
         if saved != self._saved or not leading:
-            self._since_s = None
+            self._since_s = math.inf
         self._now_s, self._saved, self._absent, self._heard_from = now_s, saved, absent, heard_from
         self.long = False
 
@@ -61,33 +63,52 @@ class Patience:
         if now_s - self._doubted_s >= 2 * GRACE_S:  # Or a flapping gateway could stop the saving.
             self._doubted_s = now_s
 
-    def limit(self, inexact: list[int], refusals: list[int], horizon: int) -> int:
-        """The first round that may not be saved yet, given those of the next that lack an exact record."""
+    def limit(
+        self, inexact: list[int], refusals: list[int], changes: dict[int, int], horizon: int, round_s: float
+    ) -> int:
+        """The first round that may not be saved yet.
+
+        Of the next rounds, some lack an exact record, some any verdict, and some are `changes` of clock.
+        Each of those comes with how many ticks of the old clock are known to be missing before it.
+        """
         doubting = self._absent and self._now_s - self._doubted_s < GRACE_S
-        doubtful = [number for number in refusals if number >= self._given_up]
+        refusals = [number for number in refusals if number >= self._given_up]
+        changes = {number: missing for number, missing in changes.items() if number >= self._given_up}
+        doubtful = sorted({*refusals, *changes})
         if doubtful and doubtful[-1] >= self._vouched and not self._asked:
             self._asked = self._poll(), horizon
         # The rounds before a refusal wait with it, as they may have been heard only in part.
-        if doubtful and (self._awaits(doubtful, doubting, horizon) or doubtful[0] >= self._vouched):
+        if doubtful and self._begin_wait(doubtful[0], doubting):
+            self._extend_wait(len(refusals) + sum(changes.values()), bool(changes), round_s)
+            if self._awaits(horizon):
+                return 0
+        if doubtful and doubtful[0] >= self._vouched:
             return 0
         unvouched = [number for number in doubtful if number >= self._vouched]
-        return min(inexact if doubting else unvouched, default=horizon)
+        return min([*unvouched, *(inexact if doubting else ())], default=horizon)
 
-    def _awaits(self, doubtful: list[int], doubting: bool, horizon: int) -> bool:
-        now_s = self._now_s
-        if self._since_s is None:
-            if self._heard_from is not None and doubtful[0] >= self._heard_from and not doubting:
-                return False
-            self._since_s, self._until_s, self._doubtful = now_s - self._waited_s, now_s + GRACE_S, 0
+    def _begin_wait(self, first: int, doubting: bool) -> bool:
+        """Returns whether there is one."""
+        overheard = self._heard_from is not None and first >= self._heard_from and not doubting
+        if self._since_s == math.inf and not overheard:
+            self._since_s, self._until_s = self._now_s - self._waited_s, self._now_s + GRACE_S
+            self._missing = 0
+        return self._since_s < math.inf
+
+    def _extend_wait(self, missing: int, changes_clock: bool, round_s: float) -> None:
+        unsaved_s = self._since_s - self._saved_s
         # Rounds that are refused as they pass come one by one.
-        if len(doubtful) > self._doubtful + 1:
-            wait_s = min(max(LEAST_WAIT_S, self._since_s - self._saved_s), MOST_WAIT_S)
-            self._until_s = max(self._until_s, self._since_s + wait_s)
-        self._doubtful = len(doubtful)
+        if missing > self._missing + 1:
+            self._until_s = max(self._until_s, self._since_s + min(max(LEAST_WAIT_S, unsaved_s), MOST_WAIT_S))
+        if changes_clock:
+            self._until_s = max(self._until_s, self._since_s + min(unsaved_s - round_s, MOST_CHANGE_WAIT_S))
+        self._missing = missing
+
+    def _awaits(self, horizon: int) -> bool:
         if not self._absent:
             return False
-        if now_s >= self._until_s:
+        if self._now_s >= self._until_s:
             self._given_up = horizon
             return False
-        self.long = now_s - self._since_s > GRACE_S
+        self.long = self._now_s - self._since_s > GRACE_S
         return True

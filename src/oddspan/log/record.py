@@ -83,7 +83,7 @@ class Entry(Struct, frozen=True, array_like=True, tag=0):
 
 
 class Note(Struct, frozen=True, array_like=True, tag=1):
-    """A saved note from an operator."""
+    """A saved note: anything but a round."""
 
     number: Count
     previous: bytes
@@ -100,6 +100,13 @@ class Note(Struct, frozen=True, array_like=True, tag=1):
 
 
 LogRecord = Entry | Note
+
+
+class Unchained(NamedTuple):
+    """What is to be saved: a round's body or, with an id, a note's."""
+
+    body: bytes
+    note_id: str | None = None
 
 
 class Gap(NamedTuple):
@@ -155,6 +162,13 @@ class Tip(Struct, frozen=True, array_like=True):
     def next_note(self, note_id: str, body: bytes) -> Note:
         digest = digest_of("note", self.notes, self.note_digest, body, note_id, self.rounds)
         return Note(self.notes, self.note_digest, digest, body, note_id, self.rounds)
+
+    def chained(self, items: Iterable[Unchained]) -> tuple[LogRecord, ...]:
+        tip, records = self, list[LogRecord]()
+        for body, note_id in items:
+            records.append(tip.next_round(body) if note_id is None else tip.next_note(note_id, body))
+            tip = tip.after(records[-1:])
+        return tuple(records)
 
     def precedes(self, record: LogRecord) -> bool:
         """Whether `record` is sound and continues the log exactly here."""

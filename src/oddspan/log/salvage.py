@@ -100,7 +100,7 @@ class Salvage:
                 time_ms = times[0] + (times[-1] - times[0]) * step // (len(numbers) + 1)
                 decision = structs.replace(decision, time_ms=time_ms)
             if beside:
-                decision = structs.replace(decision, version=beside[0].version, revision=beside[0].revision)
+                decision = structs.replace(decision.like(beside[0]), version=beside[0].version)
             yield decision.encode()
 
     def _sound(self, chain: Chain, number: int) -> LogRecord | None:

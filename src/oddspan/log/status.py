@@ -1,13 +1,15 @@
 """What a station tells of its part in the pair."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
-from oddspan.log.calendar import Sighting
+from oddspan.log.calendar import Sighting, TrueTime
 from oddspan.log.election import Duty, Election
+from oddspan.log.messages import Beat, Standing
 from oddspan.log.record import Identity
 from oddspan.log.replica import Replica, Role
+from oddspan.net.names import Names, RoundName, merged
 
 
 class Status(Struct, frozen=True):
@@ -39,9 +41,7 @@ class Status(Struct, frozen=True):
     late: int = 0
     """How many late verdicts its log holds."""
     recounts: int = 0
-    """How often the log has given the numbers of its pending rounds to later readings, and kept none."""
-    given_up: int = 0
-    """The last pending round, when that last happened."""
+    """How often the forecast numbers of its pending rounds have changed."""
     outdated: bool = False
     """It is on a backup or an empty disk, and has heard no peer."""
     lost: bool = False
@@ -51,10 +51,10 @@ class Status(Struct, frozen=True):
     """As in `Disks`."""
     last: Sighting | None = None
     """The last saved round, if that has a time."""
-    frontier: int = 0
-    """The first round after all that it has saved or holds as pending."""
-    considered: Sighting | None = None
-    """The `reported` round that all this takes account of."""
+    true_time: TrueTime | None = None
+    last_name: RoundName | None = None
+    names: Names = ()
+    """Those that a new verdict must follow: the ends of the log, and of the queues that it knows of."""
 
     @property
     def last_saved(self) -> int | None:
@@ -65,7 +65,38 @@ class Status(Struct, frozen=True):
         return bool(self.pair) and not self.holding_back
 
 
-def hindrance(
+def standing(
+    own: Status, replica: Replica, election: Election, names: Sequence[str], strangers: dict[int, str]
+) -> Status:
+    """Adds what depends on its peers."""
+    pair = election.pair or max((beat.pair for beat in election.linked.values()), default=())
+    pair = tuple(station for station in pair if station < len(names))
+    if election.leader is not None and not election.pair:
+        pair = ()
+    leader = pair[0] if pair else election.leader
+    awaiting, reason = _hindrance(replica, election, names, strangers, bool(pair))
+    if own.identity is None:
+        reason = f"it holds no log, and awaits a copy (only `oddspan init` makes a new one); {reason}"
+    return structs.replace(
+        own,
+        leader=None if leader is None else names[leader],
+        pair=tuple(names[station] for station in pair),
+        serving=replica.role is not Role.RECOVERING,
+        duty=election.duty,
+        awaiting=tuple(names[station] for station in awaiting),
+        reason=reason,
+        absent=bool(election.absent),
+        outdated=election.outdated,
+        holding_back=election.patience.long,
+        names=names_of(own.names, election.present.values()),
+    )
+
+
+def names_of(own: Names, peers: Iterable[Beat | Standing]) -> Names:
+    return merged((name for peer in peers for name in peer.names), own)
+
+
+def _hindrance(
     replica: Replica, election: Election, names: Sequence[str], strangers: dict[int, str], saving: bool
 ) -> tuple[list[int], str | None]:
     """The stations that this one awaits, and why."""

@@ -21,11 +21,11 @@ from msgspec import structs
 
 from oddspan.errors import LastingError, UserError
 from oddspan.log import pages
-from oddspan.log.decision import ranges
+from oddspan.log.decision import Decision, ranges
 from oddspan.log.disks import Disks
+from oddspan.log.draft import Draft, draft_of
 from oddspan.log.footprint import WAL, Footprint, stamp
 from oddspan.log.late import LATE
-from oddspan.log.messages import Draft
 from oddspan.log.record import (
     Chain,
     Entry,
@@ -64,7 +64,10 @@ _MIXED_ROWS: Final = 2000
 _OVERWRITTEN: Final = "something else has written to it"
 _LATE_NOTES: Final = f"FROM notes INDEXED BY notes_by_id WHERE id > '{LATE}' AND id < '{LATE}~'"
 _LATE: Final = "late"
-"""In place of a chain, in the table `damaged`."""
+_KEPT_APART: Final = f"FROM damaged WHERE chain = '{_LATE}'"
+_QUEUED: Final = "queued"
+_NUMBERED: Final = "pending"
+"""These two go into a draft's digest. An earlier release stored its round, its merit and its body."""
 _BROKEN: Final = (
     sqlite3.SQLITE_CORRUPT,
     sqlite3.SQLITE_NOTADB,
@@ -104,10 +107,8 @@ class Write:
     drafts: Sequence[Draft] = ()
     mended: Sequence[LogRecord] = ()
     """Sound copies of saved records. They replace only rows that are damaged."""
-    stale: Sequence[int] = ()
-    """The rounds whose earlier drafts are no longer pending."""
-    late: Sequence[Draft] = ()
-    """Drafts that will never be saved, and are kept apart."""
+    settled: Sequence[int] = ()
+    """The positions of the drafts that are pending no longer."""
     disks: Disks | None = None
     """If they have changed."""
     originals: Sequence[LogRecord] = ()
@@ -178,22 +179,11 @@ class Reader:
             self._complain(Span(chain, start, number + 1 - start))
             raise
 
-    def drafts(self, first: int, limit: int) -> Iterator[Draft]:
-        """The first `limit` pending rounds from `first` on. A damaged one counts as never decided."""
-        query = "SELECT value, digest FROM pending WHERE number >= ? ORDER BY number"
-        with self._connection() as db, closing(db.execute(query, (first,))) as rows:
-            sound = (value for value, digest in rows if digest == digest_of("pending", value))
-            for _, value in zip(range(limit), sound, strict=False):
-                yield msgspec.msgpack.decode(value, type=Draft)
-
-    def pending_end(self) -> int:
-        """The round after the last pending one, or 0."""
-        query = "SELECT value, digest FROM pending ORDER BY number DESC"
-        with self._connection() as db, closing(db.execute(query)) as rows:
-            for value, digest in rows:
-                if digest == digest_of("pending", value):
-                    return msgspec.msgpack.decode(value, type=Draft).round + 1
-        return 0
+    def drafts(self) -> list[Draft]:
+        """The queue. A damaged draft counts as never decided."""
+        with self._connection() as db:
+            rows = db.execute("SELECT value, digest FROM pending ORDER BY number").fetchall()
+        return [_draft(*row) for row in rows if _is_draft(*row)]
 
     def late(self, first: int, limit: int) -> list[Note]:
         """Up to `limit` of the saved late verdicts, counted from 0."""
@@ -206,22 +196,22 @@ class Reader:
         with self._connection() as db:
             return int(db.execute(f"SELECT count(*) {_LATE_NOTES}").fetchone()[0])
 
-    def kept_apart(self) -> list[bytes]:
-        """The encoded late verdicts that this station has kept outside the log."""
-        query = "SELECT DISTINCT number, digest, body FROM damaged WHERE chain = ? ORDER BY number"
+    def kept_apart(self) -> list[Draft]:
+        """The late verdicts that an earlier release kept outside the log."""
         with self._connection() as db:
-            rows = db.execute(query, (_LATE,)).fetchall()
-        return [body for _, digest, body in rows if digest == digest_of(_LATE, body)]
+            rows = db.execute(
+                f"SELECT DISTINCT number, body, digest {_KEPT_APART} ORDER BY number"
+            ).fetchall()
+        bodies = (body for _, body, digest in rows if digest == digest_of(_LATE, body))
+        return [structs.replace(draft_of(Decision.decode(body)), late=True) for body in bodies]
 
     def damaged_unsaved(self) -> list[str]:
-        """The pending rounds and late records that fail their digests."""
-        query = (
-            "SELECT 'pending', number, digest, value FROM pending"
-            " UNION ALL SELECT chain, number, digest, body FROM damaged WHERE chain = ?"
-        )
+        """The pending verdicts, and those that were kept apart, that fail their digests."""
         with self._connection() as db:
-            rows = db.execute(query, (_LATE,))
-            return [f"{kind} round {n}" for kind, n, digest, body in rows if digest != digest_of(kind, body)]
+            pending = db.execute("SELECT number, value, digest FROM pending").fetchall()
+            apart = db.execute(f"SELECT number, body, digest {_KEPT_APART}").fetchall()
+        faults = [f"pending verdict {n}" for n, value, digest in pending if not _is_draft(value, digest)]
+        return faults + [f"late round {n}" for n, body, digest in apart if digest != digest_of(_LATE, body)]
 
     def note(self, note_id: str) -> Note | None:
         with self._connection() as db:
@@ -407,15 +397,13 @@ class Store(Reader):
                 _set_meta(db, "disks", write.disks)
             if write.unfinished is not None:
                 _set_meta(db, "unfinished", write.unfinished)
-            for draft in write.late:
-                row = (_LATE, draft.round, b"", digest_of(_LATE, draft.body), draft.body)
-                db.execute("INSERT INTO damaged VALUES (?, ?, ?, ?, ?)", row)
-            db.executemany("DELETE FROM pending WHERE number = ?", ((number,) for number in write.stale))
             for draft in write.drafts:
                 value = msgspec.msgpack.encode(draft)
-                digest = digest_of("pending", value)
-                db.execute("INSERT OR REPLACE INTO pending VALUES (?, ?, ?)", (draft.round, value, digest))
-            db.execute("DELETE FROM pending WHERE number < ?", (write.state.saved.rounds,))
+                row = draft.position, value, digest_of(_QUEUED, value)
+                db.execute("INSERT OR REPLACE INTO pending VALUES (?, ?, ?)", row)
+            db.executemany("DELETE FROM pending WHERE number = ?", ((each,) for each in write.settled))
+            if write.records:
+                _drop_damaged_drafts(db)
             changed = [record for record in write.mended if _mend(db, record, stored)]
             for record in write.originals:
                 if is_placeholder(record):
@@ -434,11 +422,21 @@ class Store(Reader):
     def reader(self, complain: Complain) -> Reader:
         return _WritersReader(self, complain)
 
+    def rescue(self) -> tuple[Identity | bytes | None, list[Draft]]:
+        """What is left of a broken file's queue, and its log's identity or else origin, if known."""
+        identity = None
+        with suppress(StoreError):
+            identity = self.head()[0]
+            return identity, self.drafts()
+        origin, drafts = self.remains()
+        is_own = identity and origin in (None, Tip.origin(identity).round_digest)
+        return identity if is_own else origin, drafts
+
     def remains(self) -> tuple[bytes | None, list[Draft]]:
         """Closes a broken file, and searches all its pages for its log's origin and for pending rounds."""
 
         def is_draft(row: pages.Row) -> bool:
-            return len(row[1]) == 2 and row[1][1] == digest_of("pending", row[1][0])
+            return len(row[1]) == 2 and _is_draft(*row[1])
 
         def is_first_round(row: pages.Row) -> bool:
             return row[0] == 0 and len(row[1]) == 3 and Entry(0, *row[1]).intact
@@ -447,7 +445,8 @@ class Store(Reader):
         with translated():
             rows = list(pages.rows(self.path, lambda row: len(row[1]) == 2 or is_first_round(row)))
         origin = next((row[1][0] for row in rows if is_first_round(row)), None)
-        return origin, [msgspec.msgpack.decode(row[1][0], type=Draft) for row in rows if is_draft(row)]
+        drafts = (_draft(*row[1]) for row in rows if is_draft(row))
+        return origin, sorted(drafts, key=lambda draft: draft.position)
 
     def set_aside(self) -> None:
         """Moves the files into a new subfolder, where they stay until an operator deletes them."""
@@ -660,6 +659,25 @@ def set_head(db: sqlite3.Connection, identity: Identity | None, state: State) ->
     _set_meta(db, "state", state)
     # Readers need only this of the state, whose proposal can be large.
     _set_meta(db, "saved", state.saved)
+
+
+def _is_draft(value: bytes, digest: bytes) -> bool:
+    return digest == digest_of(_QUEUED, value) or digest == digest_of(_NUMBERED, value)
+
+
+def _draft(value: bytes, digest: bytes) -> Draft:
+    if digest == digest_of(_QUEUED, value):
+        return msgspec.msgpack.decode(value, type=Draft)
+    number, _, body, *_ = msgspec.msgpack.decode(value)
+    return structs.replace(draft_of(Decision.decode(body)), position=number)
+
+
+def _drop_damaged_drafts(db: sqlite3.Connection) -> None:
+    """Those at the front of the queue, once the log has gone on without them."""
+    query = "SELECT number, value, digest FROM pending ORDER BY number LIMIT 1"
+    while (rows := db.execute(query).fetchall()) and not _is_draft(*rows[0][1:]):
+        if not db.execute("DELETE FROM pending WHERE number = ?", rows[0][:1]).rowcount:
+            raise BrokenStoreError("the table 'pending' is damaged")
 
 
 def _insert(db: sqlite3.Connection, records: Iterable[LogRecord]) -> None:

@@ -2,7 +2,6 @@
 
 import shutil
 import sqlite3
-import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
@@ -17,6 +16,8 @@ from oddspan.errors import UserError
 from oddspan.log.decision import Decision, revision_of
 from oddspan.log.disks import Disks
 from oddspan.log.messages import Beat
+from oddspan.log.order import End
+from oddspan.log.queue import Queue
 from oddspan.log.record import Chain, Identity, Note, Tip
 from oddspan.log.replica import Role, State
 from oddspan.log.revisions import read_revisions, revision_id
@@ -58,8 +59,11 @@ class Findings:
 
 def pending(reader: Reader) -> list[Decision]:
     """A store's pending verdicts, in order, under the numbers that they would get if no others came."""
-    drafts = reader.drafts(reader.head()[1].saved.rounds, sys.maxsize)
-    return [Decision.decode(draft.body) for draft in drafts]
+    end, rounds = End(), reader.head()[1].saved.rounds
+    for entry in reader.rounds(rounds - 1, 1):
+        end = End(rounds, Decision.decode(entry.body, explained=False).name, entry.body)
+    forecast = Queue(reader.drafts(), end).forecast
+    return [Decision.decode(draft.body).numbered(number) for number, draft in forecast]
 
 
 def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved: bool = True) -> Findings:

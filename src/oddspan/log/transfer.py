@@ -14,8 +14,7 @@ from heapq import merge
 from itertools import islice
 from typing import Final
 
-from oddspan.log.intake import bounded
-from oddspan.log.messages import CHUNK_RECORDS, Beat, Fetch, Mend, Message
+from oddspan.log.messages import CHUNK_RECORDS, Beat, Fetch, Mend, Message, bounded
 from oddspan.log.record import Chain, Entry, LogRecord, Note, Tip, chain_of
 from oddspan.log.replica import Role
 from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError
@@ -47,7 +46,7 @@ class Transfer:
         """Why a read failed that found no damage. Each scrub repeats that read, until it works."""
         self._failed_read: _Read | None = None
         self._failed_scrubs = 0
-        with self._noting_breakage():
+        with self.noting_faults():
             store.check_small_tables()
 
     @property
@@ -132,7 +131,7 @@ class Transfer:
             sound = self.check(Span(chain, start, SCRUB_RECORDS + 1))
             first = max(start + len(sound), first + 1)
             self._scrubbed[chain] = first if first < saved.length(chain) else 0
-            with self._noting_breakage():
+            with self.noting_faults():
                 if not all(self._store.has_note(record.id) for record in sound if isinstance(record, Note)):
                     self.broken = "the index of the notes is damaged"
 
@@ -152,9 +151,12 @@ class Transfer:
         return True
 
     @contextmanager
-    def _noting_breakage(self) -> Iterator[None]:
+    def noting_faults(self) -> Iterator[None]:
+        """Ends a read that fails, and sees to the repair."""
         try:
             yield
+        except DamagedRecordError as error:
+            self.check(Span(error.chain, error.number, 1))
         except BrokenStoreError as error:
             self.broken = str(error)
         except StoreError as error:

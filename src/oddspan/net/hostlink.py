@@ -33,12 +33,17 @@ class HostToStation(GatewayToStation):
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)
 
+    def furthest(self, round_slots: int) -> int:
+        return max(super().furthest(round_slots), self.pace)
+
 
 class StationToHost(StationToGateway):
     grant: Slot = 0
     pace: Slot = 0
     call: Slot = 0
     """A host should report as soon as it reaches this slot, as the station then stops waiting."""
+    hold: bool = False
+    """The host has come back ahead of the others, and must wait for them."""
     end: LogEnd | None = None
     """The host may not start until its file is placed after this."""
 

@@ -14,7 +14,8 @@ import msgspec
 from msgspec import Struct
 
 from oddspan.net.files import write_whole
-from oddspan.net.port import Notice, Reached, StationToGateway
+from oddspan.net.names import FIRST_CLOCK, Names, RoundName, Tick
+from oddspan.net.port import Notice, StationToGateway
 from oddspan.net.revisions import slim
 from oddspan.site.history import History, Revision
 
@@ -33,6 +34,13 @@ class Content(Struct, frozen=True):
     last_loss: int = 0
     """That of the last station whose log had them all."""
 
+
+class Known(Struct, frozen=True):
+    names: Names = ()
+
+
+_Numbered = tuple[str, int, Tick, int]
+"""The file `round` of 0.3.0. Its third item is the number after the last decided round."""
 
 _Held = TypeVar("_Held", bound=Struct)
 
@@ -57,9 +65,12 @@ class _Kept(Generic[_Held]):
         seal, body = content[:_SEAL_BYTES], content[_SEAL_BYTES:]
         if seal == hashlib.sha256(body).digest():
             with suppress(msgspec.DecodeError):
-                return msgspec.msgpack.decode(body, type=self._type)
+                return self._decode(body)
         log.warning("%s is damaged; carrying on", self._path)
         return self._type()
+
+    def _decode(self, body: bytes) -> _Held:
+        return msgspec.msgpack.decode(body, type=self._type)
 
     def _store(self, content: _Held) -> None:
         self._retry_s = math.inf
@@ -80,19 +91,25 @@ class _Kept(Generic[_Held]):
             self._failing = False
 
 
-class KeptRound(_Kept[Reached]):
-    """How far a real gateway had come, so that a lone station gives no round number again."""
+class KeptNames(_Kept[Known]):
+    """The rounds that a real gateway knew of, which prove that those after its restart are later."""
 
     def __init__(self, folder: Path) -> None:
-        super().__init__(folder / "round", Reached)
-        self.before = self._held if self._held.round else None
-        """From before this start, until a round has been decided since."""
+        super().__init__(folder / "round", Known)
 
-    def keep(self, reached: Reached) -> None:
-        self.before = None
-        if reached != self._held:
-            self._held = reached
-            self._store(reached)
+    @property
+    def names(self) -> Names:
+        return self._held.names
+
+    def _decode(self, body: bytes) -> Known:
+        content: Known | _Numbered = msgspec.msgpack.decode(body, type=Known | _Numbered)
+        if isinstance(content, Known):
+            return content
+        return Known((RoundName(FIRST_CLOCK, content[2] - 1),) if content[2] else ())
+
+    def keep(self, names: Names) -> None:
+        self._held = Known(names)
+        self._store(self._held)
 
 
 class KeptRevisions(_Kept[Content]):
@@ -101,16 +118,15 @@ class KeptRevisions(_Kept[Content]):
     Without its file, a peer starts with the revisions of the station that starts it.
     """
 
-    def __init__(self, folder: Path, stations: int) -> None:
+    def __init__(self, folder: Path) -> None:
         super().__init__(folder / _FILE, Content)
-        self._stations = stations
 
     @property
     def last_loss(self) -> int:
         return self._held.last_loss
 
     def _leader(self, replies: Iterable[StationToGateway]) -> StationToGateway | None:
-        return next((reply for reply in replies if reply.leads(self._stations)), None)
+        return next((reply for reply in replies if reply.leads), None)
 
     def _covers(self, log_id: str, history: History) -> bool:
         return log_id == self._held.log and self._held.digests[: len(history.digests)] == history.digests

@@ -11,43 +11,31 @@ from msgspec import Meta, Struct
 
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.health import HostHealth
+from oddspan.net.names import FIRST_CLOCK, Clock, Names, RoundName, Tick
 from oddspan.site.history import Revision
 
 REPORT_S: Final = 1.0
 """A peer reports at least this often, times `transport.stretch`, and each station replies."""
 REPEATED_SLOTS: Final = 1000
 """A station that connects gets the Answers of these 10 s again. After a longer cut another has taken over."""
+LEAD_ROUNDS: Final = 2
+"""A revision takes effect so many rounds after the present one, so every peer has a whole round to get it."""
 NEVER: Final = 1 << 62
 
 Slot = Annotated[int, Meta(ge=0, le=NEVER)]
-"""Counted from the start of round 0."""
+"""Counted from the start of its clock's tick 0."""
 Milliseconds = Annotated[int, Meta(ge=-(2**45), le=2**47)]
 """In a message. The limits keep it within the years that a date can have."""
-Saved = tuple[Annotated[int, Meta(ge=0, le=2**40)], Milliseconds]
+Saved = tuple[RoundName, Milliseconds]
 """The last round of a log, and its time."""
-Words = list[tuple[int, Slot, Ask | Finish]]
-"""Each with its gateway's row, and the slot in which it was sent."""
+Word = tuple[int, Slot, Ask | Finish]
+"""With its gateway's row, and the slot in which it was sent."""
+Words = list[Word]
 
 
 def stage(slot: Slot, round_slots: int) -> tuple[int, bool]:
     """The round, and whether its readings are taken. Until then a standstill can still put them off."""
     return slot // round_slots, slot % round_slots > 0
-
-
-def to_repeat(held: list[Answer], new: list[Answer], slot: Slot, round_slots: int) -> list[Answer]:
-    """Each gateway's last Answer in each recent round, once the `new` ones are told."""
-    recent = (each for each in held if (each.round + 1) * round_slots > slot - REPEATED_SLOTS)
-    return [*{(each.round, each.gateway): each for each in (*recent, *new)}.values()] if new else held
-
-
-class Reached(Struct, frozen=True, array_like=True):
-    """The round after the last that a gateway knows to be decided, and the log whose number that is."""
-
-    log: str = ""
-    last_loss: int = 0
-    round: Annotated[int, Meta(ge=0, le=2**40)] = 0
-    time_ms: Milliseconds = 0
-    """When it learnt that, by its own clock, but not before its station's last saved round."""
 
 
 class GatewayToStation(Struct, tag="report", omit_defaults=True):
@@ -71,12 +59,18 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """The first few of those that a station `wants`. A file that is as in the one before is left empty."""
     saved: Saved | None = None
     """As a leader last told it, for a station that is cut off from that."""
-    finished: Annotated[int, Meta(ge=0, le=2**40)] = 0
-    """The round of the last Finish that a leader has sent it, which may have been saved since."""
     last_loss: int | None = None
     """That of the last station whose log had all its revisions. With None it vouches for them itself."""
-    reached: Reached | None = None
-    """Before a real gateway's restart, until it runs again."""
+    clock_id: Clock = FIRST_CLOCK
+    """The clock that counts `slot`, and the rounds of its Answers."""
+    after: dict[Tick, Names] = {}
+    """For the tick of each Answer, the rounds of other clocks that it knew of before it took the readings."""
+    sent_ms: Milliseconds | None = None
+    """By its own steady clock. Replies echo it."""
+
+    def furthest(self, round_slots: int) -> int:
+        """The last slot that it speaks of."""
+        return max([self.slot, *(answer.round * round_slots for answer in self.told)])
 
     def gateways(self) -> set[int]:
         """Those that it speaks for."""
@@ -92,7 +86,7 @@ class Notice(Struct, frozen=True, array_like=True):
 
 class StationToGateway(Struct, tag="reply", omit_defaults=True):
     term: int | None = None
-    """Under which the station conducts, if it does. Gateways obey the highest among those connected."""
+    """Under which the station conducts, if it does."""
     words: Words = []
     clock: Slot | None = None
     """The slot in which a gateway should start. None while time stands still."""
@@ -106,8 +100,6 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """It has no other station to learn from, and asks for those after this revision with this digest."""
     log: str = ""
     """The id of the station's log."""
-    afresh: bool = False
-    """The peer's clock is ahead of the cluster's. It must forget it, and start as after a reboot."""
     saved: Saved | None = None
     """Only for a real gateway."""
     alone: bool = False
@@ -116,11 +108,22 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """It changes whenever the log may have lost revisions, as in a restore."""
     digest: bytes = b""
     """Of all its log's revisions, unless that is a backup."""
+    clock_id: Clock = FIRST_CLOCK
+    """The clock that counts its slots and rounds."""
+    names: Names = ()
+    """The latest rounds that it knows to have begun."""
+    echo_ms: Milliseconds | None = None
+    """The `sent_ms` of the peer's last report, so `clock` is no older than that."""
+    leads: bool = False
+    """Only one log can have a leader, so a peer that serves another goes over to this station's."""
+    borrows: bool = False
+    """It conducts by a revision that its log lacks."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""
         return not log or self.log in ("", log)
 
-    def leads(self, stations: int) -> bool:
-        """Only one log can have a pair, so a peer that serves another goes over to this station's."""
-        return self.term is not None and self.term >= stations
+    @property
+    def rank(self) -> tuple[bool, bool, int]:
+        """A peer obeys the connected station that conducts with the highest."""
+        return self.leads, not self.borrows, self.term or 0

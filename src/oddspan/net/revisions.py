@@ -104,6 +104,11 @@ class Dispatch:
         """A saved round has it. So a peer that starts may install it at once, though it has no clock yet."""
         self._due[: revision + 1] = [0] * len(self._due[: revision + 1])
 
+    def due_at_once(self, judged: int) -> None:
+        """But for those that a script puts off, and that no saved round has."""
+        self._due = [each.scripted or 0 for each in self._history.revisions]
+        self.in_force(judged)
+
     def hear(self, index: int, report: GatewayToStation, now_s: float, whole: bool) -> bool:
         """Whether the peer's revisions are this log's, as far as both know them.
 
@@ -153,6 +158,8 @@ class Loan:
         self.logged = self.history = logged
         """Those of its log; and those followed by the borrowed ones."""
         self.lender: int | None = None
+        self.last_loss: int | None = None
+        """The lender's."""
         self._asking: int | None = None
         self._asked_s = -math.inf
 
@@ -166,13 +173,14 @@ class Loan:
         return self.history.site.revision > self.logged.site.revision
 
     def end(self) -> None:
-        self.history, self.lender = self.logged, None
+        self.history, self.lender, self.last_loss = self.logged, None, None
 
     def hear(self, index: int, report: GatewayToStation, now_s: float) -> None:
         """Raises DecodeError."""
         for revision in report.revisions:
             if revision.number == len(self.history.revisions):
                 self.history, self.lender, self._asked_s = _taken(self.history, revision), index, -math.inf
+                self.last_loss = report.last_loss
         last = self.history.site.revision
         if report.revision > last:
             if report.running and now_s - self._asked_s > LENDING_S:
@@ -207,9 +215,10 @@ class Follower:
             self.due[number:] = [max([notice.due, *self.due[:number]]) if number else 0]
         return replaced
 
-    def forget_clock(self) -> None:
-        """Only a script's rounds hold under any clock."""
-        self.due = list(accumulate((each.scripted or 0 for each in self.history.revisions), max))
+    def due_by(self, tick: int) -> None:
+        """For revisions whose rounds another clock may have counted. Only a script's hold under any."""
+        pairs = zip(self.due, self.history.revisions, strict=True)
+        self.due = list(accumulate((min(due, max(tick, each.scripted or 0)) for due, each in pairs), max))
 
     def in_force(self, number: int) -> Site:
         """In this round."""

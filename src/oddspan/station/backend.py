@@ -5,7 +5,6 @@ import hashlib
 import time
 from collections.abc import Callable, Sequence
 from datetime import datetime
-from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -16,7 +15,7 @@ from oddspan.api.backend import Unavailable, Wanted, WebOptions
 from oddspan.api.downloads import download_of, note_of
 from oddspan.api.models import Part, Status
 from oddspan.log.decision import Decision, time_of
-from oddspan.log.intake import OPENING
+from oddspan.log.notes import OPENING
 from oddspan.log.record import Entry, Note
 from oddspan.net.config import Address, Cluster
 from oddspan.net.health import HostHealth
@@ -76,6 +75,7 @@ class StationBackend:
         """`troubles` is the endpoint's."""
         self._troubles = troubles
         self._clocks = clocks or PeerClocks(())
+        self._clocks.shown_error_s = lambda: desk.clock_error_s()
         self._pair = pair
         self._replica_node = pair.replica_node
         self._desk = desk
@@ -124,7 +124,7 @@ class StationBackend:
         self._desk.desk.set_wanted(wanted)
 
     def set_fit(self, fit: bool) -> None:
-        self._replica_node.fit = fit and not self._desk_hung
+        self._replica_node.set_fit(fit and not self._desk_hung)
 
     @property
     def _desk_hung(self) -> str | None:
@@ -151,10 +151,7 @@ class StationBackend:
         return self._replica_node.reader.late(first, limit)
 
     def borrowed(self, seal: bytes) -> History | None:
-        return self._desk.desk.borrowed.get(seal)
-
-    def restored(self) -> bool:
-        return self._replica_node.status.lost or self._desk.desk.doubts_loan
+        return self._desk.desk.config.borrowed.get(seal)
 
     def recounts(self) -> int:
         return self._replica_node.status.recounts
@@ -166,8 +163,7 @@ class StationBackend:
         status = self._replica_node.status
         if not status.pending:
             return []
-        drafts = partial(self._replica_node.drafts, max(first, status.rounds), limit)
-        return await asyncio.to_thread(lambda: [Decision.decode(draft.body) for draft in drafts()])
+        return await asyncio.to_thread(self._replica_node.pending, max(first, status.rounds), limit)
 
     async def submit(self, note: bytes) -> None:
         saved = self._replica_node.submit(hashlib.sha256(note).hexdigest(), note)
@@ -180,10 +176,10 @@ class StationBackend:
         return await asyncio.wrap_future(bound)
 
     def clock_error_s(self) -> float:
-        return self._clocks.error_s(self._desk.clock_error_s(), self._pair.calendar.errors_ms)
+        return self._clocks.error_s()
 
     def health(self) -> Sequence[HostHealth]:
-        return list(self._desk.desk.health.values())
+        return list(self._desk.desk.peers.health.values())
 
     def subscribe(self, wake: Callable[[], None]) -> None:
         self._pair.subscribers.append(wake)

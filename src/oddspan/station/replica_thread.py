@@ -6,13 +6,14 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from oddspan.log.calendar import Calendar, readings_ms
+from oddspan.log.calendar import readings_ms
 from oddspan.log.messages import Message
 from oddspan.log.node import TICK_S, ReplicaNode
 from oddspan.log.store import Store
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.model import Site
+from oddspan.station.dating import ClockCalendar
 from oddspan.station.revisions import Revisions
 from oddspan.station.worker import Worker
 
@@ -32,13 +33,13 @@ class ReplicaThread(Worker):
         super().__init__("replica_node", TICK_S)
         self._store = Store(folder, single_log=True)
         self._first_revision = cluster.site_revision or 0
-        self.calendar = Calendar(round(site.round_seconds * 1000), self._readings_ms, not cluster.gateways)
+        calendar = ClockCalendar(round(site.round_seconds * 1000), self._readings_ms, not cluster.gateways)
         self.replica_node = ReplicaNode(
             self._store,
             name,
             cluster.station_names,
             site=site.fingerprint,
-            calendar=self.calendar,
+            calendar=calendar,
         )
         self.revisions = Revisions(self.replica_node, site, cluster)
         self.handler = Handler(Message, self._receive)
@@ -58,9 +59,8 @@ class ReplicaThread(Worker):
         self.wake()
 
     def _step(self) -> Callable[[Endpoint], None] | None:
-        before = self.replica_node.status
-        sends = self.replica_node.step(time.monotonic())
-        status, store = self.replica_node.status, self._store
+        before, store = self.replica_node.status, self._store
+        sends, status = self.replica_node.step(time.monotonic())
         rewritten = store.rewritten and status.serving and not status.damage
         if rewritten or (store.exchanged and status.identity and not status.stalled):
             raise LogExchanged(store.rewritten)

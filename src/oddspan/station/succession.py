@@ -25,6 +25,8 @@ class Succession:
     def __init__(self, history: History, settings: Settings, lockstep: bool) -> None:
         self.wanted: Wanted | None = None
         """For the watch list. Any thread may set it."""
+        self.answered = 0
+        """The latest slot in which an Answer was sent."""
         self._history, self._settings, self._lockstep = history, settings, lockstep
         self._site = history.sites[0]
         self._conductor = conductor_for(self._site, settings, lockstep)
@@ -51,19 +53,19 @@ class Succession:
         for answer in self._kept():
             self._note(answer)
         if (revision := self._site.revision) and not history.has(revision, digests[revision]):
-            self._hand_over(min(self._in_force(), revision - 1))
+            self._hand_over(min(self._in_force(), revision - 1), self._conductor.round)
 
     def lead(self, term: int | None, next_round: int) -> None:
         self._lead = term
         self._conductor.lead(term, next_round)
         if term is not None and (revision := self._in_force()) < self._site.revision:
-            self._hand_over(revision)
+            self._hand_over(revision, self._conductor.round)
 
     def rewind(self) -> None:
-        """Forget the clock and all Answers, as their rounds' numbers will come again."""
+        """Forget the clock and all its Answers, and go back to tick 0."""
         self._heard.clear()
-        self._begun, self._now = {}, 0
-        self._hand_over(self._judged)
+        self._begun, self._now, self.answered = {}, 0, 0
+        self._hand_over(self._judged, 0)
 
     def gateway_up(self, gateway: int) -> None:
         self._up.add(gateway)
@@ -84,6 +86,7 @@ class Succession:
             heard[key] = answer
         if len(self._heard) > KEPT_ROUNDS:
             del self._heard[min(self._heard)]
+        self.answered = max(self.answered, answer.round * self._settings.round_slots + answer.slot)
         self._note(answer)
         self._pass_on(answer)
 
@@ -125,7 +128,7 @@ class Succession:
             decisions += map(self._published, decided)
             if (revision := self._in_force()) <= self._site.revision:
                 return words, decisions
-            self._hand_over(revision)
+            self._hand_over(revision, self._conductor.round)
 
     def _firsts(self) -> dict[int, int]:
         """By revision, the round from which it is known to be in force. In lockstep each comes on time."""
@@ -144,9 +147,9 @@ class Succession:
         site = self._site
         return gateway < site.gateways and bool(site.in_use([site.sensors + gateway])[0])
 
-    def _hand_over(self, revision: int) -> None:
+    def _hand_over(self, revision: int, number: int) -> None:
         before = self._conductor.watcher if revision > self._site.revision else None
-        number, self._site = self._conductor.round, self._history.sites[revision]
+        self._site = self._history.sites[revision]
         self._conductor = conductor_for(self._site, self._settings, self._lockstep)
         if before and self._conductor.watcher:
             self._conductor.watcher.succeed(before)

@@ -136,12 +136,10 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
     first = station.backend.first_unsaved()
     decisions = await station.backend.pending(min(limit, MAX_PAGE), first) if limit else []
 
-    restored = station.backend.restored()
-
     def render() -> Iterator[bytes]:
         by = cache(lambda seal: (lent := station.backend.borrowed(seal)) and station.views.by(lent))
         for decision in decisions:
-            views = by(decision.withheld.seal) if decision.withheld and not restored else None
+            views = by(decision.withheld.seal) if decision.withheld else None
             yield views.pending(decision.opened()) if views else station.views.pending(decision)
 
     return Page(await asyncio.to_thread(_one_page, render()))

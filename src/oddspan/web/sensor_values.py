@@ -8,11 +8,11 @@ from typing import Final
 
 from oddspan.alarms.histories import VALUE_BLOCK
 from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.columns import Columns
 from oddspan.api.models import SensorValue
 from oddspan.api.trends import saved_entries
 from oddspan.api.views import Views
 from oddspan.api.watch import StatusWatch
-from oddspan.log.columns import Columns
 from oddspan.log.store import StoreError
 from oddspan.web.turns import in_turn
 

@@ -23,7 +23,7 @@ from oddspan.sim.host.host import LockstepHost
 from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.local import play
 from oddspan.sim.outputs import Part, merge
-from oddspan.station.pacing import gateway_desk
+from oddspan.station.desk import Desk
 
 
 @pytest.fixture
@@ -40,9 +40,9 @@ def with_hosts(cluster, count, **changes):
     return structs.replace(cluster, hosts=Hosts(cluster.hosts.addresses[:count]), **changes)
 
 
-class Desk:
+class BareStation:
     def __init__(self, cluster, site, name="a", term=2):
-        self.desk, self.decisions, self.answers = gateway_desk(cluster, site), [], []
+        self.desk, self.decisions, self.answers = Desk(cluster, site), [], []
         self.health = {}
         """As the desk last had it, since it forgets a host that has left."""
         self.desk.lead(term, 0)
@@ -60,7 +60,7 @@ class Desk:
         self.answers += report.told
         self.desk.receive(host_index(peer), report, time.monotonic())
         self.log.exchange()
-        self.health |= self.desk.health
+        self.health |= self.desk.peers.health
         replies, decisions = self.desk.drain(time.monotonic())
         self.decisions += decisions
         for host, reply in replies:
@@ -69,7 +69,7 @@ class Desk:
 
 @asynccontextmanager
 async def desk_of(*args, **options):
-    desk = Desk(*args, **options)
+    desk = BareStation(*args, **options)
     try:
         await desk.endpoint.listen()
         yield desk

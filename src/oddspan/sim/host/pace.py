@@ -31,6 +31,8 @@ CATCH_UP_ROUNDS: Final = 5
 
 class Pace:
     def __init__(self, medium: Medium, slots_per_s: float, now_s: float) -> None:
+        self.ahead = False
+        """It has come back ahead of the other hosts, so its wall clock stands until they are level."""
         self._medium = medium
         self._slots_per_s = slots_per_s
         self._round_slots = medium.world.round_slots
@@ -88,9 +90,8 @@ class Pace:
         """Account for the time since the medium last stopped. `grant` is None if no station is connected."""
         medium, passed_s, self._now_s = self._medium, now_s - self._now_s, now_s
         # Time lost beyond a round is not made up, unless other hosts have gone on meanwhile.
-        self._target = min(
-            max(self._target + passed_s * self._slots_per_s, self._heard), medium.now + self._round_slots
-        )
+        furthest = medium.now if self.ahead else medium.now + self._round_slots
+        self._target = min(max(self._target + passed_s * self._slots_per_s, self._heard), furthest)
         # A long gap means that this process was paused, which is nobody else's fault.
         blamed_s = min(passed_s, 1.0)
         late = self._target - medium.now >= ON_TIME_ROUNDS * self._round_slots
@@ -118,7 +119,7 @@ class Pace:
     def sleep_s(self, call: int) -> float:
         """How long nothing is due, unless a message comes. The slot `call` is not slept through."""
         medium = self._medium
-        if medium.awaited:
+        if medium.awaited or self.ahead:
             return 0.1
         slot = min(medium.next_slot + 1, call if call > medium.now else NEVER)
         due_s = (slot - self._target) / self._slots_per_s

@@ -31,13 +31,13 @@ from msgspec import structs
 from oddspan.errors import DecodeError
 from oddspan.log.trouble import Trouble
 from oddspan.mesh.radio import SLOTS_PER_SECOND
-from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.downloads import Stated
 from oddspan.net.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
 from oddspan.net.kept import KeptRevisions
-from oddspan.net.port import NEVER, REPORT_S, StationToGateway, stage, to_repeat
-from oddspan.net.revisions import Follower, lent
+from oddspan.net.port import NEVER, REPORT_S, Words, stage
+from oddspan.net.port_client import PortClient
+from oddspan.net.revisions import lent
 from oddspan.net.transport import stretch
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
@@ -83,9 +83,9 @@ class PacedHost(Host):
 
     def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path, log: str = "") -> None:
         super().__init__(cluster, site, index)
-        self._log, self._new_log = log, ""
-        self._folder, self._follower = folder, Follower(site)
-        self._kept = KeptRevisions(folder, len(self._stations))
+        self._client = PortClient[StationToHost](site, KeptRevisions(folder))
+        self._client.log, self._new_log = log, ""
+        self._folder, self._follower = folder, self._client.follower
         self._history = self._follower.history
         """The revisions that it has prepared for."""
         self._notices: list[tuple[str, StationToHost]] = []
@@ -104,9 +104,6 @@ class PacedHost(Host):
         self._met: set[int] = set()
         self._lived = self._booted = 0
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
-        self._replies: dict[str, StationToHost] = {}
-        self._unheeded: dict[str, dict[int, tuple[int, Ask | Finish]]] = {}
-        self._answers: list[Answer] = []
         self._report_due_s = self._saved_s = -math.inf
         self._stage, self._began_s = (-1, False), 0.0
         self._saving: asyncio.Future[None] | None = None
@@ -116,8 +113,8 @@ class PacedHost(Host):
         history, cluster = self._follower.history, self._cluster
         self._checkpoints = Checkpoints(self._folder, history, cluster.protocol)
         checkpoint = self._checkpoints.load()
-        self._log = self._log or (checkpoint.log if checkpoint else "")
-        if checkpoint and checkpoint.log not in ("", self._log):
+        self._client.log = self._client.log or (checkpoint.log if checkpoint else "")
+        if checkpoint and checkpoint.log not in ("", self._client.log):
             checkpoint = None
         usable = checkpoint if checkpoint and checkpoint.fits(history) else None
         site = history.sites[usable.revision] if usable else self._follower.in_force(number)
@@ -193,9 +190,9 @@ class PacedHost(Host):
             self._report_due_s = -math.inf
         if starting and self._awaits_revisions():
             return False
-        self._informed = bool(self._replies) and not self._awaits_revisions()
+        self._informed = bool(self._client.replies) and not self._awaits_revisions()
         if self._informed:
-            self._kept.keep(self._log, self._follower.history, self._told)
+            self._client.keep_revisions()
         self._stale |= self._informed and self._marks.foreign(self._follower.history.digests)
         if (replaced or self._stale) and self._running:
             self._lived, self._running = max(self._lived, self._medium.now + 1), False
@@ -213,22 +210,18 @@ class PacedHost(Host):
                 return not self._running
         return False
 
-    @property
-    def _told(self) -> list[StationToGateway]:
-        return [*self._replies.values()]
-
     def _awaits_revisions(self) -> bool:
-        return bool(self._notices) or any(reply.more for reply in self._replies.values())
+        return bool(self._notices) or self._client.awaits_revisions
 
     async def _take_up_revisions(self) -> None:
         """After a failure it may be tried again."""
         stays = await asyncio.to_thread(self._download.follow, self._follower.history)
         if not stays or (self._running and self._download.waits(self._follower.history)):
-            raise NewLogError(self._log)
+            raise NewLogError(self._client.log)
         known = set(self._border.neighbours)
         number = max(self._clock(), self._medium.now if self._running else 0) // self._world.round_slots
         if afresh := not self._running:
-            self._answers.clear()
+            self._client.repeated = []
             await asyncio.to_thread(self._furnish, number)
             self._renew_border()
             await asyncio.to_thread(self._install)
@@ -250,12 +243,13 @@ class PacedHost(Host):
 
     def _clock(self) -> int:
         return max(
-            (reply.clock or 0 for name, reply in self._replies.items() if self._follows(name)), default=0
+            (reply.clock or 0 for name, reply in self._client.replies.items() if self._follows(name)),
+            default=0,
         )
 
     def _follows(self, station: str) -> bool:
         """One that it does not obey may have come back from a partition with other round numbers."""
-        return not self._running or self._voice() in (None, station)
+        return not self._running or self._client.voice in (None, station)
 
     async def _play(self) -> None:
         slot = await self._learn_clock()
@@ -288,15 +282,13 @@ class PacedHost(Host):
             self._gauge.record.dump(),
             self._marks.held,
         )
-        return structs.replace(checkpoint, log=self._log)
+        return structs.replace(checkpoint, log=self._client.log)
 
     def _report(self, report: HostToStation) -> None:
         super()._report(self._stamped(report))
 
     def _stamped(self, report: HostToStation) -> HostToStation:
-        report.revision, report.digest = self._history.site.revision, self._history.digests[-1]
-        report.log = self._log
-        report.last_loss = self._kept.last_loss
+        report = self._client.stamped(report, self._history)
         report.download = self._download.report(self._history, self._latest_rounds(report))
         return report
 
@@ -313,7 +305,7 @@ class PacedHost(Host):
         download, in_log = self._download, self._history.site.in_log
         if not (self._informed and download.waits(self._history)):
             return
-        ends = [reply.end for reply in self._replies.values() if reply.end]
+        ends = [reply.end for reply in self._client.replies.values() if reply.end]
         with suppress(NoScratchError):
             if await asyncio.to_thread(download.seek, self._history, ends):
                 self._report_due_s = -math.inf
@@ -328,12 +320,15 @@ class PacedHost(Host):
         await self._wake.wait()
         timer.cancel()
         self._wake.clear()
+        self._require_same_log()
+
+    def _require_same_log(self) -> None:
         if self._new_log:
             log.warning("the stations keep a new log; starting from the survey, with full batteries")
             raise NewLogError(self._new_log)
-        if any(self._download.is_displaced_by(reply.end) for reply in self._replies.values()):
+        if any(self._download.is_displaced_by(reply.end) for reply in self._client.replies.values()):
             log.warning("the log no longer has its readings file where it was placed; starting afresh")
-            raise NewLogError(self._log)
+            raise NewLogError(self._client.log)
 
     async def _learn_clock(self) -> int:
         meet_until_s = time.monotonic() + MEET_S
@@ -345,11 +340,15 @@ class PacedHost(Host):
             if (
                 prepared
                 and not self._awaits_revisions()
-                and (clocks := [reply.clock for reply in self._replies.values() if reply.clock is not None])
+                and (
+                    clocks := [
+                        reply.clock for reply in self._client.replies.values() if reply.clock is not None
+                    ]
+                )
             ):
-                if not (missed := self._kept.missed(self._log, self._history, self._told)):
+                if not (missed := self._client.missed_revisions()):
                     return max(*clocks, self._saved_slot)
-                await asyncio.to_thread(self._follower.take, StationToGateway(revisions=missed))
+                await asyncio.to_thread(self._follower.take, missed)
                 continue
             met = self._met >= self._border.neighbours.keys()
             if (now_s > meet_until_s or met) and now_s >= self._report_due_s:
@@ -386,19 +385,21 @@ class PacedHost(Host):
     def _step(self) -> float:
         """Simulate what is due and tell the stations. Returns how long there is nothing to do."""
         medium, pace, now_s = self._medium, self._pace, time.monotonic()
+        obeyed = self._client.replies.get(self._client.voice or "")
+        pace.ahead = obeyed is not None and obeyed.hold
         pace.update(now_s, self._grant())
         if medium.awaited:
             self._mind_neighbours()
         more = self._advance(pace.target)
         self._note_round()
         report, closed = self._news(eager=self._cluster.speed > 1 and not medium.finished)
-        call = self._replies[voice].call if (voice := self._voice()) else 0
+        call = obeyed.call if obeyed else 0
         if report or now_s >= self._report_due_s or self._reported.slot < call <= medium.now:
             report = self._dress(report or HostToStation(medium.now, waiting=self._reported.waiting))
             digests = self._history.digests
             told = [] if self._marks.foreign(digests) else report.told
             report.told = [structs.replace(answer, digest=digests[answer.revision]) for answer in told]
-            self._answers = to_repeat(self._answers, report.told, medium.now, self._world.round_slots)
+            self._client.tell(report.told, medium.now, self._world.round_slots)
             self._report_due_s = now_s + next_turn_s(self._cluster, self._index, now_s - self._started_s)
             self._report(report)
         if closed:
@@ -421,6 +422,8 @@ class PacedHost(Host):
     def _note_round(self) -> None:
         slot, round_slots = self._medium.now, self._world.round_slots
         if (reached := stage(slot, round_slots)) > self._stage:
+            if reached[0] > self._stage[0]:
+                self._client.begin(reached[0])
             self._stage, self._began_s = reached, time.monotonic() - slot % round_slots / SLOTS_PER_SECOND
 
     def _dress(self, report: HostToStation) -> HostToStation:
@@ -437,49 +440,38 @@ class PacedHost(Host):
             saving = asyncio.to_thread(self._checkpoints.save, self._snapshot())
             self._saving = asyncio.ensure_future(saving)
 
-    def _voice(self) -> str | None:
-        """The connected station that claims the highest term."""
-        claims = [(reply.term, station) for station, reply in self._replies.items() if reply.term is not None]
-        return max(claims)[1] if claims else None
-
     def _grant(self) -> int | None:
-        if voice := self._voice():
-            return self._replies[voice].grant
-        return 0 if self._replies else None
+        if voice := self._client.voice:
+            return self._client.replies[voice].grant
+        return 0 if self._client.replies else None
 
     def _hear_station(self, station: str, reply: StationToHost) -> None:
-        if not reply.is_of(self._log):
-            self._new_log = reply.log if reply.leads(len(self._stations)) else self._new_log
+        if not reply.is_of(self._client.log):
+            self._new_log = reply.log if reply.leads else self._new_log
             return
-        self._log = reply.log or self._log
         if self._running and reply.words:
             self._step()  # The time that the station took has passed in the mesh too.
         if reply.revisions or reply.kept:
             self._notices.append((station, reply))
             self._informed = False
-        self._replies[station] = reply
+        self._client.hear(station, reply)
         if self._running:
             if revisions := lent(self._history, reply):
                 self._repeat(station, revisions)
             if self._follows(station):
                 self._pace.hear(reply.pace)
-            self._heed(voice := self._voice())
-            for gateway, slot, word in reply.words:
-                if station == voice:
-                    self._medium.deliver(gateway, slot, word)
-                else:
-                    self._unheeded.setdefault(station, {})[gateway] = slot, word
+            self._heed(reply.words)
 
-    def _heed(self, station: str | None) -> None:
-        """Pass on what a station last said while a higher term was claimed, as it still awaits the answer."""
-        round = self._medium.now // self._world.round_slots
-        for gateway, (slot, word) in self._unheeded.pop(station or "", {}).items():
-            if word.round == round:
-                self._medium.deliver(gateway, slot, word)
+    def _heed(self, new: Words) -> None:
+        """Of the words that have waited while another station was obeyed, only this round's still count."""
+        present = self._medium.now // self._world.round_slots
+        for word in self._client.take_words():
+            if word[2].round == present or word in new:
+                self._medium.deliver(*word)
 
     def _repeat(self, station: str, revisions: list[Revision]) -> None:
         """Tell one station where it stands."""
-        told, waiting = [*self._answers], self._reported.waiting
+        told, waiting = [*self._client.repeated], self._reported.waiting
         report = HostToStation(self._medium.now, told=told, revisions=revisions, waiting=waiting)
         self._endpoint.send(station, self._stamped(self._dress(report)))
 
@@ -491,10 +483,9 @@ class PacedHost(Host):
         self._wake.set()
 
     def _station_down(self, station: str) -> None:
-        self._replies.pop(station, None)
-        self._unheeded.pop(station, None)
+        self._client.drop(station)
         if self._running:
-            self._heed(self._voice())
+            self._heed([])
         self._wake.set()
 
     def _from_neighbour(self, name: str, message: Crossing | Heard | Plays) -> None:

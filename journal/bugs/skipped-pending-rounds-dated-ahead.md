@@ -1,4 +1,4 @@
-# Skipped pending rounds are dated in the future (open)
+# Skipped pending rounds are dated in the future
 
 **Found by** a model testing [the fix for a returning host's times](old-answers-turned-time-back.md).
 
@@ -9,3 +9,5 @@
 **Test.** `test_pending_rounds_that_were_skipped_are_dated_before_the_next_that_was_seen` is expected to fail.
 
 **Attempts that failed.** None was made.
+
+**Closed** by [names and numbers](../round-numbers.md). The node dates the rounds of its forecast between their neighbours, as the leader will.

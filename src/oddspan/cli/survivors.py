@@ -27,9 +27,8 @@ class Survivors:
         self._news = asyncio.Event()
 
         async def dial() -> Endpoint:
-            endpoint = Endpoint(
-                cluster, name, round_slots, {"station": Handler(Message | ClockSample, self._take)}
-            )
+            handler = Handler(Message | ClockSample, self._take)
+            endpoint = Endpoint(cluster, name, round_slots, {"station": handler})
             for other in self._others:
                 endpoint.dial(other)
             return endpoint

@@ -17,3 +17,5 @@ Hosts could reserve rounds ahead in their checkpoints. Each kill would then skip
 A copy made by `oddspan backup` does know that it is old, and could list nothing. That would hide verdicts that nobody else has, and was not built.
 
 **Test.** `test_on_an_old_disk_it_calls_no_saved_round_pending_though_the_host_has_lost_its_clock`, a known issue.
+
+**Closed** by [names and numbers](../round-numbers.md). Pending numbers are now forecasts, which is a stated limit. No saved round changes, and a verdict that differs is saved as late.

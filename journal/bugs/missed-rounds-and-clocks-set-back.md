@@ -27,3 +27,5 @@ that are dated before the last missed round are still late: 4 of 8 in `test_no_v
 
 **Attempts that failed.** Noting that time in every draft. A gateway's clock that has run on through a standstill gives numbers ahead of the line too, and
 the log skipped to them: `test_numbers_that_are_ahead_of_their_time_are_not_taken_for_clocks_that_were_set_back`.
+
+**Closed** by [names and numbers](../round-numbers.md). Order now rests on proof, not on times, and a verdict without proof is saved as late.

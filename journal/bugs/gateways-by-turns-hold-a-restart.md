@@ -1,4 +1,4 @@
-# Two gateways that return by turns hold up a sound one (open)
+# Two gateways that return by turns hold up a sound one
 
 **Found by** a model testing the stations, from the code.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A gateway that was gone for over 30 s [counts as a new arrival](restarting-gateway-held-a-restart.md), which begins the 30 s of waiting for the absent station again.
 
-**Test.** `test_gateways_that_return_by_turns_hold_up_no_sound_one` is expected to fail with two such gateways, and passes with one.
+**Test.** `test_gateways_that_return_by_turns_hold_up_no_sound_one` failed with two such gateways, and passed with one.
 
 **Attempts that failed.** None was made. A bound from the first arrival would end it, but a wait that ends early can make the absent station's verdicts late.
+
+**Fix.** A start no longer waits for an absent station, as [a new clock](../drawn-clocks.md) takes no number from it. A gateway also counts as an arrival only once in each wait for the others.

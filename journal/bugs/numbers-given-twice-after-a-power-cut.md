@@ -1,4 +1,4 @@
-# After a power cut, round numbers can still be given twice (open)
+# After a power cut, round numbers can still be given twice
 
 **Found by** the model that let [gateways keep their rounds](second-survivor-reused-numbers.md).
 
@@ -12,3 +12,5 @@ as by a slow gateway that had obeyed a station that was cut off or had missed ro
 **Test.** `test_nor_if_the_station_that_used_it_had_missed_rounds` with a slow clock, `test_nor_by_a_pair_while_the_station_that_used_it_is_cut_off` and `test_nor_on_a_backup_or_if_the_gateway_has_lost_its_folder` are expected to fail.
 
 **Attempts that failed.** None was made beyond that fix.
+
+**Closed** by [names and numbers](../round-numbers.md). Only the pair gives numbers, and a verdict that gets none is saved as late.

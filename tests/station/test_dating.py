@@ -4,10 +4,13 @@ import pytest
 from msgspec import structs
 
 from harness.log.stations import START_TIME, Stations
-from harness.log.workload import exact
-from oddspan.log.calendar import Calendar, Sighting
+from harness.log.wired import wired
+from harness.log.workload import exact, sighted
+from oddspan.log.calendar import Sighting, Sightings
 from oddspan.log.decision import Decision, refused
 from oddspan.log.node import ReplicaNode
+from oddspan.net.names import RoundName
+from oddspan.station.dating import ClockCalendar
 
 START_S = int(START_TIME.timestamp())
 YEAR_S = 365 * 86_400
@@ -19,14 +22,18 @@ def settled(names="abc", **options):
     return stations
 
 
+def sight(stations, number, began_s, **errors_s):
+    for name in stations.running():
+        sighted(stations, name, (0, number), *(began_s + errors_s.get(each, 0) for each in (name, "host")))
+
+
+def tick(number):
+    return RoundName(0, number)
+
+
 def play(stations, number, began_s, **errors_s):
     """A round begins `began_s` after the log was made. `errors_s` has the clocks that are wrong."""
-
-    def sighting(machine):
-        return Sighting(number, round(1000 * (START_S + began_s + errors_s.get(machine, 0))))
-
-    for name in stations.running():
-        stations.machines[name].replica_node.sighted = sighting(name), sighting("host")
+    sight(stations, number, began_s, **errors_s)
     stations.run(3)
     stations.decide(next(name for name in stations.running() if stations.duty(name)), exact(number))
     stations.run(1)
@@ -45,16 +52,43 @@ def test_a_standstill_is_a_gap_in_time_whichever_one_clock_is_wrong(names, wrong
     assert times_s(stations) == [12, 42, 72, 220, 250]
 
 
-def test_a_station_whose_round_numbers_went_back_at_a_heal_dates_by_the_new_ones():
-    calendar = Calendar(1000)
-    calendar.saved = Sighting(9, 9000)
+def test_a_station_that_has_gone_over_to_a_clock_with_lower_ticks_dates_by_that_one():
+    calendar = ClockCalendar(1000)
+    calendar.follow(Sighting(tick(9), 9000), 0)
     for number in range(10, 50):
-        for witness in "a", "a host":
-            calendar.sight(witness, Sighting(number, 1000 * number))
-        calendar.date(number, 0)
-    for witness in "a", "a host":
-        calendar.sight(witness, Sighting(11, 51_000))
-    assert calendar.date(11, 0) == 51_000 and calendar.next_seen(11) is None
+        calendar.take("a", Sightings(tick(number), 1000 * number, 1000 * number))
+        calendar.date(tick(number))
+    calendar.take("a", Sightings(name := RoundName(7, 11), 53_000, 53_000))
+    assert calendar.date(name) == 53_000 and calendar.next_seen(name, 50) is None
+
+
+@pytest.mark.parametrize("rounds", [3, 40])
+def test_one_slow_clock_misdates_no_round_that_was_decided_while_the_leader_s_disk_hung(rounds):
+    stations = settled("ab")
+    play(stations, 0, 0, b=-3600)
+    stations.machines["a"].busy_until_s = stations.now_s + rounds / 2
+    for number in range(1, rounds + 1):
+        sight(stations, number, 30 * number, b=-3600)
+        stations.decide("a", exact(number))
+        stations.run(0.4)
+    stations.run(rounds / 10 + 5)
+    assert times_s(stations) == [30 * number for number in range(rounds + 1)]
+
+
+@pytest.mark.parametrize("judged", [False, True])
+def test_pending_rounds_that_were_skipped_are_dated_before_the_next_that_was_seen(judged):
+    stations = settled("ab")
+    play(stations, 0, 0)
+    stations.kill("b")
+    sight(stations, 4, 30)
+    for decision in [refused(number, "unheard") for number in (1, 2, 3)] + [exact(4)] * judged:
+        stations.decide("a", decision)
+    stations.run(3)
+    node = stations.machines["a"].replica_node
+    pending = node.pending(0, 9)
+    times = [each.time_ms / 1000 - START_S for each in pending]
+    assert len(times) == 3 + judged and times == sorted(times) and 0 < times[0] < times[-1] <= 30
+    assert node.pending(2, 1) == pending[1:2]
 
 
 def test_a_log_that_was_made_by_a_wrong_clock_still_dates_its_rounds_truly():
@@ -97,7 +131,7 @@ def test_rounds_that_nobody_saw_begin_follow_the_one_before_also_after_a_restart
 def test_the_readings_own_times_overrule_every_clock_and_date_refusals_too():
     def replica_node(*arguments, **site):
         return ReplicaNode(
-            *arguments, **site, calendar=Calendar(30_000, lambda n, _: 1000 * (START_S + 3600 * n - 7))
+            *arguments, **site, calendar=ClockCalendar(30_000, lambda n, _: 1000 * (START_S + 3600 * n - 7))
         )
 
     stations = settled(replica_node=replica_node)
@@ -117,12 +151,6 @@ def test_rounds_that_were_saved_without_times_keep_none_and_later_ones_get_their
 def test_a_decisions_time_survives_its_encoding(time_ms):
     decision = structs.replace(exact(7, 3), time_ms=time_ms)
     assert Decision.decode(decision.encode()) == decision
-
-
-def sight(stations, number, began_s, names="abc", **errors_s):
-    for name in names:
-        own, hosts = (round(1000 * (START_S + began_s + errors_s.get(each, 0))) for each in (name, "host"))
-        stations.machines[name].replica_node.sighted = Sighting(number, own), Sighting(number, hosts)
 
 
 @pytest.mark.parametrize("skipped", [1, 8, 300])
@@ -154,10 +182,10 @@ def test_rounds_from_before_the_log_was_made_are_dated_back_from_the_first_that_
 
 @pytest.mark.parametrize("round_ms", [1000, 2000])
 def test_short_rounds_that_come_early_never_turn_time_back(round_ms):
-    calendar, times_ms = Calendar(round_ms), []
+    calendar, times_ms = ClockCalendar(round_ms), []
     for number in range(60):
-        calendar.sight("a", Sighting(number, began_ms := number * round_ms * 7 // 10))
-        times_ms.append(calendar.date(number, 0))
+        calendar.sight("a", Sighting(tick(number), began_ms := number * round_ms * 7 // 10))
+        times_ms.append(calendar.date(tick(number)))
         assert abs(times_ms[-1] - began_ms) <= 3000
     assert times_ms == sorted(set(times_ms) if round_ms > 1000 else times_ms)
 
@@ -168,12 +196,10 @@ def test_short_rounds_that_come_early_never_turn_time_back(round_ms):
     ids=["slow station", "slow host", "fast station", "paused station"],
 )
 def test_the_monotonic_clock_decides_between_two_that_show_different_gaps(own_s, host_s, steady_s, true_s):
-    calendar = Calendar()
+    calendar = ClockCalendar()
     for number, (own, host, steady) in enumerate([(0, 0, 0), (own_s, host_s, steady_s)]):
-        calendar.sight("a", Sighting(number, 1000 * own))
-        calendar.sight("a host", Sighting(number, 1000 * host))
-        calendar.keep_step(Sighting(number, 1000 * steady + 777_000))
-        time_ms = calendar.date(number, 0)
+        calendar.take("a", Sightings(tick(number), 1000 * own, 1000 * host, 1000 * steady + 777_000))
+        time_ms = calendar.date(tick(number))
     assert time_ms == 1000 * true_s
 
 
@@ -185,22 +211,38 @@ def test_a_round_that_is_decided_at_once_waits_for_a_third_clock_if_two_disagree
     assert times_s(stations) == [-3600]
 
 
-def test_a_clock_is_known_to_be_wrong_while_it_keeps_being_outvoted():
-    calendar, known = Calendar(), []
-    for number, error_ms in enumerate([0, 9000, 0, 0, -60_000, -60_000, -60_000, -60_000, 0]):
-        for witness in "bac":
-            calendar.sight(witness, Sighting(number, 30_000 * number + error_ms * (witness == "a")))
-        known.append(calendar.errors_ms["a"])
-        assert calendar.errors_ms["b"] == 0
-    assert known == [0, 0, 0, 0, 0, 0, -60_000, -60_000, 0]
+def test_a_station_knows_at_once_how_far_its_clock_was_set_and_a_pause_is_no_error(tmp_path):
+    def errors_s():
+        found = []
+        for cluster._machine in "abc":
+            found.append(round(cluster.desks[cluster._machine].clock_error_s()))
+        return found
+
+    with wired(tmp_path, 1, 10) as cluster:
+        cluster.run(25)
+        cluster.stations.machines["c"].paused = True
+        cluster.run(9)
+        cluster.stations.machines["c"].paused = False
+        for _ in range(20):
+            cluster.run(0.5)
+            assert errors_s() == [0, 0, 0]
+        for error_s in 86_400, -60, 0, 3600:
+            cluster.errors_s["c"] = error_s
+            for _ in range(4):
+                assert errors_s() == [0, 0, error_s]
+                cluster.run(7)
+        cluster.stop(0)
+        cluster.run(25)
+        cluster.errors_s["a"] = 500
+        assert errors_s() == [0, 0, 3600], "in a standstill, only a clock that was outvoted stays in doubt"
 
 
 @pytest.mark.parametrize("round_ms", [4000, 30_000])
 def test_the_old_answers_of_a_host_that_ran_on_through_a_standstill_turn_no_time_back(round_ms):
-    calendar = Calendar(round_ms, replayed=True)
-    calendar.saved = Sighting(7, 16 * round_ms)
+    calendar = ClockCalendar(round_ms, replayed=True)
+    calendar.follow(Sighting(tick(7), 16 * round_ms), 0)
     for witness in "abc":
-        calendar.sight(witness, Sighting(17, 17 * round_ms))
-    times_ms = [calendar.date(number, 0, heard=True) for number in range(11, 18)]
-    assert calendar.saved.time_ms <= times_ms[0] and times_ms == sorted(times_ms)
+        calendar.sight(witness, Sighting(tick(17), 17 * round_ms))
+    times_ms = [calendar.date(tick(number), heard=True) for number in range(11, 18)]
+    assert 16 * round_ms <= times_ms[0] and times_ms == sorted(times_ms)
     assert times_ms[-1] == 17 * round_ms

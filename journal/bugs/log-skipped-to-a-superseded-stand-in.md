@@ -22,3 +22,5 @@ So may one from just after the clocks were set back. `test_a_kept_round_whose_nu
 **Test.** `test_it_skips_no_number_for_that`, a known issue for the restart, and `test_pending_rounds_raise_alarms_under_numbers_that_were_withdrawn`.
 
 **Attempts that failed.** None.
+
+**Closed** by [names and numbers](../round-numbers.md). A restarted gateway is on a new clock, and a change of clock adds no round.

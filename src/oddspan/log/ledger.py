@@ -1,0 +1,150 @@
+"""What a station's saved log says of pending verdicts: where it ends, and which of them it holds.
+
+A late verdict is found by its note's id, and a round by its name. A round's number is its tick less an
+*offset*. That is usually 0, and a note records each other offset that a clock has had.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import cache
+from itertools import count, takewhile
+
+import msgspec
+from msgspec import Struct, structs
+
+from oddspan.errors import DecodeError
+from oddspan.log.calendar import Sighting
+from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, refused, revision_of, time_of, withholds
+from oddspan.log.draft import Draft
+from oddspan.log.late import is_late, late_id, verdict_digest
+from oddspan.log.order import End
+from oddspan.log.record import Entry, LogRecord, Note
+from oddspan.log.revisions import revision_id, seal_of
+from oddspan.log.store import Reader, Span
+from oddspan.log.transfer import Transfer
+from oddspan.net.names import FIRST_CLOCK, RoundName
+
+
+class Offset(Struct, frozen=True, array_like=True, tag="offset"):
+    ticks: int
+
+
+def offset_id(clock: int, index: int) -> str:
+    return f"clock-{clock}-{index}"
+
+
+def placing_id(number: int) -> str:
+    return f"placing-{number}"
+
+
+class Ledger:
+    def __init__(self, store: Reader, transfer: Transfer, rounds: int) -> None:
+        self._store, self._transfer = store, transfer
+        self._entries: dict[int, Entry] = {}
+        self._notes: dict[str, Note] = {}
+        """These two are saved, but the store has yet to take them."""
+        self._has_note, self._holds = cache(self.has_note), cache(self._find)
+        self._opened, self.offsets = cache(self._open), cache(self._read_offsets)
+        self.end = End(rounds, RoundName(FIRST_CLOCK, rounds - 1))
+        self.last: Sighting | None = None
+        """The last round that it could read, if that has a time."""
+        self._end_is_read = rounds == 0
+        self._read_end(steps=rounds.bit_length())
+        self.late = 0
+        with transfer.noting_faults():
+            self.late = store.late_count()
+            self._count_placings()
+
+    def take(self, records: Iterable[LogRecord]) -> None:
+        """Call this at each step, with those that were just saved, and `stored` once the store has them."""
+        if not self._end_is_read:
+            self._read_end(steps=1)
+        last = None
+        for record in records:
+            for answers in self._has_note, self._holds, self._opened, self.offsets:
+                answers.cache_clear()
+            if isinstance(record, Note):
+                self._notes[record.id] = record
+                self.late += is_late(record)
+                if record.id == placing_id(self.end.placing + 1):
+                    self._count_placings()
+            else:
+                self._entries[record.round] = last = record
+        if last:
+            self.end = self.end._replace(rounds=last.round + 1)
+            self._end_by(last)
+
+    def stored(self) -> None:
+        self._entries, self._notes = {}, {}
+
+    def has_note(self, note_id: str) -> bool:
+        return note_id in self._notes or self._store.has_note(note_id)
+
+    def _read_offsets(self, clock: int) -> list[int]:
+        """Those that have notes."""
+        ids = takewhile(self._has_note, (offset_id(clock, index) for index in count()))
+        return [msgspec.msgpack.decode(body, type=Offset).ticks for body in self._bodies(ids)]
+
+    def settles(self, draft: Draft) -> bool:
+        """Whether a queue may let it go: the log holds the verdict, or has no place for the refusal."""
+        with self._transfer.noting_faults():
+            if draft.is_verdict:
+                return self._holds(draft.name, draft.digest)
+            return not self.end.admits(self._opened(draft))
+        return False
+
+    def candidate(self, draft: Draft) -> Draft | None:
+        """As the leader may save it. None if it needs no saving, or if damage hides whether it does."""
+        with self._transfer.noting_faults():
+            if not (draft.is_verdict and self._holds(draft.name, draft.digest)):
+                return self._opened(draft)
+        return None
+
+    def _count_placings(self) -> None:
+        while self.has_note(placing_id(self.end.placing + 1)):
+            self.end = self.end._replace(placing=self.end.placing + 1)
+
+    def _read_end(self, steps: int) -> None:
+        """Until a damaged last round is mended, the clock of a sound one is taken to have run on."""
+        for step in range(steps):
+            for entry in self._transfer.check(Span("round", self.end.rounds - 2**step, 1)):
+                return self._end_by(entry)
+
+    def _end_by(self, entry: LogRecord) -> None:
+        unread = self.end.rounds - 1 - entry.number
+        self._end_is_read = unread == 0
+        with suppress(DecodeError):
+            clock, tick = Decision.decode(entry.body, explained=False).name
+            self.end = self.end._replace(name=RoundName(clock, tick + unread), body=entry.body)
+            self.last = Sighting.of(RoundName(clock, tick), time_of(entry.body))
+
+    def _find(self, name: RoundName, digest: bytes) -> bool:
+        for number in (name.tick - offset for offset in (0, *self.offsets(name.clock))):
+            if 0 <= number < self.end.rounds:
+                entry = self._entries.get(number) or self._store.rounds(number, 1)[0]
+                if verdict_digest(Decision.decode(entry.body, explained=False)) == digest:
+                    return True
+        return self.has_note(late_id(digest))
+
+    def _bodies(self, ids: Iterable[str]) -> list[bytes]:
+        notes = (self._notes.get(note_id) or self._store.note(note_id) for note_id in ids)
+        return [note.body for note in notes if note]
+
+    def _open(self, draft: Draft) -> Draft:
+        """A verdict is withheld just if the log lacks its revisions. Then it is late."""
+        revision = revision_of(draft.body)
+        if revision and not self._has_note(revision_id(revision)):
+            return structs.replace(draft, body=_withheld(Decision.decode(draft.body)).encode(), late=True)
+        if withholds(draft.body) and (held := (refusal := Decision.decode(draft.body)).withheld):
+            borrowed = range(revision + 1, revision_of(held.body) + 1)
+            if seal_of(self._bodies(map(revision_id, borrowed))) != held.seal:
+                return structs.replace(draft, late=True)
+            return structs.replace(draft, body=refusal.opened().encode())
+        return draft
+
+
+def _withheld(decision: Decision) -> Decision:
+    """In a refusal under revision 0, which every log has."""
+    held = decision.withheld if decision.status == "refused" else Withheld(b"", decision.encode())
+    refusal = refused(decision.tick, LACKS_REVISION)
+    return structs.replace(refusal, clock=decision.clock, time_ms=decision.time_ms, withheld=held)

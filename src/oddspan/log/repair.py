@@ -1,0 +1,79 @@
+"""A running station's copying and mending: what it asks of its peers, and what it does with their answers."""
+
+from collections.abc import Iterable, Iterator
+
+from msgspec import structs
+
+from oddspan.log.election import Election
+from oddspan.log.messages import Mend, Message
+from oddspan.log.originals import Originals, Placeholders
+from oddspan.log.record import Gap, LogRecord
+from oddspan.log.replica import Replica, Role
+from oddspan.log.store import BrokenStoreError, Span, Store, StoreError, Write
+from oddspan.log.transfer import Transfer
+
+
+class Repair:
+    """Lasts as long as one start."""
+
+    def __init__(self, store: Store, replica: Replica, election: Election, now_s: float) -> None:
+        self._store, self._replica, self._election, self._backed_s = store, replica, election, now_s
+        self.transfer = Transfer(store)
+        self.gaps = store.gaps()
+        self.gaps_of: dict[int, tuple[Gap, ...]] = {}
+        self._originals, self._placeholders = Originals(self.transfer), Placeholders(self.transfer)
+        self._replacing: list[LogRecord] = []
+        self._mended: list[LogRecord] = []
+        self._regained: list[LogRecord] = []
+
+    def take_patch(self, records: tuple[LogRecord, ...]) -> None:
+        if self.transfer.wants_patches:
+            self._mended += (record for record in records if record.intact)
+        self._regained += self._originals.take(records)
+        state = self._replica.state
+        if self._replica.role is Role.RECOVERING and (run := self._placeholders.take(state.saved, records)):
+            self._replacing += run
+            self._replica.state = structs.replace(state, saved=state.saved.after(run), proposal=None)
+
+    def lacking_placeholders(self, peer: int) -> Mend | None:
+        """Ask this before taking a chunk, or its rounds would run on past a note that does not fit yet."""
+        theirs = self.gaps_of.get(peer, ()) if self._replica.role is Role.RECOVERING else ()
+        return self._placeholders.request(self._replica.state.saved, theirs)
+
+    def drain(self) -> list[LogRecord]:
+        """Placeholders for its last records, which go into the write that changes its tip."""
+        replacing, self._replacing = self._replacing, []
+        return replacing
+
+    def mend(self, synced: Write) -> None:
+        """In a write of its own, so that a repair which fails does not stop the saving."""
+        mended, self._mended = self._mended, []
+        regained, self._regained = self._regained, []
+        if mended or regained:
+            try:
+                self._store.write(Write(synced.identity, synced.state, mended=mended, originals=regained))
+            except BrokenStoreError as error:
+                self.transfer.broken = f"a repair failed: {error}"
+            except StoreError:
+                pass  # The records are asked for again.
+            else:
+                self.transfer.recheck(mended)
+        self.gaps = self._store.gaps()
+
+    def inspect(self, complaints: Iterable[Span], now_s: float) -> None:
+        for span in complaints:
+            self.transfer.check(span)
+        self.transfer.scrub(self._replica.state.saved, now_s)
+
+    def may_set_aside(self, now_s: float) -> bool:
+        """Emptying a file is a loss of data, so all the others must vote, and one have a whole copy."""
+        voters = self._election.voters.values()
+        backed = len(voters) == len(self._replica.peers) and any(beat.sound for beat in voters)
+        if self.transfer.broken is None or not backed:
+            self._backed_s = now_s
+        # The waits differ so that two stations do not give up their files together.
+        return now_s - self._backed_s > 1 + self._replica.index
+
+    def requests(self, now_s: float) -> Iterator[tuple[int, Message]]:
+        yield from self.transfer.requests(self._replica.state.saved, self._election.beats, now_s)
+        yield from self._originals.requests(self.gaps, self._election.linked, now_s)

@@ -1,0 +1,431 @@
+"""The radio clock that a station goes by, and the names that it gives to verdicts. No I/O.
+
+1. With no peer running, a station that conducts starts those that wait. It draws a new clock for real
+   gateways, as their readings are those of the moment. Hosts keep one clock for good, and go on from the
+   first round that nobody is known to have begun.
+2. A station keeps its clock while a peer runs on it, or else takes the commonest among its peers. Only
+   Answers of that clock reach the conductor. A host that comes back ahead of the running ones waits for them.
+3. The clock is as far on as its furthest gateway. A gateway that is two rounds behind is down.
+4. With no gateway left, peers that have none keep the clock, so that rounds are still refused on time. But no
+   round is refused while a gateway is out of reach and so is a station, which may be judging it.
+
+Times are seconds of the station's steady clock.
+"""
+
+import math
+import secrets
+from collections import Counter
+from enum import Enum, auto
+from typing import Final
+
+from msgspec import structs
+
+from oddspan.errors import DecodeError
+from oddspan.log.decision import Decision
+from oddspan.net.config import MAX_SPEED, Cluster
+from oddspan.net.names import CLOCK_BITS, FIRST_CLOCK, Names, RoundName, merged
+from oddspan.net.port import REPEATED_SLOTS, REPORT_S, GatewayToStation, Words
+from oddspan.net.transport import stretch
+from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.station.conductor import KEPT_ROUNDS
+from oddspan.station.peers import Arrival, Era, Peers
+from oddspan.station.succession import Succession
+
+GATHER_S: Final = 30.0
+"""Round 0 waits this long for each next peer. A peer that misses it starts without the clock."""
+REGATHER_S: Final = 3.0
+"""The same after all peers were down or out of reach, when sensors gain nothing by a longer wait."""
+LEAP_ROUNDS: Final = 100
+"""No clock gets so far ahead between two reports."""
+SLACK_ROUNDS: Final = 1000
+"""Nor so far beyond all that can have passed since the log was made. It allows for a wrong clock here."""
+
+
+class State(Enum):
+    STOPPED = auto()
+    WAITING = auto()
+    """Some peers are ready to start, and others may be about to."""
+    STARTING = auto()
+    """It tells them where to start, and none runs yet."""
+    GATHERING = auto()
+    """Peers that were running already connect one by one. No round is judged meanwhile."""
+    RUNNING = auto()
+
+
+class Event(Enum):
+    PEER_READY = auto()
+    PEER_RUNS = auto()
+    OTHER_CLOCK = auto()
+    WAIT_OVER = auto()
+    START_TAKEN = auto()
+    """The log has passed the round in which the hosts were to start."""
+    NONE_RUNS = auto()
+    NONE_LEFT = auto()
+
+
+TRANSITIONS: Final = {
+    State.STOPPED: {Event.PEER_READY: State.WAITING, Event.PEER_RUNS: State.GATHERING},
+    State.WAITING: {
+        Event.WAIT_OVER: State.STARTING,
+        Event.PEER_RUNS: State.GATHERING,
+        Event.NONE_LEFT: State.STOPPED,
+    },
+    State.STARTING: {
+        Event.PEER_RUNS: State.RUNNING,
+        Event.START_TAKEN: State.WAITING,
+        Event.OTHER_CLOCK: State.STOPPED,
+        Event.NONE_LEFT: State.STOPPED,
+    },
+    # It outlasts its peers, or one that keeps reconnecting would begin it again for ever.
+    State.GATHERING: {Event.WAIT_OVER: State.RUNNING},
+    State.RUNNING: {Event.NONE_RUNS: State.STOPPED},
+}
+"""Any other event leaves the state as it is."""
+
+
+def draw_clock_id() -> int:
+    return 1 + secrets.randbelow(2**CLOCK_BITS - 1)
+
+
+class _Muster:
+    """The wait for peers, in WAITING or GATHERING."""
+
+    def __init__(self, now_s: float, left: int | None = None) -> None:
+        self.began_s = self.arrived_s = now_s
+        self.present: set[int] = set()
+        """A peer arrives only once, however often it reconnects."""
+        self.reports: list[GatewayToStation] = []
+        self.round = 0
+        """The last to arrive was in this round. Only some gateways may hold Answers for earlier ones."""
+        self.left = left
+        """The slot in which the station lost its last peer, while each that is back repeats all since."""
+
+    def misses_nothing(self, report: GatewayToStation) -> bool:
+        return self.left is not None and 0 <= report.slot - self.left <= REPEATED_SLOTS
+
+
+class Clock:
+    def __init__(self, cluster: Cluster, round_slots: int, peers: Peers, conductor: Succession) -> None:
+        self.state = State.STOPPED
+        self.term: int | None = None
+        self.up = set(range(len(peers.peer_of)))
+        """The gateways that it expects. A new station expects all, or it would decide on the first peer."""
+        self._cluster, self.round_slots, self._peers, self._conductor = cluster, round_slots, peers, conductor
+        self._live = bool(cluster.gateways)
+        """Its peers are real gateways, whose clocks wait for nobody."""
+        self.expected = 0
+        """The number that the log is expected to give next."""
+        self._unsure = False
+        self._muster = _Muster(0)
+        self._ended: list[Decision] = []
+        """The last verdicts of a clock that it has left."""
+        self._reset(FIRST_CLOCK)
+
+    def _reset(self, clock_id: int) -> None:
+        """All that counts the slots or ticks of one clock."""
+        self.id = clock_id
+        self.slot = 0
+        self.latest = 0
+        """As `slot`, but the log counts too, and so does any peer while no gateway is up."""
+        self.next_tick = 0
+        """The first that no station within reach has decided."""
+        self._decided = self._start = 0
+        self._witnessed = 0
+        """No Answer to this tick or a later one can have passed it by for want of a connection."""
+        self._ticked = False
+        self._moved_s = self._ran_s = -math.inf
+        """When a report last moved `slot`, and when a running peer last reported."""
+        self._return_s = -math.inf
+        """Until when the round stays open for the last peer, which owed an Answer as it went."""
+        self._zero_s = math.inf
+        """When a live clock was at slot 0, by the report that was delayed least."""
+        self._after: dict[int, Names] = {}
+        """For each recent tick that has an Answer."""
+
+    def _on(self, event: Event) -> bool:
+        """Returns whether that has changed the state."""
+        before, self.state = self.state, TRANSITIONS[self.state].get(event, self.state)
+        return self.state is not before
+
+    # What the log says
+
+    def lead(self, term: int | None, next_round: int, era: Era) -> None:
+        self.term, self.next_tick = term, self._decided
+        self._catch_up(next_round, era)
+        self._conductor.lead(self.term, self.next_tick)
+
+    def follow_log(self, saved: int, next_round: int, unsure: bool, era: Era) -> None:
+        self._unsure = unsure
+        self._catch_up(next_round, era)
+        last = (era.last_name,) if era.last_name else ()
+        self._conductor.lead(self.term, _tick_after(last, self.id) if self._live else saved)
+
+    def _catch_up(self, next_round: int, era: Era) -> None:
+        self.expected = next_round
+        tick = _tick_after(era.names, self.id) if self._live else next_round
+        self.next_tick = max(self.next_tick, tick)
+        self.latest = max(self.latest, (tick - 1) * self.round_slots)
+        if not self._live and self._start < tick * self.round_slots:
+            self._on(Event.START_TAKEN)
+
+    # What the peers say
+
+    def believes(self, peer: int, report: GatewayToStation, era: Era) -> bool:
+        """Whether its clock can be so far on. Raises DecodeError if no new clock can mend that."""
+        slot, before = report.furthest(self.round_slots), self._peers.running.get(peer)
+        # If the leap was no slip, the peer says the same when it has connected again.
+        same_clock = before is not None and before.clock_id == report.clock_id
+        if before and same_clock and slot > max(before.slot, self.latest) + LEAP_ROUNDS * self.round_slots:
+            raise DecodeError("a clock that leaps")
+        logged = max(era.saved, self.expected, _tick_after(era.names, report.clock_id)) * self.round_slots
+        known = max(logged, self.latest, self._start, *self._peers.ready.values())
+        speed = self._cluster.speed if report.running or self._live else MAX_SPEED
+        possible = (
+            slot <= known + max(era.age_s, 0) * speed * SLOTS_PER_SECOND + SLACK_ROUNDS * self.round_slots
+        )
+        if not (possible or self._live):
+            raise DecodeError("a clock that is further on than the log is old")
+        return possible
+
+    def hear(self, peer: int, report: GatewayToStation, era: Era, now_s: float) -> None:
+        if self._has_gone_back(report):
+            self._change_to(FIRST_CLOCK, era)
+        if not report.running:
+            self._peers.set_ready(peer, report.slot)
+        elif peer in self._peers.apart or not self._fits(peer, report, self.round_slots):
+            self._peers.set_apart(peer, Arrival(report, now_s))
+        else:
+            self._run(peer, Arrival(report, now_s))
+        if peer in self._peers.apart:
+            self._review(peer)
+        self._settle(era, now_s)
+        if self.state is State.WAITING and peer not in self._muster.present:
+            self._muster.present.add(peer)
+            self._muster.arrived_s = now_s
+
+    def _has_gone_back(self, report: GatewayToStation) -> bool:
+        """Whether another station has started the hosts anew, in rounds that this one had only overheard."""
+        behind = report.running and report.slot // self.round_slots < self.slot // self.round_slots - 1
+        return behind and self.term is None and not (self._live or self._peers.running)
+
+    def lose(self, peer: int) -> None:
+        if self._peers.running.keys() == {peer} and self._conductor.awaited():
+            self._return_s = self._ran_s + REPEATED_SLOTS / SLOTS_PER_SECOND
+        self._peers.discount(peer)
+        self._review(peer)
+        self._count_peers()
+
+    def _count_peers(self) -> None:
+        if not self._peers.running:
+            self._on(Event.NONE_RUNS)
+            if not self._peers.ready:
+                self._on(Event.NONE_LEFT)
+
+    def _fits(self, peer: int, report: GatewayToStation, lead_slots: int) -> bool:
+        """Whether the peer runs on this clock. A host may join at most `lead_slots` ahead of the others."""
+        if self._live:
+            return report.clock_id == self.id
+        joins = self.state is State.RUNNING and peer not in self._peers.running
+        return not (joins and report.slot > self.latest + lead_slots and self._any_running_gateway())
+
+    def _settle(self, era: Era, now_s: float) -> None:
+        peers = self._peers
+        self._count_peers()
+        if self._live and peers.apart and not peers.running:
+            ids = Counter(arrivals[-1].report.clock_id for arrivals in peers.apart.values())
+            self._change_to(ids.most_common(1)[0][0], era)
+            self._on(Event.OTHER_CLOCK)
+        for peer, arrivals in list(peers.apart.items()):
+            # Any further ahead, a host's next Answer would end the others' round.
+            if self._fits(peer, arrivals[-1].report, self.round_slots // 4):
+                for arrival in arrivals:
+                    self._run(peer, arrival)
+                peers.due.add(peer)
+        if peers.ready and self._on(Event.PEER_READY):
+            self._muster = _Muster(now_s)
+            self._muster.present.update(peers.ready)
+
+    def _change_to(self, clock_id: int, era: Era) -> None:
+        self._feed(self._muster.reports)
+        if self._after:
+            self._conductor.tick((max(self._after) + 1) * self.round_slots)
+            self._ended += self._judge(era)[1]
+        self._reset(clock_id)
+        self._muster = _Muster(self._muster.began_s)
+        self._conductor.rewind()
+        self.lead(self.term, self.expected, era)
+
+    def _run(self, peer: int, arrival: Arrival) -> None:
+        (report, at_s), peers = arrival, self._peers
+        if self._on(Event.PEER_RUNS):
+            self._muster = _Muster(at_s, self.slot if self._ticked else None)
+            if not self._muster.misses_nothing(report):
+                self._witnessed = -(-report.slot // self.round_slots)
+        peers.set_running(peer, report)
+        self._ran_s, self._zero_s = at_s, min(self._zero_s, at_s - report.slot / SLOTS_PER_SECOND)
+        self._review(peer)
+        if self.state is State.GATHERING:
+            self._gather(peer, report)
+        else:
+            self._feed([report])
+        gateways = peers.used.intersection(peers.gateways_of[peer])
+        if gateways.difference(report.dark) or not self._any_running_gateway():
+            self.latest = max(self.latest, report.slot)
+            if report.slot > self.slot and (gateways or self._gateways_lost()) and not self.in_the_dark:
+                self._move(report.slot, at_s)
+
+    def _gather(self, peer: int, report: GatewayToStation) -> None:
+        muster = self._muster
+        muster.reports.append(report)
+        if peer not in muster.present and self._peers.gateways_of[peer]:
+            muster.present.add(peer)
+            muster.round = max(muster.round, report.slot // self.round_slots)
+            if not muster.misses_nothing(report):
+                muster.left = None
+
+    def _feed(self, reports: list[GatewayToStation], first: int = 0) -> None:
+        """Give the conductor their Answers from the tick `first` on."""
+        for report in reports:
+            for answer in report.told:
+                if (tick := answer.round) >= first:
+                    self._after[tick] = merged(self._after.get(tick, ()), report.after.get(tick, ()))
+                    self._conductor.receive(answer)
+        while len(self._after) > KEPT_ROUNDS:
+            del self._after[min(self._after)]
+
+    def _move(self, slot: int, at_s: float) -> None:
+        turned = self._ticked and slot // self.round_slots > self.slot // self.round_slots
+        self.slot, self._ticked, self._moved_s = slot, True, at_s
+        for peer in list(self._peers.gateways_of) if turned else ():
+            self._review(peer)
+        self._conductor.tick(slot)
+
+    # Which gateways are up
+
+    def _timely(self, peer: int) -> bool:
+        report = self._peers.running.get(peer)
+        return report is not None and report.slot // self.round_slots >= self.slot // self.round_slots - 1
+
+    def _review(self, peer: int) -> None:
+        timely = self._timely(peer)
+        for gateway in self._peers.gateways_of[peer]:
+            if timely and gateway not in self._peers.running[peer].dark:
+                self._expect(gateway)
+            elif gateway in self.up:
+                self.up.remove(gateway)
+                self._conductor.gateway_down(gateway, self.slot)
+
+    def _expect(self, gateway: int) -> None:
+        self.up.add(gateway)
+        self._conductor.gateway_up(gateway)
+
+    def _any_running_gateway(self) -> bool:
+        peers = self._peers
+        return any(peers.peer_of[gateway] in peers.running for gateway in self.up & peers.used)
+
+    def _gateways_lost(self) -> bool:
+        """Until then other peers keep no clock: nothing need hold them back while a gateway's peer lags."""
+        timely = (self._timely(self._peers.peer_of[gateway]) for gateway in self._peers.used)
+        return self.state is not State.GATHERING and not any(timely)
+
+    @property
+    def in_the_dark(self) -> bool:
+        peers = self._peers
+        if not self._unsure or self._any_running_gateway():
+            return False
+        return any(peers.peer_of[gateway] not in peers.running for gateway in peers.used)
+
+    # What comes of it
+
+    def drain(self, era: Era, now_s: float) -> tuple[Words, list[Decision]]:
+        if self.state is State.GATHERING:
+            self._end_gathering(now_s)
+        self._settle(era, now_s)
+        if self.state is State.WAITING:
+            self._end_waiting(era, now_s)
+        running = self.state is State.RUNNING
+        if (
+            self._live
+            and running
+            and (passed_s := now_s - self._moved_s) < 2 * REPORT_S * stretch(self._cluster)
+        ):
+            # Time passes between reports too. But only a report ends a round, as the gateways may be gone.
+            last = (self.slot // self.round_slots + 1) * self.round_slots - 1
+            self._conductor.tick(min(self.slot + int(passed_s * SLOTS_PER_SECOND), last))
+        judging = running or (self.state is not State.GATHERING and now_s >= self._return_s)
+        words, decisions = self._judge(era) if judging else ([], [])
+        ended, self._ended = self._ended, []
+        return words, ended + decisions
+
+    def _end_gathering(self, now_s: float) -> None:
+        muster, peers = self._muster, self._peers
+        absent = set(peers.peer_of) - muster.present
+        unheard = absent - peers.ready.keys() - peers.apart.keys()
+        if unheard and now_s < muster.began_s + REGATHER_S * stretch(self._cluster):
+            return
+        self._on(Event.WAIT_OVER)
+        # A station that is away may have judged the earlier rounds with the peers that are missing here.
+        whole = muster.left is not None and not (absent and self._unsure)
+        self._feed(muster.reports, 0 if whole else muster.round)
+        muster.reports = []
+
+    def _end_waiting(self, era: Era, now_s: float) -> None:
+        # Hosts' readings can wait, and a backup may lack a revision that they have forgotten too.
+        if self.term is None or (era.outdated and not self._live):
+            return
+        peers, start = self._peers, self._first_slot()
+        if len(peers.ready) < peers.count and now_s <= self._muster.arrived_s + (
+            REGATHER_S if start else GATHER_S
+        ):
+            return
+        if self._live:
+            self._change_to(draw_clock_id(), era)
+            start += len(self._ended) * self.round_slots
+            self._zero_s, self.next_tick = now_s - start / SLOTS_PER_SECOND, start // self.round_slots
+            self._decided = self.next_tick
+            self._conductor.lead(self.term, self.next_tick)
+        self._on(Event.WAIT_OVER)
+        self._start, self._ticked = start, False
+        peers.due.update(peers.ready)
+        for peer, gateways in list(peers.gateways_of.items()):
+            if peer not in peers.ready:
+                self._review(peer)
+            for gateway in gateways if peer in peers.ready else ():
+                self._expect(gateway)
+
+    def _first_slot(self) -> int:
+        if self._live:
+            return self.expected * self.round_slots
+        begun = max(self.next_tick * self.round_slots, self.latest, *self._peers.ready.values())
+        return begun + -begun % self.round_slots
+
+    def _judge(self, era: Era) -> tuple[Words, list[Decision]]:
+        """It says nothing on ticks of a live clock that passed unheard. The log refuses those, if need be."""
+        if self._live:
+            self._conductor.lead(self.term, self.latest // self.round_slots - KEPT_ROUNDS)
+        (words, decisions), named = self._conductor.drain(), []
+        for decision in decisions:
+            tick = decision.round
+            self._decided, self.next_tick = tick + 1, max(self.next_tick, tick + 1)
+            if tick in self._after or tick >= self._witnessed or not self._live:
+                # A round without Answers has no readings, so it follows all that is known as it ends.
+                after = (name for name in self._after.get(tick, era.names) if name.clock != self.id)
+                named.append(structs.replace(decision, clock=self.id, after=tuple(sorted(after))))
+        return words, named
+
+    def names(self, era: Era) -> Names:
+        """The rounds that this station knows to have begun."""
+        overheard = [RoundName(self.id, max(self._after))] if self._after else []
+        return merged(overheard, era.names)
+
+    def slot_to_tell(self, now_s: float) -> int | None:
+        """None while time stands still."""
+        if self.state is not State.STARTING and not self._peers.running:
+            return None
+        slot = self.latest if self._peers.running else self._start
+        # The last report may have waited through a pause of this station.
+        return max(slot, round((now_s - self._zero_s) * SLOTS_PER_SECOND)) if self._live else slot
+
+
+def _tick_after(names: Names, clock_id: int) -> int:
+    return max((tick + 1 for clock, tick in names if clock == clock_id), default=0)

@@ -1,0 +1,125 @@
+"""A real gateway's clock, and the names that it knows."""
+
+import asyncio
+import hashlib
+import time
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from harness.sites import random_site
+from oddspan import gateway
+from oddspan.mesh.wire import Ask
+from oddspan.net.names import FIRST_CLOCK, RoundName
+from oddspan.net.port import StationToGateway
+from oddspan.net.steady import steady_s
+
+ROUND = 3000
+
+
+class Rig:
+    """A `Port` without sockets, on a made-up steady clock."""
+
+    def __init__(self, folder):
+        self.folder, self.now_s, self.reports = folder, 100.0, []
+        self.file = folder / "data" / "gateway_0" / "round"
+        self.port = None
+        self.restart()
+
+    def restart(self):
+        if self.port:
+            self.port._names._writer.shutdown()
+        self.port = gateway.Port(self.folder / "cluster.toml")
+        self.port._uplink = SimpleNamespace(send=self.reports.append)
+
+    def reply(self, clock_id, slot, station="a", term=3, **fields):
+        self.port._receive(station, StationToGateway(term, clock=slot, clock_id=clock_id, **fields))
+
+    def begin(self):
+        return asyncio.run(anext(self.port.rounds()))
+
+    def answer(self, tick):
+        """Returns the name and the `after` that it reports."""
+        self.port.tell(self.port.answer(tick, {}))
+        return (self.reports[-1].clock_id, tick), set(self.reports[-1].after.get(tick, ()))
+
+
+@pytest.fixture
+def rig(tmp_path, monkeypatch):
+    random_site(tmp_path / "site", "star", 8)
+    stations = ", ".join(f'{{name = "{name}", address = "127.0.0.1:{ord(name)}"}}' for name in "abc")
+    (tmp_path / "cluster.toml").write_text(
+        f'site = "site"\ndata = "data"\ngateways = 1\nstations = [{stations}]'
+    )
+    rig = Rig(tmp_path)
+    monkeypatch.setattr(gateway, "steady_s", lambda: rig.now_s)
+    return rig
+
+
+def test_an_answer_names_only_rounds_that_were_known_before_its_readings(rig):
+    rig.reply(7, 0, names=(RoundName(5, 9),))
+    tick = rig.begin()
+    rig.reply(7, 10, names=(RoundName(5, 12), RoundName(6, 1)))
+    assert rig.answer(tick) == ((7, 0), {(5, 9)})
+    rig.now_s += 30
+    assert rig.answer(rig.begin()) == ((7, 1), {(5, 12), (6, 1)})
+    rig.port._repeat()
+    assert rig.reports[-1].after[0] == ((5, 9),)
+
+
+def test_a_gateway_still_knows_its_own_and_the_stations_names_after_a_restart(rig):
+    rig.reply(7, 4 * ROUND, names=(RoundName(5, 9),))
+    rig.begin()
+    rig.restart()
+    rig.reply(8, 0)
+    assert rig.answer(rig.begin()) == ((8, 0), {(5, 9), (7, 4)})
+
+
+def test_the_file_round_of_0_3_0_names_a_round_of_the_first_clock(rig):
+    body = msgspec.msgpack.encode(["log", 0, 41, 1_800_000_000_000])
+    rig.file.parent.mkdir(parents=True)
+    rig.file.write_bytes(hashlib.sha256(body).digest() + body)
+    rig.restart()
+    rig.reply(7, 0)
+    assert rig.answer(rig.begin()) == ((7, 0), {(FIRST_CLOCK, 40)})
+
+
+def test_readings_from_before_a_change_of_clock_are_not_told_under_the_new_one(rig):
+    rig.reply(7, 0)
+    rig.answer(tick := rig.begin())
+    rig.reply(8, 0)
+    rig.reports.clear()
+    rig.port.tell(rig.port.answer(tick, {}))
+    rig.port._repeat()
+    assert [(each.clock_id, each.told) for each in rig.reports] == [(8, [])]
+
+
+def test_a_gateway_takes_neither_clock_nor_words_from_a_station_that_it_does_not_obey(rig):
+    rig.reply(7, 0)
+    rig.reply(8, 0, "b", term=1, words=[(0, 0, Ask(0, 1, []))])
+    assert rig.port.clock == 7
+    rig.port._forget("a")
+    assert rig.port._client.take_words() == []
+
+
+@pytest.mark.parametrize(("age_s", "clock"), [(1, 7), (60, FIRST_CLOCK)])
+def test_a_reply_that_has_waited_through_a_pause_starts_no_gateway(rig, age_s, clock):
+    rig.reply(7, 0, echo_ms=int(1000 * (rig.now_s - age_s)))
+    assert rig.port.clock == clock
+
+
+def test_a_gateway_stays_on_a_new_clock_until_the_station_has_heard_of_it(rig):
+    """Otherwise the two could swap clocks for ever."""
+    rig.reply(7, 0)
+    rig.reply(8, 0, echo_ms=99_900)
+    assert rig.port.clock == 7
+    rig.now_s += 1
+    rig.reply(8, 100, echo_ms=100_900)
+    assert rig.port.clock == 8
+
+
+def test_the_steady_clock_counts_the_time_of_a_suspension(monkeypatch):
+    readings_s = {time.CLOCK_MONOTONIC: 10.0, getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC): 70.0}
+    monkeypatch.setattr(time, "clock_gettime", readings_s.get)
+    assert steady_s() == 70
