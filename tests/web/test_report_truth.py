@@ -384,7 +384,7 @@ def test_a_small_channel_with_limits_is_monitored_and_its_alarm_is_the_gravest(t
 
 def test_late_verdicts_of_the_period_are_listed_with_what_they_flagged(cluster):
     cluster.save(times=10)
-    for tick in 1, 2, 3, 8:
+    for tick in 3, 8, 1, 2:
         dashboard.save_late(cluster, tick, outliers=[5] * (tick < 3), unreached=[(0, 1)])
     text = words(cluster)
     assert "4 late verdicts flagged 1 sensor" in text

@@ -24,7 +24,7 @@ class LateRun:
 def late_runs(verdicts: Iterable[Round]) -> list[LateRun]:
     runs: list[LateRun] = []
     newest: dict[int, LateRun] = {}
-    for each in verdicts:
+    for each in sorted(verdicts, key=lambda each: each.tick):
         time_s, run = seconds(each.time), newest.get(each.clock)
         if run is None or each.tick != run.last_tick + 1:
             run = newest[each.clock] = LateRun(time_s, time_s, each.tick)

@@ -4,7 +4,7 @@ Each round is judged by itself. Damage goes unseen in a blind round, however soo
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
 from itertools import compress
 from typing import Final, NamedTuple
@@ -59,13 +59,15 @@ class Roster:
             )
             for each in revision.channels
         }
+        self.blind_part: Callable[[tuple[str, ...]], frozenset[str]] = lru_cache(1)(self._blind_part)
+        """An outage lacks the same thousands of sensors in round after round."""
 
     def within(self, ranges: Sequence[tuple[int, int]]) -> list[Place]:
         places = list(self.places.values())
         cuts = np.searchsorted([place.number for place in places], ranges).tolist()
         return [place for start, stop in cuts for place in places[start:stop]]
 
-    def blind_part(self, missing: Collection[str]) -> set[str]:
+    def _blind_part(self, missing: tuple[str, ...]) -> frozenset[str]:
         """Those of a round's missing sensors that are much of their channel, or most of a stretch."""
         by_channel: dict[str | None, list[str]] = defaultdict(list)
         for name in missing:
@@ -82,7 +84,7 @@ class Roster:
         if len(along) >= most:
             starts_a_stretch = ranks[most - 1 :] - ranks[: len(along) - most + 1] < width
             inside = np.convolve(starts_a_stretch, np.ones(most)) > 0
-        return part.union(compress(along, inside.tolist()))
+        return frozenset(part).union(compress(along, inside.tolist()))
 
     def _idle(self, channel: str | None) -> bool:
         """Nothing is judged of it even when no sensor is missing."""
@@ -123,11 +125,11 @@ class Losses:
         self.last_heard = self.last_heard if round.status == "refused" else round
         if round.status not in ("complete", "partial"):
             return
-        missing = [*round.unreached, *round.no_reading]
+        missing = (*round.unreached, *round.no_reading)
         self.missing_since_s = {name: self.missing_since_s.get(name, time_s) for name in missing}
         self.missed.update(missing)
         self._exact += 1
-        if part := roster.blind_part(missing) if missing else set():
+        if part := roster.blind_part(missing) if missing else frozenset():
             self._blind.add(round.round)
         self._leave_part(self._in_part.keys() - part, round.round)
         self._in_part |= {
