@@ -46,7 +46,7 @@ channel has it over twice as often as any value within 10 of it. That refused no
 | The gap that most of the time goes by in | One long outage becomes the interval |
 | The longest gap that is the only *rate*, where a rate is five like gaps in a row; then check that sensors share their rounds | Chosen |
 
-We first measured other rates against the time at the usual gap alone. Among 2,000 generated files, chance runs of missed records then refused about ten. Short outages now count as time too, and
+We first measured other rates against the time at the usual gap alone. Among 2,000 generated files, chance runs of missed records then refused several. Short outages now count as time too, and
 a run of doubled gaps among faster records is no rate. Records 60 s apart in rounds of 30 s seemed harmless, and raised a false `no_reading` alarm in round 37. They are refused. Giving
 them a round each would have moved every event and revision of such a site in silence.
 

@@ -11,6 +11,6 @@ other times" or "duplicate sensor". Adding such a sensor did the same to a folde
 **Fix and cost.** Where other names may pass, a sensor takes the heading that is closest to its name, and `T` or `Ts` after the time is a name.
 Such a column is [noted](misspelt-names-dropped-on-a-restart.md) if no revision has it, where it used to be refused. `check` is as strict as before.
 
-Where the headings alone cannot tell, [a start is still refused](retired-column-that-only-the-log-explains-open.md).
+Where the headings alone cannot tell, [a start was still refused](retired-column-that-only-the-log-explains.md).
 
 **Tests.** `test_a_folder_is_read_though_only_another_revision_has_a_column_s_sensor`, `test_a_restart_still_refuses_columns_that_nothing_tells_apart`.

@@ -1,13 +1,14 @@
 """`up` on the same data, after the site's folder has moved on or gone back."""
 
 import re
+import subprocess
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
 import pytest
 
 from harness.deployment import HOST, Deployment
-from harness.processes import assert_refused, oddspan, until
+from harness.processes import assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
 from oddspan.launch.cluster import earlier_cluster
@@ -84,6 +85,17 @@ def test_a_misspelt_name_in_the_next_download_is_refused_by_up(tmp_path, site, u
     refused = pytest.raises(UserError, match="'Misspelt' is not in sensors")
     with refused, serving(load_site(site.folder, lenient=True), tmp_path / "data", UpOptions(), told.append):
         pass
+
+
+def test_a_host_refuses_to_start_on_a_file_with_a_misspelt_name(tmp_path, processes, site):
+    download(site, times(DAY, 2000))
+    _, cluster = processes.up(site, tmp_path / "data", "--no-spare", "--speed", 60)
+    processes.rounds(cluster["a"]["url"], at_least=1)
+    kill(cluster["host-0"])
+    path = site.folder / "readings.csv"
+    path.write_text(path.read_text().replace(f",{site.names[1]},", ",Misspelt,"))
+    host = subprocess.run(cluster["host-0"]["argv"], capture_output=True, text=True, timeout=120)
+    assert_refused(host, "'Misspelt' is not in sensors")
 
 
 def test_the_next_download_is_played_from_its_first_record(site, up_to):
