@@ -197,11 +197,13 @@ def _looks_sound(had, records, first):
     if not earlier:
         dated_alike = last.zone is not None and records[0].zone == last.zone
         return dated_alike and all(each.values != last.values for each in records)
+    if [each[:2] for each in earlier] == [each[:2] for each in had]:
+        return True
     both = [each[:2] for each in earlier if each.time >= had[0].time]
     return earlier[-1].zone == last.zone and both == [each[:2] for each in had[-len(both) :]]
 
 
-def _answer(rig, site, record):
+def answer(rig, site, record):
     """As an operator who knows the right record: by the question's own words, if they offer that."""
     rounds = len(rig.stations.rounds)
     offered = [
@@ -227,7 +229,11 @@ def _cut_off(rig, ids):
 def live(seed, folder):
     """One logger's life. Raises BrokenPromise, or returns how often each thing happened."""
     rng, seen = random.Random(seed), Counter()
-    logger, rig, had, ids = Logger(rng, troubled=seed % 4 > 0), Rig(seed), [], []
+    logger, rig, ids = Logger(rng, troubled=seed % 4 > 0), Rig(seed), []
+    had, vouched = (
+        [],
+        [],
+    )  # What was played of the last file that gave a round, and passed of the last of all.
     for _ in range(rng.randint(2, 6)):
         site, records = logger.download(folder)
         before = rig.played()
@@ -244,25 +250,25 @@ def live(seed, folder):
         if asked := bool(rig.place(site)):
             if seed % 4 == 0 and records[0].zone is not None:
                 raise BrokenPromise("a plain download with dates was asked about")
-            seen["the right answer was offered"] += _answer(rig, site, right)
+            seen["the right answer was offered"] += answer(rig, site, right)
         seen.update(downloads=1, asked=asked)
-        if cut and rig.download.number > placings:
-            rig.stations.heal()
-            rig.settle()
         ids, stop = (
             [each.id for each in records],
             rng.choice([len(records), rng.randint(right, len(records))]),
         )
-        stop = len(records) if cut else stop
+        if cut and rig.download.number == placings:
+            stop = len(records)  # The lone station's verdicts are of this placing, and will be saved.
         rig.play(ids, stop)
         rig.stations.heal()
         rig.reach = set(rig.stations.names)
         rig.settle()
         if (played := rig.played()[len(before) :]) != ids[right:stop]:
             first = max(len(rig.stations.rounds) - len(played) - rig.download.placing.first_round, 0)
-            if asked or played != ids[first:stop] or not _looks_sound(had, records, first):
+            sound = any(_looks_sound(each, records, first) for each in (had, vouched) if each)
+            if asked or played != ids[first:stop] or not sound:
                 raise BrokenPromise(f"after record {had[-1].id}, the log has {played} of {ids}")
             return seen + Counter({f"misplaced, {logger.kind} readings": 1})
         had = records[:stop] if stop > right else had
+        vouched = records[:stop]
         logger.live_on()
     return seen

@@ -1,0 +1,295 @@
+"""Where a readings file joins a log: what is played unasked, what is asked, and that the answers work."""
+
+from collections import Counter
+from datetime import UTC, datetime, timedelta, timezone
+from unittest.mock import patch
+from zoneinfo import ZoneInfo
+
+import pytest
+from msgspec import structs
+
+from harness.downloads import DAY, STEP, Rig, answer, live, write_download
+from harness.log.stations import BrokenPromise
+from oddspan.api.times import unix_ms
+from oddspan.log.decision import Decision
+from oddspan.log.values import Value, encode_values
+from oddspan.net.downloads import Stated
+from oddspan.sim.host.download import Download
+from oddspan.sim.host.joining import Checksums, Joining
+from oddspan.site.bookmarks import Records
+from oddspan.site.history import History
+from oddspan.station.downloads import Placer, PlacingNotes
+
+BERLIN, WEST = ZoneInfo("Europe/Berlin"), timezone(timedelta(hours=-5))
+SPRING, AUTUMN = datetime(2027, 3, 28, 1, tzinfo=UTC), datetime(2026, 10, 25, 1, tzinfo=UTC)
+IN_BERLIN = 'time_zone = "Europe/Berlin"'
+
+
+def local(zone, change):
+    """Stamps without an offset, from a clock in that zone. Record 20 is taken at `change`."""
+    return lambda id: f"{(change + (id - 20) * STEP).astimezone(zone):%F %T}"
+
+
+def with_offsets(zone, change):
+    return lambda id: (change + (id - 20) * STEP).astimezone(zone).isoformat()
+
+
+def plain(id):
+    return f"{DAY + id * STEP:%F %T}"
+
+
+def file(ids, stamp=plain, settings="", value=int):
+    """Without a `stamp`, its records are numbered."""
+
+    def write(folder):
+        rows = [(stamp(id) if stamp else id - ids[0], value(id), 0, 0) for id in ids]
+        return write_download(folder, "time" if stamp else "round", rows, settings), ids
+
+    return write
+
+
+def after(folder, write):
+    """A log that has played that file."""
+    rig, (site, ids) = Rig(), write(folder / "first")
+    assert rig.place(site) is None
+    rig.play(ids, len(ids))
+    return rig
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        pytest.param(file(range(9)), file(range(20)), id="appended"),
+        pytest.param(file(range(9), None), file(range(20), None), id="appended without dates"),
+        pytest.param(
+            file(range(9), value=lambda _: 1), file(range(20), value=lambda _: 1), id="stuck gauges"
+        ),
+        pytest.param(file(range(9)), file(range(8, 20)), id="overlapping by one record"),
+        pytest.param(file(range(9)), file(range(-5, 20)), id="beginning earlier"),
+        pytest.param(file(range(9)), file(range(9, 20)), id="following"),
+        pytest.param(
+            file(range(9)), file(range(20), value=lambda id: id or 77), id="an earlier value mended"
+        ),
+        pytest.param(file(range(9)), file(range(20), value="{:.2f}".format), id="other spelling"),
+        pytest.param(
+            file(range(25), with_offsets(BERLIN, SPRING)),
+            file(range(9, 30), with_offsets(BERLIN, SPRING)),
+            id="across summer time",
+        ),
+    ],
+)
+def test_a_download_that_is_not_in_doubt_goes_on_unasked_whatever_first_round_says(tmp_path, first, second):
+    rig, (site, ids) = after(tmp_path, first), second(tmp_path / "second")
+    rig.stated = Stated(first_round=3)
+    assert rig.place(site) is None
+    rig.play(ids, len(ids))
+    assert rig.played() == list(range(ids[-1] + 1))
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        pytest.param(
+            file(range(9), local(BERLIN, SPRING)),
+            file(range(9, 18), with_offsets(BERLIN, SPRING)),
+            id="the next download is the first with an eastern offset",
+        ),
+        pytest.param(
+            file(range(9), local(WEST, SPRING)),
+            file(range(18), with_offsets(WEST, SPRING)),
+            id="the same file comes again with a western offset",
+        ),
+        pytest.param(
+            file(range(14), local(BERLIN, AUTUMN)),
+            file(range(14, 30), local(BERLIN, AUTUMN), IN_BERLIN),
+            id="the zone is set for a download that begins in the repeated hour",
+        ),
+        pytest.param(
+            file(range(5), local(UTC, AUTUMN)),
+            file(range(4, 30), local(BERLIN, AUTUMN), IN_BERLIN),
+            id="the logger goes from UTC to local time",
+        ),
+        pytest.param(
+            file(range(9), None),
+            file(range(20), None, f'start_time = "{DAY}"', lambda id: 1.5 * id + 0.25),
+            id="a gauge factor comes with the first start_time",
+        ),
+        pytest.param(
+            file(range(9), None, f'start_time = "{DAY}"', lambda _: 1),
+            file(range(9, 18), None, f'start_time = "{DAY + STEP}"', lambda _: 1),
+            id="stuck gauges have a new start_time",
+        ),
+        pytest.param(
+            file(range(9), None, f'start_time = "{DAY}"'),
+            file(range(5, 18), None, f'start_time = "{DAY}"'),
+            id="an overlap has the last start_time",
+        ),
+        pytest.param(
+            file(range(9), value=lambda id: id % 3),
+            file(range(5, 18), value=lambda id: id % 3),
+            id="the readings repeat",
+        ),
+        pytest.param(file(range(9), None), file(range(9, 20), None), id="a file without dates is replaced"),
+    ],
+)
+def test_a_download_in_doubt_is_asked_about_and_an_offered_answer_plays_each_record_once(
+    tmp_path, first, second
+):
+    rig, (site, ids) = after(tmp_path, first), second(tmp_path / "second")
+    assert rig.place(site)
+    assert answer(rig, site, ids.index(rig.played()[-1] + 1))
+    rig.play(ids, len(ids))
+    assert rig.played() == list(range(ids[-1] + 1))
+
+
+def test_a_file_that_gets_its_zone_after_the_log_has_passed_the_gap_of_summer_time_skips_no_record(tmp_path):
+    rig, (site, _) = Rig(), file(range(30), local(BERLIN, SPRING))(tmp_path)
+    rig.place(site)
+    rig.play([*range(20), *[-1] * 6, *range(20, 30)], 28)
+    site, ids = file(range(30), with_offsets(BERLIN, SPRING))(tmp_path)
+    assert rig.place(site) and answer(rig, site, 22)
+    rig.play(ids, 30)
+    assert rig.played() == list(ids)
+
+
+def test_an_undated_overlap_of_a_logger_that_is_faster_than_the_rounds_is_asked_about(tmp_path):
+    def download(ids):
+        rows = [(10 * row, id, 0, 0) for row, id in enumerate(ids)]
+        return write_download(tmp_path, "time (s)", rows, "interval_seconds = 30")
+
+    rig = Rig()
+    rig.place(download(range(88)))
+    rig.play(range(30), 30)
+    assert "lacks the last played values" in rig.place(download(range(61, 179)))
+
+
+def test_an_answer_does_not_count_for_the_next_file(tmp_path):
+    rig, (site, ids) = after(tmp_path, file(range(9), None)), file(range(9, 20), None)(tmp_path)
+    assert rig.place(site) and answer(rig, site, 0)
+    rig.play(ids, 3)
+    assert rig.place(file(range(20, 40), None)(tmp_path)[0])
+
+
+def joining(rig, history):
+    notes = PlacingNotes(rig.stations.machines["a"].replica_node.reader)
+    notes.read()
+    return Joining(history, notes.end(len(rig.stations.rounds)), Checksums())
+
+
+@pytest.mark.parametrize("sensors", ["ABCD", "BCD"], ids=["added", "added and retired"])
+def test_a_revision_of_the_sensors_leaves_a_download_in_no_doubt(tmp_path, sensors):
+    rig = after(tmp_path, file(range(9)))
+    site = write_download(
+        tmp_path, "time", [(plain(id), id, 0, 0, 5) for id in range(4, 20)], sensors=sensors
+    )
+    history = History.begin(site, rig.history.revisions[0])
+    assert joining(rig, history.then(history.draft(site.files))).unasked().first_round == 4
+
+
+def test_a_gap_between_two_downloads_is_told(tmp_path):
+    rig, (site, _) = after(tmp_path, file(range(9))), file(range(12, 20))(tmp_path)
+    gap = "a gap from 2027-03-01 01:20:00 UTC to 2027-03-01 02:00:00 UTC"
+    assert gap in joining(rig, History.begin(site)).unasked().note
+
+
+def unmarked(times, values):
+    """A log of an earlier release, which has played the records 0 to 8."""
+    rig = Rig()
+    for id in range(9):
+        decision = Decision(id, "complete", None, 0, id + 1, [], [], [], version=5)
+        time_ms = {"own": unix_ms(DAY + id * STEP), "a clock's": unix_ms(SPRING) + 30_000 * id}.get(times)
+        kept = encode_values([Value(0, id, None)] if values else [])
+        rig.stations.decide(rig.stations.leader(), structs.replace(decision, time_ms=time_ms, values=kept))
+    rig.stations.run(0.5)
+    return rig
+
+
+@pytest.mark.parametrize(
+    ("times", "values"), [("own", False), ("own", True), ("none", True), ("none", False)]
+)
+def test_at_an_upgrade_the_same_file_goes_on_unasked(tmp_path, times, values):
+    rig, (site, ids) = unmarked(times, values), file(range(20))(tmp_path)
+    assert rig.place(site) is None
+    rig.play(ids, len(ids))
+    assert rig.played() == list(ids)
+
+
+@pytest.mark.parametrize("ids", [range(9, 30), range(5, 30), range(-4, 30), range(9, 12)], ids=str)
+@pytest.mark.parametrize(("times", "values"), [("own", False), ("a clock's", False), ("none", True)])
+def test_at_an_upgrade_a_next_download_is_asked_about(tmp_path, times, values, ids):
+    rig, (site, _) = unmarked(times, values), file(ids)(tmp_path)
+    assert "no bookmark yet" in rig.place(site)
+    offered = answer(rig, site, ids.index(9))
+    assert offered or (times != "own" and ids[0] < 9)
+    rig.play(ids, len(ids))
+    assert rig.played() == list(range(ids[-1] + 1))
+
+
+def test_no_record_is_skipped_or_repeated_in_loggers_lives(tmp_path):
+    seen = sum((live(seed, tmp_path) for seed in range(60)), Counter())
+    assert seen["cut off"] > 10 and 30 < seen["asked"] < seen["downloads"] / 2
+
+
+def after_with(rule):
+    """`Records.next_after`, but that `rule` answers where it would ask."""
+    right = Records.next_after
+    return patch.object(
+        Records,
+        "next_after",
+        lambda file, mark: rule(file, mark) if right(file, mark) is None else right(file, mark),
+    )
+
+
+def one_alike(file, mark, holds):
+    alike = file.like(mark)
+    return alike[0] + 1 if len(alike) == 1 and holds(alike[0]) else None
+
+
+def place_alone(download, history, ends, seek=Download.seek):
+    seek(download, history, [structs.replace(end, vacant=True) for end in ends])
+    if not download.placing and (offer := download._waiting.offer):
+        seek(download, history, [structs.replace(ends[0], placing=offer, bookmark=b"")])
+
+
+def mark_as_latest(placer, decision, marked=Placer.marked):
+    return structs.replace(marked(placer, decision), placing=99)
+
+
+def mark_the_round_before(download, history, rounds, report=Download.report):
+    said = report(download, history, {number - 1: revision for number, revision in rounds.items()})
+    return (
+        structs.replace(said, bookmarks={n + 1: each for n, each in said.bookmarks.items()})
+        if rounds
+        else said
+    )
+
+
+PLANTED = {
+    "a lone station places a file": patch.object(Download, "seek", place_alone),
+    "a verdict fits any placing": patch.object(Placer, "marked", mark_as_latest),
+    "a round has the bookmark of the one before": patch.object(Download, "report", mark_the_round_before),
+    "a bookmark has no zone": patch.object(Records, "zone", lambda file, record: ""),
+    "length is proof": patch.object(Records, "begins_with", lambda file, count, _: count <= len(file)),
+    "the checksum may recur": after_with(
+        lambda file, mark: file.like(mark)[1] + 1 if file.like(mark)[1:] else None
+    ),
+    "the time may differ": after_with(
+        lambda file, mark: one_alike(file, mark, lambda record: file.zone(record) == mark.zone)
+    ),
+    "the zone may differ": after_with(
+        lambda file, mark: 0 if not file.like(mark) and file.time_ms(0) > mark.time_ms else None
+    ),
+    "a later file may hold the record": after_with(
+        lambda file, mark: 0 if file._is_later_than(mark) else None
+    ),
+    "a new file may be early": after_with(
+        lambda file, mark: 0 if not file.like(mark) and file.zone(0) == mark.zone is not None else None
+    ),
+}
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_loggers_lives_show_a_planted_bug(tmp_path, bug):
+    with PLANTED[bug], pytest.raises(BrokenPromise):
+        for seed in range(400):
+            live(seed, tmp_path)
