@@ -98,7 +98,7 @@ The runs with `revisions` or `restore` had no steady round, so their share of ra
    station that cannot save, and the same record passes. Another model judged that, and tightened a first version of the rule. After any unsaved delivery the checker
    still forgives one repeat of every earlier one, which is more than the manual does.
 7. While a host was paused, one round stayed in doubt until 29.4 s, and was served 2 s later. The next lagged as much, and the machine was busy. That is the likely cause,
-   but was not shown. The row was not run again.
+   but was not shown. The row was not run again. The cause was [found later](bugs/deadline-went-by-lagging-hosts.md).
 
 After a lost or cut-off leader, saving resumed within 1.8 s, apart from (1).
 

@@ -210,6 +210,7 @@ class Desk:
             self._pacer.offer(self._turns.grant)
             return self._addressed(words, StationToHost(grant=self._turns.grant)), decisions
         self.config.heed(self.era)
+        self._pacer.mind_deadline(now_s)
         words, decisions = self.clock.drain(self.era, now_s)
         if decisions and self.first_new == ENDLESS_ROUNDS:
             first = self.clock.expected if self._cluster.gateways else decisions[0].round

@@ -16,6 +16,7 @@ from msgspec import structs
 
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
+from oddspan.log.ledger import placing_id
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.status import Status
 from oddspan.log.store import Reader, StoreError
@@ -45,11 +46,11 @@ class PlacingNotes:
 
     @property
     def next_id(self) -> str:
-        return f"placing-{self.count + 1}"
+        return placing_id(self.count + 1)
 
     @property
     def update_id(self) -> str:
-        return f"placing-{self.count}-{self._updates + 1}"
+        return f"{placing_id(self.count)}-{self._updates + 1}"
 
     def read(self) -> None:
         while note := self._reader.note(self.next_id):

@@ -3,6 +3,8 @@
 Hosts follow the wall clock, at any speed, but do not run ahead of a station that is still judging.
 """
 
+from typing import Final
+
 from msgspec import structs
 
 from oddspan.mesh.radio import EXCHANGE_SLOTS
@@ -12,6 +14,9 @@ from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.clock import Clock
 from oddspan.station.peers import Peers
 from oddspan.station.succession import Succession
+
+MOST_LAG: Final = 0.15
+"""The part of a round by which lagging hosts' radios may be cut short, so that a verdict is on time."""
 
 
 class Pacer:
@@ -44,6 +49,14 @@ class Pacer:
             if self._offered.get(host, -1) < grant:
                 self._offered[host] = grant
                 self._peers.due.add(host)
+
+    def mind_deadline(self, now_s: float) -> None:
+        """In real time the last call comes by the wall clock. Repairs make hosts lag just as it nears."""
+        clock, call, pace = self._clock, self._conductor.last_call, self._pace_at(now_s)
+        due_now = pace >= call and pace // clock.round_slots == call // clock.round_slots
+        nearly_there = call - clock.slot <= MOST_LAG * clock.round_slots
+        if due_now and nearly_there and not (self._hurried or clock.in_the_dark):
+            self._conductor.tick(call)
 
     def paced(self, common: StationToGateway, decided: bool, now_s: float) -> StationToHost:
         # Working the grant out takes a step for each gateway, and at real time nobody is held up by it.
