@@ -227,6 +227,10 @@ class History:
     def _recover(self):
         stations, since_s = self.stations, self.stations.now_s + 2 * ROUND_S
         owed = set().union(*self._owed.values(), *self._unsynced.values())
+        queued = set().union(*map(self._on_disk, stations.running()))
+
+        def drained():
+            return all(queued.isdisjoint(self._on_disk(name)) for name in stations.running())
 
         def whole():
             moments = (
@@ -234,9 +238,10 @@ class History:
             )
             return len(moments) == len(self._rows) and min(moments.values()) >= since_s
 
-        stations.run_until(lambda: whole() and owed <= stations.verdicts, RECOVERY_S, self)
+        stations.run_until(lambda: whole() and drained() and owed <= stations.verdicts, RECOVERY_S, self)
         require(whole(), f"stuck: {[stations.status(name) for name in self._names]}")
         require(owed <= stations.verdicts, f"lost: {len(owed - stations.verdicts)} verdicts")
+        require(drained(), "stuck: a draft stays in its queue")
 
     def live(self):
         self.stations.run(3 * ROUND_S, self)
