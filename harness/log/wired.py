@@ -50,7 +50,7 @@ class Wired:
     """Call it at every step of its `stations`. Gateways go by row, and stations by name."""
 
     def __init__(self, site, seed=0):
-        calendar = partial(ClockCalendar.of, site)
+        calendar = partial(ClockCalendar, round(site.round_seconds * 1000))
         self.stations = Stations(
             seed,
             site=site.fingerprint,

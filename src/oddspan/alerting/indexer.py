@@ -21,9 +21,9 @@ from oddspan.alarms.snapshot import FILE, Untrusted
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
 from oddspan.log.store import StoreError
-from oddspan.log.trouble import Trouble, failed_write
 from oddspan.migration.convert import Conversion
 from oddspan.net.process import together
+from oddspan.net.trouble import Trouble, failed_write
 
 T = TypeVar("T")
 

@@ -77,7 +77,7 @@ class Backend(Protocol):
         """The revisions of a pending round's withheld verdict, if a gateway has lent them since the start."""
 
     def recounts(self) -> int:
-        """How often pending rounds have been withdrawn, so that their numbers come again."""
+        """How often the forecast numbers of the pending rounds have changed."""
 
     def first_unsaved(self) -> int:
         """Pending rounds before it may be saved, in a part of the log that this station's disk has lost."""

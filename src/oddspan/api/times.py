@@ -30,13 +30,19 @@ def unix_ms(moment: datetime) -> int:
     return round(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp() * 1000)
 
 
+def readings_ms(site: Site, number: int) -> int | None:
+    time = site.time_of(number)
+    return None if time is None else round(time.timestamp() * 1000)
+
+
 class Times:
     """For worker threads, as it may read the store."""
 
     def __init__(self, backend: DatedLog, saved_rounds: Callable[[], int]) -> None:
         self._backend = backend
         self._saved_rounds = saved_rounds
-        self._calendar = Calendar.of(backend.site, lambda: backend.site)
+        round_ms = round(backend.site.round_seconds * 1000)
+        self._calendar = Calendar(round_ms, lambda number, _: readings_ms(backend.site, number))
         self._stored_ms = lru_cache(_CACHED_ROUNDS)(backend.time_ms)
 
     def of_round(self, round: int) -> str:

@@ -16,7 +16,6 @@ from typing import Final, NamedTuple, Self
 from oddspan.log.decision import Decision
 from oddspan.net.names import RoundName
 from oddspan.net.port import Milliseconds
-from oddspan.site.model import Site
 
 SLEW_MS: Final = 10_000
 """Times keep rising unless the log is ahead of the clocks by more than this and a round."""
@@ -66,11 +65,6 @@ class Dated(NamedTuple):
         return None if time_ms is None else cls(round, time_ms)
 
 
-def readings_ms(site: Site, number: int) -> int | None:
-    time = site.time_of(number)
-    return None if time is None else round(time.timestamp() * 1000)
-
-
 def undated(round: int, revision: int) -> None:
     return None
 
@@ -86,12 +80,6 @@ class Calendar:
         self.own: Sighting | None = None
         """When the latest round began, by this station's wall clock."""
         self.true_time: TrueTime | None = None
-
-    @classmethod
-    def of(cls, site: Site, revised: Callable[[], Site] | None = None) -> Self:
-        """`revised` gives the site by its log, whose rounds an edited folder may not have."""
-        round_ms = round(site.round_seconds * 1000)
-        return cls(round_ms, lambda number, _: readings_ms(revised() if revised else site, number))
 
     def follow(self, saved: Sighting | None, start_ms: int) -> None:
         """Takes the last saved round, if that has a time, and when the log was made."""

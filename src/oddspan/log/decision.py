@@ -6,32 +6,11 @@ from typing import Final, Literal, get_args
 from msgspec import Struct, structs
 
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
-from oddspan.detect.exact import Outlier
-from oddspan.detect.exact import Verdict as ChannelVerdict
+from oddspan.detect.exact import Outlier as Outlier
+from oddspan.detect.exact import Verdict
 from oddspan.detect.limits import LIMIT_NAMES, Breach
 from oddspan.errors import DecodeError
 from oddspan.net.names import FIRST_CLOCK, Names, RoundName
-
-__all__ = [
-    "LACKS_REVISION",
-    "Band",
-    "ChannelVerdict",
-    "Decision",
-    "Explanation",
-    "Fate",
-    "Outlier",
-    "Pass",
-    "Ranges",
-    "Status",
-    "Withheld",
-    "dated",
-    "members",
-    "ranges",
-    "refused",
-    "revision_of",
-    "time_of",
-    "withholds",
-]
 
 _VERSION: Final = 6
 _FIRST_NAMED_VERSION: Final = 6
@@ -50,6 +29,7 @@ _BREACHES: Final = 16
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
 
+ChannelVerdict = Verdict
 Status = Literal["complete", "partial", "incomplete", "refused"]
 Fate = Literal["pruned", "refined", "pulled"]
 Ranges = list[tuple[int, int]]
@@ -146,9 +126,9 @@ class Decision(Struct, frozen=True):
         return structs.replace(self, **{field: getattr(other, field) for field in inherited})
 
     def opened(self) -> "Decision":
-        """The verdict that it withholds."""
-        assert self.withheld
-        return Decision.decode(dated(self.withheld.body, self.time_ms)).numbered(self.round)
+        """The verdict that it withholds, or else itself."""
+        held = self.withheld
+        return Decision.decode(dated(held.body, self.time_ms)).numbered(self.round) if held else self
 
     def encode(self) -> bytes:
         out = Writer()

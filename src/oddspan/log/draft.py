@@ -37,6 +37,6 @@ class Draft(Struct, frozen=True, array_like=True):
 
 def draft_of(decision: Decision) -> Draft:
     origin = decision.name, decision.after, decision.placing
-    verdict = decision.opened() if decision.withheld else decision
+    verdict = decision.opened()
     merit = _GRADES[verdict.status], verdict.covered
     return Draft(*origin, *merit, verdict_digest(verdict), decision.encode())

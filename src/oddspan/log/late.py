@@ -24,7 +24,7 @@ class _Late(Struct, frozen=True, array_like=True, tag="late"):
 
 def verdict_digest(decision: Decision) -> bytes:
     """Of its name and of what it says of the sensors. It leaves out who judged it, when and how."""
-    verdict = decision.opened() if decision.withheld else decision
+    verdict = decision.opened()
     essence = structs.replace(
         verdict.numbered(verdict.tick),
         reason=None,

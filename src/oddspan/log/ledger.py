@@ -10,7 +10,7 @@ from functools import cache
 from itertools import count, takewhile
 
 import msgspec
-from msgspec import Struct, structs
+from msgspec import structs
 
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting
@@ -23,10 +23,6 @@ from oddspan.log.revisions import revision_id, seal_of
 from oddspan.log.store import Reader, Span
 from oddspan.log.transfer import Transfer
 from oddspan.net.names import FIRST_CLOCK, RoundName
-
-
-class Offset(Struct, frozen=True, array_like=True, tag="offset"):
-    ticks: int
 
 
 def offset_id(clock: int, index: int) -> str:
@@ -83,7 +79,7 @@ class Ledger:
     def _read_offsets(self, clock: int) -> list[int]:
         """Those that have notes."""
         ids = takewhile(self._has_note, (offset_id(clock, index) for index in count()))
-        return [msgspec.msgpack.decode(body, type=Offset).ticks for body in self._bodies(ids)]
+        return [msgspec.msgpack.decode(body, type=tuple[str, int])[1] for body in self._bodies(ids)]
 
     def settles(self, draft: Draft) -> bool:
         """Whether a queue may let it go: the log holds the verdict, or has no place for the refusal."""

@@ -49,7 +49,7 @@ from oddspan.log.store import (
     StoreError,
     Write,
 )
-from oddspan.log.trouble import Trouble, failed_write
+from oddspan.net.trouble import Trouble, failed_write
 
 TICK_S: Final = 0.05
 """Call `step` at least this often, and soon after any input."""
@@ -256,10 +256,8 @@ class ReplicaNode:
         if replica.can_propose:
             self._propose()
 
-        head = members.identity, replica.state
-        if not self._write(
-            Write(*head, replica.drain(), disks=members.disks, originals=repair.drain()), now_s
-        ):
+        head = members.identity, replica.state, replica.drain()
+        if not self._write(Write(*head, disks=members.disks, originals=repair.drain()), now_s):
             return []
         self._refuse_if_replaced()
         self._stand_in = None
@@ -372,10 +370,8 @@ class ReplicaNode:
                 own = self._own_status()
                 # No reader can find what the failed write held.
                 was = self.status if write.records else own
-                own = structs.replace(own, revision=was.revision, late=was.late, pending=0)
-                self.status = structs.replace(
-                    own, reason=f"it cannot write to its store: {error}", stalled=True
-                )
+                own = structs.replace(own, revision=was.revision, late=was.late, pending=0, stalled=True)
+                self.status = structs.replace(own, reason=f"it cannot write to its store: {error}")
             return False
         self._synced, self._stuck, self._wrote_s = head, None, now_s
         self._queue.stored()
@@ -395,7 +391,8 @@ class ReplicaNode:
                 if stand_in and not members.strangeness(peer, message):
                     stand_in.hear(peer, message, now_s)
             elif self._open and isinstance(message, Fetch | Mend):
-                sends += [(peer, reply) for reply in [self._take(peer, message, now_s)] if reply]
+                reply = self._take(peer, message, now_s)
+                sends += [(peer, reply)] if reply else []
         if stand_in:
             self._take_rounds(now_s)
             queue = self._queue
@@ -456,10 +453,8 @@ class ReplicaNode:
     def _with_queue(self, beat: Beat, theirs: Beat | None, beats: dict[int, Beat]) -> Beat:
         """It makes an offer to the leader or, with no link to that, to a station that has one."""
         queue = self._queue
-        beat = structs.replace(beat, placing=queue.end.placing)
-        beat = structs.replace(
-            beat, frontier=queue.frontier.rounds, queued=len(queue.drafts), names=queue.names
-        )
+        beat = structs.replace(beat, frontier=queue.frontier.rounds, placing=queue.end.placing)
+        beat = structs.replace(beat, queued=len(queue.drafts), names=queue.names)
         if theirs is None:
             return structs.replace(beat, hears=False)
         has_leader = any(each.hears and each.leads for each in beats.values())

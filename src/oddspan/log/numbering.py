@@ -15,7 +15,7 @@ from oddspan.log.calendar import Calendar, Dated
 from oddspan.log.decision import Decision, dated, refused, revision_of, time_of
 from oddspan.log.draft import EXACT, REFUSED, Draft
 from oddspan.log.late import late_body, late_id
-from oddspan.log.ledger import Ledger, Offset, offset_id
+from oddspan.log.ledger import Ledger, offset_id
 from oddspan.log.messages import BATCH_ROUNDS, Offer
 from oddspan.log.order import End, ordered
 from oddspan.log.patience import Patience
@@ -93,7 +93,7 @@ def _offset_notes(ledger: Ledger, rounds: list[Numbered]) -> Iterator[Unchained]
         noted = ledger.offsets(clock)
         new = sorted({offset for each, offset in used if each == clock} - {0, *noted})
         for index, offset in enumerate(new, len(noted)):
-            yield Unchained(msgspec.msgpack.encode(Offset(offset)), offset_id(clock, index))
+            yield Unchained(msgspec.msgpack.encode(("offset", offset)), offset_id(clock, index))
 
 
 def _bodies(

@@ -7,7 +7,7 @@ verdict under a borrowed revision is withheld inside a refusal until a leader ha
 
 from msgspec import structs
 
-from oddspan.log.calendar import readings_ms
+from oddspan.api.times import readings_ms
 from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, dated, refused
 from oddspan.log.revisions import notes_of, seal_of
 from oddspan.net.port import GatewayToStation, StationToGateway

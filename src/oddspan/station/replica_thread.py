@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from oddspan.log.calendar import readings_ms
+from oddspan.api.times import readings_ms
 from oddspan.log.messages import Message
 from oddspan.log.node import TICK_S, ReplicaNode
 from oddspan.log.store import Store

@@ -17,9 +17,9 @@ from uvicorn.protocols.http.h11_impl import H11Protocol
 from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
-from oddspan.log.trouble import Trouble
 from oddspan.net.outbound import is_loopback
 from oddspan.net.tasks import background
+from oddspan.net.trouble import Trouble
 from oddspan.web.app import create_app
 from oddspan.web.door import Door
 

@@ -29,7 +29,6 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import DecodeError
-from oddspan.log.trouble import Trouble
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.downloads import Stated
@@ -39,6 +38,7 @@ from oddspan.net.port import NEVER, REPORT_S, Words, stage
 from oddspan.net.port_client import PortClient
 from oddspan.net.revisions import lent
 from oddspan.net.transport import stretch
+from oddspan.net.trouble import Trouble
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
 from oddspan.sim.host.download import Download
