@@ -63,6 +63,8 @@ class Wired:
         """The stations to which each gateway has a link."""
         self.suspended = set()
         """The gateways whose machines sleep."""
+        self.hung = set()
+        """The stations whose desks take no step, though their connections and their logs go on."""
         self.taken = []
         """The row, the round's name and the time of each reading."""
         self.judged = []
@@ -127,6 +129,7 @@ class Wired:
             node = machine.replica_node
             if name in self.desks and self.desks[name]._pair.replica_node is not node:
                 del self.desks[name]
+                self.hung.discard(name)
             if node and name not in self.desks:
                 node.decide = partial(self._decide, name)
                 pair = SimpleNamespace(replica_node=node, subscribers=[], busy_s=0, wake=lambda: None)
@@ -167,7 +170,7 @@ class Wired:
         def refuse(peer, fault):
             raise AssertionError(f"{peer} {fault}")
 
-        if rest := desk._step():
+        if name not in self.hung and (rest := desk._step()):
             rest(SimpleNamespace(send=send, refuse=refuse))
 
     def _ends(self, row, name):

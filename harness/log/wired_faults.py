@@ -27,7 +27,7 @@ SKEW_S = 0.3
 RECOVERY_S = 90
 KINDS = (
     "cut cut tangle move heal mend kill start start pause pause suspend gateway gateways gateways power"
-    " wrong_clock revise revise_apart image disk folder restore"
+    " wrong_clock revise revise_apart hang image disk folder restore"
 )
 
 
@@ -112,6 +112,21 @@ class History:
 
     def pause(self, name, row):
         self.stations.machines[name].paused ^= True
+
+    def hang(self, name, row):
+        """The leader's desk comes to its reports only after the gateways have gone on without it."""
+        name = self.stations.leader() or name
+        self.cluster.hung = {name}
+        self.stations.run(2 * ROUND_S, self)
+        self.cluster.reach = dict.fromkeys(self._rows, set(self._names) - {name})
+        for row in self._some(self._rows, 0.8):
+            self.cluster.start(row)
+        cuts = set(self.stations.cuts)
+        self.stations.isolate(name)
+        self.stations.run(4 * ROUND_S, self)
+        self.stations.cuts = cuts
+        self.stations.run(ROUND_S, self)
+        self.cluster.hung = set()
 
     def suspend(self, name, row):
         self.cluster.suspended ^= {row}

@@ -39,13 +39,13 @@ def stations_tell_no_names():
 
 
 def station_adds_what_it_knows_by_now():
-    judge = Clock._judge
+    drain = Clock.drain
 
-    def adding(own, era):
-        words, decisions = judge(own, era)
+    def adding(own, era, now_s):
+        words, decisions = drain(own, era, now_s)
         return words, [structs.replace(each, after=merged(each.after, era.names)) for each in decisions]
 
-    return patch.object(Clock, "_judge", adding)
+    return patch.object(Clock, "drain", adding)
 
 
 def equal_tick_follows():

@@ -86,6 +86,15 @@ def test_a_verdict_has_what_its_gateways_knew_and_not_what_the_station_knows_by_
     assert set(reply.names) == {(5, 20), (7, 0)}
 
 
+def test_a_round_without_answers_comes_only_after_what_a_gateway_knew_during_it(wired):
+    """Otherwise its refusal could lead the log from a later clock back to the older verdicts of this one."""
+    for gateway in 0, 1:
+        report(wired, gateway, 0, 0, clock_id=7, known=(RoundName(5, 9),))
+    wired.era = wired.era._replace(names=(RoundName(5, 20),))
+    (refusal,) = report(wired, 0, 30, ROUND, clock_id=7, known=(RoundName(5, 15),))[1]
+    assert (refusal.name, refusal.after) == ((7, 0), ((5, 9),))
+
+
 def test_the_last_answers_of_a_clock_are_judged_under_its_name(wired):
     for gateway in 0, 1:
         report(wired, gateway, 0, 300, clock_id=7, told=[answer(gateway, 0)])

@@ -65,6 +65,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """The clock that counts `slot`, and the rounds of its Answers."""
     after: dict[Tick, Names] = {}
     """For the tick of each Answer, the rounds of other clocks that it knew of before it took the readings."""
+    known: Names = ()
+    """Those that it knows of now. A round that gets no Answer comes after them."""
     sent_ms: Milliseconds | None = None
     """By its own steady clock. Replies echo it."""
 

@@ -94,8 +94,11 @@ class PortClient(Generic[Reply]):
         """Call this before the round's readings are taken."""
         wanted = {answer.round for answer in self.repeated} | {tick - 1}
         self._after = {each: after for each, after in self._after.items() if each in wanted}
-        self._after[tick] = tuple(name for name in self.known if name.clock != self.clock_id)
+        self._after[tick] = self._of_other_clocks()
         self.known = merged(self.known, [RoundName(self.clock_id, tick)])
+
+    def _of_other_clocks(self) -> Names:
+        return tuple(name for name in self.known if name.clock != self.clock_id)
 
     def tell(self, answers: list[Answer], slot: int, round_slots: int) -> None:
         if answers:
@@ -111,6 +114,7 @@ class PortClient(Generic[Reply]):
             log=self.log,
             clock_id=self.clock_id,
             after={each.round: after for each in report.told if (after := self._after.get(each.round))},
+            known=self._of_other_clocks(),
             revision=history.site.revision,
             digest=history.digests[-1],
             last_loss=self._kept.last_loss,

@@ -141,6 +141,8 @@ class Clock:
         """When a live clock was at slot 0, by the report that was delayed least."""
         self._after: dict[int, Names] = {}
         """For each recent tick that has an Answer."""
+        self._known: dict[int, Names] = {}
+        """For each recent tick, what a peer knew in it. What the station knows by now proves nothing."""
 
     def _on(self, event: Event) -> bool:
         """Returns whether that has changed the state."""
@@ -249,7 +251,7 @@ class Clock:
         self._feed(self._muster.reports)
         if self._after:
             self._conductor.tick((max(self._after) + 1) * self.round_slots)
-            self._ended += self._judge(era)[1]
+            self._ended += self._judge()[1]
         self._reset(clock_id)
         self._muster = _Muster(self._muster.began_s)
         self._conductor.rewind()
@@ -286,12 +288,14 @@ class Clock:
     def _feed(self, reports: list[GatewayToStation], first: int = 0) -> None:
         """Give the conductor their Answers from the tick `first` on."""
         for report in reports:
+            self._known[report.slot // self.round_slots] = report.known
             for answer in report.told:
                 if (tick := answer.round) >= first:
                     self._after[tick] = merged(self._after.get(tick, ()), report.after.get(tick, ()))
                     self._conductor.receive(answer)
-        while len(self._after) > KEPT_ROUNDS:
-            del self._after[min(self._after)]
+        for by_tick in self._after, self._known:
+            while len(by_tick) > KEPT_ROUNDS:
+                del by_tick[min(by_tick)]
 
     def _move(self, slot: int, at_s: float) -> None:
         turned = self._ticked and slot // self.round_slots > self.slot // self.round_slots
@@ -353,7 +357,7 @@ class Clock:
             last = (self.slot // self.round_slots + 1) * self.round_slots - 1
             self._conductor.tick(min(self.slot + int(passed_s * SLOTS_PER_SECOND), last))
         judging = running or (self.state is not State.GATHERING and now_s >= self._return_s)
-        words, decisions = self._judge(era) if judging else ([], [])
+        words, decisions = self._judge() if judging else ([], [])
         ended, self._ended = self._ended, []
         return words, ended + decisions
 
@@ -399,7 +403,7 @@ class Clock:
         begun = max(self.next_tick * self.round_slots, self.latest, *self._peers.ready.values())
         return begun + -begun % self.round_slots
 
-    def _judge(self, era: Era) -> tuple[Words, list[Decision]]:
+    def _judge(self) -> tuple[Words, list[Decision]]:
         """It says nothing on ticks of a live clock that passed unheard. The log refuses those, if need be."""
         if self._live:
             self._conductor.lead(self.term, self.latest // self.round_slots - KEPT_ROUNDS)
@@ -408,8 +412,7 @@ class Clock:
             tick = decision.round
             self._decided, self.next_tick = tick + 1, max(self.next_tick, tick + 1)
             if tick in self._after or tick >= self._witnessed or not self._live:
-                # A round without Answers has no readings, so it follows all that is known as it ends.
-                after = (name for name in self._after.get(tick, era.names) if name.clock != self.id)
+                after = self._after.get(tick, self._known.get(tick, ()))
                 named.append(structs.replace(decision, clock=self.id, after=tuple(sorted(after))))
         return words, named
 
