@@ -20,7 +20,7 @@ from contextlib import suppress
 from datetime import datetime
 
 from oddspan import UserError
-from oddspan.gateway import Ask, Port
+from oddspan.gateway import Ask, Port, steady_s
 
 LOOK_SECONDS = 0.01
 
@@ -34,7 +34,7 @@ def timed_lines(round_seconds: float) -> Iterator[tuple[float, str]]:
     empty_s = deque([-math.inf], maxlen=math.ceil(round_seconds / 20 / LOOK_SECONDS))
     rest, chunk = b"", None
     while chunk != b"":
-        now_s = time.monotonic()
+        now_s = steady_s()
         if select.select([0], [], [], 0)[0]:
             chunk = os.read(0, 1 << 20)
             *lines, rest = re.split(rb"[\r\n]", rest + chunk)  # A last line without its end may be cut.
@@ -67,7 +67,7 @@ def read_input(port: Port, arrived: dict[str, tuple[float, float]]) -> None:
         except (ValueError, csv.Error) as error:
             print(f"left out {line.strip()!r}, as it is not `sensor,value,time`: {error}", file=sys.stderr)
             continue
-        taken_s = time_s if age_s is None else time.monotonic() - age_s
+        taken_s = time_s if age_s is None else steady_s() - age_s
         if taken_s >= arrived.get(name, (-math.inf,))[0]:
             arrived[name] = taken_s, value
 
@@ -79,7 +79,7 @@ async def serve(port: Port) -> None:
     async with port:
         async for round in port.rounds():
             # After a pause or a wait for the stations, older lines belong to no round.
-            oldest_s = time.monotonic() - 1.25 * port.site.round_seconds
+            oldest_s = steady_s() - 1.25 * port.site.round_seconds
             lines = {name: arrived.pop(name) for name in list(arrived)}
             readings = {name: value for name, (time_s, value) in lines.items() if time_s >= oldest_s}
             port.tell(port.answer(round, readings))

@@ -10,6 +10,7 @@ A history fails if one of these holds:
 """
 
 import logging
+import random
 import tempfile
 from collections import Counter, defaultdict
 from itertools import combinations
@@ -37,8 +38,8 @@ def require(condition, complaint):
 
 
 class History:
-    def __init__(self, cluster):
-        self.cluster, self.stations, self.random = cluster, cluster.stations, cluster.stations.random
+    def __init__(self, cluster, seed):
+        self.cluster, self.stations, self.random = cluster, cluster.stations, random.Random(f"faults {seed}")
         self.counts = Counter()
         self._names, self._rows = self.stations.names, list(cluster.reach)
         self._owed = {name: set() for name in self._names}
@@ -283,7 +284,7 @@ def simulate(seed):
             tempfile.TemporaryDirectory() as folder,
             wired(Path(folder), 1 + seed % 3, ROUND_S, seed) as cluster,
         ):
-            history = History(cluster)
+            history = History(cluster, seed)
             history.live()
     finally:
         logging.disable(logging.NOTSET)

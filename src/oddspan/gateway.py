@@ -29,7 +29,7 @@ from oddspan.site.load import load_site
 from oddspan.site.model import Site, in_range, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND
 
-__all__ = ["Answer", "Ask", "Finish", "Port", "roll_of"]
+__all__ = ["Answer", "Ask", "Finish", "Port", "roll_of", "steady_s"]
 
 FRESH_S: Final = 3 * REPORT_S
 """A reply that is older, as after a pause, would start the gateway in a round that is past."""

@@ -21,7 +21,7 @@ from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
 from oddspan import UserError
 from oddspan.detect.query import Lane, Query
-from oddspan.gateway import Ask, Port
+from oddspan.gateway import Ask, Port, steady_s
 from oddspan.launch.ports import Ports
 from oddspan.mesh.wire import Finish
 from oddspan.net.config import load_cluster
@@ -331,7 +331,7 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch, c
             yield 0
 
     def arrive(target, args, daemon):
-        args[1].update(H1=(time.monotonic() - 30, 1.0), H2=(time.monotonic() + 30, 2.0))
+        args[1].update(H1=(steady_s() - 30, 1.0), H2=(steady_s() + 30, 2.0))
         return SimpleNamespace(start=lambda: None)
 
     monkeypatch.setitem(example["serve"].__globals__, "threading", SimpleNamespace(Thread=arrive))
@@ -361,7 +361,7 @@ def write(reader, lines):
 
 
 def await_fresh_dates(reader):
-    began_s = time.monotonic()
+    began_s = steady_s()
 
     def fresh():
         write(reader, b"H1,1\n")
@@ -379,7 +379,7 @@ def test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one(ahead):
         lines = (b"H1," + b"1" * 1000 + b"\n") * ahead + b"H2,2\n"
         logger = threading.Thread(target=write, args=(reader, lines))
         logger.start()
-        written_s = time.monotonic()
+        written_s = steady_s()
         reader.send_signal(signal.SIGCONT)
         assert date_of(reader, b"H2") <= written_s
         logger.join()
@@ -389,19 +389,17 @@ def test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one(ahead):
 def test_nor_is_one_that_waited_for_the_gateway_to_start():
     with start_reader() as reader:
         write(reader, b"H2,2\n")
-        written_s = time.monotonic()
+        written_s = steady_s()
         assert date_of(reader, b"H2") <= written_s
 
 
 def arrivals(monkeypatch, cluster, lines, settings=""):
     """The age and the value of what the example makes of each sensor's lines, which all come now."""
     read_input = runpy.run_path(str(EXAMPLE / "gateway.py"))["read_input"]
-    monkeypatch.setitem(
-        read_input.__globals__, "timed_lines", lambda _: ((time.monotonic(), x) for x in lines)
-    )
+    monkeypatch.setitem(read_input.__globals__, "timed_lines", lambda _: ((steady_s(), x) for x in lines))
     edit(cluster.with_name("site") / "site.toml", "top = 1", f"top = 1\n[readings]\n{settings}")
     read_input(SimpleNamespace(site=load_site(cluster.with_name("site"), live=True)), arrived := {})
-    return {name: (time.monotonic() - time_s, value) for name, (time_s, value) in arrived.items()}
+    return {name: (steady_s() - time_s, value) for name, (time_s, value) in arrived.items()}
 
 
 def test_the_example_takes_no_marker_for_a_reading(monkeypatch, cluster):
