@@ -141,19 +141,21 @@ class DamagedSite:
         `raised` then counts the alarms of damaged sensors.
         """
         panel, reader, lists, owed = Panel(), Panel(), deque([(), ()]), set()
-        self.raised, self.listings, self.values = 0, [], []
+        self.raised, self.listings, self.zeros = 0, [], []
         for number in range(ROUNDS):
             self._revise(number)
             site, offsets = self.log.site, self.offsets[number]
             decision = structs.replace(self._decision(number, lists.popleft()), revision=site.revision)
             self.listings.append({each.sensor: each for one in decision.channels for each in one.threshold})
-            self.values.append(self.rows[number] - site.zeros(np.arange(SENSORS)))
+            self.zeros.append(site.zeros(np.arange(SENSORS)))
             events = panel.take_round(decision, site)
             lists.append(wanted(site, panel.tracker, self.pins).sensors)
             yield from self._wrong_events(events)
             alarms = {a.origin.alarm.sensor: panel.now(a) for a in panel.alarms.values() if a.origin.reading}
             yield from (wrong for each in alarms.items() for wrong in self._wrong_alarm(*each))
             thrice = set.intersection(*map(set, [{}, {}, *self.listings][-3:]))
+            if self._awaits_letters(number):
+                thrice = {sensor for sensor in thrice if self.listings[-1][sensor].certain}
             yield from (f"S{each} lacks its alarm in round {number}" for each in (owed | thrice) - {*alarms})
             sound = [each.id for sensor, each in alarms.items() if each.resettable and not offsets[sensor]]
             if number % 40 == 39:
@@ -164,6 +166,14 @@ class DamagedSite:
                 reader.apply(msgpack.decode(msgpack.encode(event), type=Event))
             if reader.alarms != panel.alarms:
                 yield f"the events alone give other alarms in round {number}"
+
+    def _awaits_letters(self, number):
+        """Whether a sensor has been unreached ever since it got a new zero."""
+        for first in (each for each in self.edits if each <= number):
+            changed = {*np.flatnonzero(self.zeros[first - 1] != self.zeros[first]).tolist()}
+            if changed.intersection(*map(members, self.gone[first : number + 1])):
+                return True
+        return False
 
     def _wrong_events(self, events):
         for event in (each for each in events if each.rise.reading):
@@ -177,7 +187,7 @@ class DamagedSite:
 
     def _wrong_alarm(self, sensor, alarm):
         for sample in filter(None, (alarm.before, alarm.latest)):
-            if sample.value != self.values[sample.round][sensor]:
+            if sample.value != self.rows[sample.round, sensor] - self.zeros[sample.round][sensor]:
                 yield f"{alarm.id} shows {sample}, which its sensor did not read"
         is_listed = any(sensor in each for each in self.listings[-self.log.site.alarms.off_rounds :])
         if alarm.resettable and is_listed and self.log.site.in_use([sensor])[0]:

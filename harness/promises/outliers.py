@@ -83,7 +83,9 @@ class Outliers:
         self.counts, self.awaited, self.waited = np.zeros(sensors), np.zeros(sensors, bool), 0
 
     def revise(self, old, new):
-        self.awaited |= (old.zero != new.zero) | (old.channel_of != new.channel_of)
+        renamed = ~np.isin(old.channel_of, [*new.channels, ""]) & ~np.isin(new.channel_of, [*old.channels])
+        moved = (old.channel_of != new.channel_of) & ~renamed
+        self.awaited |= moved | (old.zero != new.zero) | (old.step != new.step)
         self.awaited, self.waited = self.awaited & new.in_use, 0
         self.counts *= new.in_use
 

@@ -271,3 +271,10 @@ def test_a_rehearsal_has_a_verdict_for_each_channel_of_the_site(tmp_path, monkey
     monkeypatch.setattr(Tracker, "take", spy)
     assert alarmed_sensors(site, np.array([5]), np.full((3, 1), 99, np.float32), 50) == [5]
     assert shapes == [[[], [5]]] * 3
+
+
+def test_a_new_resolution_needs_letters_and_so_holds_back_a_rise_but_a_channels_new_name_does_not(tmp_path):
+    rows, finer = bridge(30), {"toml": {"resolution = 1": "resolution = 0.5"}}
+    gone = mass_revision(rows)["gone"]
+    assert Played(tmp_path / "finer", rows, gone=gone, edits={10: finer}).changes("raised") == []
+    assert (12, 0) in Played(tmp_path / "renamed", rows, gone=gone, edits={10: RENAMED}).changes("raised")

@@ -59,6 +59,6 @@ def test_an_action_in_a_standstill_is_exported_and_reported_under_its_own_time(t
         body = {"alarms": [alarm["id"]], "operator": "crew", "comment": "On Sunday"}
         http.post(f"{url}/acknowledge", json=body).raise_for_status()
         save_from(live, 90, 4)
-        assert exported(end="2027-03-02T09:00") == ["raised", "cleared"]
+        assert exported(end="2027-03-02T09:00") == ["raised", "hidden"]
         assert exported(start="2027-03-02T09:00") == ["acknowledged"]
         assert "On Sunday" in words(live, "2027-03-02T09:00")

@@ -3,10 +3,11 @@
 After a large revision the first few to have theirs are alone in their channel, and so look like outliers.
 """
 
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 from msgspec import Struct, field
+from numpy.typing import NDArray
 
 from oddspan.alarms.stretches import common
 from oddspan.log.decision import Decision, Ranges, ranges
@@ -24,10 +25,9 @@ class Letters(Struct, omit_defaults=True):
 
     def revise(self, old: Site, new: Site) -> None:
         sensors, changed = np.arange(old.sensors), np.ones(new.sensors, bool)
-        places = {channel.name: place for place, channel in enumerate(new.channels)}
-        heirs = np.array([places.get(channel.name, -1) for channel in old.channels])
-        moved = heirs[old.channels_of(sensors)] != new.channels_of(sensors)
-        changed[sensors] = moved | (old.zeros(sensors) != new.zeros(sensors)) | ~old.in_use(sensors)
+        changed[sensors] = ~old.in_use(sensors)
+        for before, after in zip(_terms(old, sensors), _terms(new, sensors), strict=True):
+            changed[sensors] |= before != after
         self.waiting, self.waited = common(ranges((), [*self.waiting, *ranges_of(changed)]), new.roster), 0
 
     def take(self, decision: Decision, site: Site) -> set[int]:
@@ -36,3 +36,8 @@ class Letters(Struct, omit_defaults=True):
         self.waited = self.waited + 1 if still and still == self.waiting else 0
         self.waiting = still if self.waited < LETTER_ROUNDS else []
         return {channel for a, b in self.waiting for channel in np.unique(site.channel_of[a:b]).tolist()}
+
+
+def _terms(site: Site, sensors: NDArray[np.int64]) -> list[NDArray[Any]]:
+    """What a sensor must be told of. A channel that is only renamed keeps its lane."""
+    return [site.lanes_of(sensors), site.zeros(sensors), site.resolutions(sensors)]
