@@ -75,6 +75,7 @@ class Download:
             return True
         self._waiting = self._offer(joining) if end.vacant else Waiting(end.placings)
         if self._waiting.question not in ("", before.question):
+            history.unknown_names()  # A misspelt name changes the records too, and no answer would mend it.
             log.warning("%s", self._waiting.question)
         return self._waiting != before
 
