@@ -1,0 +1,23 @@
+"""What a station tells while it has not yet worked out its saved alarms."""
+
+import asyncio
+
+from harness.known import known_issue
+from harness.web.fake import FakeBackend, Log, decide
+from harness.web.helpers import small_site
+from oddspan.alarms.views import AlarmViews
+from oddspan.alerting.unsaved import RecentAlarms
+from oddspan.api.times import Times
+from tests.alarms.test_webhook import history_to_lend, withheld
+
+
+@known_issue("only a station whose alarms are abreast of its log opens such verdicts")
+def test_a_station_whose_alarms_are_behind_pages_verdicts_under_a_borrowed_revision(tmp_path):
+    log = Log(site := small_site(tmp_path))
+    backend = FakeBackend(log)
+    backend.lent[b"seal"] = history_to_lend(log, tmp_path)
+    log.pending += [decide(site, number, [2]) for number in range(3)]
+    log.pending += [withheld(site, number, [4]) for number in range(3, 7)]
+    recent = RecentAlarms(backend, AlarmViews(site, Times(backend, lambda: 0), backend.history))
+    told = asyncio.run(recent.raised(0, 0, pending=True))
+    assert [each.change.alarm for each in told] == ["outlier-2-2", "outlier-4-5"]
