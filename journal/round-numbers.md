@@ -39,7 +39,7 @@ The price of proof is that 1.1% of the model's verdicts were late though they we
 | Where does the queue live? | On disk and in memory, at about 1.5 kB a round | On disk alone, as before. That needed three more lists for full, broken and displaced stores, and dropped verdicts beyond 20,000 |
 | A verdict under a lost revision | Late, inside a refusal that keeps its bytes | Showing it under another revision would give wrong names and units |
 | Old pending rows | Read as clock 0, and never rewritten | A new store format would have to migrate backups too |
-| How long does a change of clock await an absent station? | 3 to 30 s, or 1 to 10 minutes if its `after` proves that several ticks are missing | Always the short wait made 20 verdicts late that 0.3.0 had saved as rounds. Always the long one would delay every restart of a gateway |
+| How long does a change of clock await an absent station? | As long as a round was overdue: up to 30 s, or 10 minutes if its `after` proves that several ticks are missing | A cap of 30 s throughout made 20 verdicts late that 0.3.0 had saved as rounds. A floor of a minute, as for refusals, doubled 0.3.0's pause after an outage of 25 s |
 
 ## What went wrong
 

@@ -8,7 +8,7 @@ from harness.log.workload import exact, named, sighted
 from oddspan.log.decision import LACKS_REVISION, Withheld, refused
 from oddspan.log.ledger import placing_id
 from oddspan.log.messages import BATCH_ROUNDS
-from oddspan.log.patience import GRACE_S, LEAST_WAIT_S, MOST_CHANGE_WAIT_S
+from oddspan.log.patience import GRACE_S, MOST_CHANGE_WAIT_S
 from oddspan.log.record import MAX_NOTE_BYTES
 from oddspan.log.revisions import revision_id
 
@@ -192,7 +192,7 @@ def test_a_verdict_under_an_earlier_placing_is_late():
 
 
 @pytest.mark.parametrize(
-    ("missing", "idle_s", "wait_s"), [(1, 0, GRACE_S), (1, 70, MOST_CHANGE_WAIT_S), (3, 0, LEAST_WAIT_S)]
+    ("missing", "idle_s", "wait_s"), [(3, 0, GRACE_S), (1, 70, MOST_CHANGE_WAIT_S), (3, 70, 49)]
 )
 @pytest.mark.parametrize("returns", [False, True])
 def test_a_change_of_clock_awaits_an_absent_station_for_a_bounded_time(missing, idle_s, wait_s, returns):

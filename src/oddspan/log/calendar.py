@@ -30,10 +30,6 @@ class Sighting(NamedTuple):
     name: RoundName
     time_ms: Milliseconds
 
-    @classmethod
-    def of(cls, name: RoundName, time_ms: int | None) -> Self | None:
-        return None if time_ms is None else cls(name, time_ms)
-
 
 class Sightings(NamedTuple):
     """When a round began: by the station's wall clock, by its peer's, and by a clock that is never set."""

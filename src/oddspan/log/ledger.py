@@ -14,7 +14,7 @@ from msgspec import structs
 
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting
-from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, refused, revision_of, time_of, withholds
+from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, refused, revision_of, withholds
 from oddspan.log.draft import Draft
 from oddspan.log.late import is_late, late_id, verdict_digest
 from oddspan.log.order import End
@@ -110,9 +110,9 @@ class Ledger:
         unread = self.end.rounds - 1 - entry.number
         self._end_is_read = unread == 0
         with suppress(DecodeError):
-            clock, tick = Decision.decode(entry.body, explained=False).name
-            self.end = self.end._replace(name=RoundName(clock, tick + unread), body=entry.body)
-            self.last = Sighting.of(RoundName(clock, tick), time_of(entry.body))
+            last = Decision.decode(entry.body, explained=False)
+            self.end = self.end._replace(name=RoundName(last.clock, last.tick + unread), body=entry.body)
+            self.last = None if last.time_ms is None else Sighting(last.name, last.time_ms)
 
     def _find(self, name: RoundName, digest: bytes) -> bool:
         for number in (name.tick - offset for offset in (0, *self.offsets(name.clock))):
@@ -141,6 +141,6 @@ class Ledger:
 
 def _withheld(decision: Decision) -> Decision:
     """In a refusal under revision 0, which every log has."""
-    held = decision.withheld if decision.status == "refused" else Withheld(b"", decision.encode())
+    held = decision.withheld or Withheld(b"", decision.encode())
     refusal = refused(decision.tick, LACKS_REVISION)
     return structs.replace(refusal, clock=decision.clock, time_ms=decision.time_ms, withheld=held)

@@ -14,9 +14,9 @@ GRACE_S: Final = 3.0
 """For a single round. After a network has healed, the stations' links return within this of each other."""
 LEAST_WAIT_S: Final = 60.0
 MOST_WAIT_S: Final = 600.0
-"""Several missing rounds are awaited for as long as no round had been saved, within these limits."""
+"""A backlog of refusals waits for as long as no round had been saved, within these limits."""
 MOST_CHANGE_WAIT_S: Final = 30.0
-"""Any other change of clock waits for as long as a round was overdue, up to this. Most are mere restarts."""
+"""A change of clock waits as long as a round was overdue: up to this, unless several ticks are missing."""
 
 
 class Patience:
@@ -29,7 +29,7 @@ class Patience:
         self._since_s = math.inf
         self._waited_s = 0.0
         """For how long a pair has held rounds back since the last was saved, under whichever leader."""
-        self._saved = self._given_up = self._missing = self._vouched = 0
+        self._saved = self._given_up = self._refusals = self._vouched = 0
         self._asked: tuple[int, int] | None = None
         """An open poll, and the horizon when it began."""
         self._absent = False
@@ -79,7 +79,7 @@ class Patience:
             self._asked = self._poll(), horizon
         # The rounds before a refusal wait with it, as they may have been heard only in part.
         if doubtful and self._begin_wait(doubtful[0], doubting):
-            self._extend_wait(len(refusals) + sum(changes.values()), bool(changes), round_s)
+            self._extend_wait(len(refusals), changes, round_s)
             if self._awaits(horizon):
                 return 0
         if doubtful and doubtful[0] >= self._vouched:
@@ -92,17 +92,18 @@ class Patience:
         overheard = self._heard_from is not None and first >= self._heard_from and not doubting
         if self._since_s == math.inf and not overheard:
             self._since_s, self._until_s = self._now_s - self._waited_s, self._now_s + GRACE_S
-            self._missing = 0
+            self._refusals = 0
         return self._since_s < math.inf
 
-    def _extend_wait(self, missing: int, changes_clock: bool, round_s: float) -> None:
+    def _extend_wait(self, refusals: int, changes: dict[int, int], round_s: float) -> None:
         unsaved_s = self._since_s - self._saved_s
         # Rounds that are refused as they pass come one by one.
-        if missing > self._missing + 1:
+        if refusals > self._refusals + 1:
             self._until_s = max(self._until_s, self._since_s + min(max(LEAST_WAIT_S, unsaved_s), MOST_WAIT_S))
-        if changes_clock:
-            self._until_s = max(self._until_s, self._since_s + min(unsaved_s - round_s, MOST_CHANGE_WAIT_S))
-        self._missing = missing
+        if changes:
+            most_s = MOST_WAIT_S if sum(changes.values()) > 1 else MOST_CHANGE_WAIT_S
+            self._until_s = max(self._until_s, self._since_s + min(unsaved_s - round_s, most_s))
+        self._refusals = refusals
 
     def _awaits(self, horizon: int) -> bool:
         if not self._absent:
