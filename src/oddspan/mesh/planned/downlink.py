@@ -4,9 +4,12 @@ Every sensor listens in one cell of each round, at the time of its depth, and in
 given it another rank. A *parcel* is a tree of updates, which names the way to each of them. A sensor takes
 its own update, and hands each branch to the next sensor. It tries in five rounds and then gives up: the
 gateway sends again whatever shows no effect.
+
+The downlink is an errand, so it goes on beside a pass that runs late, and neither is given up for the other.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
@@ -14,7 +17,7 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.hopping import draw
-from oddspan.mesh.planned.mac.link import Link, Outgoing
+from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, UNDECIDED, Neighbour, Notice, ScheduleId
 from oddspan.mesh.planned.timetable import TRAIN_LANES
 from oddspan.mesh.radio import BROADCAST, Steps
@@ -107,10 +110,14 @@ class _Held(NamedTuple):
 class Porter:
     """A node's part in the downlink."""
 
-    __slots__ = ("_busy", "_held", "_link", "asleep", "blocked")
+    __slots__ = ("_apply", "_busy", "_depth", "_held", "_link", "asleep", "blocked", "cells", "outgoing")
 
-    def __init__(self, link: Link) -> None:
-        self._link, self._held = link, list[_Held]()
+    def __init__(self, link: Link, depth: int, apply: Callable[[bytes, Heading], None]) -> None:
+        """`apply` is given this node's own updates."""
+        self._link, self._depth, self._apply, self._held = link, depth, apply, list[_Held]()
+        self.cells: Sequence[int] = ()
+        self.outgoing: list[Outgoing] = []
+        """While it is open, one for each parcel that it holds."""
         self._busy = -1
         """The last round in which it expects long parcels."""
         self.blocked: list[int] = []
@@ -124,52 +131,51 @@ class Porter:
     def add(self, heading: Heading, parcels: list[Parcel]) -> None:
         self._held += [_Held(self._link.round, parcel.to, heading, parcel) for parcel in parcels]
 
-    def serve(self, depth: int, rank: int, take: Callable[[bytes, Heading], None]) -> Steps[None]:
-        """Listen at the times of both, unless they are a gateway's, and hand on what it holds."""
-        link, waiting, self._held = self._link, self._held, []
+    @property
+    def is_open(self) -> bool:
+        return self in self._link.errands
+
+    def open(self, rank: int) -> None:
+        """From now on it listens at the times of its depth and of this rank, and hands on what it holds."""
+        link = self._link
+        if self.is_open:
+            return
         busy = link.round <= self._busy
-        own = sorted({slot for each in {depth, rank} if each for slot in _slots(link, each, busy)})
-        due: list[tuple[_Held, Outgoing]] = []
-        while True:
-            due, waiting = due + self._prepare(waiting, due) if waiting else due, []
-            chance = link.next_chance(each for _, each in due) if due else None
-            if messages := (
-                yield from link.receive([each for each in own if each < chance[0]] if chance else own)
-            ):
-                for body in (each.body for each in messages if each.kind == frames.PARCEL):
-                    waiting += self._open(body, depth, take)
-            elif not chance:
-                break
-            elif chance[0] >= link.now:
-                yield from link.start(chance[1], chance[0])
-        self._held = [held for held, outgoing in due if outgoing.unacknowledged]
+        self.cells = sorted({slot for each in {self._depth, rank} if each for slot in _slots(link, each, busy)})
+        link.errands += (self,)
+        waiting, self._held, self.outgoing = self._held, [], []
+        if waiting:
+            self._prepare(waiting)
+
+    def finish(self) -> Steps[None]:
+        link = self._link
+        yield from link.run_errands(link.timetable.busy_slots)
+        due = list(zip(self._held, self.outgoing, strict=True))
         if due or self.blocked or self.asleep:
+            self._held = [held for held, outgoing in due if outgoing.unacknowledged]
             silent = [held.parcel for held, outgoing in due if held.heading.rousing and not outgoing.answered]
             silent.sort(key=lambda parcel: (not parcel.onward, -len(parcel.update)))
             self.asleep = list({parcel.to.node: None for parcel in silent if parcel.update})[:TRAIN_LANES]
             failed = (held for held, outgoing in due if outgoing.starts and not outgoing.answered)
             self.blocked = [held.to.node for held in failed if link.round - held.came in _BLAMING_AGES]
 
-    def _open(self, body: bytes, depth: int, take: Callable[[bytes, Heading], None]) -> list[_Held]:
+    def take(self, message: Message) -> Message | None:
         link = self._link
-        if len(body) > LONG_BYTES:
-            self._busy = link.round + BUSY_ROUNDS
-        try:
-            heading, parcel = decode(body, Neighbour(link.node, depth), link.round)
-            if heading.rousing:
+        if message.kind != frames.PARCEL:
+            return message
+        with suppress(DecodeError):
+            heading, parcel = decode(message.body, Neighbour(link.node, self._depth), link.round)
+            if heading.rousing or len(message.body) > LONG_BYTES:
                 self._busy = link.round + BUSY_ROUNDS
             if parcel.update:
-                take(parcel.update, heading)
-        except DecodeError:
-            return []
-        return [_Held(link.round, each.to, heading, each) for each in parcel.onward]
+                self._apply(parcel.update, heading)
+            self._prepare([_Held(link.round, each.to, heading, each) for each in parcel.onward])
+        return None
 
-    def _prepare(
-        self, waiting: list[_Held], due: list[tuple[_Held, Outgoing]]
-    ) -> list[tuple[_Held, Outgoing]]:
+    def _prepare(self, waiting: list[_Held]) -> None:
         """Two senders that have collided part by leaving out a round now and then, or rousing cells."""
-        link, ready = self._link, []
-        size = sum(len(payload) for _, each in due for payload in each.unacknowledged)
+        link = self._link
+        size = sum(len(payload) for each in self.outgoing for payload in each.unacknowledged)
         for held in waiting:
             body, age = encode(held.heading, held.parcel, link.round), link.round - held.came
             if age <= _TRIES and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
@@ -181,8 +187,8 @@ class Porter:
                     if not rousing or slot == cells[0] or draw(2, link.node, link.base + slot)
                 ]
                 rests = age > 1 and not draw(6, link.node, link.round)
-                ready.append((held, link.prepare(held.to.node, frames.PARCEL, body, () if rests else slots)))
-        return ready
+                self._held.append(held)
+                self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, () if rests else slots))
 
 
 def _slots(link: Link, rank: int, busy: bool) -> range:

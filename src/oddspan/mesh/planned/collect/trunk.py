@@ -193,6 +193,7 @@ def await_replies(link: Link, slots: range, offers: Sequence[Outgoing]) -> Steps
     """It listens between its offers of a call. A child whose acknowledgement was lost is already replying."""
     while True:
         chance = link.next_chance(offers)
+        chance = chance if chance and chance[0] < slots.stop else None
         if messages := (
             yield from link.receive(range(slots.start, chance[0], slots.step) if chance else slots)
         ):
@@ -202,6 +203,7 @@ def await_replies(link: Link, slots: range, offers: Sequence[Outgoing]) -> Steps
             return messages
         if not chance:
             return []
+        yield from link.run_errands(chance[0])
         if chance[0] >= link.now:
             yield from link.start(chance[1], chance[0])
 

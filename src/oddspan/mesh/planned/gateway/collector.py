@@ -17,7 +17,7 @@ from oddspan.mesh.planned.collect.reports import Question, QuestionId, Report
 from oddspan.mesh.planned.collect.trunk import EVEN, Call, Fork, Pass
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.mac import frames
-from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message
+from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message, Outgoing
 from oddspan.mesh.planned.notes import Roster
 from oddspan.mesh.planned.planner.trunk import Traffic, usual_bytes
 from oddspan.mesh.planned.routes import Notice, Route
@@ -42,10 +42,6 @@ class Collector:
         self.stretch = EVEN
         """Of the standing pass."""
         self._call_stretch = EVEN
-        self.spares_downlink = False
-        """Whether passes must end in time for it, even if the verdict is then incomplete."""
-        self.overran = 0
-        """How many rounds in a row have left no time for it."""
         self._sweeps, self._breaks = USUAL_SWEEPS, set[int]()
         self._earlier_breaks = deque[set[int]](maxlen=4)
         self._open()
@@ -73,10 +69,7 @@ class Collector:
 
     @property
     def deadline(self) -> int:
-        """Counts that hold an outdated reading are of no use at all, so that pass is never spared."""
-        timetable = self._link.timetable
-        spares = self.spares_downlink and self.files.outdated <= self.withheld
-        return min(timetable.downlink if spares else timetable.deadline, self._link.end)
+        return min(self._link.timetable.deadline, self._link.end)
 
     def standing_pass(self, route: Route, notice: Notice | None) -> Steps[None]:
         link, timetable = self._link, self._link.timetable
@@ -176,8 +169,13 @@ class Collector:
         )
         return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
 
-    def ask(self, queries: list[bytes], unheard: bool, patience: int, behind: Set[int]) -> Steps[None]:
-        """`patience` is how long after its time a reply is still awaited. Those `behind` await letters."""
+    def ask(
+        self, queries: list[bytes], unheard: bool, patience: int, behind: Set[int], overrun: Callable[[], None]
+    ) -> Steps[None]:
+        """`patience` is how long after its time a reply is still awaited. Those `behind` await letters.
+
+        `overrun` is called if the pass is still under way when the downlink is due.
+        """
         link, forks = self._link, self.forks(unheard)
         self.calls += 1
         question, only = self._pose(queries, unheard)
@@ -191,11 +189,18 @@ class Collector:
         call = Call(question, False, times, unwanted - outdated, only, outdated=outdated)
         offers = trunk.offers_of(link, call, forks, self.call_due, times.limit(0))
         awaited = {fork.branch.node for fork in forks}
-        while awaited and (messages := (yield from trunk.await_replies(link, range(link.now, end), offers))):
-            awaited -= {message.sender for message in messages}
-            self._unpack(messages)
+        yield from self._await_replies(awaited, offers, min(end, link.timetable.downlink))
+        if awaited and end > link.timetable.downlink:
+            overrun()
+            yield from self._await_replies(awaited, offers, end)
         self.call_due, self._call_stretch = times.top, self._stretch(self._call_stretch)
         self.file()
+
+    def _await_replies(self, awaited: set[int], offers: list[Outgoing], until: int) -> Steps[None]:
+        link = self._link
+        while awaited and (messages := (yield from trunk.await_replies(link, range(link.now, until), offers))):
+            awaited -= {message.sender for message in messages}
+            self._unpack(messages)
 
     def hold(self, until: int) -> Steps[None]:
         """Let the trunk sleep until then."""
@@ -212,7 +217,6 @@ class Collector:
         until = max(link.now, self.call_due) + link.timetable.busy_slots // _FINAL_PATIENCE_PART
         until = min(until, max(link.timetable.downlink, link.now + 3 * trunk.SLOW_BEAT * link.timetable.beat))
         yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
-        self.overran = self.overran + 1 if link.now > link.timetable.downlink else 0
         usual = 2 * usual_bytes(self.sensors / 2)
         earlier = set[int]().union(*self._earlier_breaks)
         before, self._breaks = self._breaks, {each.trail[0] for each in self.reports if each.trail}
