@@ -16,11 +16,17 @@ _HOPS: Final = (
 )
 _SEQUENCE: Final = bytes(total % FREQUENCIES for total in accumulate(_HOPS))
 _NODE_STRIDE: Final = 1237
+_RETRY_STEPS: Final = (0, 8, 4, 12, 2, 10, 6, 14)
 
 
 def frequency(node: int, slot: int) -> int:
     """A frame goes on its receiver's frequency, and a broadcast on its sender's."""
     return _SEQUENCE[(slot + node * _NODE_STRIDE) % _LENGTH]
+
+
+def retry_frequency(node: int, first: int, attempt: int) -> int:
+    """For a frame that was first tried in slot `first`. Each try is far from all the earlier ones."""
+    return (frequency(node, first) + _RETRY_STEPS[attempt]) % FREQUENCIES
 
 
 def cells(node: int, base: int, slots: Iterable[int]) -> list[int]:
