@@ -94,15 +94,19 @@ class Dispatch:
         queue: Ints = self._order[np.isin(self._graph.nodes[self._order], list(wanted))]
         return queue
 
-    def pack(self, urgent: set[int], others: set[int], most: int, update: Callable[[int], bytes]) -> None:
-        """Up to `most` long parcels are filled with the others."""
+    def pack(self, urgent: set[int], others: list[set[int]], most: int, update: Callable[[int], bytes]) -> None:
+        """Up to `most` long parcels are filled with the others, the earlier sets first."""
         graph, filled = self._graph, set[int]()
         for at in self._queue(urgent).tolist():
             self._add(at, update)
-        while len(filled) < most and len(queue := self._queue(others - self.packed)):
+        while len(filled) < most:
+            queues = (self._queue(each - self.packed) for each in others)
+            if (queue := next(filter(len, queues), None)) is None:
+                break
             firsts, counts = np.unique(self._firsts[queue], return_counts=True)
             own = queue[self._firsts[queue] == (first := int(firsts[counts.argmax()]))]
-            for at in np.roll(own, self._rng.integers(len(own))).tolist():
+            rest = self._queue(others[-1] - self.packed)
+            for at in [*np.roll(own, self._rng.integers(len(own))).tolist(), *rest[self._firsts[rest] == first].tolist()]:
                 if self.sizes.get(first, 0) >= _PARCEL_BYTES:
                     break
                 self._add(at, update)

@@ -1,129 +1,168 @@
-"""Mending the trunk between two schedules: a few sensors become relays round a break.
+"""Mending the schedule that serves: a break in the trunk, a dead aggregator, or seats under dead parents.
 
-Each of them gets its new role by the downlink, and any order of arrival is safe. Until all have it, the
-report fails as before, and goes by the fallback.
+A *mend* is a new route for one sensor, which uses it as soon as it comes. Any order of arrival is safe. Until
+all have theirs, cargo fails as before, and goes by the backups and the fallback.
 """
 
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Mapping, Set
 from typing import Final
 
-import numpy as np
+from msgspec.structs import replace
 
 from oddspan.mesh.planned.collect.reports import Report
 from oddspan.mesh.planned.gateway import strays
-from oddspan.mesh.planned.gateway.shifts import Shifts
+from oddspan.mesh.planned.gateway.shifts import AWAY_ROUNDS, Shifts
 from oddspan.mesh.planned.gateway.trees import Aggregators
-from oddspan.mesh.planned.planner.graph import Floats, Graph
-from oddspan.mesh.planned.routes import Branch, Role
+from oddspan.mesh.planned.notes import mend_receipt
+from oddspan.mesh.planned.planner import repairs
+from oddspan.mesh.planned.routes import Role, Route
 
 _SETTLING_ROUNDS: Final = 6
 """A mend gets so long to arrive before the next is tried."""
-_MOST_RELAYS: Final = 5
-_HOP_SLOTS: Final = 9
-"""A way round that leaves its hops less time than this makes the pass late."""
-_LATE_SLOTS: Final = 2
-"""So many slots of lateness are as bad as one more relay."""
-
-
-def mend(
-    graph: Graph,
-    tries: Floats,
-    excess: Floats,
-    roles: dict[int, Role],
-    node: int,
-    sound: Collection[int],
-    absent: Collection[int],
-) -> dict[int, Role]:
-    """New roles that lead from `node` to one of the `sound` trunk nodes. Empty if there is no way."""
-    positions, role = graph.positions, roles[node]
-    costs = tries**4 + np.logaddexp(0, excess).clip(0, 6)[graph.heads] / 2
-    costs[np.isin(graph.nodes[graph.tails], [*absent, *(roles.keys() - {node})])] = np.inf
-    if (broken := graph.edge(positions[node], positions.get(role.parent, -1))) is not None:
-        costs[broken] = np.inf
-    distance, before = graph.search(costs, positions[node])
-    options = []
-    for target in filter(positions.__contains__, sound):
-        path = [positions[target]]
-        while before[path[-1]] >= 0:
-            path.append(int(before[path[-1]]))
-        late = (len(path) - 1) * _HOP_SLOTS - (role.lead - roles[target].lead)
-        if 1 < len(path) <= _MOST_RELAYS + 2 and roles[target].lead < role.lead:
-            options.append(
-                (distance[path[0]] + max(0, late) / _LATE_SLOTS, [graph.addresses[at] for at in path])
-            )
-    if not options:
-        return {}
-    target, *below = min(options)[1]
-    top, hops = roles[target].lead, len(below)
-    leads = [top + (role.lead - top) * step // hops for step in range(hops + 1)]
-    branches = [Branch(each, leads[step + 1] - leads[step]) for step, each in enumerate(below)]
-    others = tuple(each for each in roles[target].children if each.node != branches[0].node)
-    changed = {target: roles[target]._replace(children=(*others, branches[0]))}
-    for step, (parent, (each, gap)) in enumerate(zip([target, *below], branches, strict=False)):
-        children = role.children if each == node else (branches[step + 1],)
-        changed[each] = Role(parent, leads[step + 1], gap, role.span, children)
-    if role.parent in roles and role.parent not in changed and role.parent not in absent:
-        kept = tuple(each for each in roles[role.parent].children if each.node != node)
-        changed[role.parent] = roles[role.parent]._replace(children=kept)
-    return changed
+_BREAK_ROUNDS: Final = 2
+"""A break in the trunk is mended once it has lasted so long."""
+_FADE_ROUNDS: Final = 4
+"""The same where links fade, as most breaks then mend themselves."""
+_MOURNING_ROUNDS: Final = 3
+"""An aggregator gets an heir once it has been missing for so long, while its members came by name."""
+_WITNESS_PART: Final = 4
+"""One member in so many must have. With fewer, the aggregator may hold their values and only be cut off."""
+_LEAST_ORPHANS: Final = 12
+"""A cluster gets new seats once so many of its members have lost their parents. For fewer, the backups cost
+less than the mends would."""
 
 
 class Mends:
     """Of the schedule in force."""
 
-    def __init__(self, aggregators: Aggregators) -> None:
-        self._aggregators = aggregators
+    def __init__(self, shifts: Shifts, aggregators: Aggregators) -> None:
+        self._shifts, self._aggregators = shifts, aggregators
+        self._routes, self._gateway = shifts.ledger.current.routes, shifts.graph.addresses[-1]
+        self._round = 0
         self._broken: dict[int, int] = {}
         """The trunk nodes whose reports do not get through, and since which round."""
-        self.owed: dict[int, Role] = {}
-        """New roles for which no receipt has come."""
         self._issued: dict[int, int] = {}
+        """The round of each one's last mend."""
+        self._mourned = Counter[int]()
+        """For how many rounds running each aggregator has seemed dead."""
         self.count = 0
 
-    def review(
-        self, number: int, reports: list[Report], shifts: Shifts, absent: Collection[int], patience: int
-    ) -> None:
-        """`reports` are of the standing pass. A break is mended once it has lasted `patience` rounds."""
-        aggregators, graph = self._aggregators, shifts.graph
-        roles, gateway = aggregators.roles | self.owed, graph.addresses[graph.root]
-        through = aggregators.parents(each for each in reports if not each.trail).keys()
-        sound, above = {gateway}, list(through & roles.keys())
-        for node in above:
-            sound.add(node)
-            above += {roles[node].parent} & roles.keys() - sound
-        trailed = {each.trail[0] for each in reports if each.trail}
+    def review(self, number: int, reports: list[Report], absent: Mapping[int, int], fading: bool) -> None:
+        """`reports` are of the standing pass, and `absent` says since when each missing sensor has been."""
+        self._round = number
+        roles = self._roles()
+        through = self._aggregators.parents(each for each in reports if not each.trail)
+        sound = set(repairs.tidy(roles, [self._gateway, *through]))
+        dead = self._dead_aggregators(roles, absent)
+        self._mend_breaks(reports, sound, absent, _FADE_ROUNDS if fading else _BREAK_ROUNDS)
+        for node in dead:
+            self._replace(node, sound, absent)
+        if not dead:
+            self._mend_seats(absent)
+
+    def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
+        for node in receipts.keys() & self._shifts.ledger.unmended:
+            if receipts[node] == mend_receipt(self._routes[node]):
+                self._shifts.ledger.unmended.remove(node)
+                self._aggregators.update(node, self._routes[node])
+
+    def _roles(self) -> dict[int, Role]:
+        return {node: route.role for node, route in self._routes.items() if route.role}
+
+    def _is_settled(self, node: int) -> bool:
+        return self._round - self._issued.get(node, -_SETTLING_ROUNDS) >= _SETTLING_ROUNDS
+
+    def _issue(self, node: int, route: Route) -> None:
+        if route == self._routes.get(node, route):
+            return
+        route = self._routes[node] = replace(route, mended=self._round - route.schedule[1])
+        if node == self._gateway:
+            self._aggregators.update(node, route)
+        elif node in self._shifts.graph.positions:
+            self._shifts.ledger.unmended.add(node)
+            self._aggregators.unsure.add(node)
+
+    def _recast(self, changed: dict[int, Role]) -> None:
+        """Issue these roles, and all that follows for the rest of the trunk."""
+        before = self._roles()
+        needed = [node for node in before | changed if self._routes[node].cluster]
+        after = repairs.tidy(before | changed, [self._gateway, *needed])
+        for node in before | after:
+            self._issue(node, replace(self._routes[node], role=after.get(node)))
+        self._issued |= dict.fromkeys(changed, self._round)
+        self.count += 1
+
+    def _reattach(self, node: int, role: Role, sound: Set[int], absent: Mapping[int, int]) -> dict[int, Role]:
+        shifts, roles = self._shifts, self._roles() | {node: role}
+        unusable = (absent.keys() | (shifts.graph.positions.keys() - self._routes.keys())) - {node}
+        return repairs.reattach(
+            shifts.graph, shifts.tries, shifts.wear.excess(), roles, node, sound & roles.keys(), unusable
+        )
+
+    def _mend_breaks(self, reports: list[Report], sound: Set[int], absent: Mapping[int, int], patience: int) -> None:
+        shifts, roles, positions = self._shifts, self._roles(), self._shifts.graph.positions
+        trailed = {each.trail[0] for each in reports if each.trail} - sound
         # Of a branch that has not been heard at all, its top is the likeliest to have no way on.
-        silent = {
-            node for node in aggregators.unheard(reports) if roles[node].parent in {*sound, *self._broken}
-        }
+        unheard = self._aggregators.unheard(reports) & roles.keys()
+        silent = {node for node in unheard if roles[node].parent not in unheard - self._broken.keys()}
         silent.difference_update(strays.left(shifts))
         if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
             silent -= shifts.ledger.owed
-        self._broken = {
-            node: self._broken.get(node, number) for node in (trailed - sound | silent) & roles.keys()
-        }
-        for node, since in sorted(self._broken.items()):
-            settled = number - self._issued.get(node, -_SETTLING_ROUNDS) >= _SETTLING_ROUNDS
-            hopeful = node in trailed or number - since < 3 * _SETTLING_ROUNDS
-            if (
-                number + 1 - since >= patience + (node in silent)
-                and settled
-                and hopeful
-                and node in graph.positions
-            ):
-                if node in trailed and roles[node].parent in graph.positions:
-                    shifts.estimates.note_trouble(
-                        graph.positions[node], graph.positions[roles[node].parent], 0.9
-                    )
+        self._broken = {node: self._broken.get(node, self._round) for node in (trailed | silent) & roles.keys()}
+        for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
+            lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
+            hopeful = node in trailed or lasted <= 3 * _SETTLING_ROUNDS
+            if role and hopeful and lasted >= patience + (node in silent) and self._is_settled(node):
+                if node in trailed and role.parent in positions:
+                    shifts.estimates.note_trouble(positions[node], positions[role.parent], 0.9)
                     shifts.tries = shifts.estimates.tries()
-                changed = mend(
-                    graph, shifts.tries, shifts.wear.excess(), roles, node, sound, set(absent) - {node}
-                )
-                roles, self.count = roles | changed, self.count + 1
-                self._issued |= dict.fromkeys([node, *changed], number)
-                self.owed |= changed
-                aggregators.unsure |= changed.keys()
-        self.note_receipts({gateway})
+                self._issued[node] = self._round
+                self._recast(self._reattach(node, role, sound, absent))
 
-    def note_receipts(self, nodes: Collection[int]) -> None:
-        self._aggregators.roles |= {node: self.owed.pop(node) for node in self.owed.keys() & nodes}
+    def _dead_aggregators(self, roles: dict[int, Role], absent: Mapping[int, int]) -> list[int]:
+        mourned = Counter[int]()
+        for node in roles.keys() & absent.keys():
+            cluster = self._routes[node].cluster
+            if cluster and len(cluster.members - absent.keys()) * _WITNESS_PART >= len(cluster.members) - 1:
+                mourned[node] = self._mourned[node] + 1
+        self._mourned = mourned
+        return sorted(node for node in mourned if mourned[node] >= _MOURNING_ROUNDS and self._is_settled(node))
+
+    def _replace(self, dead: int, sound: Set[int], absent: Mapping[int, int]) -> None:
+        """Its cluster keeps its number and its members, and one of them becomes its aggregator."""
+        shifts, routes, old = self._shifts, self._routes, self._routes[dead]
+        assert old.cluster and old.role
+        self._issued[dead] = self._round
+        inner = repairs.inner_tries(shifts.graph, shifts.tries, old.cluster.members, absent)
+        for heir in repairs.heirs(shifts.graph, inner):
+            relay = routes[heir].role
+            if way := {heir: relay} if relay else self._reattach(heir, old.role._replace(parent=dead), sound, absent):
+                backups = tuple(each._replace(parent=-1, slot=0) for each in routes[heir].backups)
+                self._issue(heir, replace(routes[heir], cluster=old.cluster, backups=backups))
+                self._issue(dead, replace(old, cluster=None))
+                self._recast(way)
+                self._reseat(heir, old.cluster.members, absent)
+                return
+
+    def _mend_seats(self, absent: Mapping[int, int]) -> None:
+        """Those of the cluster that needs it most, once the last one's have arrived."""
+        routes, ledger = self._routes, self._shifts.ledger
+        gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
+        if not gone or self._shifts.notice or len(ledger.unmended - absent.keys()) > 5 * _LEAST_ORPHANS:
+            return
+        orphans = {node for node, route in routes.items() if route.seat and route.seat.parent in gone}
+        orphans -= absent.keys()
+        clusters = {node: each.cluster.members for node, each in routes.items() if each.cluster}
+        able = sorted(clusters.keys() & self._shifts.graph.positions.keys() - absent.keys())
+        worst = max(able, key=lambda node: len(clusters[node] & orphans), default=None)
+        if worst is not None and len(clusters[worst] & orphans) >= _LEAST_ORPHANS:
+            self._reseat(worst, clusters[worst], absent)
+
+    def _reseat(self, aggregator: int, members: Set[int], absent: Mapping[int, int]) -> None:
+        shifts, graph = self._shifts, self._shifts.graph
+        inner = repairs.inner_tries(graph, shifts.tries, members, absent)
+        families, seats = repairs.reseat(graph, inner, shifts.wear.excess(), aggregator, self._round)
+        for node in members & graph.positions.keys():
+            at = graph.positions[node]
+            self._issue(node, replace(self._routes[node], seat=seats.get(at), families=families.get(at, ())))

@@ -121,6 +121,8 @@ class Ledger(Struct, array_like=True):
     """The displaced sensors that are known to hold their ranks."""
     strays: dict[int, int] = {}
     """Each with how often it has been sent its route."""
+    unmended: set[int] = set()
+    """The sensors that have sent no receipt for a mend of the current schedule."""
 
 
 def _record(rows: Floats) -> np.dtype[np.void]:
@@ -150,6 +152,7 @@ class Shifts:
         if self.latest.graph != self._fingerprint and self.latest.start == UNDECIDED:
             ledger.coming, ledger.owed = None, set()
         ledger.owed &= graph.positions.keys()
+        ledger.unmended &= graph.positions.keys()
         self.displaced = frozenset(graph.nodes[graph.ranks != graph.depths].tolist())
         """A revision has left these much nearer to a gateway than they were installed, or much further."""
         ledger.strays = {node: each for node, each in ledger.strays.items() if node in graph.positions}
@@ -198,6 +201,7 @@ class Shifts:
         if not ledger.coming or ledger.coming.start > number:
             return False
         ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
+        ledger.unmended = set()
         return True
 
     def note_census(self, sensor: int, body: bytes) -> None:

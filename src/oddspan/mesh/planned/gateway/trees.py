@@ -29,9 +29,18 @@ class Aggregators:
 
     def serve(self, name: ScheduleId, routes: dict[int, Route]) -> None:
         """Its own schedule, from now on."""
-        self._current, self.unsure = name, set()
+        self._current, self.unsure = name, {node for node, route in routes.items() if route.mended}
         self.roles = {node: route.role for node, route in routes.items() if route.role}
         self.expect(name, routes)
+
+    def update(self, node: int, route: Route) -> None:
+        """It is known to hold this mend."""
+        self.expect(route.schedule, {node: route})
+        if route.role:
+            self.roles[node] = route.role
+        else:
+            self.roles.pop(node, None)
+        self.unsure.discard(node)
 
     def expect(self, name: ScheduleId, routes: dict[int, Route]) -> None:
         """Be able to read this schedule's labels."""
@@ -70,7 +79,8 @@ class Aggregators:
         for label in (each.label for each in reports):
             known = self._rosters.get(label.schedule, {})
             for node, _, parent in (known[each] for each in label.clusters & known.keys()):
-                found[node] = self.roles[node].parent if label.schedule == self._current else parent
+                role = self.roles.get(node) if label.schedule == self._current else None
+                found[node] = role.parent if role else parent
         return found
 
     def unheard(self, reports: Iterable[Report]) -> set[int]:

@@ -107,6 +107,14 @@ class Graph:
         found = dijkstra(matrix, indices=np.atleast_1d(sources), return_predecessors=True, min_only=True)
         return found[0], found[1].astype(np.int64)
 
+    @staticmethod
+    def path(before: Ints, end: int) -> list[int]:
+        """From `end` back to the source of a search."""
+        path = [end]
+        while before[path[-1]] >= 0:
+            path.append(int(before[path[-1]]))
+        return path
+
     def edges(self, position: int) -> slice:
         return slice(*self.starts[position : position + 2])
 

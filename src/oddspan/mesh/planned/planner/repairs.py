@@ -1,0 +1,104 @@
+"""Small changes to a schedule that serves: a way round a break in the trunk, an heir for a dead aggregator,
+and new seats for a cluster. No change moves a sensor to another cluster, so every label keeps its meaning.
+"""
+
+from collections.abc import Collection
+from typing import Final
+
+import numpy as np
+
+from oddspan.mesh.planned.planner import cells
+from oddspan.mesh.planned.planner.clusters import USUAL, Forest
+from oddspan.mesh.planned.planner.graph import Floats, Graph
+from oddspan.mesh.planned.planner.schedule import finish
+from oddspan.mesh.planned.routes import Branch, Family, Role, Seat
+
+_MOST_RELAYS: Final = 5
+_HOP_SLOTS: Final = 9
+"""A way round that leaves its hops less time than this makes the pass late."""
+_LATE_SLOTS: Final = 2
+"""So many slots of lateness are as bad as one more relay."""
+_HEIRS: Final = 8
+"""So many of a cluster's best linked members are considered."""
+_UNSEATED_HOPS: Final = 12
+"""A member that has no way to the heir within its cluster counts as so far from it."""
+_SEAT_TRIES: Final = 4
+"""A link that takes more is worse than no seat, as the backups then serve."""
+
+
+def reattach(
+    graph: Graph,
+    tries: Floats,
+    excess: Floats,
+    roles: dict[int, Role],
+    node: int,
+    sound: Collection[int],
+    absent: Collection[int],
+) -> dict[int, Role]:
+    """New roles that lead from `node` to one of the `sound` trunk nodes. Empty if there is no way.
+
+    Their lists of children are left to `tidy`.
+    """
+    positions, role = graph.positions, roles[node]
+    costs = tries**4 + np.logaddexp(0, excess).clip(0, 6)[graph.heads] / 2
+    costs[np.isin(graph.nodes, [*absent, *(roles.keys() - {node})])[graph.tails]] = np.inf
+    if (broken := graph.edge(positions[node], positions.get(role.parent, -1))) is not None:
+        costs[broken] = np.inf
+    distance, before = graph.search(costs, positions[node])
+    options = []
+    for target in filter(positions.__contains__, sound):
+        path = graph.path(before, positions[target])
+        late = (len(path) - 1) * _HOP_SLOTS - (role.lead - roles[target].lead)
+        if 1 < len(path) <= _MOST_RELAYS + 2 and roles[target].lead < role.lead:
+            options.append((distance[path[0]] + max(0, late) / _LATE_SLOTS, graph.nodes[path].tolist()))
+    if not options:
+        return {}
+    way = min(options)[1]
+    top, hops = roles[way[0]].lead, len(way) - 1
+    leads = [top + (role.lead - top) * step // hops for step in range(hops + 1)]
+    return {
+        way[step]: Role(way[step - 1], leads[step], leads[step] - leads[step - 1], role.span, ())
+        for step in range(1, len(way))
+    }
+
+
+def tidy(roles: dict[int, Role], needed: Collection[int]) -> dict[int, Role]:
+    """The roles of the `needed` and of all above them, each listing the children that it is left with."""
+    kept, pending = set[int](), list(needed)
+    while pending:
+        if (node := pending.pop()) in roles and node not in kept:
+            kept.add(node)
+            pending.append(roles[node].parent)
+    children: dict[int, set[Branch]] = {node: set() for node in sorted(kept)}
+    for node in kept:
+        if (parent := roles[node].parent) in kept and parent != node:
+            children[parent].add(Branch(node, roles[node].gap))
+    return {
+        node: roles[node] if own == set(roles[node].children) else roles[node]._replace(children=tuple(sorted(own)))
+        for node, own in children.items()
+    }
+
+
+def inner_tries(graph: Graph, tries: Floats, members: Collection[int], absent: Collection[int]) -> Floats:
+    """By edge, from child to parent. Infinite unless it could be a seat in this cluster."""
+    inside, away = np.isin(graph.nodes, list(members)), np.isin(graph.nodes, list(absent))
+    usable = inside[graph.tails] & (inside & ~away)[graph.heads] & (tries < _SEAT_TRIES)
+    return np.where(usable, tries, np.inf)
+
+
+def heirs(graph: Graph, inner: Floats) -> list[int]:
+    """The members that could be a cluster's aggregator, the most central first."""
+    linked, lengths = np.bincount(graph.heads, 1 / inner, graph.size), inner[graph.reverse] ** 2
+    best = [at for at in np.argsort(-linked, kind="stable")[:_HEIRS].tolist() if linked[at]]
+    best.sort(key=lambda at: graph.search(lengths, at)[0].clip(0, _UNSEATED_HOPS).sum())
+    return [graph.addresses[at] for at in best]
+
+
+def reseat(
+    graph: Graph, inner: Floats, excess: Floats, aggregator: int, seed: int
+) -> tuple[dict[int, tuple[Family, ...]], dict[int, Seat]]:
+    """A cluster's families and seats, by position."""
+    rng = np.random.default_rng(seed)
+    forest = Forest(graph, USUAL, inner, np.zeros(len(inner)), excess, [graph.positions[aggregator]])
+    finish(forest.improve(rng))
+    return cells.seat(forest, rng)
