@@ -141,7 +141,9 @@ class Porter:
         if self.is_open:
             return
         busy = link.round <= self._busy
-        self.cells = sorted({slot for each in {self._depth, rank} if each for slot in _slots(link, each, busy)})
+        self.cells = sorted(
+            {slot for each in {self._depth, rank} if each for slot in _slots(link, each, busy)}
+        )
         link.errands += (self,)
         waiting, self._held, self.outgoing = self._held, [], []
         if waiting:

@@ -27,6 +27,8 @@ class Topic(IntEnum):
     MENDED = 5
     BLOCKED = 6
     METER = 7
+    DETOURED = 8
+    """Its last standing report was not acknowledged by its parent, and went by a detour."""
 
 
 Notes = dict[tuple[int, int], bytes]
@@ -34,10 +36,12 @@ Notes = dict[tuple[int, int], bytes]
 
 
 class Cargo:
-    __slots__ = ("notes", "reports", "values")
+    __slots__ = ("more", "notes", "reports", "values")
 
     def __init__(self, held: Values, notes: Notes, reports: list[Report]) -> None:
         self.values, self.notes, self.reports = held, notes, reports
+        self.more = False
+        """In a message up the trunk: its sender still awaits a child, and will pass on what that brings."""
 
     def __bool__(self) -> bool:
         return bool(self.values or self.notes or self.reports)
@@ -126,8 +130,11 @@ def read_cargo(source: Reader, sender: int, kinds: int, number: int) -> Cargo:
 def encode(cargo: Cargo, sender: int, kinds: int, number: int) -> bytes:
     out = Writer()
     write_cargo(out, cargo, sender, kinds, number)
+    out.flag(cargo.more)
     return out.to_bytes()
 
 
 def decode(body: bytes, sender: int, kinds: int, number: int) -> Cargo:
-    return read_cargo(Reader(body), sender, kinds, number)
+    cargo = read_cargo(source := Reader(body), sender, kinds, number)
+    cargo.more = source.flag()
+    return cargo

@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.planned.collect.reports import Question, read_question, write_question
-from oddspan.mesh.planned.mac import frames
+from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice, Role
@@ -25,6 +25,8 @@ SLOW_BEAT: Final = 3
 cheaper."""
 _DOUBTFUL_BEATS: Final = 5
 """For a child that has lately been absent."""
+_LEAST_BEATS: Final = 4
+"""However late a report is, it is offered for so many."""
 _MOST_DEPTH: Final = 500
 
 
@@ -51,6 +53,10 @@ class Pass(NamedTuple):
         )
         top = start + span * stretch // EVEN
         return Pass(top, max(top, end), stretch, stretch + max(0, end - top) * EVEN * 2 // (3 * span + 1))
+
+    def extended(self, more: int, span: int) -> "Pass":
+        """With more patience, dealt out along the trunk."""
+        return self._replace(end=self.end + more, loose=self.loose + more * EVEN * 2 // (3 * span + 1))
 
     def due(self, lead: int) -> int:
         return self.top - lead * self.stretch // EVEN
@@ -213,10 +219,13 @@ def _thinned(link: Link, beats: Iterable[int]) -> list[int]:
     return [each for at, each in enumerate(beats) if at < 2 or draw(5, link.node, link.base + each)]
 
 
-def deliver(link: Link, parent: int, lead: int, gap: int, times: Pass, body: bytes) -> Steps[bool]:
-    start, end = max(link.now, times.due(lead)), min(link.end, times.limit(lead - gap))
+def deliver(link: Link, parent: int, lead: int, gap: int, times: Pass, body: bytes) -> Steps[Outgoing]:
+    start = max(link.now, times.due(lead))
+    end = min(link.end, max(times.limit(lead - gap), start + _LEAST_BEATS * link.timetable.beat))
     slots = _thinned(link, beats_of(parent, link.timetable.beat, start, end))
-    return (yield from link.send(link.prepare(parent, frames.CARGO, body, slots), for_time=True))
+    outgoing = detours.prepare(link, parent, frames.CARGO, body, slots)
+    yield from link.send(outgoing, for_time=True)
+    return outgoing
 
 
 def offers_of(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until: int) -> list[Outgoing]:
@@ -225,7 +234,7 @@ def offers_of(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until
     for (node, gap), children in forks:
         own = call._replace(lead=call.lead + gap, gap=gap, forks=children)
         slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until))
-        offers.append(link.prepare(node, frames.CALL, own.encode(node, link.round), slots))
+        offers.append(detours.prepare(link, node, frames.CALL, own.encode(node, link.round), slots))
     return offers
 
 

@@ -16,7 +16,7 @@ from oddspan.mesh.planned.collect.cells import Parent
 from oddspan.mesh.planned.collect.reports import Question, QuestionId, Report
 from oddspan.mesh.planned.collect.trunk import EVEN, Call, Fork, Pass
 from oddspan.mesh.planned.gateway.trees import Aggregators
-from oddspan.mesh.planned.mac import frames
+from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message, Outgoing
 from oddspan.mesh.planned.notes import Roster
 from oddspan.mesh.planned.planner.trunk import Traffic, usual_bytes
@@ -71,12 +71,17 @@ class Collector:
     def deadline(self) -> int:
         return min(self._link.timetable.deadline, self._link.end)
 
+    @property
+    def detoured(self) -> set[int]:
+        return {node for topic, node in self.cargo.notes if topic == Topic.DETOURED}
+
     def standing_pass(self, route: Route, notice: Notice | None) -> Steps[None]:
         link, timetable = self._link, self._link.timetable
         self._sweeps = route.sweeps
         self._open()
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
         yield from self._parent.collect(route.families, self.cargo, notice)
+        detours.open_round(link, route.detours, False)
         awaited = {child.node for child in self.aggregators.roles[link.node].children}
         yield from self.listen(timetable.backups.stop)
         self.direct = frozenset(self.cargo.values)
@@ -170,7 +175,12 @@ class Collector:
         return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
 
     def ask(
-        self, queries: list[bytes], unheard: bool, patience: int, behind: Set[int], overrun: Callable[[], None]
+        self,
+        queries: list[bytes],
+        unheard: bool,
+        patience: int,
+        behind: Set[int],
+        overrun: Callable[[], None],
     ) -> Steps[None]:
         """`patience` is how long after its time a reply is still awaited. Those `behind` await letters.
 
@@ -198,7 +208,9 @@ class Collector:
 
     def _await_replies(self, awaited: set[int], offers: list[Outgoing], until: int) -> Steps[None]:
         link = self._link
-        while awaited and (messages := (yield from trunk.await_replies(link, range(link.now, until), offers))):
+        while awaited and (
+            messages := (yield from trunk.await_replies(link, range(link.now, until), offers))
+        ):
             awaited -= {message.sender for message in messages}
             self._unpack(messages)
 
@@ -217,9 +229,14 @@ class Collector:
         until = max(link.now, self.call_due) + link.timetable.busy_slots // _FINAL_PATIENCE_PART
         until = min(until, max(link.timetable.downlink, link.now + 3 * trunk.SLOW_BEAT * link.timetable.beat))
         yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
+        if link.now + detours.slots_needed(link.timetable) < link.timetable.downlink:
+            yield from link.send(*detours.dismissals(link))
         usual = 2 * usual_bytes(self.sensors / 2)
         earlier = set[int]().union(*self._earlier_breaks)
-        before, self._breaks = self._breaks, {each.trail[0] for each in self.reports if each.trail}
+        before, self._breaks = (
+            self._breaks,
+            {each.trail[0] for each in self.reports if each.trail} | self.detoured,
+        )
         now = Traffic(1 + self.calls, self._bytes / usual, len(self._breaks - before - earlier))
         self._earlier_breaks.append(self._breaks)
         self.traffic = Traffic(

@@ -94,7 +94,9 @@ class Dispatch:
         queue: Ints = self._order[np.isin(self._graph.nodes[self._order], list(wanted))]
         return queue
 
-    def pack(self, urgent: set[int], others: list[set[int]], most: int, update: Callable[[int], bytes]) -> None:
+    def pack(
+        self, urgent: set[int], others: list[set[int]], most: int, update: Callable[[int], bytes]
+    ) -> None:
         """Up to `most` long parcels are filled with the others, the earlier sets first."""
         graph, filled = self._graph, set[int]()
         for at in self._queue(urgent).tolist():
@@ -106,7 +108,10 @@ class Dispatch:
             firsts, counts = np.unique(self._firsts[queue], return_counts=True)
             own = queue[self._firsts[queue] == (first := int(firsts[counts.argmax()]))]
             rest = self._queue(others[-1] - self.packed)
-            for at in [*np.roll(own, self._rng.integers(len(own))).tolist(), *rest[self._firsts[rest] == first].tolist()]:
+            for at in [
+                *np.roll(own, self._rng.integers(len(own))).tolist(),
+                *rest[self._firsts[rest] == first].tolist(),
+            ]:
                 if self.sizes.get(first, 0) >= _PARCEL_BYTES:
                     break
                 self._add(at, update)

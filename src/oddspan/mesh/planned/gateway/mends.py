@@ -15,8 +15,11 @@ from oddspan.mesh.planned.gateway import strays
 from oddspan.mesh.planned.gateway.shifts import AWAY_ROUNDS, Shifts
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.notes import mend_receipt
-from oddspan.mesh.planned.planner import repairs
+from oddspan.mesh.planned.planner import escorts, repairs
+from oddspan.mesh.planned.planner.schedule import finish
+from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.routes import Role, Route
+from oddspan.mesh.planned.timetable import USUAL_SWEEPS
 
 _SETTLING_ROUNDS: Final = 6
 """A mend gets so long to arrive before the next is tried."""
@@ -47,19 +50,32 @@ class Mends:
         self._mourned = Counter[int]()
         """For how many rounds running each aggregator has seemed dead."""
         self.count = 0
+        self.guarded = any(route.escorts for route in self._routes.values())
+        """Whether the trunk has detours."""
+        self._guarded_for: object = None
+        """The roles, and the escorts that were gone, when they were last chosen."""
 
-    def review(self, number: int, reports: list[Report], absent: Mapping[int, int], fading: bool) -> None:
+    def review(
+        self,
+        number: int,
+        reports: list[Report],
+        detoured: Set[int],
+        absent: Mapping[int, int],
+        traffic: Traffic,
+    ) -> None:
         """`reports` are of the standing pass, and `absent` says since when each missing sensor has been."""
         self._round = number
         roles = self._roles()
         through = self._aggregators.parents(each for each in reports if not each.trail)
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
         dead = self._dead_aggregators(roles, absent)
-        self._mend_breaks(reports, sound, absent, _FADE_ROUNDS if fading else _BREAK_ROUNDS)
+        self._mend_breaks(reports, detoured, sound, absent, _FADE_ROUNDS if traffic.fading else _BREAK_ROUNDS)
         for node in dead:
             self._replace(node, sound, absent)
         if not dead:
             self._mend_seats(absent)
+        if self.guarded or traffic.needs_detours(calm=self._routes[self._gateway].sweeps == USUAL_SWEEPS):
+            self._guard(absent)
 
     def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
         for node in receipts.keys() & self._shifts.ledger.unmended:
@@ -100,16 +116,25 @@ class Mends:
             shifts.graph, shifts.tries, shifts.wear.excess(), roles, node, sound & roles.keys(), unusable
         )
 
-    def _mend_breaks(self, reports: list[Report], sound: Set[int], absent: Mapping[int, int], patience: int) -> None:
+    def _mend_breaks(
+        self,
+        reports: list[Report],
+        detoured: Set[int],
+        sound: Set[int],
+        absent: Mapping[int, int],
+        patience: int,
+    ) -> None:
         shifts, roles, positions = self._shifts, self._roles(), self._shifts.graph.positions
-        trailed = {each.trail[0] for each in reports if each.trail} - sound
+        trailed = {each.trail[0] for each in reports if each.trail} - sound | detoured
         # Of a branch that has not been heard at all, its top is the likeliest to have no way on.
         unheard = self._aggregators.unheard(reports) & roles.keys()
         silent = {node for node in unheard if roles[node].parent not in unheard - self._broken.keys()}
         silent.difference_update(strays.left(shifts))
         if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
             silent -= shifts.ledger.owed
-        self._broken = {node: self._broken.get(node, self._round) for node in (trailed | silent) & roles.keys()}
+        self._broken = {
+            node: self._broken.get(node, self._round) for node in (trailed | silent) & roles.keys()
+        }
         for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
             hopeful = node in trailed or lasted <= 3 * _SETTLING_ROUNDS
@@ -120,6 +145,16 @@ class Mends:
                 self._issued[node] = self._round
                 self._recast(self._reattach(node, role, sound, absent))
 
+    def _guard(self, absent: Mapping[int, int]) -> None:
+        shifts, routes = self._shifts, self._routes
+        gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
+        state = self._roles(), {node for node in gone & routes.keys() if routes[node].escorts}
+        if state != self._guarded_for and 2 * len(absent) < len(routes):
+            changed = finish(escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone))
+            for node, route in changed.items():
+                self._issue(node, route)
+            self._guarded_for, self.guarded = state, any(route.escorts for route in routes.values())
+
     def _dead_aggregators(self, roles: dict[int, Role], absent: Mapping[int, int]) -> list[int]:
         mourned = Counter[int]()
         for node in roles.keys() & absent.keys():
@@ -127,7 +162,9 @@ class Mends:
             if cluster and len(cluster.members - absent.keys()) * _WITNESS_PART >= len(cluster.members) - 1:
                 mourned[node] = self._mourned[node] + 1
         self._mourned = mourned
-        return sorted(node for node in mourned if mourned[node] >= _MOURNING_ROUNDS and self._is_settled(node))
+        return sorted(
+            node for node in mourned if mourned[node] >= _MOURNING_ROUNDS and self._is_settled(node)
+        )
 
     def _replace(self, dead: int, sound: Set[int], absent: Mapping[int, int]) -> None:
         """Its cluster keeps its number and its members, and one of them becomes its aggregator."""
@@ -137,7 +174,11 @@ class Mends:
         inner = repairs.inner_tries(shifts.graph, shifts.tries, old.cluster.members, absent)
         for heir in repairs.heirs(shifts.graph, inner):
             relay = routes[heir].role
-            if way := {heir: relay} if relay else self._reattach(heir, old.role._replace(parent=dead), sound, absent):
+            if (
+                way := {heir: relay}
+                if relay
+                else self._reattach(heir, old.role._replace(parent=dead), sound, absent)
+            ):
                 backups = tuple(each._replace(parent=-1, slot=0) for each in routes[heir].backups)
                 self._issue(heir, replace(routes[heir], cluster=old.cluster, backups=backups))
                 self._issue(dead, replace(old, cluster=None))

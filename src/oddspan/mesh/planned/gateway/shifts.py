@@ -253,6 +253,9 @@ class Shifts:
         resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
         if too_many or most_heard:  # A round that has lost the strained ones is no sign of relief.
             self._strained_rounds = self._strained_rounds + 1 if too_many else 0
+        if most_heard and self._is_overtaken(number, missing):
+            ledger.coming, ledger.owed = None, set()
+            self._planning = self._plan(number, missing, traffic)
         if not (self._planning or ledger.coming) and (resurveyed or (most_heard and self._is_due(number))):
             self._planning = self._plan(number, missing, traffic)
         try:
@@ -272,6 +275,14 @@ class Shifts:
                 coming.start = number + _NOTICE_ROUNDS
                 # The plans that came with their routes may differ by now, and reports of two do not merge.
                 ledger.owed |= {node for node, route in coming.routes.items() if route.cluster}
+
+    def _is_overtaken(self, number: int, missing: dict[int, int]) -> bool:
+        """Whether the schedule that is being sent has lost an aggregator since it was made."""
+        coming = self.ledger.coming
+        if not coming or coming.start != UNDECIDED or self.resurveyed:
+            return False
+        dead = (node for node, since in missing.items() if coming.name[1] <= since <= number - _DEAD_ROUNDS)
+        return any(coming.routes[node].cluster for node in dead)
 
     def _is_due(self, number: int) -> bool:
         if not self.ledger.measured:

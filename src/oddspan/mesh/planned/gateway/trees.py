@@ -26,11 +26,14 @@ class Aggregators:
         """Those of its own schedule that their sensors are known to hold."""
         self.unsure: set[int] = set()
         """These may hold another by now."""
+        self.guarded: set[int] = set()
+        """A call gets round a break above these, so it needs no trail while their reports come through."""
 
     def serve(self, name: ScheduleId, routes: dict[int, Route]) -> None:
         """Its own schedule, from now on."""
         self._current, self.unsure = name, {node for node, route in routes.items() if route.mended}
         self.roles = {node: route.role for node, route in routes.items() if route.role}
+        self.guarded = {node for node, route in routes.items() if route.is_guarded}
         self.expect(name, routes)
 
     def update(self, node: int, route: Route) -> None:
@@ -41,6 +44,7 @@ class Aggregators:
         else:
             self.roles.pop(node, None)
         self.unsure.discard(node)
+        self.guarded = self.guarded | {node} if route.is_guarded else self.guarded - {node}
 
     def expect(self, name: ScheduleId, routes: dict[int, Route]) -> None:
         """Be able to read this schedule's labels."""
@@ -94,7 +98,9 @@ class Aggregators:
         a label that it cannot read, which then says whom it counts.
         """
         wanted, trails = self.parents(reports), dict[int, int]()
-        for trail in (each.trail[::-1] for each in reports if self._knows(each.label)):
+        through = self.parents(each for each in reports if not each.trail).keys() & self.guarded
+        readable = (each.trail for each in reports if each.trail and self._knows(each.label))
+        for trail in (each[::-1] for each in readable if each[0] not in through):
             trails = dict(zip(trail, (self._gateway, *trail), strict=False)) | trails
         parents = {node: role.parent for node, role in self.roles.items()} | wanted | trails
         children: dict[int, list[int]] = {}

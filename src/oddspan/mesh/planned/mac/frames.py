@@ -12,8 +12,9 @@ VALUES: Final = 1 << 5
 """In a cell: any values and notes."""
 CONFIRMATION: Final = 2 << 5
 BEACON: Final = 3 << 5
+DETOUR: Final = 3 << 5
+"""Unlike a beacon, this and the kinds below are acknowledged, and their five bits number the message."""
 CARGO: Final = 4 << 5
-"""This and the kinds below are acknowledged, and their five bits number the message."""
 CALL: Final = 5 << 5
 PARCEL: Final = 6 << 5
 FRAGMENT: Final = 7 << 5

@@ -100,11 +100,13 @@ class Graph:
         places[np.lexsort((costs, self.tails))] = np.arange(len(costs)) - self.starts[self.tails]
         return places
 
-    def search(self, costs: Floats, sources: int | list[int]) -> tuple[Floats, Ints]:
+    def search(self, costs: Floats, sources: int | list[int], most: float = np.inf) -> tuple[Floats, Ints]:
         """The cheapest paths along edges, from the nearest source: their costs, and each node's
         predecessor."""
         matrix = csr_array((costs, self.heads, self.starts), (self.size, self.size), np.float64)
-        found = dijkstra(matrix, indices=np.atleast_1d(sources), return_predecessors=True, min_only=True)
+        found = dijkstra(
+            matrix, indices=np.atleast_1d(sources), return_predecessors=True, min_only=True, limit=most
+        )
         return found[0], found[1].astype(np.int64)
 
     @staticmethod

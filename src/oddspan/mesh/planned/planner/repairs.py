@@ -74,7 +74,9 @@ def tidy(roles: dict[int, Role], needed: Collection[int]) -> dict[int, Role]:
         if (parent := roles[node].parent) in kept and parent != node:
             children[parent].add(Branch(node, roles[node].gap))
     return {
-        node: roles[node] if own == set(roles[node].children) else roles[node]._replace(children=tuple(sorted(own)))
+        node: roles[node]
+        if own == set(roles[node].children)
+        else roles[node]._replace(children=tuple(sorted(own)))
         for node, own in children.items()
     }
 

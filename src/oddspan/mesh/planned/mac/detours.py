@@ -1,0 +1,116 @@
+"""A second and a third way for each hop of the trunk, where links fade.
+
+A *detour* leads from one trunk node to the next through a few *escorts*, which listen on a slow beat while
+passes may be under way. A report or a call that is not acknowledged at once is also sent along each detour,
+in an envelope that names the rest of its way. Its receiver takes the first copy as if it had come directly.
+"""
+
+from collections.abc import Sequence
+from typing import Final, NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.errors import DecodeError
+from oddspan.mesh.planned.mac import frames
+from oddspan.mesh.planned.mac.hopping import beats_of
+from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
+from oddspan.mesh.planned.timetable import Timetable
+
+ESCORT_BEAT: Final = 6
+"""An escort listens once in so many beats of the trunk. With fewer, detours are quicker and dearer."""
+_DIRECT_STARTS: Final = 2
+"""So many come before the first copy."""
+_ESCORT_STARTS: Final = 2
+_LAST_HOP_BEATS: Final = (0, 1, 2, 6, 7, 8)
+"""In which a copy is offered to its receiver. That may listen only in every third."""
+
+
+class Envelope(NamedTuple):
+    origin: int
+    onward: tuple[int, ...]
+    """The nodes after its present receiver."""
+    head: int
+    """The message's kind and number, as in its first byte on the direct link."""
+    body: bytes
+
+    def encode(self, receiver: int) -> bytes:
+        out = Writer()
+        out.fixed(self.head, 8)
+        out.number(len(self.onward))
+        for node in self.origin, *self.onward:
+            out.signed(node - receiver, 8)
+        out.blob(self.body)
+        return out.to_bytes()
+
+    @staticmethod
+    def decode(data: bytes, receiver: int) -> "Envelope":
+        source = Reader(data)
+        head = source.fixed(8)
+        origin, *onward = (receiver + source.signed(8) for _ in range(1 + source.number()))
+        return Envelope(origin, tuple(onward), head, source.blob())
+
+
+def slots_needed(timetable: Timetable) -> int:
+    """By how much a detour may delay a message."""
+    return 3 * ESCORT_BEAT * timetable.beat
+
+
+def dismissals(link: Link) -> list[Outgoing]:
+    """An empty envelope ends an escort's round. Only a gateway sends them, as its neighbours wear fastest."""
+    escorts = dict.fromkeys(way[0] for way in link.detours)
+    return [_forward(link, Envelope(link.node, (node, link.node), 0, b""), link.now) for node in escorts]
+
+
+def prepare(link: Link, to: int, kind: int, body: bytes, slots: Sequence[int]) -> Outgoing:
+    """As `Link.prepare`, with a copy for each detour."""
+    direct = link.prepare(to, kind, body, slots)
+    if len(direct.slots) > _DIRECT_STARTS:
+        head, start = kind | direct.unacknowledged[0][0] & frames.DETAIL, slots[_DIRECT_STARTS - 1]
+        envelopes = (Envelope(link.node, way, head, body) for way in link.detours if way[-1] == to)
+        direct.copies = [_forward(link, each, start) for each in envelopes]
+    return direct
+
+
+def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
+    to, rest, beat = envelope.onward[0], envelope.onward[1:], link.timetable.beat
+    slots: Sequence[int]
+    if rest:
+        slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[:_ESCORT_STARTS]
+    else:
+        beats = beats_of(to, beat, start, link.end)
+        slots = [beats[each] for each in _LAST_HOP_BEATS if each < len(beats)]
+    return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots)
+
+
+class Envelopes:
+    """One round's errand of an escort, or of a trunk node that detours end at."""
+
+    __slots__ = ("_link", "cells", "outgoing")
+
+    def __init__(self, link: Link, escorts: bool) -> None:
+        timetable = link.timetable
+        end = min(link.end, timetable.trains) if escorts else 0
+        self._link, self.outgoing = link, list[Outgoing]()
+        self.cells: Sequence[int] = beats_of(
+            link.node, ESCORT_BEAT * timetable.beat, timetable.backups.stop, end
+        )
+
+    def take(self, message: Message) -> Message | None:
+        link = self._link
+        if message.kind != frames.DETOUR:
+            return message
+        try:
+            envelope = Envelope.decode(message.body, link.node)
+        except DecodeError:
+            return None
+        if not envelope.body:
+            self.cells = ()
+        elif envelope.onward:
+            self.outgoing = [*self.outgoing[-1:], _forward(link, envelope, link.now)]
+        elif link.is_new(envelope.origin, envelope.head & frames.DETAIL):
+            return Message(envelope.origin, envelope.head & frames.KIND, envelope.body)
+        return None
+
+
+def open_round(link: Link, detours: tuple[tuple[int, ...], ...], escorts: bool) -> None:
+    link.detours = detours
+    link.errands += (Envelopes(link, escorts),)
