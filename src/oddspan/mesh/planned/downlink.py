@@ -175,7 +175,7 @@ class Porter:
         return None
 
     def _prepare(self, waiting: list[_Held]) -> None:
-        """Two senders that have collided part by leaving out a round now and then, or rousing cells."""
+        """Two senders that have collided part by leaving out cells at random."""
         link = self._link
         size = sum(len(payload) for each in self.outgoing for payload in each.unacknowledged)
         for held in waiting:
@@ -183,14 +183,17 @@ class Porter:
             if age <= _TRIES and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
                 size, rousing = size + len(body), held.heading.rousing
                 cells = _slots(link, held.to.rank, rousing or len(body) > LONG_BYTES)
-                slots = [
-                    slot
-                    for slot in cells
-                    if not rousing or slot == cells[0] or draw(2, link.node, link.base + slot)
-                ]
-                rests = age > 1 and not draw(6, link.node, link.round)
+                if len(cells) > 1:
+                    slots = [
+                        each for each in cells if each == cells[0] or draw(2, link.node, link.base + each)
+                    ]
+                    del slots[: age > 0 and not draw(3, link.node, link.round)]
+                else:
+                    slots = [] if age > 1 and not draw(6, link.node, link.round) else list(cells)
                 self._held.append(held)
-                self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, () if rests else slots))
+                self.outgoing.append(
+                    link.prepare(held.to.node, frames.PARCEL, body, slots, 2 if len(cells) > 1 else 3)
+                )
 
 
 def _slots(link: Link, rank: int, busy: bool) -> range:

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.planned.collect.reports import Question, read_question, write_question
 from oddspan.mesh.planned.mac import detours, frames
-from oddspan.mesh.planned.mac.hopping import beats_of, draw
+from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice, Role
 from oddspan.mesh.radio import Steps
@@ -20,9 +20,6 @@ EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
 QUICK_BEATS: Final = 24
 """Long enough for the stations to answer."""
-SLOW_BEAT: Final = 3
-"""A node that has awaited a call for the quick beats listens in one of so many, which makes a long wait
-cheaper."""
 _DOUBTFUL_BEATS: Final = 5
 """For a child that has lately been absent."""
 _LEAST_BEATS: Final = 4
@@ -162,7 +159,7 @@ def forks_of(call: Call, role: Role | None) -> tuple[Fork, ...]:
 def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
     beat, until = link.timetable.beat, min(until, link.end)
     beats, slow = beats_of(node, beat, max(due, link.now), until), due + QUICK_BEATS * beat
-    return [each for each in beats if each < slow or each % (beat * SLOW_BEAT) < beat]
+    return [each for each in beats if each < slow or is_slow_beat(each, beat)]
 
 
 def call_due(start: int, lead: int) -> int:

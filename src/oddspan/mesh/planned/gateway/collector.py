@@ -17,6 +17,7 @@ from oddspan.mesh.planned.collect.reports import Question, QuestionId, Report
 from oddspan.mesh.planned.collect.trunk import EVEN, Call, Fork, Pass
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.mac import detours, frames
+from oddspan.mesh.planned.mac.hopping import SLOW_BEAT
 from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message, Outgoing
 from oddspan.mesh.planned.notes import Roster
 from oddspan.mesh.planned.planner.trunk import Traffic, usual_bytes
@@ -227,7 +228,7 @@ class Collector:
         link = self._link
         call = Call(plan, True, Pass(0, 0, self.stretch), notice=notice)
         until = max(link.now, self.call_due) + link.timetable.busy_slots // _FINAL_PATIENCE_PART
-        until = min(until, max(link.timetable.downlink, link.now + 3 * trunk.SLOW_BEAT * link.timetable.beat))
+        until = min(until, max(link.timetable.downlink, link.now + 3 * SLOW_BEAT * link.timetable.beat))
         yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
         if link.now + detours.slots_needed(link.timetable) < link.timetable.downlink:
             yield from link.send(*detours.dismissals(link))

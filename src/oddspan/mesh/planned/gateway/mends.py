@@ -47,13 +47,15 @@ class Mends:
         """The trunk nodes whose reports do not get through, and since which round."""
         self._issued: dict[int, int] = {}
         """The round of each one's last mend."""
+        self._detoured = Counter[int]()
+        """For how many rounds running each report has gone by a detour."""
         self._mourned = Counter[int]()
         """For how many rounds running each aggregator has seemed dead."""
         self.count = 0
         self.guarded = any(route.escorts for route in self._routes.values())
         """Whether the trunk has detours."""
         self._guarded_for: object = None
-        """The roles, and the escorts that were gone, when they were last chosen."""
+        """The roles, the escorts that were gone, and the latest schedule, when they were last chosen."""
 
     def review(
         self,
@@ -68,8 +70,9 @@ class Mends:
         roles = self._roles()
         through = self._aggregators.parents(each for each in reports if not each.trail)
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
+        self._note_detours(detoured & roles.keys())
         dead = self._dead_aggregators(roles, absent)
-        self._mend_breaks(reports, detoured, sound, absent, _FADE_ROUNDS if traffic.fading else _BREAK_ROUNDS)
+        self._mend_breaks(reports, sound, absent, _FADE_ROUNDS if traffic.fading else _BREAK_ROUNDS)
         for node in dead:
             self._replace(node, sound, absent)
         if not dead:
@@ -87,7 +90,31 @@ class Mends:
         return {node: route.role for node, route in self._routes.items() if route.role}
 
     def _is_settled(self, node: int) -> bool:
-        return self._round - self._issued.get(node, -_SETTLING_ROUNDS) >= _SETTLING_ROUNDS
+        arrived = self._shifts.ledger.unmended.isdisjoint([node, *self._way_up(node)])
+        patience = _SETTLING_ROUNDS if arrived else 2 * _SETTLING_ROUNDS
+        return node not in self._issued or self._round - self._issued[node] >= patience
+
+    def _way_up(self, node: int) -> list[int]:
+        """The relays above it, and then the aggregator to which they lead."""
+        way = [node]
+        while (role := self._routes[way[-1]].role) and role.parent not in way:
+            way.append(role.parent)
+            if self._routes[role.parent].cluster:
+                break
+        return way[1:] or way
+
+    def _note_detours(self, detoured: Set[int]) -> None:
+        """A break that detours serve is not mended, as the change would put readings at risk."""
+        self._detoured = Counter({node: self._detoured[node] + 1 for node in detoured})
+        for node, rounds in self._detoured.items():
+            if rounds == _FADE_ROUNDS and (role := self._routes[node].role):
+                self._blame(node, role.parent)
+
+    def _blame(self, node: int, parent: int) -> None:
+        shifts, positions = self._shifts, self._shifts.graph.positions
+        if node in positions and parent in positions:
+            shifts.estimates.note_trouble(positions[node], positions[parent], 0.9)
+            shifts.tries = shifts.estimates.tries()
 
     def _issue(self, node: int, route: Route) -> None:
         if route == self._routes.get(node, route):
@@ -119,16 +146,15 @@ class Mends:
     def _mend_breaks(
         self,
         reports: list[Report],
-        detoured: Set[int],
         sound: Set[int],
         absent: Mapping[int, int],
         patience: int,
     ) -> None:
         shifts, roles, positions = self._shifts, self._roles(), self._shifts.graph.positions
-        trailed = {each.trail[0] for each in reports if each.trail} - sound | detoured
+        trailed = {each.trail[0] for each in reports if each.trail} - sound
         # Of a branch that has not been heard at all, its top is the likeliest to have no way on.
         unheard = self._aggregators.unheard(reports) & roles.keys()
-        silent = {node for node in unheard if roles[node].parent not in unheard - self._broken.keys()}
+        silent = {node for node in unheard if self._way_up(node)[-1] not in unheard - self._broken.keys()}
         silent.difference_update(strays.left(shifts))
         if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
             silent -= shifts.ledger.owed
@@ -139,16 +165,19 @@ class Mends:
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
             hopeful = node in trailed or lasted <= 3 * _SETTLING_ROUNDS
             if role and hopeful and lasted >= patience + (node in silent) and self._is_settled(node):
-                if node in trailed and role.parent in positions:
-                    shifts.estimates.note_trouble(positions[node], positions[role.parent], 0.9)
-                    shifts.tries = shifts.estimates.tries()
+                if node in trailed:
+                    self._blame(node, role.parent)
                 self._issued[node] = self._round
                 self._recast(self._reattach(node, role, sound, absent))
 
     def _guard(self, absent: Mapping[int, int]) -> None:
         shifts, routes = self._shifts, self._routes
         gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
-        state = self._roles(), {node for node in gone & routes.keys() if routes[node].escorts}
+        state = (
+            self._roles(),
+            {node for node in gone & routes.keys() if routes[node].escorts},
+            shifts.latest.name,
+        )
         if state != self._guarded_for and 2 * len(absent) < len(routes):
             changed = finish(escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone))
             for node, route in changed.items():

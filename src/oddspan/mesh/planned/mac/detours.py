@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac import frames
-from oddspan.mesh.planned.mac.hopping import beats_of
+from oddspan.mesh.planned.mac.hopping import beats_of, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.timetable import Timetable
 
@@ -19,7 +19,7 @@ ESCORT_BEAT: Final = 6
 """An escort listens once in so many beats of the trunk. With fewer, detours are quicker and dearer."""
 _DIRECT_STARTS: Final = 2
 """So many come before the first copy."""
-_ESCORT_STARTS: Final = 2
+_ESCORT_STARTS: Final = 3
 _LAST_HOP_BEATS: Final = (0, 1, 2, 6, 7, 8)
 """In which a copy is offered to its receiver. That may listen only in every third."""
 
@@ -67,6 +67,12 @@ def prepare(link: Link, to: int, kind: int, body: bytes, slots: Sequence[int]) -
         head, start = kind | direct.unacknowledged[0][0] & frames.DETAIL, slots[_DIRECT_STARTS - 1]
         envelopes = (Envelope(link.node, way, head, body) for way in link.detours if way[-1] == to)
         direct.copies = [_forward(link, each, start) for each in envelopes]
+    if direct.copies:
+        # Nothing tells it whether a copy has arrived, so it does not give up the direct link.
+        beat = link.timetable.beat
+        later = [each for each in slots if each > start + ESCORT_BEAT * beat and is_slow_beat(each, beat)]
+        link.backlog.append(again := Outgoing(to, [], later, tries=1))
+        again.unacknowledged = direct.unacknowledged
     return direct
 
 
@@ -74,7 +80,9 @@ def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
     to, rest, beat = envelope.onward[0], envelope.onward[1:], link.timetable.beat
     slots: Sequence[int]
     if rest:
-        slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[:_ESCORT_STARTS]
+        slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[
+            : _ESCORT_STARTS - (envelope.origin == link.node)
+        ]
     else:
         beats = beats_of(to, beat, start, link.end)
         slots = [beats[each] for each in _LAST_HOP_BEATS if each < len(beats)]

@@ -16,6 +16,8 @@ _HOPS: Final = (
 )
 _SEQUENCE: Final = bytes(total % FREQUENCIES for total in accumulate(_HOPS))
 _NODE_STRIDE: Final = 1237
+SLOW_BEAT: Final = 3
+"""A node that has long awaited a call listens in one beat of so many, which makes the wait cheaper."""
 _RETRY_STEPS: Final = (0, 8, 4, 12, 2, 10, 6, 14)
 
 
@@ -44,6 +46,10 @@ def draw(choices: int, *salt: int) -> int:
     """A number below `choices` that looks random, and depends on `salt` alone."""
     word = hash(salt)
     return ((word ^ word >> 29) * 0xBF58476D1CE4E5B9 >> 40 & 0xFFFFFFFF) % choices
+
+
+def is_slow_beat(slot: int, beat: int) -> bool:
+    return slot % (beat * SLOW_BEAT) < beat
 
 
 def beats_of(node: int, beat: int, start: int, end: int) -> range:

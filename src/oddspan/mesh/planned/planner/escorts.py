@@ -13,11 +13,11 @@ from oddspan.mesh.planned.timetable import Timetable
 from oddspan.mesh.radio import IDLE_LISTEN_UC
 
 _DETOURS: Final = 3
-_MOST_ESCORTS: Final = 3
+_MOST_ESCORTS: Final = 4
 """Of one detour."""
 _RISK_POWER: Final = 4
-_MOST_COST: Final = 25
-"""Of a detour, in hops on clean links."""
+_MOST_COST: Final = 60
+"""Of a detour. A hop on a clean link costs 2."""
 
 Way = tuple[int, ...]
 
@@ -33,12 +33,12 @@ def guard(
     """The routes that must change for every hop to have detours. Those that still serve are kept."""
     roles = {node: route.role for node, route in routes.items() if route.role}
     barred = {*absent, *roles, *(graph.positions.keys() - routes.keys())}
-    costs = tries**_RISK_POWER + np.logaddexp(0, excess).clip(0, 3)[graph.tails]
+    costs = 1 + tries**_RISK_POWER + np.logaddexp(0, excess).clip(0, 3)[graph.tails]
     detours: dict[int, list[Way]] = {node: [] for node in roles}
     for node, role in roles.items():
         if role.parent != node and {node, role.parent} <= roles.keys() & graph.positions.keys():
             ways = [way for way in routes[node].detours if way[-1] == role.parent]
-            if not ways or any(each in barred for way in ways for each in way[:-1]):
+            if len(ways) < _DETOURS or any(each in barred for way in ways for each in way[:-1]):
                 ways = _ways(graph, costs, node, role.parent, barred - {node})
                 yield
             detours[node] += ways
