@@ -12,6 +12,7 @@ from oddspan.mesh.planned.collect.cargo import Cargo, Topic
 from oddspan.mesh.planned.collect.reports import Label, Question, Report
 from oddspan.mesh.planned.collect.trunk import Call, Fork, Pass
 from oddspan.mesh.planned.downlink import Heading, Parcel
+from oddspan.mesh.planned.mac.detours import Envelope
 from oddspan.mesh.planned.routes import (
     Backup,
     Branch,
@@ -24,7 +25,7 @@ from oddspan.mesh.planned.routes import (
     Route,
     Seat,
 )
-from oddspan.mesh.planned.updates import Hail, Mend, Update
+from oddspan.mesh.planned.updates import Hail, Update
 
 NODE, KINDS, ROUND = 700, 4, 5000
 HEADING = Heading((1, 4900), 5003)
@@ -44,9 +45,10 @@ def test_an_update():
         True,
     )
     fallback = Fallback(200, True, (Neighbour(6000, 0), Neighbour(702, 230)))
-    update = Update(
-        route, fallback, Hail(12, 3, 17, 8, True), Mend((0, -1), ROLE), Question((0, 4800, 0), [b"ab"])
+    mend = Route(
+        (0, -1), backups=route.backups, role=ROLE, mended=300, detours=((5, 9, 650), (8, 731)), escorts=True
     )
+    update = Update(route, fallback, Hail(12, 3, 17, 8, True), mend, Question((0, 4800, 0), [b"ab"]))
     assert Update.decode(update.encode(NODE), HEADING, NODE) == update
 
 
@@ -112,8 +114,9 @@ def test_changes_mean_nothing_to_a_parent_that_lacks_the_last_round(held):
         lambda body: census.read_report(body, (1, 2, 3)),
         lambda body: notes.Roster.decode(body, NODE),
         notes.Trouble.decode,
+        lambda body: Envelope.decode(body, NODE),
     ],
-    ids=["update", "parcel", "call", "cargo", "cell", "census", "roster", "trouble"],
+    ids=["update", "parcel", "call", "cargo", "cell", "census", "roster", "trouble", "envelope"],
 )
 def test_noise_is_refused_or_read(decode):
     rng, read = random.Random(0), 0

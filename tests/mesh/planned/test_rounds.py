@@ -13,6 +13,7 @@ from harness import scenes
 from harness.known import known_issue
 from harness.scenes import event, power, unreached
 from harness.sites import edit_site, random_site, write_site
+from oddspan.detect.plan import Planner
 from oddspan.mesh.planned import sensor
 from oddspan.mesh.planned.collect.reports import NO_PLAN
 from oddspan.mesh.planned.gateway import shifts
@@ -267,22 +268,20 @@ def test_a_reply_is_heard_though_the_call_s_acknowledgement_never_was(tmp_path):
     assert decision.decided_slot < 2400
 
 
-def test_sensors_that_died_without_their_routes_never_cut_a_round_short(tmp_path, firmware):
-    """A few late rounds once made every later pass end in time for a downlink that nobody needed."""
+def test_a_schedule_arrives_though_every_pass_runs_far_into_the_downlink(tmp_path, firmware):
+    def slow(collector, *arguments):
+        """The stations think until most sensors' cells in the downlink are over."""
+        yield from collector.hold(collector.deadline - 600)
+        yield from ask(collector, *arguments)
 
-    def note(_):
-        spared.append(firmware[SENSORS].collector.spares_downlink)
-
-    def late(collector, *arguments):
-        yield from end(collector, *arguments)
-        collector.overran = 9 * (len(spared) > 40)
-
-    spared, site, end = [], long_strip(tmp_path, 45), Collector.end
-    leaves = [node for node, route in installed(site).items() if route.seat and not route.families][::30]
-    with patch.object(Collector, "end", late):
-        played(site, *power(site, leaves, 3, 0, "off"), on_decision=note)
-    assert firmware[SENSORS].shifts.ledger.owed == set(leaves)
-    assert not any(spared[40:])
+    readings = np.random.default_rng(0).integers(0, 10**6, (45, SENSORS)) + 10**6 * np.arange(45)[:, None]
+    site, ask = long_strip(tmp_path, 45, readings=readings), Collector.ask
+    with patch.object(Collector, "ask", slow), patch.object(Planner, "_review"):
+        decisions = played(site).decisions[4:]
+    assert min(each.decided_slot for each in decisions) > firmware[SENSORS].link.timetable.downlink + 200
+    assert {each.status for each in decisions} == {"complete"}
+    assert {firmware[node].held.route.schedule for node in range(SENSORS)} == {schedule_of(firmware).name}
+    assert schedule_of(firmware).name != installed(site)[0].schedule
 
 
 def test_a_gateway_that_knows_nothing_of_the_clusters_is_told_whom_they_count(tmp_path):

@@ -22,6 +22,7 @@ QUICK_BEATS: Final = 24
 """Long enough for the stations to answer."""
 _DOUBTFUL_BEATS: Final = 5
 """For a child that has lately been absent."""
+_LATE_BEATS: Final = 20
 _LEAST_BEATS: Final = 4
 """However late a report is, it is offered for so many."""
 _MOST_DEPTH: Final = 500
@@ -160,6 +161,11 @@ def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
     beat, until = link.timetable.beat, min(until, link.end)
     beats, slow = beats_of(node, beat, max(due, link.now), until), due + QUICK_BEATS * beat
     return [each for each in beats if each < slow or is_slow_beat(each, beat)]
+
+
+def late_end(link: Link, times: Pass) -> int:
+    """Until then the trunk still carries reports that were late for this pass."""
+    return min(link.end, link.timetable.deadline, times.end + _LATE_BEATS * link.timetable.beat)
 
 
 def call_due(start: int, lead: int) -> int:

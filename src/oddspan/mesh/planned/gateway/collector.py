@@ -98,20 +98,24 @@ class Collector:
         while not enough() and (messages := (yield from link.receive(range(link.now, until)))):
             self._unpack(messages)
 
-    def _unpack(self, messages: list[Message]) -> None:
-        number = self._link.round
+    def _unpack(self, messages: list[Message]) -> set[int]:
+        """Returns the senders that say that more may come."""
+        number, unfinished = self._link.round, set[int]()
         for sender, _, body in (each for each in messages if each.kind == frames.CARGO):
             try:
                 cargo = cargoes.decode(body, sender, self._kinds.count, number)
             except DecodeError:
                 continue
             self.cargo.add(cargo, bounded=False)
+            if cargo.more:
+                unfinished.add(sender)
             if any(not report.trail for report in cargo.reports):
                 self._bytes, self._longest = self._bytes + len(body), max(self._longest, len(body))
             for (topic, node), note in cargo.notes.items():
                 with suppress(DecodeError):
                     if topic == Topic.CLUSTER:
                         self.aggregators.learn(node, Roster.decode(note, node))
+        return unfinished
 
     def file(self) -> None:
         """File the last pass's reports, each with those of earlier passes that answer the same question.
@@ -199,7 +203,7 @@ class Collector:
         outdated = unwanted & self.files.outdated & behind
         call = Call(question, False, times, unwanted - outdated, only, outdated=outdated)
         offers = trunk.offers_of(link, call, forks, self.call_due, times.limit(0))
-        awaited = {fork.branch.node for fork in forks}
+        awaited, end = {fork.branch.node for fork in forks}, trunk.late_end(link, times)
         yield from self._await_replies(awaited, offers, min(end, link.timetable.downlink))
         if awaited and end > link.timetable.downlink:
             overrun()
@@ -213,7 +217,7 @@ class Collector:
             messages := (yield from trunk.await_replies(link, range(link.now, until), offers))
         ):
             awaited -= {message.sender for message in messages}
-            self._unpack(messages)
+            awaited |= self._unpack(messages)
 
     def hold(self, until: int) -> Steps[None]:
         """Let the trunk sleep until then."""

@@ -29,7 +29,7 @@ _FADE_ROUNDS: Final = 4
 """The same where links fade, as most breaks then mend themselves."""
 _MOURNING_ROUNDS: Final = 3
 """An aggregator gets an heir once it has been missing for so long, while its members came by name."""
-_WITNESS_PART: Final = 4
+_WITNESS_PART: Final = 2
 """One member in so many must have. With fewer, the aggregator may hold their values and only be cut off."""
 _LEAST_ORPHANS: Final = 12
 """A cluster gets new seats once so many of its members have lost their parents. For fewer, the backups cost
