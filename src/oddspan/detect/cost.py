@@ -37,6 +37,8 @@ class Mesh(NamedTuple):
     """The part of all readings that the busiest branch holds. 0 if no query uses the radio."""
     sensors: int
     """The roster's length for one gateway, which sets the size of a name."""
+    room_bytes: int = 0
+    """The longest summary of the busiest branch that a standing pass can carry in time. 0 for any."""
 
 
 class Price(NamedTuple):

@@ -12,7 +12,8 @@ notes those sparse places in each of the last rounds, with a margin, and drafts 
 Each is rehearsed on recent rounds. Sending a plan costs about a pass, so the old one stays until another
 would repay that. A plan only ever sets the cost of a round, never its verdict.
 
-Where rounds leave no time for a second pass, only direct plans are drafted, with far wider margins.
+Where rounds leave no time for a second pass, only direct plans are drafted, with far wider margins. But
+none is forced on a mesh that could not carry its summaries in time, as that would lose readings too.
 """
 
 from collections import deque
@@ -251,6 +252,11 @@ def _price(lane: Lane, trials: Sequence[Scene]) -> Price:
     return Price(lane, now_uc, sum(later) / len(trials), len(later) / len(trials))
 
 
+def _fits(lanes: Sequence[Lane], scenes: Sequence[Scene]) -> bool:
+    room_bytes = scenes[0].mesh.room_bytes
+    return not room_bytes or sum(map(len, map(Scene.sent, scenes, lanes))) <= room_bytes
+
+
 class Planner:
     def __init__(self, channels: Sequence[ChannelQuery]) -> None:
         self.plan = Query(tuple(blind(query) for query in channels))
@@ -284,8 +290,7 @@ class Planner:
             self._review()
 
     def _review(self, failed: bool = False) -> None:
-        if self._hurried:
-            self._review_in_a_hurry(failed)
+        if self._hurried and self._review_in_a_hurry(failed):
             return
         options = [track.one_pass(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
         kept, kept_uc = cheapest([own[:1] for own in options], PASS_UC)
@@ -302,11 +307,18 @@ class Planner:
         work = sum(len(track.history[-1].sample) for track in self._tracks) // _REVIEW_READINGS
         self._rest = min(max(usual, work), self._seen * (1 + work // REVIEW_ROUNDS))
 
-    def _review_in_a_hurry(self, failed: bool) -> None:
-        """Sending a plan is a risk in itself then, so one is kept for as long as it has the usual margins."""
+    def _review_in_a_hurry(self, failed: bool) -> bool:
+        """Sending a plan is a risk in itself then, so one is kept for as long as it has the usual margins.
+
+        Returns False if the mesh has no room for a plan that decides alone.
+        """
         histories = [track.split()[0] for track in self._tracks]
         if failed or not all(
             _covers(lane, each[-1], 1) for lane, each in zip(self.plan.lanes, histories, strict=True)
         ):
-            self.plan = Query(tuple(direct(each, caution=HURRIED_MARGIN) for each in histories))
+            lanes = tuple(direct(each, caution=HURRIED_MARGIN) for each in histories)
+            if not _fits(lanes, [each[-1] for each in histories]):
+                return False
+            self.plan = Query(lanes)
         self._expects_pull, self._rest = False, REVIEW_ROUNDS // 2
+        return True

@@ -61,6 +61,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """`roll_of` all that it heard, which shows that a station reads its lists as they were meant."""
     digest: bytes = b""
     """Of all revisions up to its own, as a restored log gives numbers out again. Its port fills this in."""
+    room_bytes: int = 0
+    """The longest summary of one branch that its standing pass can carry in time. 0 if it knows no limit."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

@@ -29,6 +29,10 @@ class Topic(IntEnum):
     METER = 7
     DETOURED = 8
     """Its last standing report was not acknowledged by its parent, and went by a detour."""
+    PLANNED = 9
+    """A receipt for the standing plan of its coming route."""
+    ORDERED = 10
+    """A receipt for the order of a census."""
 
 
 Notes = dict[tuple[int, int], bytes]
@@ -104,7 +108,10 @@ def write_cargo(out: Writer, cargo: Cargo, sender: int, kinds: int, number: int)
     if cargo.values:
         out.blob(values.encode(cargo.values, sender * kinds))
     out.flag(bool(cargo.notes))
-    for topic in Topic if cargo.notes else ():
+    topics = sorted({topic for topic, _ in cargo.notes})
+    if topics:
+        out.rising(topics)
+    for topic in topics:
         sensors = sorted(sensor for each, sensor in cargo.notes if each == topic)
         out.rising(sensors, sender)
         bodies = [cargo.notes[topic, sensor] for sensor in sensors]
@@ -119,7 +126,7 @@ def write_cargo(out: Writer, cargo: Cargo, sender: int, kinds: int, number: int)
 
 def read_cargo(source: Reader, sender: int, kinds: int, number: int) -> Cargo:
     held, notes = values.decode(source.blob(), sender * kinds) if source.flag() else {}, Notes()
-    for topic in Topic if source.flag() else ():
+    for topic in source.rising() if source.flag() else ():
         sensors = source.rising(sender)
         sizes = [1] * len(sensors) if topic == Topic.RECEIPT else source.rice(len(sensors))
         for sensor, size in zip(sensors, sizes, strict=True):

@@ -22,8 +22,11 @@ QUICK_BEATS: Final = 24
 """Long enough for the stations to answer."""
 _DOUBTFUL_BEATS: Final = 5
 """For a child that has lately been absent."""
+_CALL_GAPS: Final = 5
+_REPORT_GAPS: Final = 2
+"""Several children may be late together. With fewer gaps, three of them would jam each other for seconds."""
 _LATE_BEATS: Final = 20
-_LEAST_BEATS: Final = 4
+_LEAST_BEATS: Final = 6
 """However late a report is, it is offered for so many."""
 _MOST_DEPTH: Final = 500
 
@@ -217,15 +220,15 @@ def await_replies(link: Link, slots: range, offers: Sequence[Outgoing]) -> Steps
             yield from link.start(chance[1], chance[0])
 
 
-def _thinned(link: Link, beats: Iterable[int]) -> list[int]:
-    """Two that keep sending in the same slots part, as each leaves out a beat now and then."""
-    return [each for at, each in enumerate(beats) if at < 2 or draw(5, link.node, link.base + each)]
+def _thinned(link: Link, beats: Iterable[int], part: int) -> list[int]:
+    """Those that keep sending in the same slots part, as each leaves out one beat in so many."""
+    return [each for at, each in enumerate(beats) if at < 2 or draw(part, link.node, link.base + each)]
 
 
 def deliver(link: Link, parent: int, lead: int, gap: int, times: Pass, body: bytes) -> Steps[Outgoing]:
     start = max(link.now, times.due(lead))
     end = min(link.end, max(times.limit(lead - gap), start + _LEAST_BEATS * link.timetable.beat))
-    slots = _thinned(link, beats_of(parent, link.timetable.beat, start, end))
+    slots = _thinned(link, beats_of(parent, link.timetable.beat, start, end), _REPORT_GAPS)
     outgoing = detours.prepare(link, parent, frames.CARGO, body, slots)
     yield from link.send(outgoing, for_time=True)
     return outgoing
@@ -236,7 +239,7 @@ def offers_of(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until
     offers = []
     for (node, gap), children in forks:
         own = call._replace(lead=call.lead + gap, gap=gap, forks=children)
-        slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until))
+        slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until), _CALL_GAPS)
         offers.append(detours.prepare(link, node, frames.CALL, own.encode(node, link.round), slots))
     return offers
 

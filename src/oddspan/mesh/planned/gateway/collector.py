@@ -28,6 +28,8 @@ from oddspan.mesh.radio import Steps
 _FINAL_PATIENCE_PART: Final = 5
 """A final call is offered to a neighbour for one part in so many of a round."""
 _MOST_STRETCH: Final = 12 * EVEN
+_BYTE_SLOTS: Final = 0.8 / FRAGMENT_BYTES
+"""What each byte at the top adds to a hop. Half way down the trunk, a report is two thirds as long."""
 _TRAFFIC_MEMORY: Final = 0.97
 """The weight that earlier rounds keep."""
 
@@ -248,12 +250,25 @@ class Collector:
             *(_TRAFFIC_MEMORY * (a - b) + b for a, b in zip(self.traffic, now, strict=True))
         )
 
+    @property
+    def room_bytes(self) -> int:
+        """As in an Answer."""
+        timetable, span = self._link.timetable, self.aggregators.roles[self._link.node].span
+        if not span:
+            return 0
+        slots = (
+            self._hop_slots(usual_bytes(self.sensors / 2))
+            * (timetable.trunk_end - timetable.backups.stop)
+            / span
+        )
+        return max(FRAGMENT_BYTES, int((slots - self._hop_slots(0)) / _BYTE_SLOTS))
+
+    def _hop_slots(self, top_bytes: float) -> float:
+        return self._link.timetable.beat + 3 + _BYTE_SLOTS * top_bytes
+
     def _stretch(self, before: int) -> int:
-        """For the next pass of the same kind. Half way down the trunk, a report is two thirds as long."""
+        """For the next pass of the same kind."""
         if not self._longest:
             return before
-        fixed = self._link.timetable.beat + 3
-        slots, usual = (
-            fixed + 0.8 * each / FRAGMENT_BYTES for each in (self._longest, usual_bytes(self.sensors / 2))
-        )
-        return min(_MOST_STRETCH, max(EVEN, round(EVEN * slots / usual), before - 1))
+        ratio = self._hop_slots(self._longest) / self._hop_slots(usual_bytes(self.sensors / 2))
+        return min(_MOST_STRETCH, max(EVEN, round(EVEN * ratio), before - 1))

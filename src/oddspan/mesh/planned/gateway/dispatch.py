@@ -100,9 +100,10 @@ class Dispatch:
         """Up to `most` long parcels are filled with the others, the earlier sets first."""
         graph, filled = self._graph, set[int]()
         for at in self._queue(urgent).tolist():
-            self._add(at, update)
+            if self.sizes.get(int(self._firsts[at]), 0) < _PARCEL_BYTES:
+                self._add(at, update)
         while len(filled) < most:
-            queues = (self._queue(each - self.packed) for each in others)
+            queues = (self._queue(each - self.packed) for each in (urgent, *others))
             if (queue := next(filter(len, queues), None)) is None:
                 break
             firsts, counts = np.unique(self._firsts[queue], return_counts=True)

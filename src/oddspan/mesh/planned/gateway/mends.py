@@ -51,6 +51,8 @@ class Mends:
         """For how many rounds running each report has gone by a detour."""
         self._mourned = Counter[int]()
         """For how many rounds running each aggregator has seemed dead."""
+        self._superseded = False
+        """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
         self.count = 0
         self.guarded = any(route.escorts for route in self._routes.values())
         """Whether the trunk has detours."""
@@ -66,7 +68,11 @@ class Mends:
         traffic: Traffic,
     ) -> None:
         """`reports` are of the standing pass, and `absent` says since when each missing sensor has been."""
-        self._round = number
+        self._round, (row, made) = number, self._shifts.latest.name
+        if any(each.label.schedule[0] == row and each.label.schedule[1] > made for each in reports):
+            self._superseded = True
+        if self._superseded:
+            return
         roles = self._roles()
         through = self._aggregators.parents(each for each in reports if not each.trail)
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
@@ -210,6 +216,7 @@ class Mends:
             ):
                 backups = tuple(each._replace(parent=-1, slot=0) for each in routes[heir].backups)
                 self._issue(heir, replace(routes[heir], cluster=old.cluster, backups=backups))
+                shifts.ledger.heirs.add(heir)
                 self._issue(dead, replace(old, cluster=None))
                 self._recast(way)
                 self._reseat(heir, old.cluster.members, absent)

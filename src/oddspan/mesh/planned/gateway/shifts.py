@@ -42,6 +42,10 @@ _TAIL_ROUNDS: Final = 8
 """More for the last few, which are sent twice."""
 _NOTICE_ROUNDS: Final = 11
 """From the announcement to the start. It goes down a cluster by one level in each."""
+_COUNTED_PART: Final = 4
+"""A first schedule needs the census of one sensor in so many."""
+_ORDER_ROUNDS: Final = 12
+"""A census is ordered so long ahead, and more in a large mesh."""
 _BEARABLE_PART: Final = 3
 """A schedule starts once those that lack it would cut off one sensor for every so many that now do badly."""
 _OVERDUE_PART: Final = 6000
@@ -123,6 +127,14 @@ class Ledger(Struct, array_like=True):
     """Each with how often it has been sent its route."""
     unmended: set[int] = set()
     """The sensors that have sent no receipt for a mend of the current schedule."""
+    heirs: set[int] = set()
+    """Those that a mend has made aggregators."""
+    unplanned: set[int] = set()
+    """The aggregators of an announced schedule that have sent no receipt for the standing plan."""
+    census: int = 0
+    """The first round of the one that it has ordered, if it lacked the reports of the first."""
+    unordered: set[int] = set()
+    """The sensors that have sent no receipt for that order, and so may send no probes."""
 
 
 def _record(rows: Floats) -> np.dtype[np.void]:
@@ -153,6 +165,7 @@ class Shifts:
             ledger.coming, ledger.owed = None, set()
         ledger.owed &= graph.positions.keys()
         ledger.unmended &= graph.positions.keys()
+        ledger.unordered &= graph.positions.keys()
         self.displaced = frozenset(graph.nodes[graph.ranks != graph.depths].tolist())
         """A revision has left these much nearer to a gateway than they were installed, or much further."""
         ledger.strays = {node: each for node, each in ledger.strays.items() if node in graph.positions}
@@ -201,14 +214,17 @@ class Shifts:
         if not ledger.coming or ledger.coming.start > number:
             return False
         ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
-        ledger.unmended = set()
+        ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
         return True
 
     def note_census(self, sensor: int, body: bytes) -> None:
         if (at := self.graph.positions.get(sensor)) is None:
             return
-        if counts := census.read_report(body, self.graph.neighbours(at)):
-            self.estimates.note_census(at, *counts)
+        if counts := census.read_report(body, neighbours := self.graph.neighbours(at)):
+            probed = [node not in self.ledger.unordered for node in neighbours]
+            self.estimates.note_census(
+                at, counts[0], np.where(probed, counts[1], len(census.GRADES)).tolist()
+            )
         else:
             self.ledger.owed_links.add(sensor)
 
@@ -256,6 +272,8 @@ class Shifts:
         if most_heard and self._is_overtaken(number, missing):
             ledger.coming, ledger.owed = None, set()
             self._planning = self._plan(number, missing, traffic)
+        if most_heard and self._is_due(number) and self._lacks_a_census:
+            self._order_census(number)
         if not (self._planning or ledger.coming) and (resurveyed or (most_heard and self._is_due(number))):
             self._planning = self._plan(number, missing, traffic)
         try:
@@ -273,8 +291,7 @@ class Shifts:
             ripe &= guests * _STRAINED_PART <= size or not resurveyed or overdue > _HOSTING_ROUNDS
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start = number + _NOTICE_ROUNDS
-                # The plans that came with their routes may differ by now, and reports of two do not merge.
-                ledger.owed |= {node for node, route in coming.routes.items() if route.cluster}
+                ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
 
     def _is_overtaken(self, number: int, missing: dict[int, int]) -> bool:
         """Whether the schedule that is being sent has lost an aggregator since it was made."""
@@ -284,9 +301,22 @@ class Shifts:
         dead = (node for node, since in missing.items() if coming.name[1] <= since <= number - _DEAD_ROUNDS)
         return any(coming.routes[node].cluster for node in dead)
 
+    @property
+    def _lacks_a_census(self) -> bool:
+        """As after the loss of its flash. A schedule from the survey alone could replace better routes."""
+        if self.ledger.measured or self.ledger.census or self.resurveyed or self._planning:
+            return False
+        return (self.graph.size - len(self.estimates.uncounted())) * _COUNTED_PART < self.graph.size
+
+    def _order_census(self, number: int) -> None:
+        ledger, sensors = self.ledger, self.graph.addresses[:-1]
+        ledger.census = number + _ORDER_ROUNDS + len(sensors) // (2 * UPDATES_A_ROUND)
+        # Nor does it know which fallback ways they hold.
+        ledger.unordered, ledger.owed_fallback = set(sensors), set(sensors)
+
     def _is_due(self, number: int) -> bool:
         if not self.ledger.measured:
-            return number >= CENSUS_ROUNDS + self.graph.report_rounds
+            return number >= self.ledger.census + CENSUS_ROUNDS + self.graph.report_rounds
         over = number + self._lead >= self.ledger.current.start + SHIFT_ROUNDS
         return over or self._strained_rounds >= _STRAINED_ROUNDS
 
@@ -314,6 +344,7 @@ class Shifts:
         }
         ledger.coming = Schedule.of(draft, self.graph, edition, number, UNDECIDED, self.estimates.uncounted())
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
+        ledger.unordered = set()
 
     def note_receipts(self, sensors: Set[int]) -> None:
         self.ledger.owed -= sensors

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac import frames
-from oddspan.mesh.planned.mac.hopping import beats_of, is_slow_beat
+from oddspan.mesh.planned.mac.hopping import SLOW_BEAT, beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.timetable import Timetable
 
@@ -20,8 +20,8 @@ ESCORT_BEAT: Final = 6
 _DIRECT_STARTS: Final = 2
 """So many come before the first copy."""
 _ESCORT_STARTS: Final = 3
-_LAST_HOP_BEATS: Final = (0, 1, 2, 6, 7, 8)
-"""In which a copy is offered to its receiver. That may listen only in every third."""
+_LAST_HOP_BEATS: Final = 14
+"""For so many a copy is offered to its receiver."""
 
 
 class Envelope(NamedTuple):
@@ -34,19 +34,17 @@ class Envelope(NamedTuple):
 
     def encode(self, receiver: int) -> bytes:
         out = Writer()
-        out.fixed(self.head, 8)
         out.number(len(self.onward))
         for node in self.origin, *self.onward:
             out.signed(node - receiver, 8)
         out.blob(self.body)
-        return out.to_bytes()
+        return bytes([self.head]) + out.to_bytes()
 
     @staticmethod
     def decode(data: bytes, receiver: int) -> "Envelope":
-        source = Reader(data)
-        head = source.fixed(8)
+        source = Reader(data[1:])
         origin, *onward = (receiver + source.signed(8) for _ in range(1 + source.number()))
-        return Envelope(origin, tuple(onward), head, source.blob())
+        return Envelope(origin, tuple(onward), data[0], source.blob())
 
 
 def slots_needed(timetable: Timetable) -> int:
@@ -63,30 +61,36 @@ def dismissals(link: Link) -> list[Outgoing]:
 def prepare(link: Link, to: int, kind: int, body: bytes, slots: Sequence[int]) -> Outgoing:
     """As `Link.prepare`, with a copy for each detour."""
     direct = link.prepare(to, kind, body, slots)
-    if len(direct.slots) > _DIRECT_STARTS:
+    if len(direct.slots) >= _DIRECT_STARTS:
         head, start = kind | direct.unacknowledged[0][0] & frames.DETAIL, slots[_DIRECT_STARTS - 1]
         envelopes = (Envelope(link.node, way, head, body) for way in link.detours if way[-1] == to)
         direct.copies = [_forward(link, each, start) for each in envelopes]
     if direct.copies:
         # Nothing tells it whether a copy has arrived, so it does not give up the direct link.
         beat = link.timetable.beat
-        later = [each for each in slots if each > start + ESCORT_BEAT * beat and is_slow_beat(each, beat)]
+        later = _sparse(link, kind, beats_of(to, beat, start + ESCORT_BEAT * beat, slots[-1] + 1))
         link.backlog.append(again := Outgoing(to, [], later, tries=1))
         again.unacknowledged = direct.unacknowledged
     return direct
+
+
+def _sparse(link: Link, kind: int, beats: range) -> list[int]:
+    """A third of them. A call may be awaited only in the slow beats, while reports must not collide."""
+    if kind == frames.CALL:
+        return [each for each in beats if is_slow_beat(each, link.timetable.beat)]
+    return [each for each in beats if not draw(SLOW_BEAT, link.node, link.base + each)]
 
 
 def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
     to, rest, beat = envelope.onward[0], envelope.onward[1:], link.timetable.beat
     slots: Sequence[int]
     if rest:
-        slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[
-            : _ESCORT_STARTS - (envelope.origin == link.node)
-        ]
+        slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[:_ESCORT_STARTS]
     else:
         beats = beats_of(to, beat, start, link.end)
-        slots = [beats[each] for each in _LAST_HOP_BEATS if each < len(beats)]
-    return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots)
+        slots = [*beats[:1], *_sparse(link, envelope.head & frames.KIND, beats[1:])]
+    tries = 1 if envelope.origin == link.node else 3  # More would run into the slot of another copy.
+    return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots, tries)
 
 
 class Envelopes:
