@@ -1,7 +1,10 @@
 """What rounds cost once a plan stands, and how plans recover."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS, PaperMesh
 from harness.workloads import USUAL, WORKLOADS
@@ -83,3 +86,32 @@ def test_a_round_that_lacks_half_of_its_readings_is_decided_by_one_more_pass():
     assert verdict.top == truth.top
     assert [entry[:3] for entry in verdict.threshold] == [entry[:3] for entry in truth.threshold]
     assert len(mesh.gateways[0].bill.up) == 2
+
+
+def late_mesh(workload, rounds, slot, **limits):
+    """Its first Answers come in that slot, and tell these limits. Returns each round's plan and bill."""
+    channels, channel_of, table = WORKLOADS[workload](np.random.default_rng(7), 3000, rounds)
+    mesh, made = PaperMesh(channels, channel_of, branches=2), []
+    (gateway,) = mesh.gateways
+    answer = gateway.answer
+    gateway.answer = lambda ask: replace(answer(ask), **limits)
+
+    def delay(gateway, ask):
+        gateway.slot = max(gateway.slot, slot)
+
+    for steps in table:
+        mesh.play(steps, delay)
+        made.append((gateway.plan, gateway.bill))
+    return made
+
+
+def test_a_slow_mesh_is_not_given_a_plan_for_which_it_has_no_room():
+    def longest(**limits):
+        return max(max(bill.up[0]) for _, bill in late_mesh("uniform", 8, ROUND_SLOTS * 2 // 3, **limits)[3:])
+
+    assert longest(room_bytes=1500) < 1500 < longest()
+
+
+def test_a_plan_that_could_not_reach_the_whole_mesh_waits_one_round_and_no_more():
+    plans = [plan for plan, _ in late_mesh("jumping", 8, ROUND_SLOTS * 2 // 3, plan_slots=ROUND_SLOTS)]
+    assert [before != after for before, after in pairwise(plans)] == [False, True] * 3 + [False]

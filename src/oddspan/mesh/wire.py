@@ -63,6 +63,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """Of all revisions up to its own, as a restored log gives numbers out again. Its port fills this in."""
     room_bytes: int = 0
     """The longest summary of one branch that its standing pass can carry in time. 0 if it knows no limit."""
+    plan_slots: int = 0
+    """How much of the round must be left for a new standing plan to reach its mesh."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

@@ -114,6 +114,7 @@ class Conductor:
         self._inherit = True
         self._standing = b""
         """The plan of the last Finish. A late gateway gets it too, even if a review has made another."""
+        self._deferred = False
         self._term: int | None = None
         self._now = 0
         self._up = set(range(gateways))
@@ -453,6 +454,13 @@ class Conductor:
         limits = {lane: channel.limits for lane, channel in enumerate(self._channels)}
         return with_limits(plan, limits, self._full_rolls).encode()
 
+    def _next_plan(self) -> bytes:
+        """A change waits one round if it could reach only part of a mesh, as the rest would need a pass."""
+        needed = max((report.answer.plan_slots for report in self._heard.values()), default=0)
+        plan, late = self._plan(), needed > 0 and self._round.slot + needed > self._end
+        self._deferred = late and not self._deferred and self._standing not in (b"", plan)
+        return self._standing if self._deferred else plan
+
     def _adopt_plan(self, queries: list[bytes]) -> bool:
         """A new leader keeps the plan that the mesh already holds."""
         plan = with_limits(Query.decode(queries[0]), {})
@@ -462,7 +470,7 @@ class Conductor:
 
     def _finish(self, term: int, evaluation: Evaluation | None) -> None:
         plan, by_home = (
-            self._plan(),
+            self._next_plan(),
             self._roster.by_home(evaluation.coverage.unreached if evaluation else []),
         )
         self._standing = plan

@@ -1,13 +1,11 @@
-"""Rounds of the planned mesh that end with readings in doubt, though nothing has failed."""
+"""Rounds of the planned mesh that need several passes, though nothing has failed."""
 
 import numpy as np
 
-from harness.known import known_issue
 from harness.scenes import played
 from harness.sites import write_site
 
 
-@known_issue("a narrowed plan needs a second further pass, for which a deep planned mesh has no time")
 def test_steady_readings_in_two_crowds_are_decided_in_a_deep_mesh(tmp_path):
     rng, sensors = np.random.default_rng(0), 1200
     places = np.vstack([rng.uniform(0, [1000, 30, 0], (sensors, 3)), [500, 15, 0]])

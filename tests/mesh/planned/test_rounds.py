@@ -103,7 +103,7 @@ def test_the_worst_clocks_are_kept_in_long_rounds(tmp_path, round_seconds):
         (1, "chain", 3),
         pytest.param(1, "disc", 12, marks=known_issue("a round of 1 s has no time for its retries")),
         (2, "disc", 30),
-        pytest.param(3, "disc", 60, marks=known_issue("one round in a hundred lacks a reading")),
+        (3, "disc", 60),
         (5, "disc", 150),
         (10, "strip", 300),
     ],
@@ -200,7 +200,6 @@ def test_a_wake_up_spreads_among_sensors_that_have_long_been_blind(tmp_path):
     assert "complete" in unpowered_for_80_rounds(tmp_path, 300, 12, 1, 60)
 
 
-@known_issue("those that a wake-up misses scan rarely, and requests to hail them are lost on the way")
 def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_an_hour(tmp_path):
     assert "complete" in unpowered_for_80_rounds(tmp_path, 100, 6, 1, 120)
 

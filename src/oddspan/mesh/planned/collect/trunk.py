@@ -22,10 +22,10 @@ QUICK_BEATS: Final = 24
 """Long enough for the stations to answer."""
 _DOUBTFUL_BEATS: Final = 5
 """For a child that has lately been absent."""
-_CALL_GAPS: Final = 5
-_REPORT_GAPS: Final = 2
-"""Several children may be late together. With fewer gaps, three of them would jam each other for seconds."""
-_LATE_BEATS: Final = 20
+_CALL_FIFTHS: Final = 4
+_REPORT_FIFTHS: Final = 2
+"""Several children may be late together. With more, three of them would jam each other for seconds."""
+LATE_BEATS: Final = 20
 _LEAST_BEATS: Final = 6
 """However late a report is, it is offered for so many."""
 _MOST_DEPTH: Final = 500
@@ -163,12 +163,13 @@ def forks_of(call: Call, role: Role | None) -> tuple[Fork, ...]:
 def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
     beat, until = link.timetable.beat, min(until, link.end)
     beats, slow = beats_of(node, beat, max(due, link.now), until), due + QUICK_BEATS * beat
+    slow += detours.slots_needed(link.timetable) * bool(link.detours)
     return [each for each in beats if each < slow or is_slow_beat(each, beat)]
 
 
 def late_end(link: Link, times: Pass) -> int:
     """Until then the trunk still carries reports that were late for this pass."""
-    return min(link.end, link.timetable.deadline, times.end + _LATE_BEATS * link.timetable.beat)
+    return min(link.end, link.timetable.deadline, times.end + LATE_BEATS * link.timetable.beat)
 
 
 def call_due(start: int, lead: int) -> int:
@@ -220,15 +221,15 @@ def await_replies(link: Link, slots: range, offers: Sequence[Outgoing]) -> Steps
             yield from link.start(chance[1], chance[0])
 
 
-def _thinned(link: Link, beats: Iterable[int], part: int) -> list[int]:
-    """Those that keep sending in the same slots part, as each leaves out one beat in so many."""
-    return [each for at, each in enumerate(beats) if at < 2 or draw(part, link.node, link.base + each)]
+def _thinned(link: Link, beats: Iterable[int], fifths: int) -> list[int]:
+    """Those that keep sending in the same slots part, as each uses only so many fifths of its later beats."""
+    return [each for at, each in enumerate(beats) if at < 2 or draw(5, link.node, link.base + each) < fifths]
 
 
-def deliver(link: Link, parent: int, lead: int, gap: int, times: Pass, body: bytes) -> Steps[Outgoing]:
-    start = max(link.now, times.due(lead))
-    end = min(link.end, max(times.limit(lead - gap), start + _LEAST_BEATS * link.timetable.beat))
-    slots = _thinned(link, beats_of(parent, link.timetable.beat, start, end), _REPORT_GAPS)
+def deliver(link: Link, parent: int, due: int, until: int, body: bytes) -> Steps[Outgoing]:
+    start = max(link.now, due)
+    end = min(link.end, max(until, start + _LEAST_BEATS * link.timetable.beat))
+    slots = _thinned(link, beats_of(parent, link.timetable.beat, start, end), _REPORT_FIFTHS)
     outgoing = detours.prepare(link, parent, frames.CARGO, body, slots)
     yield from link.send(outgoing, for_time=True)
     return outgoing
@@ -239,7 +240,7 @@ def offers_of(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until
     offers = []
     for (node, gap), children in forks:
         own = call._replace(lead=call.lead + gap, gap=gap, forks=children)
-        slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until), _CALL_GAPS)
+        slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until), _CALL_FIFTHS)
         offers.append(detours.prepare(link, node, frames.CALL, own.encode(node, link.round), slots))
     return offers
 

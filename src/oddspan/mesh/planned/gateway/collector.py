@@ -165,7 +165,7 @@ class Collector:
         return Question((self._row, self._link.round, self.calls), queries), frozenset()
 
     def forks(self, unheard: bool) -> tuple[Fork, ...]:
-        return self.aggregators.forks(self.reports, unheard)
+        return self.aggregators.forks(self.reports, unheard, self.standing)
 
     def pass_slots(self, query_bytes: int, unheard: bool = False) -> int:
         """From now until the replies to a call would be in."""
@@ -180,6 +180,11 @@ class Collector:
             span * (beat * (1 + late) + 1 + query_bytes // FRAGMENT_BYTES) // (beat + 5),
         )
         return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
+
+    def passes_left(self) -> int:
+        """How many there is time for, if each has to wait for a branch."""
+        slots = self.pass_slots(0, unheard=True) + trunk.LATE_BEATS * self._link.timetable.beat
+        return (self.deadline - self._link.now) // slots
 
     def ask(
         self,
@@ -233,8 +238,9 @@ class Collector:
         """The final call, which may bring a new standing plan."""
         link = self._link
         call = Call(plan, True, Pass(0, 0, self.stretch), notice=notice)
-        until = max(link.now, self.call_due) + link.timetable.busy_slots // _FINAL_PATIENCE_PART
-        until = min(until, max(link.timetable.downlink, link.now + 3 * SLOW_BEAT * link.timetable.beat))
+        start, timetable = max(link.now, self.call_due), link.timetable
+        until = max(timetable.downlink, start + 3 * SLOW_BEAT * timetable.beat)
+        until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)
         yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
         if link.now + detours.slots_needed(link.timetable) < link.timetable.downlink:
             yield from link.send(*detours.dismissals(link))

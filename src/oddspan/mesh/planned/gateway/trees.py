@@ -91,14 +91,16 @@ class Aggregators:
         own = self._rosters.get(self._current, {}) if self._current else {}
         return {node for node, _, _ in own.values()} - self.parents(reports).keys()
 
-    def forks(self, reports: list[Report], everyone: bool) -> tuple[Fork, ...]:
+    def forks(
+        self, reports: list[Report], everyone: bool, standing: Iterable[Report] = ()
+    ) -> tuple[Fork, ...]:
         """A tree to the aggregators of these reports, or to `everyone` that may be awaiting a call.
 
         Where a report has left the trunk, the call goes back along its trail. But none goes to the sender of
         a label that it cannot read, which then says whom it counts.
         """
         wanted, trails = self.parents(reports), dict[int, int]()
-        through = self.parents(each for each in reports if not each.trail).keys() & self.guarded
+        through = self.parents(each for each in standing if not each.trail).keys() & self.guarded
         readable = (each.trail for each in reports if each.trail and self._knows(each.label))
         for trail in (each[::-1] for each in readable if each[0] not in through):
             trails = dict(zip(trail, (self._gateway, *trail), strict=False)) | trails

@@ -1,4 +1,4 @@
-"""A second and a third way for each hop of the trunk, where links fade.
+"""Further ways for each hop of the trunk, where links fade or verdicts depend on calls.
 
 A *detour* leads from one trunk node to the next through a few *escorts*, which listen on a slow beat while
 passes may be under way. A report or a call that is not acknowledged at once is also sent along each detour,
@@ -11,16 +11,18 @@ from typing import Final, NamedTuple
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac import frames
-from oddspan.mesh.planned.mac.hopping import SLOW_BEAT, beats_of, draw, is_slow_beat
+from oddspan.mesh.planned.mac.hopping import beats_of, draw
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.timetable import Timetable
 
+DETOURS: Final = 3
+"""For each hop. With two, about one pass in twenty would lose a branch to fades of 5%."""
 ESCORT_BEAT: Final = 6
 """An escort listens once in so many beats of the trunk. With fewer, detours are quicker and dearer."""
 _DIRECT_STARTS: Final = 2
 """So many come before the first copy."""
 _ESCORT_STARTS: Final = 3
-_LAST_HOP_BEATS: Final = 14
+_LAST_HOP_BEATS: Final = 24
 """For so many a copy is offered to its receiver."""
 
 
@@ -31,9 +33,12 @@ class Envelope(NamedTuple):
     head: int
     """The message's kind and number, as in its first byte on the direct link."""
     body: bytes
+    turn: int = 0
+    """Which of the copies it is."""
 
     def encode(self, receiver: int) -> bytes:
         out = Writer()
+        out.number(self.turn)
         out.number(len(self.onward))
         for node in self.origin, *self.onward:
             out.signed(node - receiver, 8)
@@ -43,8 +48,9 @@ class Envelope(NamedTuple):
     @staticmethod
     def decode(data: bytes, receiver: int) -> "Envelope":
         source = Reader(data[1:])
+        turn = source.number()
         origin, *onward = (receiver + source.signed(8) for _ in range(1 + source.number()))
-        return Envelope(origin, tuple(onward), data[0], source.blob())
+        return Envelope(origin, tuple(onward), data[0], source.blob(), turn)
 
 
 def slots_needed(timetable: Timetable) -> int:
@@ -62,23 +68,26 @@ def prepare(link: Link, to: int, kind: int, body: bytes, slots: Sequence[int]) -
     """As `Link.prepare`, with a copy for each detour."""
     direct = link.prepare(to, kind, body, slots)
     if len(direct.slots) >= _DIRECT_STARTS:
-        head, start = kind | direct.unacknowledged[0][0] & frames.DETAIL, slots[_DIRECT_STARTS - 1]
-        envelopes = (Envelope(link.node, way, head, body) for way in link.detours if way[-1] == to)
+        head, start = (
+            kind | direct.unacknowledged[0][0] & frames.DETAIL,
+            slots[_DIRECT_STARTS - 1] + direct.tries,
+        )
+        ways = (way for way in link.detours if way[-1] == to)
+        envelopes = (Envelope(link.node, way, head, body, turn) for turn, way in enumerate(ways))
         direct.copies = [_forward(link, each, start) for each in envelopes]
     if direct.copies:
         # Nothing tells it whether a copy has arrived, so it does not give up the direct link.
         beat = link.timetable.beat
-        later = _sparse(link, kind, beats_of(to, beat, start + ESCORT_BEAT * beat, slots[-1] + 1))
+        later = _turns(link, kind, DETOURS, beats_of(to, beat, start + ESCORT_BEAT * beat, slots[-1] + 1))
         link.backlog.append(again := Outgoing(to, [], later, tries=1))
         again.unacknowledged = direct.unacknowledged
     return direct
 
 
-def _sparse(link: Link, kind: int, beats: range) -> list[int]:
-    """A third of them. A call may be awaited only in the slow beats, while reports must not collide."""
-    if kind == frames.CALL:
-        return [each for each in beats if is_slow_beat(each, link.timetable.beat)]
-    return [each for each in beats if not draw(SLOW_BEAT, link.node, link.base + each)]
+def _turns(link: Link, kind: int, turn: int, beats: range) -> list[int]:
+    """A message's copies take turns, and its direct link has the last. Reports leave gaps for siblings."""
+    own = [each for each in beats if each // link.timetable.beat % (DETOURS + 1) == turn]
+    return [each for each in own if kind == frames.CALL or draw(2, link.node, link.base + each)]
 
 
 def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
@@ -88,7 +97,10 @@ def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
         slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[:_ESCORT_STARTS]
     else:
         beats = beats_of(to, beat, start, link.end)
-        slots = [*beats[:1], *_sparse(link, envelope.head & frames.KIND, beats[1:])]
+        slots = [
+            *beats[:1],
+            *_turns(link, envelope.head & frames.KIND, envelope.turn, beats[1:_LAST_HOP_BEATS]),
+        ]
     tries = 1 if envelope.origin == link.node else 3  # More would run into the slot of another copy.
     return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots, tries)
 

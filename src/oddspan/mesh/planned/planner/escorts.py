@@ -6,13 +6,12 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from oddspan.mesh.planned.mac.detours import ESCORT_BEAT
+from oddspan.mesh.planned.mac.detours import DETOURS, ESCORT_BEAT
 from oddspan.mesh.planned.planner.graph import Floats, Graph
 from oddspan.mesh.planned.routes import Route
 from oddspan.mesh.planned.timetable import Timetable
 from oddspan.mesh.radio import IDLE_LISTEN_UC
 
-_DETOURS: Final = 3
 _MOST_ESCORTS: Final = 4
 """Of one detour."""
 _RISK_POWER: Final = 4
@@ -38,7 +37,7 @@ def guard(
     for node, role in roles.items():
         if role.parent != node and {node, role.parent} <= roles.keys() & graph.positions.keys():
             ways = [way for way in routes[node].detours if way[-1] == role.parent]
-            if len(ways) < _DETOURS or any(each in barred for way in ways for each in way[:-1]):
+            if len(ways) < DETOURS or any(each in barred for way in ways for each in way[:-1]):
                 ways = _ways(graph, costs, node, role.parent, barred - {node})
                 yield
             detours[node] += ways
@@ -57,7 +56,7 @@ def _ways(graph: Graph, costs: Floats, child: int, parent: int, barred: Collecti
     costs = np.where(np.isin(graph.nodes, list(barred))[graph.tails], np.inf, costs)
     if (direct := graph.edge(start, end)) is not None:
         costs[direct] = np.inf
-    while len(ways) < _DETOURS:
+    while len(ways) < DETOURS:
         escorts = graph.path(graph.search(costs, start, _MOST_COST)[1], end)[-2:0:-1]
         if not 0 < len(escorts) <= _MOST_ESCORTS:
             break
