@@ -258,9 +258,10 @@ class Collector:
 
     @property
     def room_bytes(self) -> int:
-        """As in an Answer."""
+        """As in an Answer. There is no limit where no call fits the round, as only a plan can then decide."""
         timetable, span = self._link.timetable, self.aggregators.roles[self._link.node].span
-        if not span:
+        call_slots = self.pass_slots(0) - max(0, self.call_due - self._link.now)
+        if not span or timetable.fallback_end(self._sweeps) + call_slots > timetable.deadline:
             return 0
         slots = (
             self._hop_slots(usual_bytes(self.sensors / 2))

@@ -78,7 +78,9 @@ class Mends:
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
         self._note_detours(detoured & roles.keys())
         dead = self._dead_aggregators(roles, absent)
-        self._mend_breaks(reports, sound, absent, _FADE_ROUNDS if traffic.fading else _BREAK_ROUNDS)
+        self._mend_breaks(
+            reports, sound, self._unexplained(absent), _FADE_ROUNDS if traffic.fading else _BREAK_ROUNDS
+        )
         for node in dead:
             self._replace(node, sound, absent)
         if not dead:
@@ -99,6 +101,16 @@ class Mends:
         arrived = self._shifts.ledger.unmended.isdisjoint([node, *self._way_up(node)])
         patience = _SETTLING_ROUNDS if arrived else 2 * _SETTLING_ROUNDS
         return node not in self._issued or self._round - self._issued[node] >= patience
+
+    def _unexplained(self, absent: Mapping[int, int]) -> dict[int, int]:
+        """Without those that are missing only because their aggregator's report is. They may be relays."""
+        left = dict(absent)
+        for node in absent.keys() & self._routes.keys():
+            if cluster := self._routes[node].cluster:
+                for member in cluster.members & absent.keys() - {node}:
+                    if absent[member] >= absent[node]:
+                        del left[member]
+        return left
 
     def _way_up(self, node: int) -> list[int]:
         """The relays above it, and then the aggregator to which they lead."""
