@@ -68,8 +68,8 @@ class Mends:
         traffic: Traffic,
     ) -> None:
         """`reports` are of the standing pass, and `absent` says since when each missing sensor has been."""
-        self._round, (row, made) = number, self._shifts.latest.name
-        if any(each.label.schedule[0] == row and each.label.schedule[1] > made for each in reports):
+        self._round = number
+        if any(self._shifts.has_lost(each.label.schedule) for each in reports):
             self._superseded = True
         if self._superseded:
             return
@@ -200,7 +200,18 @@ class Mends:
             changed = finish(escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone))
             for node, route in changed.items():
                 self._issue(node, route)
+            self._guard_coming(gone)
             self._guarded_for, self.guarded = state, any(route.escorts for route in routes.values())
+
+    def _guard_coming(self, gone: Set[int]) -> None:
+        """A schedule may have been made before detours were needed. Its changed routes are sent again."""
+        shifts, coming = self._shifts, self._shifts.ledger.coming
+        if coming and not any(route.escorts for route in coming.routes.values()):
+            changed = finish(
+                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), coming.routes, gone)
+            )
+            coming.routes |= {node: replace(route, mended=1) for node, route in changed.items()}
+            shifts.ledger.owed |= changed.keys() - {self._gateway}
 
     def _dead_aggregators(self, roles: dict[int, Role], absent: Mapping[int, int]) -> list[int]:
         mourned = Counter[int]()

@@ -197,6 +197,10 @@ class Shifts:
         """Whether the schedule in force was made for an earlier survey."""
         return self.ledger.current.graph != self._fingerprint
 
+    def has_lost(self, schedule: ScheduleId) -> bool:
+        """Whether this gateway made that schedule after the flash from which it has booted."""
+        return schedule[0] == self.latest.name[0] and schedule[1] > self.latest.name[1]
+
     def save(self) -> Ledger:
         ledger = self.ledger
         ledger.estimates = _dump(self.graph.keys, self.estimates.counts.T)
@@ -214,7 +218,9 @@ class Shifts:
         if not ledger.coming or ledger.coming.start > number:
             return False
         ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
-        ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
+        ledger.heirs, ledger.unplanned = set(), set()
+        mended = {node for node, route in ledger.current.routes.items() if route.mended}
+        ledger.unmended = mended.intersection(self.graph.addresses[:-1])
         return True
 
     def note_census(self, sensor: int, body: bytes) -> None:
@@ -232,6 +238,8 @@ class Shifts:
         current, positions = self.ledger.current, self.graph.positions
         if trouble.schedule == self.latest.name != current.name:
             return  # It was a stray, and its parent has yet to begin.
+        if self.has_lost(trouble.schedule):
+            return  # An older route would only cut it off from its neighbours.
         if trouble.schedule != current.name:
             self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
         elif (

@@ -27,7 +27,7 @@ class Aggregators:
         self.unsure: set[int] = set()
         """These may hold another by now."""
         self.guarded: set[int] = set()
-        """A call gets round a break above these, so it needs no trail while their reports come through."""
+        """A call gets round a break above these, so it needs no trail while their parents are alive."""
 
     def serve(self, name: ScheduleId, routes: dict[int, Route]) -> None:
         """Its own schedule, from now on."""
@@ -100,7 +100,8 @@ class Aggregators:
         a label that it cannot read, which then says whom it counts.
         """
         wanted, trails = self.parents(reports), dict[int, int]()
-        through = self.parents(each for each in standing if not each.trail).keys() & self.guarded
+        arrived, alive = self.parents(each for each in standing if not each.trail), {*wanted, self._gateway}
+        through = {node for node in self.guarded if node in arrived or self.roles[node].parent in alive}
         readable = (each.trail for each in reports if each.trail and self._knows(each.label))
         for trail in (each[::-1] for each in readable if each[0] not in through):
             trails = dict(zip(trail, (self._gateway, *trail), strict=False)) | trails
