@@ -91,6 +91,7 @@ class Collector:
         while awaited and (messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))):
             awaited -= {message.sender for message in messages}
             self._unpack(messages)
+            detours.send_receipts(link, {message.sender for message in messages})
         self.file()
         self.stretch = self._stretch(self.stretch)
 

@@ -14,7 +14,7 @@ from oddspan.mesh.planned.collect.reports import Report
 from oddspan.mesh.planned.gateway import strays
 from oddspan.mesh.planned.gateway.shifts import AWAY_ROUNDS, Shifts
 from oddspan.mesh.planned.gateway.trees import Aggregators
-from oddspan.mesh.planned.notes import mend_receipt
+from oddspan.mesh.planned.notes import receipt_for
 from oddspan.mesh.planned.planner import escorts, repairs
 from oddspan.mesh.planned.planner.schedule import finish
 from oddspan.mesh.planned.planner.trunk import Traffic
@@ -90,7 +90,7 @@ class Mends:
 
     def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
         for node in receipts.keys() & self._shifts.ledger.unmended:
-            if receipts[node] == mend_receipt(self._routes[node]):
+            if receipts[node] == receipt_for(self._routes[node]):
                 self._shifts.ledger.unmended.remove(node)
                 self._aggregators.update(node, self._routes[node])
 

@@ -218,9 +218,7 @@ class Shifts:
         if not ledger.coming or ledger.coming.start > number:
             return False
         ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
-        ledger.heirs, ledger.unplanned = set(), set()
-        mended = {node for node, route in ledger.current.routes.items() if route.mended}
-        ledger.unmended = mended.intersection(self.graph.addresses[:-1])
+        ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
         return True
 
     def note_census(self, sensor: int, body: bytes) -> None:

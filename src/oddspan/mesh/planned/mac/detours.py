@@ -3,9 +3,12 @@
 A *detour* leads from one trunk node to the next through a few *escorts*, which listen on a slow beat while
 passes may be under way. A report or a call that is not acknowledged at once is also sent along each detour,
 in an envelope that names the rest of its way. Its receiver takes the first copy as if it had come directly.
+
+An escort cannot tell whether that receiver is alive. So the standing pass sends *receipts* back along the
+detours, and a report that gets none goes by the fallback.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
@@ -14,6 +17,7 @@ from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.timetable import Timetable
+from oddspan.mesh.radio import Steps
 
 DETOURS: Final = 3
 """For each hop. With two, about one pass in twenty would lose a branch to fades of 5%."""
@@ -84,6 +88,25 @@ def prepare(link: Link, to: int, kind: int, body: bytes, slots: Sequence[int]) -
     return direct
 
 
+def send_receipts(link: Link, children: Container[int]) -> None:
+    for way in link.detours:
+        if way[-1] in link.repeaters and way[-1] in children:
+            link.backlog.append(
+                _forward(link, Envelope(link.node, way, frames.CONFIRMATION, b"\0"), link.now)
+            )
+
+
+def await_receipt(link: Link) -> Steps[tuple[bool, list[Message]]]:
+    """Returns whether one has come, and whatever else has."""
+    end = min(link.end, link.now + 2 * slots_needed(link.timetable))
+    beats, others = beats_of(link.node, ESCORT_BEAT * link.timetable.beat, link.now, end), list[Message]()
+    while messages := (yield from link.receive(beats)):
+        others += [each for each in messages if each.kind != frames.CONFIRMATION]
+        if any(each.kind == frames.CONFIRMATION for each in messages):
+            return True, others
+    return False, others
+
+
 def _turns(link: Link, kind: int, turn: int, beats: range) -> list[int]:
     """A message's copies take turns, and its direct link has the last. Reports leave gaps for siblings."""
     own = [each for each in beats if each // link.timetable.beat % (DETOURS + 1) == turn]
@@ -93,7 +116,7 @@ def _turns(link: Link, kind: int, turn: int, beats: range) -> list[int]:
 def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
     to, rest, beat = envelope.onward[0], envelope.onward[1:], link.timetable.beat
     slots: Sequence[int]
-    if rest:
+    if rest or envelope.head == frames.CONFIRMATION:
         slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[:_ESCORT_STARTS]
     else:
         beats = beats_of(to, beat, start, link.end)
@@ -130,7 +153,9 @@ class Envelopes:
             self.cells = ()
         elif envelope.onward:
             self.outgoing = [*self.outgoing[-1:], _forward(link, envelope, link.now)]
-        elif link.is_new(envelope.origin, envelope.head & frames.DETAIL):
+        elif envelope.head == frames.CONFIRMATION or link.is_new(
+            envelope.origin, envelope.head & frames.DETAIL
+        ):
             return Message(envelope.origin, envelope.head & frames.KIND, envelope.body)
         return None
 
