@@ -99,7 +99,7 @@ takes more than its share from one whose turn came early. A life that is too lon
 |---|---|
 | A wider margin | Not tried again. It would fit the sites at hand, and three or four deviations had already cost good links a third |
 | No figure before a day | Not built. `check` and a short `run` would say nothing, even of a mesh that lasts a month |
-| Each sensor's plain mean | Never above 1.02 in the five runs that recorded it. But one reboot shows for hours, as above. `run` uses it, since it prints the meters too |
+| Each sensor's plain mean | Never above 1.02 in the six runs that recorded it. But one reboot shows for hours, as above. `run` uses it, since it prints the meters too |
 | **The greater of its own mean and its share of its ring's** | Chosen. The greatest of many short means is seldom below the greatest long one |
 
 Each cell has the chosen rule and then the former, over the whole run's metered life. The `drift` rows are of the firmware of that day,
@@ -113,6 +113,7 @@ and the others of 91df9bd's. The rule was fixed before any of these had been see
 | `drift`, 600 | planned | 2,880 | 8.8 | 0.26, 0.56 | 0.41, 0.88 | 0.34, 0.81 | 0.95, 1.03 | |
 | `field`, 1,500 | grown | 5,760 | 7.6 | 0.26, 1.09 | 0.48, 1.24 | 0.74, 1.10 | 0.93, 0.99 | 0.97, 0.97 |
 | `field`, 1,500 | planned | 2,880 | 5.6 | 0.19, 0.28 | 0.43, 0.57 | 0.58, 0.94 | 0.96, 1.04 | 0.98, 0.98 |
+| `field`, 6,000 | grown | 2,880 | 6.2 | 0.20, 0.93 | 0.37, 1.42 | 0.62, 1.04 | 0.82, 0.99 | 1.00, 1.00 |
 | `steel`, 1,500 | planned | 5,760 | 3.3 | 0.30, 0.68 | 0.43, 0.80 | 0.41, 0.85 | 0.80, 0.87 | 0.94, 0.94 |
 
 The one figure above 1 is a first day that was 2% cheaper than two days. The site of 24,000 was not played again: a day of it takes hours.
