@@ -112,6 +112,7 @@ class StoredLog(Log):
 async def measure(site, folder, label):
     began = time.perf_counter()
     reader, log = Reader(folder), StoredLog(site, store := Store(folder))
+    log.note_start()
     backend = FakeBackend(log)
     backend.rounds, backend.notes = reader.rounds, reader.notes
     backend.time_ms = lambda round: time_of(reader.rounds(round, 1)[0].body)

@@ -74,7 +74,8 @@ class _Place(NamedTuple):
 
     @classmethod
     def of(cls, index: AlarmIndex) -> "_Place":
-        settled, saved = (Mark(), Mark()) if index.converted else (index.settled, index.progress.filed.mark)
+        saved = Mark() if index.converted else index.progress.filed.mark
+        settled = saved if index.converted and index.owes else index.settled
         return cls(index.taken, settled[:2], saved, index.owes, index.histories.rounds)
 
 
