@@ -127,3 +127,17 @@ def test_a_station_catches_up_before_it_denies_a_sensor(cluster, path):
 
     behind.most_saved = most_saved
     assert http.get(f"{cluster.urls[0]}/api/{path}=NEW").status_code == 200
+
+
+def test_only_the_blocks_round_a_period_and_at_the_logs_ends_are_read_whole():
+    times, read = [*range(20_000), *range(5000, 15_000)], []
+
+    def checked(rounds):
+        read.extend(rounds)
+        return times[rounds.start : rounds.stop]
+
+    found = Periods(checked, lambda rounds: times[max(rounds.start, 0) : rounds.stop]).find(
+        30_000, 9000, 9500
+    )
+    assert found == [range(9000, 9500), range(24_000, 24_500)]
+    assert len(read) < 6000

@@ -11,6 +11,7 @@ from oddspan.log.store import BrokenStoreError, DamagedRecordError
 
 BLOCK_ROUNDS: Final = 1024
 NEVER_MS: Final = 2**62
+_Times = Callable[[range], Sequence[int]]
 _DAMAGE: Final = DamagedRecordError, BrokenStoreError
 
 
@@ -23,7 +24,9 @@ def stretches_in(times_ms: Iterable[int], since_ms: int, until_ms: int, first: i
 class Periods:
     """Reads each round once, and keeps the earliest and the latest time of each block. For any thread."""
 
-    def __init__(self, times_ms: Callable[[range], Sequence[int]]) -> None:
+    def __init__(self, times_ms: _Times, unchecked_ms: _Times = lambda rounds: ()) -> None:
+        """`unchecked_ms` is faster, and serves only to pass over blocks that lie outside a period."""
+        self._unchecked_ms = unchecked_ms
         self._times_ms = times_ms
         self._bounds: dict[range, tuple[int, int]] = {}
 
@@ -40,6 +43,11 @@ class Periods:
         return [range(*span) for span in ranges((), ((each.start, each.stop) for each in found))]
 
     def _search(self, block: range, saved: int, since_ms: int, until_ms: int) -> list[range]:
+        with suppress(*_DAMAGE):
+            # With the rounds on either side, as a damaged round at the block's edge may lie up to them.
+            around_ms = self._unchecked_ms(range(block.start - 1, block.stop + 1))
+            if len(around_ms) == len(block) + 2 and (max(around_ms) < since_ms or until_ms <= min(around_ms)):
+                return []
         try:
             times_ms = self._times_ms(block)
         except _DAMAGE:

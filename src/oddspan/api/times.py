@@ -58,14 +58,14 @@ class Times:
         return self.of_record(round, self._calendar.infer(round, before))
 
     def ms_of(self, entries: Iterable[Entry]) -> list[int]:
-        return [self._ms(entry.round, time_of(entry.body)) for entry in entries]
+        return [self.ms(entry.round, time_of(entry.body)) for entry in entries]
 
-    def _ms(self, round: int, time_ms: int | None) -> int:
+    def ms(self, round: int, time_ms: int | None) -> int:
         """A saved round without a time of its own is dated from the start of the log."""
         return self._start_ms + round * self._calendar.round_ms if time_ms is None else time_ms
 
     def of_record(self, round: int, time_ms: int | None) -> str:
-        round_ms, time_ms = self._calendar.round_ms, self._ms(round, time_ms)
+        round_ms, time_ms = self._calendar.round_ms, self.ms(round, time_ms)
         moment = _UNIX + timedelta(milliseconds=time_ms)
         return (
             moment.isoformat(timespec="milliseconds" if time_ms % 1000 or round_ms % 1000 else "seconds")

@@ -21,7 +21,7 @@ from msgspec import structs
 
 from oddspan.errors import LastingError, UserError
 from oddspan.log import pages
-from oddspan.log.decision import Decision, ranges
+from oddspan.log.decision import Decision, ranges, time_of
 from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft, draft_of
 from oddspan.log.footprint import WAL, Footprint, stamp
@@ -155,6 +155,14 @@ class Reader:
     def rounds(self, first: int, limit: int) -> list[Entry]:
         """Up to `limit` consecutive saved rounds."""
         return cast(list[Entry], list(self.records("round", first, limit)))
+
+    def unchecked_times(self, rounds: range) -> list[tuple[int, int | None]]:
+        """Each round's number and stored time, without the cost of its digest. Never serve these."""
+        query = "SELECT number, substr(CAST(body AS BLOB), 1, 16) FROM rounds WHERE number BETWEEN ? AND ?"
+        with self._snapshot() as db:
+            return [
+                (n, time_of(head or b"")) for n, head in db.execute(query, (rounds.start, rounds.stop - 1))
+            ]
 
     def notes(self, first: int, limit: int) -> list[Note]:
         return cast(list[Note], list(self.records("note", first, limit)))
