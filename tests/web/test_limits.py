@@ -92,10 +92,16 @@ def test_the_memory_of_a_station_that_is_polled_levels_off(tmp_path, monkeypatch
             after = cluster.tip.rounds - 1
             cluster.save(top=[2, 4], values=[Value(each, 7, 1) for each in range(10, 14)], times=120)
             answered(f"{cluster.urls[0]}/api/alarms")
-            for path in "rounds", "values", "timeline", "sensor/trend", "sensor/values", "health":
-                get(f"{cluster.urls[0]}/api/{path}", name="S12", after=after, limit=120, rounds=120)
+            for path in "rounds", "values":
+                get(f"{cluster.urls[0]}/api/{path}", after=after, limit=120)
+            get(f"{cluster.urls[0]}/api/sensor/trend", name="S12", rounds=120)
+            get(f"{cluster.urls[0]}/api/sensor/values", name="S12", after=after, limit=120)
+            get(f"{cluster.urls[0]}/api/timeline", limit=120)
+            get(f"{cluster.urls[0]}/api/health")
         gc.collect()
-        parts = [tracemalloc.Filter(True, f"*/oddspan/{part}/*") for part in ("web", "api", "alarms")]
+        parts = [
+            tracemalloc.Filter(True, f"*/oddspan/{part}/*") for part in ("web", "api", "alarms", "alerting")
+        ]
         return sum(each.size for each in tracemalloc.take_snapshot().filter_traces(parts).traces)
 
     with served(small_site(tmp_path), tmp_path) as cluster, ExitStack() as tracing:

@@ -57,6 +57,10 @@ class Delay:
         self._waiting = None
 
     @property
+    def is_waiting(self) -> bool:
+        return self._waiting is not None
+
+    @property
     def stall(self) -> str | None:
         waiting = self._waiting
         return waiting[1] if waiting and time.monotonic() - waiting[0] > STALL_S else None
@@ -120,6 +124,10 @@ class AlarmIndexer:
     def owes(self) -> bool:
         """It has found something that is not saved yet."""
         return self._place.owes
+
+    @property
+    def has_caught_up(self) -> bool:
+        return self._opened and not self._indexing.is_waiting
 
     async def ask(
         self, question: Callable[[AlarmIndex], T], yielding: bool = False, settled: bool = True

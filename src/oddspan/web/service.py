@@ -67,7 +67,7 @@ class Service:
         return self.alerting.views.of(self.backend.site)
 
     async def run(self) -> None:
-        await together(self._sample_shares(), self.sensor_values.run())
+        await together(self._sample_shares(), self._file_values())
 
     def now_ms(self) -> int | None:
         """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""
@@ -144,6 +144,12 @@ class Service:
         reports = self.backend.health()
         newest = max((report.round for report in reports), default=0)
         return [report for report in reports if report.round > newest - LAGGING_ROUNDS]
+
+    async def _file_values(self) -> None:
+        """After a restore that is long work, which would slow the first reading of the alarms."""
+        while not self.alerting.indexer.has_caught_up:
+            await self.watch.next_round_or_tick()
+        await self.sensor_values.run()
 
     async def _sample_shares(self) -> None:
         """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""
