@@ -50,8 +50,8 @@ waits while a sensor of its channel awaits a letter. Real damage in those rounds
 
 ## Checks
 
-The seven kinds of site in `harness/damaged_sites.py` and `revised_sites.py` were played with 300 further seeds each. Of 7,073 alarms of damaged sensors, none cleared.
-Six sites showed a rise that came late: I had taken a renamed channel's sensors to await letters, and had missed that a new resolution needs them. Both are fixed.
+The seven kinds of site in `harness/damaged_sites.py` and `revised_sites.py` were played with 300 further seeds each. Of 7,080 alarms of damaged sensors, none cleared.
+Six sites showed a rise that came late: I had taken a renamed channel's sensors to await letters, and had missed that a new resolution needs them. With both fixed, all 2,100 pass.
 
 A threshold of 0.01 on the built-in bridge raised 6,000 alarms on real processes, on a machine under heavy other load. In Chromium the review opened in 2.1 s, and
 resetting 5,997 took 2.3 s. The rules' own share of that is 0.08 s, and 1 ms for 60 alarms. That run showed three faults, all fixed. The reset was saved but answered with 503, since

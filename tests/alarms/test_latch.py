@@ -15,6 +15,8 @@ from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, decide, decide_exactly
 from harness.web.helpers import small_site, with_sensor
+from oddspan.alarms.events import Deed, Shelf
+from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.alarms.rules import Tracker
@@ -277,4 +279,13 @@ def test_a_new_resolution_needs_letters_and_so_holds_back_a_rise_but_a_channels_
     rows, finer = bridge(30), {"toml": {"resolution = 1": "resolution = 0.5"}}
     gone = mass_revision(rows)["gone"]
     assert Played(tmp_path / "finer", rows, gone=gone, edits={10: finer}).changes("raised") == []
-    assert (12, 0) in Played(tmp_path / "renamed", rows, gone=gone, edits={10: RENAMED}).changes("raised")
+    assert (14, 0) in Played(tmp_path / "renamed", rows, gone=gone, edits={10: RENAMED}).changes("raised")
+
+
+def test_an_alarm_is_not_shown_with_a_later_shelf_whose_event_may_not_be_saved_yet(tmp_path):
+    panel = Played(tmp_path, slack(10)).panel
+    act, saved = Act(b"", ("outlier-8-7",), "", "", lasts_ms=1), []
+    for note in 1, 2:
+        deed = Deed(9, None, "", "", "shelved", Shelf(note, 20, None))
+        saved += panel.take_act(act, note, deed, panel.alarms.get)
+    assert [panel.now(event.alarm).shelf.act for event in saved] == [1, 2]

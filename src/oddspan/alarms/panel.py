@@ -76,8 +76,9 @@ class Panel(Struct, omit_defaults=True):
 
     def now(self, alarm: Alarm) -> Alarm:
         """The alarm with all that changes without an event."""
-        if alarm.shelf:
-            alarm = replace(alarm, shelf=self.shelves.get(alarm.tag, alarm.shelf))
+        shelf = self.shelves.get(alarm.tag)
+        if alarm.shelf and shelf and shelf.act == alarm.shelf.act:
+            alarm = replace(alarm, shelf=shelf)
         return self.tracker.now(alarm)
 
     def take_round(self, decision: Decision, site: Site) -> list[Event]:
@@ -142,8 +143,6 @@ class Panel(Struct, omit_defaults=True):
         if act.change in ("shelved", "unshelved"):
             moved = {each.id: each for alarm in named for each in self._sharing_a_shelf(alarm, deed.shelf)}
             others = [moved[name] for name in sorted(moved.keys() - {alarm.id for alarm in named})]
-            if deed.shelf:
-                self.shelves.update((alarm.tag, deed.shelf) for alarm in named)
             return [
                 self._record(act.change, replace(each, shelf=deed.shelf), note) for each in named + others
             ]
