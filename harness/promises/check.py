@@ -47,16 +47,17 @@ PROMISES = {
 }
 
 
-def judge(truth, history, faults, speed, before=None):
+def judge(truth, history, faults, speed, before=None, lost=None):
     """Returns the breaches of each broken promise, and each fault with its figures.
 
-    If the log was restored from a backup as the record began, `before` is the record up to the loss.
+    If the log was restored from a backup as the record began, `before` is the record up to the loss, and
+    `lost` is the truth with its revisions.
     """
     if before:
         restores.carry_over(before, history)
     episodes, rounds = alarms.episodes(history, truth)
     found = [
-        *rules.verdicts(history, truth),
+        *rules.verdicts(history, truth, lost),
         *rules.one_log(history, truth.round_seconds, faults, speed),
         *times.breaches(history, truth.round_seconds, faults, speed),
         *rules.order(history),
@@ -101,7 +102,8 @@ def load(site, record, control=None, drafts=None):
 def report(site, record, faults_file, speed, control=None, drafts=None, before=None):
     truth, history = load(site, record, control, drafts)
     faults = [json.loads(line) for line in faults_file.read_text().splitlines()] if faults_file else []
-    broken, costs = judge(truth, history, faults, speed, before and History.load(before))
+    lost, earlier = load(site, before, drafts=drafts and before.parent / "drafts") if before else (None, None)
+    broken, costs = judge(truth, history, faults, speed, earlier, lost)
     statuses = Counter(round["status"] for round in history.rounds.values())
     refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
     print(f"{len(history.rounds)} rounds {dict(statuses)}, served {len(history.served):,} times")

@@ -57,8 +57,11 @@ class Peak:
         return self.values[bisect_left(self.times, t)]
 
 
-def verdicts(history, truth):
+def verdicts(history, truth, lost=None):
+    """After a restore, a pending round may be true under a revision of the log that was `lost`."""
     for round in history.bodies.values():
+        if lost and "digest" not in round and not any(lost.faults_of(round)):
+            continue
         for promise, text in truth.faults_of(round):
             yield promise, f"{'round' if 'digest' in round else 'pending round'} {round['round']} {text}"
 

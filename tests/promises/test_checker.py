@@ -15,7 +15,7 @@ import pytest
 from harness.promises import reviser
 from harness.promises.alarms import episodes
 from harness.promises.check import PROMISES, judge
-from harness.promises.history import History
+from harness.promises.history import History, verdicts
 from harness.promises.truth import Truth, kth_gaps
 from harness.sites import write_site
 from harness.web.fake import decide_exactly, served
@@ -579,6 +579,14 @@ def test_added_nodes_take_the_next_numbers_and_their_readings_count(folder, tmp_
     assert np.flatnonzero(truth.under[2].in_use).tolist() == [*range(12), 14, 15, 16]
     assert list(truth.faults_of(saved_round(2) | {"revision": 1})) == []
     assert "exact" in dict(truth.faults_of(saved_round(2) | {"revision": 2, "covered": 14}))
+
+
+def test_only_a_pending_round_may_be_under_a_revision_that_a_restore_has_lost(folder, truth):
+    (run := Run()).show_pending(12, revision=1)
+    run.show_pending(13, revision=1, covered=5)
+    run.rounds[39]["revision"] = 1
+    wrong = {text.split(" names")[0] for _, text in verdicts(run.history(), Truth(folder), lost=truth)}
+    assert wrong == {"pending round 13", "round 39"}
 
 
 def test_a_revision_that_is_kept_and_comes_in_time_passes(truth):
