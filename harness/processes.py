@@ -55,8 +55,8 @@ def oddspan(*args):
     return subprocess.run([*ODDSPAN, *map(str, args)], capture_output=True, text=True, timeout=300)
 
 
-def assert_refused(done, cause):
-    assert (done.returncode, "Traceback" in done.stderr) == (2, False), done.stderr
+def assert_refused(done, cause, status=2):
+    assert (done.returncode, "Traceback" in done.stderr) == (status, False), done.stderr
     assert cause in done.stderr.splitlines()[-1]
 
 

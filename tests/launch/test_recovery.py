@@ -1,5 +1,6 @@
 """Each recovery of docs/replication.md, on a revised site whose host is left running."""
 
+import os
 import resource
 import shutil
 import subprocess
@@ -118,7 +119,9 @@ def test_one_station_of_three_is_left_and_the_old_disks_are_refused(cluster, tmp
     cluster.recovered()
 
     cluster.stop("c")
-    assert_refused(cluster.command("station", "--name", "c", "--data", tmp_path / "c"), "replace-station")
+    assert_refused(
+        cluster.command("station", "--name", "c", "--data", tmp_path / "c"), "replace-station", os.EX_CONFIG
+    )
     cluster.start("c")
     cluster.recovered()
 
