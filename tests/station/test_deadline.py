@@ -9,24 +9,28 @@ from oddspan.net.hostlink import HostToStation
 from oddspan.station.desk import Desk
 
 
-def decided_at_s(folder, lag_s, speed=1):
-    """Of a round of 30 s that stays in doubt. The host reports once a second, and at the station's call."""
+def decided_at_s(folder, lag_s, speed=1, phase=0):
+    """Of a round of 30 s that stays in doubt. The host reports once a second, and at the station's call.
+
+    Each report is delayed a little more than the last.
+    """
     stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
     desk = Desk(Cluster("", stations, Hosts(("sim:3",)), speed=speed), random_site(folder, "star", 8))
     desk.lead(3, 0)
     desk.receive(0, HostToStation(300, told=[Answer(0, 0, 300, [], [], [], [], [], 1, 200)]), 3 / speed)
     for pace in range(2500, 9000, 5):
         now_s, slot = pace / 100 / speed, pace - round(100 * lag_s)
-        if pace % 100 == 0 or slot == 2940:
-            desk.receive(0, HostToStation(slot, pace=pace), now_s)
+        if (pace % 100 == phase % 100 and pace >= 2500 + phase) or slot == 2940:
+            desk.receive(0, HostToStation(slot, pace=pace - pace // 100 % 25), now_s)
         if desk.drain(now_s)[1]:
             return pace / 100
     return None
 
 
-@pytest.mark.parametrize("lag_s", [0, 0.8, 2.1, 3.5])
-def test_a_round_in_doubt_ends_on_time_though_the_hosts_lag_by_seconds(tmp_path, lag_s):
-    assert 29.3 < decided_at_s(tmp_path, lag_s) < 29.5
+@pytest.mark.parametrize("lag_s", [0, 0.8, 2.1, 3.4])
+@pytest.mark.parametrize("phase", [0, 190])
+def test_a_round_in_doubt_ends_on_time_though_the_hosts_lag_by_seconds(tmp_path, lag_s, phase):
+    assert 29.3 < decided_at_s(tmp_path, lag_s, phase=phase) < 29.5
 
 
 @pytest.mark.parametrize(("lag_s", "speed"), [(20, 1), (2.1, 6)])

@@ -52,7 +52,8 @@ class Pacer:
 
     def mind_deadline(self, now_s: float) -> None:
         """In real time the last call comes by the wall clock. Repairs make hosts lag just as it nears."""
-        clock, call, pace = self._clock, self._conductor.last_call, self._pace_at(now_s)
+        # A pace gives way to a lower one only with its third report, and must run on until then.
+        clock, call, pace = self._clock, self._conductor.last_call, self._pace_at(now_s, reports=4)
         due_now = pace >= call and pace // clock.round_slots == call // clock.round_slots
         nearly_there = call - clock.slot <= MOST_LAG * clock.round_slots
         if due_now and nearly_there and not (self._hurried or clock.in_the_dark):
@@ -77,9 +78,10 @@ class Pacer:
         slots = [report.slot for report in awaited if report] or [clock.slot]
         return max(*slots, clock.next_tick * clock.round_slots, self._conductor.answered) + EXCHANGE_SLOTS
 
-    def _pace_at(self, now_s: float) -> int:
+    def _pace_at(self, now_s: float, reports: int = 2) -> int:
+        """It runs on unheard for the time of so many reports."""
         slot, heard_s = self._pace
-        return slot + int(min(now_s - heard_s, 2 * REPORT_S) * self._slots_per_s)
+        return slot + int(min(now_s - heard_s, reports * REPORT_S) * self._slots_per_s)
 
     def _call(self) -> int:
         """A host's next report might come only after the round has ended."""

@@ -55,6 +55,10 @@ class Pace:
         """The slot that the wall clock has reached."""
         return int(self._target)
 
+    def target_at(self, now_s: float) -> int:
+        """The same a moment after `update`, which a slice of simulating can make a long one."""
+        return int(self._target + (now_s - self._now_s) * self._slots_per_s)
+
     def hear(self, pace: int) -> None:
         """Another host's wall clock has reached this slot. Clocks follow the one furthest on."""
         self._heard = max(self._heard, pace)

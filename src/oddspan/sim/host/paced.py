@@ -429,6 +429,7 @@ class PacedHost(Host):
     def _dress(self, report: HostToStation) -> HostToStation:
         report.pace, report.dark = self._pace.target, self._medium.dark_gateways()
         if self._cluster.speed == 1:
+            report.pace = self._pace.target_at(time.monotonic())
             age_s = time.monotonic() - self._began_s
             report.began = round(1000 * age_s), round(1000 * (wall_s() - age_s))
         return report
