@@ -37,7 +37,7 @@ The short lives with fades and with 40 channels rest on measurements alone.
 | `verify` still found damage at the end of seed 1702 | `test_damaged_rows_are_repaired_in_place_and_kept` shows that rows which nobody reads are mended. That run was not repeated, so its own damage is still not shown to have been |
 | Misspelt names lost readings behind a note | Fixed: `test_a_misspelt_name_in_the_next_download_is_refused_by_up` |
 | The example gateway took a delayed line for new, and refused a logger that never pauses | A line now carries its time: `test_the_example_dates_a_line_by_its_own_time`. One without a time is treated as before, and the manual says so |
-| A station that is rebuilding its alarms passes over verdicts under a borrowed revision | Rarer, as events are saved. A known issue: `test_a_station_whose_alarms_are_behind_pages_verdicts_under_a_borrowed_revision` |
+| A station that is rebuilding its alarms passes over verdicts under a borrowed revision | Fixed: `test_a_station_whose_alarms_are_behind_pages_verdicts_under_a_borrowed_revision` |
 | A power cut before a gateway's write cost a verdict | It is at worst late: `test_a_lone_station_loses_no_verdict_on_a_backup_or_if_the_gateway_has_lost_its_folder` |
 | A kill between two renames mixed two runs | Fixed: `test_a_kill_between_any_two_renames_leaves_the_files_of_only_one_run` |
 | The planned mesh lost a sixth of a dense site | Played again, it lost 576 to 666 of 1,000 in every round from 36 on. It became a known issue: `test_a_dense_mesh_with_uneven_links_loses_no_round_one_sensor_in_a_hundred` |

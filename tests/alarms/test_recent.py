@@ -2,7 +2,6 @@
 
 import asyncio
 
-from harness.known import known_issue
 from harness.web.fake import FakeBackend, Log, decide
 from harness.web.helpers import small_site
 from oddspan.alarms.views import AlarmViews
@@ -11,7 +10,6 @@ from oddspan.api.times import Times
 from tests.alarms.test_webhook import history_to_lend, withheld
 
 
-@known_issue("only a station whose alarms are abreast of its log opens such verdicts")
 def test_a_station_whose_alarms_are_behind_pages_verdicts_under_a_borrowed_revision(tmp_path):
     log = Log(site := small_site(tmp_path))
     backend = FakeBackend(log)

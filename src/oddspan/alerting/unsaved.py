@@ -50,56 +50,33 @@ class _Loan(NamedTuple):
         return revision >= self.revision and history.has(self.revision, self.history.digests[self.revision])
 
 
-class UnsavedAlarms:
-    """The saved alarms' state is copied, and taken on through the pending rounds."""
+class _Forecast:
+    """A panel that is taken through rounds ahead of the index, and what they raise."""
 
-    def __init__(
-        self, backend: Backend, watch: StatusWatch, indexer: AlarmIndexer, views: AlarmViews
-    ) -> None:
+    def __init__(self, backend: Backend, views: AlarmViews, panel: Panel, raised: list[Ahead]) -> None:
         self._backend = backend
-        self._watch = watch
-        self._indexer = indexer
         self._views = views
-        self._lock = asyncio.Lock()
-        self._saved: tuple[int, int, int] | None = None
-        """The rounds, notes and recounts on which the rest is built."""
-        self._panel = Panel()
-        self._raised: list[Ahead] = []
+        self._panel = panel
+        self.raised = raised
         self._loan: _Loan | None = None
         self._unlent: set[bytes] = set()
         """The seals of the verdicts that were passed over, as a start forgets what was borrowed."""
 
-    async def raised(self) -> list[Ahead]:
-        """In order. Empty while rounds are being saved."""
-        async with self._lock:
-            status = self._watch.status
-            if status.saving or not (status.pending or self._indexer.owes):
-                self._saved, self._raised = None, []
-                return []
-            # Until the work is whole, an error or a cancellation must make the next call begin again.
-            built_on, self._saved = self._saved, None
-            saved = self._watch.rounds, status.notes, self._backend.recounts()
-            await self._go_on(afresh=built_on != saved)
-            if any(map(self._backend.borrowed, self._unlent)):
-                await self._go_on(afresh=True)
-            self._saved = saved
-            return list(self._raised)
+    @property
+    def rounds(self) -> int:
+        return self._panel.tracker.rounds
 
-    async def _go_on(self, afresh: bool) -> None:
-        if afresh:
-            self._panel, self._raised = await self._indexer.ask(self._state)
-            self._loan, self._unlent = None, set()
-        while decisions := await self._backend.pending(_BATCH, self._panel.tracker.rounds):
-            self._raised += await asyncio.to_thread(self._take, decisions)
+    @property
+    def is_outdated(self) -> bool:
+        return any(map(self._backend.borrowed, self._unlent))
 
-    def _state(self, index: AlarmIndex) -> tuple[Panel, list[Ahead]]:
-        """Saving may have stopped between a round and its findings."""
-        events = [event for each in index.progress.unsaved for event in each.finding.events]
-        return deepcopy(index.memory.panel), _ahead(events, self._backend.history(), self._views)
+    async def take_pending(self) -> None:
+        while decisions := await self._backend.pending(_BATCH, self.rounds):
+            await asyncio.to_thread(self.take, decisions)
 
-    def _take(self, decisions: Sequence[Decision]) -> list[Ahead]:
+    def take(self, decisions: Sequence[Decision]) -> None:
         """A withheld verdict counts, as it is true under the revision that the gateways go by."""
-        changes, logged, first = [], self._backend.history(), self._backend.first_unsaved()
+        logged, first = self._backend.history(), self._backend.first_unsaved()
         for decision in decisions:
             history, views = logged, self._views
             if (held := decision.withheld) and (borrowed := self._backend.borrowed(held.seal)):
@@ -115,8 +92,13 @@ class UnsavedAlarms:
                 decision = structs.replace(bare, revision=loan.revision, time_ms=decision.time_ms)
             elif decision.reason != LACKS_REVISION:
                 self._follow_loan(history, decision.revision, history is not logged)
-            changes += _rises(history, first, views, self._panel, [decision])
-        return changes
+            # Other stations have most likely judged these. A verdict is true even on an old disk.
+            missed = decision.status == "refused" and decision.round < first
+            if missed or decision.reason == LACKS_REVISION:
+                self._panel.tracker.rounds = decision.round + 1
+            else:
+                events = self._panel.take_round(decision, history.sites[decision.revision])
+                self.raised += _ahead(events, history, views, decision)
 
     def _follow_loan(self, history: History, revision: int, borrowed: bool) -> None:
         """A tracker cannot go back, but borrowed revisions can be taken back."""
@@ -126,40 +108,76 @@ class UnsavedAlarms:
             self._loan = _Loan(history, revision, self._loan.before if self._loan else deepcopy(self._panel))
 
 
+class UnsavedAlarms:
+    """The saved alarms' state is copied, and taken on through the pending rounds."""
+
+    def __init__(
+        self, backend: Backend, watch: StatusWatch, indexer: AlarmIndexer, views: AlarmViews
+    ) -> None:
+        self._backend = backend
+        self._watch = watch
+        self._indexer = indexer
+        self._views = views
+        self._lock = asyncio.Lock()
+        self._built_on: tuple[int, int, int] | None = None
+        """The rounds, notes and recounts on which the forecast is built."""
+        self._forecast: _Forecast | None = None
+
+    async def raised(self) -> list[Ahead]:
+        """In order. Empty while rounds are being saved."""
+        async with self._lock:
+            status = self._watch.status
+            if status.saving or not (status.pending or self._indexer.owes):
+                self._forecast = None
+                return []
+            # Until the work is whole, an error or a cancellation must make the next call begin again.
+            forecast, self._forecast = self._forecast, None
+            before, self._built_on = (
+                self._built_on,
+                (self._watch.rounds, status.notes, self._backend.recounts()),
+            )
+            if forecast is None or forecast.is_outdated or before != self._built_on:
+                forecast = _Forecast(self._backend, self._views, *await self._indexer.ask(self._state))
+            await forecast.take_pending()
+            self._forecast = forecast
+            return list(forecast.raised)
+
+    def _state(self, index: AlarmIndex) -> tuple[Panel, list[Ahead]]:
+        """Saving may have stopped between a round and its findings."""
+        events = [event for each in index.progress.unsaved for event in each.finding.events]
+        return deepcopy(index.memory.panel), _ahead(events, self._backend.history(), self._views)
+
+
 class RecentAlarms:
     """Goes by the last rounds alone. It knows no shelves or works, so it errs towards telling."""
 
     def __init__(self, backend: Backend, views: AlarmViews) -> None:
         self._backend = backend
         self._views = views
-        self._panel: Panel | None = None
+        self._forecast: _Forecast | None = None
         self._recounts = 0
         self._first = 0
         """The rounds before it are taken to be delivered."""
-        self._raised: list[Ahead] = []
 
     async def raised(self, rounds: int, notes: int, pending: bool) -> list[Ahead]:
         """By a log of so many rounds and notes and, if `pending`, by the rounds that wait."""
         # Until the work is whole, an error or a cancellation must make the next call begin again.
-        panel, self._panel = self._panel, None
+        forecast, self._forecast = self._forecast, None
         before, self._recounts = self._recounts, self._backend.recounts()
-        if panel is None or before != self._recounts:
+        if forecast is None or forecast.is_outdated or before != self._recounts:
             self._first = max(await asyncio.to_thread(self._delivered, notes), rounds - RECENT_ROUNDS)
-            panel, self._raised = Panel(Tracker(rounds=max(self._first - RECENT_ROUNDS, 0))), []
-        tracker = panel.tracker
-        while tracker.rounds < rounds or pending:
-            if tracker.rounds < rounds:
-                decisions = await asyncio.to_thread(self._saved, tracker.rounds, rounds)
-            elif not (decisions := await self._backend.pending(_BATCH, tracker.rounds)):
-                break
-            history, first = await asyncio.to_thread(self._backend.history), self._backend.first_unsaved()
-            rises = await asyncio.to_thread(_rises, history, first, self._views, panel, decisions)
-            self._raised += (each for each in rises if each.change.round >= self._first)
-        self._panel = panel
-        return list(self._raised)
+            panel = Panel(Tracker(rounds=max(self._first - RECENT_ROUNDS, 0)))
+            forecast = _Forecast(self._backend, self._views, panel, [])
+        while forecast.rounds < rounds:
+            decisions = await asyncio.to_thread(self._saved, forecast.rounds, rounds)
+            await asyncio.to_thread(forecast.take, decisions)
+        if pending:
+            await forecast.take_pending()
+        self._forecast = forecast
+        return [each for each in forecast.raised if each.change.round >= self._first]
 
     def forget(self) -> None:
-        self._panel, self._raised = None, []
+        self._forecast = None
 
     def _delivered(self, notes: int) -> int:
         """How many rounds were saved when the webhook last noted its progress."""
@@ -174,25 +192,6 @@ class RecentAlarms:
         if not (entries := self._backend.rounds(first, min(_BATCH, stop - first))):
             raise Unavailable("this station is copying its log again")
         return [Decision.decode(entry.body) for entry in entries]
-
-
-def _rises(
-    history: History,
-    first_unsaved: int,
-    views: AlarmViews,
-    panel: Panel,
-    decisions: Sequence[Decision],
-) -> list[Ahead]:
-    changes, sites = [], history.sites
-    for decision in decisions:
-        # Other stations have most likely judged these. A verdict is true even on an old disk, so it counts.
-        missed = decision.status == "refused" and decision.round < first_unsaved
-        if missed or decision.reason == LACKS_REVISION:
-            panel.tracker.rounds = decision.round + 1
-            continue
-        events = panel.take_round(decision, sites[decision.revision])
-        changes += _ahead(events, history, views, decision)
-    return changes
 
 
 def _ahead(
