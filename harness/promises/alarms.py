@@ -89,11 +89,22 @@ class Shared:
     def __init__(self, kind, found, sensors):
         self.kind, self.found = kind, found
         self.alarm, self.streak = np.full(sensors, "", object), np.zeros(sensors)
+        self.empty = 0
 
-    def take(self, number, truth, present, absent):
+    def weight(self, round, truth):
+        """Rounds without any reading count only once a record is overdue, and then all at once."""
+        if self.kind == "no_reading" and round["no_reading"] and not round["covered"]:
+            self.empty += 1
+            overdue = min(np.ceil(120 / truth.round_seconds), _delay(self.kind, truth))
+            return overdue if self.empty == overdue else int(self.empty > overdue)
+        self.empty *= not round["covered"]
+        return 1
+
+    def take(self, round, truth, present, absent):
+        number, present = round["round"], present * self.weight(round, truth)
         before, up = {*self.alarm}, self.alarm != ""
         rising = np.maximum(self.streak + present - absent / 2, 0)
-        self.streak = np.where(up, (self.streak + absent) * ~present, rising) * truth.in_use
+        self.streak = np.where(up, (self.streak + absent) * (present == 0), rising) * truth.in_use
         turned = self.streak >= np.where(up, truth.alarms["off_rounds"], _delay(self.kind, truth))
         self.alarm[turned | ~truth.in_use], self.streak[turned] = "", 0
         for alarm in before - {*self.alarm, ""}:
@@ -123,7 +134,7 @@ def episodes(history, truth):
         else:
             outliers.take(round, truth, evidence["outlier"][1])
         for kind, alarms in shared.items():
-            alarms.take(number, truth, *evidence[kind])
+            alarms.take(round, truth, *evidence[kind])
         for event in between[number]:
             if event["change"] == "reset":
                 outliers.reset(event["alarm"], number, event["seen"])

@@ -51,6 +51,20 @@ def test_a_sensor_that_is_missing_in_two_rounds_of_three_alarms(site, kind):
     assert play(site, [{kind: [(4, 5)]}, {kind: [(4, 5)]}, {}] * 9, kind) == ([18], [])
 
 
+@pytest.mark.parametrize("empty", [1, 3])
+def test_the_empty_rounds_between_a_slow_loggers_records_count_against_no_sensor(site, empty):
+    between = [{"no_reading": site.roster}] * empty
+    sound, lacking = [{}, *between], [{"no_reading": [(4, 5)]}, *between]
+    assert play(site, sound * 40, "no_reading") == ([], [])
+    assert play(site, lacking * 10 + sound * 10, "no_reading") == ([9 * len(sound)], [19 * len(sound)])
+
+
+def test_all_empty_rounds_count_once_a_record_is_overdue(site):
+    empty = {"no_reading": site.roster}
+    assert play(site, [{}] + [empty] * 12, "no_reading") == ([10], [])
+    assert play(site, ([{}] + [empty] * 4) * 9, "no_reading") == ([14], [])
+
+
 def test_a_rare_flicker_raises_nothing_and_does_not_clear_an_alarm(site):
     assert play(site, ([FLAGGED] * 2 + [{}] * 4) * 9) == ([], [])
     assert play(site, [FLAGGED, {}, {}] * 30) == ([], [])

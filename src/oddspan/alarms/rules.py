@@ -13,6 +13,7 @@ Timers are kept for stretches of sensor numbers, and a healthy sensor has none. 
 in proportion to its lists of ranges, however many sensors they hold.
 """
 
+import math
 from collections.abc import Container, Iterable
 from typing import Final, Literal, NamedTuple
 
@@ -29,6 +30,7 @@ from oddspan.alarms.works import Schedule
 from oddspan.api.models import AlarmKind
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.mesh.battery import LOW_PARTS
+from oddspan.site.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import Site
 
 LATCHED: Final[dict[AlarmKind, str]] = {
@@ -74,6 +76,8 @@ class Tracker(Struct, omit_defaults=True):
     endings: dict[str, Ending] = field(default_factory=dict)
     """By id, for the active alarms whose end would be a revision's doing."""
     schedule: Schedule = field(default_factory=Schedule)
+    empty_rounds: int = 0
+    """Those in which sensors were heard, since the last one in which any had a reading."""
 
     def take(self, decision: Decision, site: Site, shelved: Container[str] = ()) -> Step:
         """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
@@ -88,15 +92,16 @@ class Tracker(Struct, omit_defaults=True):
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
         excused = self.schedule.take(decision, site)
         unreached, no_reading = (_excusing(evidence[kind], excused) for kind in ("unreached", "no_reading"))
-        rules: list[tuple[AlarmKind, Evidence, Condition, int, int]] = [
-            ("unreached", unreached, unlisted, delays.unreached_rounds, delays.off_rounds),
-            ("no_reading", no_reading, unlisted, delays.unreached_rounds, delays.off_rounds),
-            ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1),
+        due = self._readings_due(decision, site)
+        rules: list[tuple[AlarmKind, Evidence, Condition, int, int, int]] = [
+            ("unreached", unreached, unlisted, delays.unreached_rounds, delays.off_rounds, 1),
+            ("no_reading", no_reading, unlisted, delays.unreached_rounds, delays.off_rounds, due),
+            ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1, 1),
         ]
-        for kind, listed, otherwise, on, off in rules:
+        for kind, listed, otherwise, on, off, weight in rules:
             before, new = self.timers.get(kind, []), AlarmId(kind, GROUP, decision.round)
             self.timers[kind] = joined(
-                (start, stop, _advance(timer, said or otherwise, new, on, off))
+                (start, stop, _advance(timer, said or otherwise, new, on, off, weight))
                 for start, stop, timer, said in overlay(before, listed)
             )
             active = _members(self.timers[kind])
@@ -107,6 +112,22 @@ class Tracker(Struct, omit_defaults=True):
         self._confirm_low_batteries(decision)
         self.ended = self.runs.take(decision, site)
         return step
+
+    def _readings_due(self, decision: Decision, site: Site) -> int:
+        """For how many rounds a lacking reading counts in this one.
+
+        A logger may record less often than the rounds come, so those between its records are no fault. But if
+        the whole site is without a record for longer than any round may last, they all count.
+        """
+        if decision.covered:
+            self.empty_rounds = 0
+        if decision.covered or not decision.no_reading:
+            return 1
+        self.empty_rounds += 1
+        overdue = min(math.ceil(MAX_ROUND_SECONDS / site.round_seconds), site.alarms.unreached_rounds)
+        if self.empty_rounds < overdue:
+            return 0
+        return overdue if self.empty_rounds == overdue else 1
 
     def now(self, alarm: Alarm) -> Alarm:
         """The alarm with what changes without an event: its values, and whether it can be reset."""
@@ -248,16 +269,20 @@ def _unseen(site: Site, revision: int) -> list[Site]:
     return sites[::-1]
 
 
-def _advance(timer: Timer | None, condition: Condition, new: AlarmId, on: int, off: int) -> Timer | None:
-    if condition is Condition.UNKNOWN:
+def _advance(
+    timer: Timer | None, condition: Condition, new: AlarmId, on: int, off: int, weight: int
+) -> Timer | None:
+    """A condition that is present counts for `weight` rounds."""
+    if condition is Condition.UNKNOWN or not weight:
         return timer
     alarm, count = timer or (None, 0)
     if condition is Condition.ABSENT:
         if alarm:
             return Timer(alarm, count + 1) if count + 1 < off else None
         return Timer(None, count - 1) if count > 1 else None
-    if alarm is None and count + ABSENCES_TO_FORGET < on * ABSENCES_TO_FORGET:
-        return Timer(None, count + ABSENCES_TO_FORGET)
+    count += weight * ABSENCES_TO_FORGET
+    if alarm is None and count < on * ABSENCES_TO_FORGET:
+        return Timer(None, count)
     return Timer(alarm or new, 0)
 
 
