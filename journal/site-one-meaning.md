@@ -47,7 +47,7 @@ channel has it over twice as often as any value within 10 of it. That refused no
 | The longest gap that is the only *rate*, where a rate is five like gaps in a row; then check that sensors share their rounds | Chosen |
 
 We first measured other rates against the time at the usual gap alone. Among 2,000 generated files, chance runs of missed records then refused several. Short outages now count as time too, and
-a run of doubled gaps among faster records is no rate. Records 60 s apart in rounds of 30 s seemed harmless, and raised a false `no_reading` alarm in round 37. They are refused. Giving
+a run of doubled gaps among faster records is no rate. Records 60 s apart in rounds of 30 s seemed harmless, and raised a false `no_reading` alarm in round 37. They were refused at first. Giving
 them a round each would have moved every event and revision of such a site in silence.
 
 Version 0.3.0 and this one read the same 4,000 generated sites:
@@ -81,3 +81,33 @@ CPU seconds to read a file, from three alternating runs on a shared machine:
 | 600 × 2,000, long | 3.3 to 4.5 | 3.8 to 4.3 |
 | 8 × 200,000, wide | 1.9 to 2.6 | 1.6 to 2.9 |
 | 6,000 × 1,000, Float32 Parquet | 4.9 to 5.9 | 3.9 to 4.4 |
+
+## A second test
+
+Another model then read about 130 small files of its own with both versions. The rule had been applied too widely in some places, and not at all in others.
+
+| file | the first build | now |
+|---|---|---|
+| Records 40 to 120 s apart, or just two hourly ones | refused | 0.3.0's rounds |
+| Commas, three decimals, and values on both sides of 100 | refused as thousands | read, unless all the channel's hundreds are whole |
+| A gauge that reads 960, 999 and 1,030 | refused | read, as its own values lie on both sides |
+| Many short rows, or two at the end, that end with whole numbers | refused | read. A fixed buffer that always cuts between two cells would pass, and its lost sensors would alarm |
+| One short row that ends `60` among values like `600.9` | refused | left out, as in 0.3.0 |
+| An unended `99` after `102`, or a float with all its digits | refused | read |
+| Records of 300 s, repeated 40 s later | rounds of 287 s, or of 30 s | 300 s. The gap after a repeat had passed for jitter, so repeats are now merged as far as jitter reaches |
+| A fast spell, and then four slow records or some by hand | nine rounds in ten empty | refused. Three long gaps in a row are no outages |
+| `mm` beside `m` in one channel | a note | refused. Refusing all differing labels would have stopped `µε` beside `ue`, and `H1 (north)` |
+
+The false alarm of a one-minute logger came from the alarm's count, in which a good round takes back only half a bad one.
+
+| option | result |
+|---|---|
+| Refuse the file | The commonest file stops loading |
+| A round for each record | Moves a site's events and revisions. Used only for staggered sensors, which shorter rounds do not compare with each other |
+| Save with each round that no record was due | Not built. It needs a new stored flag, and leaves out a wired logger |
+| Hold the count while no sensor has a reading, and add the held rounds after 120 s | Chosen. A silent site alarms in the same round as before, and so does one sensor that flickers |
+
+Of the same 2,000 files with jitter, stagger, drift, absences or outages, 1 is now refused, where 266 were. 1,838 read as in 0.3.0. Of the 161 with other rounds, 121 have
+sensors that record every 60 or 120 s at different moments. `site/formats` grew again, to about 4,100 lines.
+
+One sensor that records exactly twice as often as the others still sets the rounds, so the others lack every second reading.

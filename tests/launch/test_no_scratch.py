@@ -54,7 +54,7 @@ def test_a_station_starts_with_large_readings_where_neither_cache_nor_scratch_ha
 
 def test_without_any_room_times_give_the_same_rounds_and_no_check_passes_unmade(tmp_path, monkeypatch):
     folder = random_site(tmp_path / "site", sensors=4, rounds=1).folder
-    rows = (f"2027-03-03T{n:02}:{s}0:00Z,S{s},1\n" for s in range(3) for n in range(24))
+    rows = (f"2027-03-03T08:{n:02}:{s}0Z,S{s},1\n" for s in range(3) for n in range(50))
     (folder / "readings.csv").write_text("time,sensor,value\n" + "".join(rows))
     roomy = load_site(folder)
     expected = roomy.rounds, roomy.start, roomy.interval_s

@@ -321,6 +321,7 @@ def test_a_name_of_no_revision_is_refused_where_a_sensor_lacks_its_reading(folde
     [
         "round,S0,S1,S2,S3,Old,N\n0,1,1,1,1,1,1\n",
         "round,sensor,value\n0,S0,1\n0,S1,1\n0,S2,1\n0,S3,1\n0,N,1\n",
+        "round,sensor,value\n0,S0,1\n0,S1,1\n0,N,1\n1,S2,1\n1,S3,1\n1,N,1\n",
     ],
 )
 def test_readings_for_a_sensor_that_is_yet_to_come_are_only_noted(folder, text):

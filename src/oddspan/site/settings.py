@@ -130,6 +130,8 @@ class ReadingsSettings(Struct, frozen=True):
     uneven_rows: str | None = None
     ignore: list[str] | None = None
     """Names in the readings and events that are passed over while no sensor or gateway has them."""
+    ignore_units: list[str] | None = None
+    """Labels in the readings that are wrong, or only look like units."""
 
     @property
     def doubted(self) -> list[float]:
@@ -393,6 +395,7 @@ def readings_settings(where: str, table: Any) -> ReadingsSettings:
         not_missing=section.listed("not_missing", "numbers without quotes", int, Decimal) or None,
         uneven_rows=uneven or None,
         ignore=section.listed("ignore", "names in quotes", str) or None,
+        ignore_units=section.listed("ignore_units", "labels in quotes", str) or None,
         **{key: section.text(key, "") or None for key in checks},
     )
 

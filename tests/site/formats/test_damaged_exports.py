@@ -167,6 +167,7 @@ def test_downloads_that_are_joined_anywhere_in_either_order_give_all_records(
     ("name", "old", "new"),
     [
         ("plain", "H1,H2", "H2,H1"),
+        ("plain", "H1,H2,H12", "H1 (m),H2 (m),H12 (m)"),
         ("a node's", "H1,H2", "H2,H1"),
         ("a node's", "Timestamp", "Timestamp (UTC+2)"),
         ("a spreadsheet's", "µε", "mm/m"),
@@ -211,7 +212,33 @@ def test_staggered_sensors_share_their_rounds_though_records_come_twice(bench, i
         (s + d * interval_s, name, n) for s, name, n in records if name in NAMES[:repeaters] for d in delays
     ]
     wanted = {(name, START + timedelta(seconds=n * interval_s)): n for _, name, n in records}
-    assert bench.advised(long(records + again)) == wanted
+    assert bench.read(long(records + again)) == wanted
+
+
+@pytest.mark.parametrize("count", [4, 30])
+@pytest.mark.parametrize("repeaters", [1, 3])
+@pytest.mark.parametrize("delay_s", [20, 40, 70])
+def test_a_late_repeat_does_not_shorten_the_interval(bench, count, repeaters, delay_s):
+    records = staggered(300, count)
+    again = [(s + delay_s, name, n) for s, name, n in records if name in NAMES[:repeaters]]
+    assert bench.read(long(records + again)) == bench.read(long(records))
+
+
+@pytest.mark.parametrize("interval_s", [40, 45, 60, 90, 120])
+def test_a_logger_that_is_a_little_slower_than_the_rounds_keeps_them(bench, interval_s):
+    read = bench.read(long(staggered(interval_s, 20, apart=0)))
+    assert (bench.site.interval_s, len(read)) == (30, 20 * len(NAMES))
+
+
+@pytest.mark.parametrize(
+    ("seconds", "rounds"),
+    [
+        pytest.param([0, 1800], 2, id="one gap"),
+        pytest.param([1800 * n + s for n in range(8) for s in range(10)], 8, id="a burst each time"),
+    ],
+)
+def test_half_hourly_records_get_a_round_each(bench, seconds, rounds):
+    assert len(bench.read(long((s, "H1", 1) for s in seconds))) == bench.site.rounds == rounds
 
 
 @pytest.mark.parametrize("fast_s", [1, 30, 60, 300])
@@ -227,7 +254,8 @@ def test_a_short_fast_spell_sets_no_interval_wherever_it_lies(bench, fast_s, pla
     [
         pytest.param([*range(0, 14_400, 60), *range(14_400, 50_000, 1800)], id="a long fast spell"),
         pytest.param([*range(0, 36_000, 30), *range(36_000, 50_000, 1800)], id="a slow spell"),
-        pytest.param([0, 3600], id="one gap"),
+        pytest.param([*range(0, 1800, 30), 3600, 9000, 12_060, 20_000, 22_500], id="a spell, then by hand"),
+        pytest.param([*range(0, 600, 30), 1800, 3600, 5400, 7200], id="a fast spell in a short file"),
         pytest.param([0, 420, 1980, 2820, 9000, 12_060], id="readings by hand"),
     ],
 )

@@ -80,6 +80,10 @@ def test_between_commas_a_point_is_doubted_only_beside_hundreds_of_its_own_chann
     assert values(load("round,H1,007\n0,998,1.002\n")) == [1.002]
 
 
+def test_between_commas_three_decimals_on_both_sides_of_a_hundred_are_no_thousands(load):
+    assert values(load("round,007,V4\n0,99.125,100.250\n1,98.500,101.000\n")) == [99.125, 98.5]
+
+
 def test_an_import_doubts_thousands_too(tmp_path):
     rows = [f"2027-03-02 08:0{n}:00;{n};{cell}" for n, cell in enumerate(["998", "1,002", "999"])]
     (tmp_path / "a.dat").write_text(
@@ -119,11 +123,15 @@ def test_a_marker_and_a_reading_with_a_markers_number_can_share_a_file(load):
 
 
 @pytest.mark.parametrize("first", [0, 10, 11, 12, 28])
-def test_a_run_of_short_rows_is_read_once_the_site_calls_them_whole(load, first):
+def test_a_run_of_short_rows_is_no_cut(load, first):
     text = "round,007,V4\n" + "".join(f"{n},604.2,601.5\n" if n < first else f"{n},40.2\n" for n in range(30))
-    with pytest.raises(UserError, match=f'row {first + 2}: .*uneven_rows = "whole"'):
-        load(text)
-    assert values(load(text, uneven_rows="whole")) == [604.2] * first + [40.2] * (30 - first)
+    with (
+        pytest.raises(UserError, match=f'row {first + 2}: .*uneven_rows = "whole"')
+        if first
+        else nullcontext()
+    ):
+        load(text.replace("40.2", "60"))
+    assert values(load(text)) == [604.2] * first + [40.2] * (30 - first)
 
 
 @pytest.mark.parametrize("fast", [5, 40, 200])

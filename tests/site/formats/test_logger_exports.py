@@ -207,7 +207,7 @@ def test_what_would_put_a_value_at_the_wrong_time_is_refused(load, text, setting
 def test_a_record_that_was_cut_is_left_out_with_its_row(load, place, kept):
     rows = [f"{number},600.5,601.5" for number in range(4)]
     rows[place] = rows[place][: 2 + kept]
-    site = load("round,007,V4\n" + "\n".join(rows) + "\n", **{} if kept == 4 else {"uneven_rows": "cut"})
+    site = load("round,007,V4\n" + "\n".join(rows) + "\n")
     wanted = np.array([[600.5, 601.5]] * 4)
     wanted[place] = nan
     assert_array_equal(table(site), wanted[: 4 - (place == 3)])

@@ -178,7 +178,7 @@ def test_a_site_may_state_what_a_round_stands_for(load):
 def test_records_that_a_longer_round_could_match_keep_to_round_seconds(load):
     site = load(counting(after([0, 60, 120])))
     assert_array_equal(column(site), [0, nan, 1, nan, 2])
-    assert "no sensor has a reading: 2 of 5" in site.notes
+    assert "set round_seconds to match" in site.notes
 
 
 def test_rounds_beside_times_say_what_a_round_stands_for_if_they_keep_step(load):
@@ -281,7 +281,7 @@ def test_a_record_of_the_repeated_hour_does_not_date_a_short_slow_file_by_a_gues
         try:
             site = load(text, time_zone="Europe/Berlin", interval_seconds=60 * minutes)
         except UserError as error:
-            assert re.search("occurs twice|does not keep step", str(error))
+            assert "occurs twice" in str(error)
         else:
             read += 1
             assert [*map(site.time_of, range(site.rounds))] == times

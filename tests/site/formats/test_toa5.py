@@ -35,11 +35,11 @@ def values(folder):
 
 
 def test_a_new_folder_becomes_a_site_with_gaps_and_out_of_range_as_no_reading(tmp_path):
-    records = [("00:00", '1.5,7999,"ok"'), ("01:00", '"NAN",8002,"ok"'), ("03:00", '-7999,"INF","low"')]
+    records = [("00:00", '1.5,7999,"ok"'), ("01:00", '"NAN",9000,"ok"'), ("03:00", '-7999,"INF","low"')]
     report = import_toa5(tmp_path / "site", [logger(tmp_path, "a.dat", ["SG(1)", "SG(2)", "Flag"], records)])
     names, table = values(tmp_path / "site")
     assert names == ["SG(1)", "SG(2)"]
-    assert_array_equal(table, [[1.5, 7999], [nan, 8002], [nan, nan], [nan, nan]])
+    assert_array_equal(table, [[1.5, 7999], [nan, 9000], [nan, nan], [nan, nan]])
     assert "One round is 60 s" in report[1] and report[2].endswith(": 2.") and "Flag (text)" in report[3]
     assert (load_site(tmp_path / "site").home == 0).all()
 
@@ -306,7 +306,7 @@ def test_an_import_of_local_times_without_their_zone_is_told_to_be_repeated(tmp_
     files = downloads(tmp_path, start, 60, [(0, 12)])
     note = imported(tmp_path, *files)[0]
     assert "if they are local, import again with --time-zone and --replace" in note
-    assert "has played some by then, name a new data folder" in note
+    assert "has played some by then, `up` will ask" in note
     toml.write_text(f'{toml.read_text()}\n[readings]\ntime_zone = "{BERLIN}"\n')
     with pytest.raises(UserError, match="if import-toa5 wrote this file, import again"):
         load_site(tmp_path / "site").check()

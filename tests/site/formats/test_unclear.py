@@ -1,6 +1,9 @@
 """Cells that could mean two things. Where a sound file has the same bytes, only a setting can tell."""
 
+import re
+
 import numpy as np
+import polars as pl
 import pytest
 
 from oddspan.errors import UserError
@@ -65,6 +68,67 @@ def test_readings_may_pass_through_a_markers_number_but_not_stick_at_it(load, ma
     assert load(crowd(marker)).rounds == 200
     with pytest.raises(UserError, match=f"{marker} may mark no value"):
         load(crowd(marker, stuck=marker))
+
+
+@pytest.mark.parametrize("marker", [999, 9999, -999])
+def test_a_markers_number_is_a_reading_between_those_of_its_own_sensor_only(load, marker):
+    rows = f"0,{marker - 40},1\n1,{{}}\n2,{marker + 30},1\n"
+    assert second_reading(load("round,007,V4\n" + rows.format(f"{marker},1"))) == marker
+    with pytest.raises(UserError, match="may mark no value"):
+        load("round,007,V4\n" + rows.format(f"{marker - 30},{marker}"))
+
+
+@pytest.mark.parametrize(
+    ("above", "last"), [("102", "99"), ("", ""), ("600.1234567890123", "600.123456789012")]
+)
+def test_a_last_line_needs_no_end_if_its_column_shows_that_nothing_is_lost(load, above, last):
+    assert second_reading(load(f"round,007,V4\n0,1.5,{above}\n1,2.5,{last}")) == 2.5
+
+
+def test_a_last_line_that_may_be_cut_is_read_once_the_site_calls_its_rows_whole(load):
+    text = "round,007,V4\n0,1.5,3.5\n1,2.5,3"
+    with pytest.raises(UserError, match='uneven_rows = "whole"'):
+        load(text)
+    assert second_reading(load(text, uneven_rows="whole")) == 2.5
+
+
+def test_a_spreadsheet_that_often_drops_its_last_empty_cells_is_read(load):
+    rows = (f"{n},{600 + n / 4:g}" + ",601.5" * (n % 3 != 1) + "\n" for n in range(18))
+    assert second_reading(load("round,007,V4\n" + "".join(rows))) == 600.25
+
+
+def test_a_file_with_a_cut_number_shows_no_habit_of_short_rows(load):
+    with pytest.raises(UserError, match="row 4: this short row"):
+        load("round,007,V4\n0,19.5,1\n1,1\n" + "".join(f"{n},19.5\n" for n in range(2, 9)))
+
+
+def test_two_rows_that_were_cut_alike_are_no_habit_of_the_writer(load):
+    with pytest.raises(UserError, match="row 3: this short row"):
+        load("round,007,V4\n0,9.5,1\n1,9.5\n2,9.5\n3,9.5,1\n")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "round,007 ({}),V4 ({})\n1,5,6\n",
+        "round,007,V4\n,{},{}\n1,5,6\n",
+        "round,sensor,value,unit\n1,007,5,{}\n1,V4,6,{}\n",
+        "round,sensor,value,Units\n1,007,5,{}\n2,007,6,{}\n",
+    ],
+)
+def test_a_channel_may_have_two_spellings_of_a_unit_but_not_two_units(load, text):
+    for units in ("mm", "m"), ("µε", "mm/m"), ("Deg C", "°F"), ("kN", "mV/V"):
+        with pytest.raises(UserError, match=re.escape(f'set ignore_units = ["{units[1]}"]')):
+            load(text.format(*units))
+        assert second_reading(load(text.format(*units), ignore_units=[units[1]])) == 5
+    for labels in ("µm/m", "microstrain"), ("Deg C", "°C"), ("KN", "kN"), ("north", "south"), ("N", "S"):
+        assert second_reading(load(text.format(*labels))) == 5
+
+
+def test_two_units_in_one_channel_are_refused_in_parquet_too(site_with):
+    frame = pl.DataFrame({"round": 0, "sensor": ["007", "V4"], "value": 1.0, "unit": ["mg", "g"]})
+    with pytest.raises(UserError, match="007 in mg and V4 in g"):
+        site_with(readings_csv=None, readings_parquet=frame).check()
 
 
 def ranged(clean, bounds):

@@ -1,7 +1,7 @@
 """What each column of a readings file holds, by its heading."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from itertools import permutations, takewhile
 from pathlib import Path
 from typing import Final
@@ -83,20 +83,6 @@ def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> R
     return "time" in own and "sensor" in own, named and timed, wide_enough, *(plain, known, filled) * plain
 
 
-def mixed_units(units: Iterable[tuple[str, str, str]]) -> list[str]:
-    """Takes a channel, a sensor and its unit. Only a notice, as one unit has many spellings."""
-    channels: dict[str, dict[str, str]] = {}
-    for channel, sensor, unit in units:
-        if unit:
-            channels.setdefault(channel, {}).setdefault(unit, sensor)
-    return [
-        f"channel {channel} compares different units, and none is converted: "
-        + ", ".join(f"{sensor} in {unit}" for unit, sensor in list(found.items())[:3])
-        for channel, found in channels.items()
-        if len(found) > 1
-    ]
-
-
 class Columns:
     """`record` is one of the file's, and serves only to give advice."""
 
@@ -127,7 +113,8 @@ class Columns:
         self.names = [self._roles.index("sensor")] if self.long else []
         self.values = [self._roles.index("value")] if self.long else list(self.of_sensors.values())
         self.read = {column for column in (*used, *self.values) if column is not None} or {0}
-        unread = [column for column, cell in enumerate(header) if cell and column not in self.read]
+        self.units = [n for n, role in enumerate(self._roles) if self.long and role in ("unit", "units")]
+        unread = [n for n, cell in enumerate(header) if cell and n not in self.read and n not in self.units]
         if not self.values:
             self._advise_long(record, unread)
         for column in unread:

@@ -22,6 +22,8 @@ ODD_SHARE: Final = 0.1
 """Of the time, which may go by at other rates."""
 STEADY_GAPS: Final = 5
 """So many like gaps in a row are a rate. Fewer are outages, or stray records."""
+SPARSE_GAPS: Final = 3
+"""So many long gaps in a row are no outages, as the records never resume."""
 BY_CHANCE: Final = 2
 """Among faster records, a sensor can happen to miss every second one for a while."""
 OUTAGE: Final = 4
@@ -40,10 +42,10 @@ class NoGrid(ValueError):
 
 
 class _Gaps:
-    """Between each sensor's records. A few within `close_us`, as when one is repeated, count once."""
+    """Between each sensor's records."""
 
-    def __init__(self, series: Sequence[Series], close_us: float) -> None:
-        own = [np.diff(_once(each.times, close_us)) for each in series]
+    def __init__(self, series: Sequence[Series]) -> None:
+        own = [np.diff(each.times) for each in series]
         self.sizes, self.most = np.concatenate(own), max(map(len, own))
         self.sensors = np.repeat([each.sensors for each in series], list(map(len, own)))
         self.time = self.sizes * self.sensors
@@ -53,6 +55,7 @@ class _Gaps:
         lengths = np.bincount(runs)
         self.rates = (np.bincount(runs, self.sizes) / lengths * (lengths >= STEADY_GAPS))[runs]
         """The mean of the steady run that each is in, or 0."""
+        self._own = np.split(self.sizes, np.cumsum(list(map(len, own))))
 
     def quantile(self, share: float, weights: NDArray[np.float64]) -> int:
         """With jitter, the roundest figure that keeps step with the records from first to last."""
@@ -69,11 +72,7 @@ class _Gaps:
                 return figure
         return round(float(like.mean()))
 
-    def chief(self) -> int:
-        """The gap that most of the time goes by in."""
-        return self.quantile(0.5, self.time)
-
-    def near(self, gap: int) -> NDArray[np.bool_]:
+    def near(self, gap: float) -> NDArray[np.bool_]:
         return (self.sizes >= (1 - JITTER) * gap) & (self.sizes <= (1 + JITTER) * gap)
 
     def keep_to(self, interval_us: int) -> bool:
@@ -88,46 +87,66 @@ class _Gaps:
         one_rate = self.time[other_rate].sum() <= spare_us
         return bool(one_rate and (strays or spell) and self.sensors[off_grid].sum() <= count)
 
+    def keep_up_with(self, interval_us: int) -> bool:
+        """Whether little of the time goes by at a slower rate, be it steady or not."""
+        slow = self.rates > (1 + ODD_SHARE) * interval_us
+        long = [gaps > OUTAGE * interval_us for gaps in self._own]
+        runs = np.cumsum(np.concatenate([~each | np.diff(each, prepend=False) for each in long]))
+        slow |= np.bincount(runs)[runs] >= SPARSE_GAPS
+        outages = np.concatenate(long) & ~slow
+        return bool(self.time[slow].sum() <= ODD_SHARE * self.time[~outages].sum())
 
-def infer_interval(series: Sequence[Series], round_us: int) -> int:
-    """`round_us` is for records that a radio's round could keep up with; 0 in an import. Raises NoGrid."""
+
+def infer_interval(series: Sequence[Series], round_us: int) -> tuple[int, int]:
+    """The time that a round stands for, and that between records, or 0 if they keep to none. Raises NoGrid.
+
+    `round_us` is for records that a radio's round could keep up with; 0 in an import.
+    """
     if all(len(each.times) < 2 for each in series):
         series = [Series(np.unique(np.concatenate([each.times for each in series])), 1)]
-    if not _Gaps(series, round_us / 2).most:
-        return round_us or SECOND_US
-    longest = _Gaps(series, round_us / 2).chief()
-    # Repeats that come a few rounds late can hide a slow rate.
-    if not (gaps := _Gaps(series, max(round_us / 2, ODD_SHARE * longest))).rates.any():
-        gaps = _Gaps(series, round_us / 2)
-    steady = gaps.time * (gaps.rates > 0)
-    chief = gaps.quantile(0.5, steady) if steady.any() else longest
-    middle, least = gaps.quantile(0.5, gaps.sensors), gaps.quantile(ODD_SHARE, gaps.sensors)
-    found = max(filter(gaps.keep_to, {chief, middle, least}), default=0)
-    if round_us and (found or middle) <= limits.MAX_ROUND_SECONDS * SECOND_US:
-        chance = 1 if found > (1 + JITTER) * round_us else BY_CHANCE
-        found, slow = round_us, gaps.rates > (chance + JITTER) * round_us
-        fits = gaps.time[slow].sum() <= ODD_SHARE * steady.sum()
-    else:  # A single gap may be an outage among rounds of `round_us`.
-        fits = found > 0 and np.sum(gaps.near(found) | (gaps.sizes % found == 0)) > bool(round_us)
-    if not (fits and _share_rounds(series, found)):
-        advised = chief if chief > round_us else longest
+    records = max(len(each.times) for each in series)
+    series = [_once(each, round_us / 2) for each in series]
+    gaps = _Gaps(series)
+    if not gaps.most or (gaps.most == 1 and records > 2):  # One gap among fast records is an outage.
+        return round_us or SECOND_US, 0
+    longest = gaps.quantile(0.5, gaps.time)
+    # A repeat that comes a few rounds late can hide a slow rate, or pass for its jitter.
+    close_us = longest * JITTER / (1 - JITTER)
+    unrepeated = _Gaps([_once(each, close_us, STEADY_GAPS) for each in series])
+    if unrepeated.rates.any() or (
+        unrepeated.most >= SPARSE_GAPS and unrepeated.near(longest + close_us / 2).all()
+    ):
+        gaps = unrepeated
+    middle = gaps.quantile(0.5, gaps.sensors)
+    candidates = {gaps.quantile(0.5, gaps.time), middle, gaps.quantile(ODD_SHARE, gaps.sensors)}
+    interval_us = own_us = max(filter(gaps.keep_to, candidates), default=0)
+    if round_us and (own_us or middle) <= limits.MAX_ROUND_SECONDS * SECOND_US:
+        interval_us = round_us if gaps.keep_up_with(max(own_us, BY_CHANCE * round_us)) else 0
+        if own_us > round_us and _presence(series, round_us) < (1 - ODD_SHARE) * _presence(series, own_us):
+            # Rounds of the usual length would keep staggered sensors apart.
+            interval_us = own_us if longest <= (1 + JITTER) * own_us else 0
+    if not interval_us or (gaps.most >= STEADY_GAPS and _presence(series, interval_us) <= 0.5):
+        advised = max(longest, round_us)
         cure = how_to_set(interval_seconds=advised / SECOND_US)
         raise NoGrid(f"the records fill no one grid of rounds; for a round every {seconds(advised)}, {cure}")
-    return found
+    return interval_us, own_us
 
 
-def _once(times: Times, close_us: float) -> Times:
+def _once(series: Series, close_us: float, most: float = np.inf) -> Series:
+    """Of up to `most` records that lie by themselves within `close_us`, only the first."""
+    times = series.times
     starts = np.append(True, np.diff(times) >= close_us)
     groups = np.cumsum(starts) - 1
     lasting = times[np.roll(starts, -1)] - times[starts] >= close_us
-    return np.asarray(times[starts | (lasting | (np.bincount(groups) > STEADY_GAPS))[groups]])
+    kept = starts | (lasting | (np.bincount(groups) > most))[groups]
+    return series if kept.all() else series._replace(times=times[kept])
 
 
-def _share_rounds(series: Sequence[Series], interval_us: int) -> bool:
-    """Whether a sensor, while it lives, is in most of the rounds that have any record."""
+def _presence(series: Sequence[Series], interval_us: int) -> float:
+    """Of the rounds that have any record, the share that a sensor is in while it lives."""
     start = min(each.times[0] for each in series) - interval_us // 2
     rounds = [np.unique((each.times - start) // interval_us) for each in series]
     used, weights = np.unique(np.concatenate(rounds)), [each.sensors for each in series]
     possible = [np.ptp(np.searchsorted(used, own)) for own in rounds]
     present = np.dot([len(own) - 1 for own in rounds], weights)
-    return bool(max(possible) < 2 * STEADY_GAPS or 2 * present > np.dot(possible, weights))
+    return float(present / np.dot(possible, weights)) if any(possible) else 1

@@ -22,6 +22,8 @@ from oddspan.site.settings import ReadingsSettings
 
 CLOCKS: Final = ("timestamp", "tmstamp")
 COUNTERS: Final = ("record", "recnbr")
+FP2_LIMIT: Final = 7999
+"""The logger's two-byte format stores anything out of range as this, with either sign."""
 LONG_NAN: Final = -(2**31)
 """What a logger writes for NAN in a field of whole numbers."""
 

@@ -13,6 +13,8 @@ from oddspan.site.settings import USUAL_MARKERS, ReadingsSettings, how_to_add
 
 NEAR: Final = 10
 """Values within this much of a marker's number can show that the readings pass through it."""
+AROUND: Final = 0.1
+"""So can one sensor's values on both sides of it, within this share of it."""
 
 
 class Markers:
@@ -22,36 +24,45 @@ class Markers:
     doubt if its channel has it over twice as often as any value near it, as when there is none near it.
     """
 
-    def __init__(self, stated: ReadingsSettings) -> None:
+    def __init__(self, stated: ReadingsSettings, channel_of: NDArray[np.int32]) -> None:
         self._stated, numbers = stated, []
         for each in stated.missing or ():
             with suppress(ValueError, OverflowError), np.errstate(over="ignore"):
                 numbers += [float(each), float(np.float32(each))]  # It may have been stored in 32 bits.
-        self._numbers = numbers
+        self._numbers, self._channel_of = numbers, channel_of
         self._counts: dict[tuple[float, int], Counter[float]] = defaultdict(Counter)
         """By marker and channel, of each value near it."""
         self._first_rows: dict[tuple[float, int], int] = {}
+        """By marker and sensor."""
+        self._sides = {marker: np.zeros((len(channel_of), 2), bool) for marker in stated.doubted}
+        """Whether each sensor has a value just below it, and one just above."""
 
     def blanked(self, values: NDArray[np.float64]) -> NDArray[np.float64]:
         return np.where(np.isin(values, self._numbers), np.nan, values) if self._numbers else values
 
-    def see(self, values: NDArray[np.float64], channels: NDArray[np.int32], rows: NDArray[np.uint32]) -> None:
+    def see(self, values: NDArray[np.float64], sensors: NDArray[np.int64], rows: NDArray[np.uint32]) -> None:
         """Takes values that are `blanked`, and within their range."""
-        large = np.abs(values) >= min(map(abs, USUAL_MARKERS)) - NEAR
-        values, channels, rows = values[large], channels[large], rows[large]
+        large = np.abs(values) >= (1 - AROUND) * min(map(abs, USUAL_MARKERS))
+        values, sensors, rows = values[large].round(3), sensors[large], rows[large]
+        channels = self._channel_of[sensors]
         for marker in self._stated.doubted:
-            (near,) = np.nonzero(np.abs(values - marker) <= max(NEAR, abs(marker) / 1000))
+            gaps = np.abs(values - marker)
+            (near,) = np.nonzero(gaps <= max(NEAR, abs(marker) / 1000))
             for channel in np.unique(channels[near]).tolist():
-                own = near[channels[near] == channel]
-                self._counts[marker, channel].update(values[own].round(3).tolist())
-                for row in rows[own][values[own].round(3) == marker][:1].tolist():
-                    self._first_rows.setdefault((marker, channel), row)
+                self._counts[marker, channel].update(values[near[channels[near] == channel]].tolist())
+            for index in near[gaps[near] == 0].tolist():
+                self._first_rows.setdefault((marker, int(sensors[index])), int(rows[index]))
+            (around,) = np.nonzero(gaps <= AROUND * abs(marker))
+            around = around[~np.isin(values[around], USUAL_MARKERS)]
+            self._sides[marker][sensors[around], (values[around] > marker).astype(int)] = True
 
     def refuse_doubted(self, error: Callable[[int, str], UserError]) -> None:
         doubted: dict[float, int] = {}
-        for (marker, channel), row in sorted(self._first_rows.items(), key=lambda each: each[1]):
-            counts = self._counts[marker, channel]
-            if counts[marker] > 2 * max((counts[each] for each in counts.keys() - USUAL_MARKERS), default=0):
+        for (marker, sensor), row in sorted(self._first_rows.items(), key=lambda each: each[1]):
+            counts = self._counts[marker, self._channel_of[sensor]]
+            passes_through = int(self._sides[marker][sensor].all())
+            usual = max((counts[each] for each in counts.keys() - USUAL_MARKERS), default=passes_through)
+            if counts[marker] > 2 * usual:
                 doubted.setdefault(marker, row)
         for marker, row in doubted.items():
             cures = (

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
+from oddspan.site.formats.logger_file import FP2_LIMIT
 from oddspan.site.settings import usual_k
 from oddspan.site.write import write_csv, written_whole
 
@@ -34,7 +35,10 @@ def write_outline(folder: Path, name: str, units: dict[str, str], values: NDArra
         raise UserError(
             f"the fields have {len(names)} units, and a site at most {limits.MAX_CHANNELS} channels"
         )
-    lines = [f"name = {_quoted(name)}", "round_seconds = 30", "", "[radio]", "range_m = 90", "loss = 0.05"]
+    lines = [f"name = {_quoted(name)}", "round_seconds = 30"]
+    if kept := [limit for limit in (FP2_LIMIT, -FP2_LIMIT) if limit in values]:
+        lines += ["", "[readings]", f"not_missing = {kept}"]
+    lines += ["", "[radio]", "range_m = 90", "loss = 0.05"]
     for channel, unit in {channel: unit for unit, channel in names.items()}.items():
         own = [names[each] == channel for each in units.values()]
         lines += ["", f"[channels.{_quoted(channel)}]", f"unit = {_quoted(unit)}"]

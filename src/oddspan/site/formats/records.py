@@ -2,12 +2,14 @@
 
 A row that may have been cut is never judged: its last number may be wrong, and without the readings that it
 lacks, sound ones can look like outliers. But some programs drop a row's trailing empty cells, and such a row
-has the same bytes. So it is refused until `uneven_rows` says which it is.
+has the same bytes. So it is refused until `uneven_rows` says which it is, unless the file shows that habit: a
+cut falls anywhere, so cuts do not leave several rows that all end with a whole number.
 """
 
 import re
 from collections import deque
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from statistics import median_low
 from typing import Final
 
@@ -19,8 +21,14 @@ from oddspan.site.formats.text import of_a_record, shown
 from oddspan.site.settings import how_to_set
 
 _WITHIN_A_NUMBER: Final = re.compile(r"\d([.,]|[eE][-+]?)$")
+HABIT_ROWS: Final = 5
+"""So many short rows are no cuts. Nor are two at the end, where a gauge has died."""
+AMPLE_DECIMALS: Final = 9
+"""A program that prints all of a float writes more or fewer by chance, and no gauge resolves them."""
 _CUT: Final = "left out as unfinished"
 _IF_CUT: Final = f"to leave such rows out, {how_to_set(uneven_rows='cut')}"
+_IF_WHOLE: Final = 'uneven_rows = "whole"'
+_SHORT: Final = f"this short row may have been cut; {_IF_CUT}; if they only lack empty cells, {_IF_WHOLE}"
 
 
 class Records(Headed):
@@ -34,7 +42,13 @@ class Records(Headed):
         self._whole = self._read + (self._usual > self._read)
         """The cells of a whole record. A further one, if records have it, shows the last one's end."""
         self._above, self._ended = deque[Row](maxlen=SAMPLE_ROWS), True
-        return super().batches(max_rows)
+        self._short, self._last_cut = list[int](), -1
+        yield from super().batches(max_rows)
+        last = [len(row) for row in self._above][-2:]
+        ends_short = len(last) == 2 and last[0] == last[1] < self._whole
+        habit = (len(self._short) >= HABIT_ROWS or ends_short) and self._last_cut < 0
+        if self._short and not habit:
+            raise self.error(self._short[0], _SHORT)
 
     def _lines(self, lines: Iterator[str]) -> Iterator[str]:
         for number, line in enumerate(lines, self.first_row):
@@ -95,7 +109,9 @@ class Records(Headed):
                     self.later_titles.update([kept.pop()])
                 continue
             other_units = in_head and any(self._values_of(row)) and self._may_be_title(row)
-            other_header = len(headings.intersection(row)) > 1 and not self.is_record(row)
+            shared = len(headings.intersection(row))
+            relabelled = shared and all(self._values_of(row)) and not any(map(of_a_record, row))
+            other_header = (shared > 1 or (relabelled and len(row) >= self._read)) and not self.is_record(row)
             if other_units or other_header:
                 cure = "give the downloads the same columns and units"
                 raise self.error(number, f"this head differs from that in row {self.header_row}; {cure}")
@@ -113,27 +129,45 @@ class Records(Headed):
         if (short or open_ended) and (uneven == "cut" or _WITHIN_A_NUMBER.search(row[-1]) or not has_values):
             self.note(_CUT, number)
             return False
-        if short and not uneven:
-            cure = f'{_IF_CUT}; if they only lack empty cells, uneven_rows = "whole"'
-            raise self.error(number, f"this short row has {len(row)} cells, and may have been cut; {cure}")
-        if open_ended:
+        if short and not uneven and not self._takes_short(number, row):
+            self.note(_CUT, number)
+            return False
+        if open_ended and not uneven:
             cause = f"the last line has no line end, so {shown(row[-1])} may have been cut"
-            raise self.error(number, f"{cause}; {_IF_CUT}; if it is whole, end the line")
+            raise self.error(number, f"{cause}; {_IF_CUT}; if it is whole, end the line, or {_IF_WHOLE}")
         if len(row) > max(len(self.header), self._usual) and is_number(row[0]) and uneven != "whole":
             cause = "this row has more cells than the others, so it may be two that ran together"
             raise self.error(number, f"{cause}; delete it, or {how_to_set(uneven_rows='whole')}")
         self._above.append(row)
         return True
 
+    def _takes_short(self, number: int, row: Row) -> bool:
+        """For now, if its last cell has as many digits as another of its column. With fewer, it was cut."""
+        column, own = len(row) - 1, _digits(row[-1])
+        others = chain(reversed(self._above), (each for each in self.sample if len(each) > len(row)))
+        digits = filter(any, (_digits(each[column]) for each in others if column < len(each)))
+        if row[-1][-1:].isalpha() or own >= next(digits, own) or any(own >= each for each in digits):
+            self._short.append(number)
+            return True
+        if self._last_cut == number - 1:
+            raise self.error(self._last_cut, _SHORT)
+        self._last_cut = number
+        return False
+
     def _ends_like_the_others(self, row: Row) -> bool:
-        """Whether its last cell has its column's usual decimals or, without any, its greatest length."""
+        """Whether its last cell has its column's usual decimals or, without any, no room for a digit."""
         cell, column = row[-1].strip(), len(row) - 1
-        if cell and self.numerals.reads(cell) and not cell[-1].isdigit():
-            return cell[-1].isalpha()  # `NaN` is whole, but `-` may be the start of a number.
-        above = [each[column] for each in self._above if column < len(each)]
-        others = [*filter(any, map(_digits, above))] or [_digits(row[column - 1])]
+        above = [each[column].strip() for each in self._above if column < len(each)]
+        if self.numerals.reads(cell) and not cell[-1:].isdigit():
+            return cell[-1:].isalpha() or [cell] == above[-1:]  # `NaN` is whole, but `-` may begin a number.
+        others = [each for each in above if any(_digits(each))] or [row[column - 1]]
+        if all(each.lstrip("-").isdecimal() for each in (cell, *others)):
+            sizes = [abs(float(each)) for each in others]
+            if 10 * abs(float(cell)) > 2 * max(sizes):
+                return True
         decimals, _ = own = _digits(cell)
-        return own >= (median_low(others) if decimals else max(others))
+        usual = median_low(map(_digits, others)) if decimals else max(map(_digits, others))
+        return own >= usual or (decimals >= AMPLE_DECIMALS and "e" not in "".join(others).lower())
 
 
 def _trimmed(row: Row) -> str:

@@ -115,6 +115,8 @@ class Source(ABC):
         self.columns, self.numerals = Columns(path, header, record, sensors, stated), Numerals(",", ".")
         self.under = [""] * len(header)
         """The row of units."""
+        self._row_units: Counter[tuple[str, str]] = Counter()
+        """The names in a long file, with the units beside them."""
         self.notices, self.stamps = list(self.columns.notices), Written()
         self.strangers: dict[str, int] = {}
         """The number, below 0, of each name in a long file that is passed over."""
@@ -125,8 +127,13 @@ class Source(ABC):
         whole = [column for column in self.columns.clock if role(self.header[column]) != "half"]
         return [part for column in whole for part in (self.header[column], self.under[column]) if part]
 
-    def unit(self, column: int) -> str:
-        return self.under[column] or sensor_and_unit(self.header[column], self.sensors)[1]
+    def units(self) -> Iterator[tuple[int, str]]:
+        """Once all is read: each sensor with each label that the file gives it."""
+        for own, column in self.columns.of_sensors.items():
+            yield own, self.under[column] or sensor_and_unit(self.header[column], self.sensors)[1]
+        for name, unit in self._row_units:
+            if (sensor := self.sensors.get(name)) is not None:
+                yield sensor, unit.strip()
 
     def find(self, name: str) -> int:
         try:
@@ -179,5 +186,7 @@ class CsvSource(Source):
             values = rows.parse(list(chain.from_iterable(map(rows.at, columns.values))), headings)
             stamps = self.numbered(*(list(map(str.strip, rows.at(column))) for column in columns.clock))
             rounds = np.empty(0, np.int64) if columns.round is None else rows.rounds(rows.whole("round"))
+            for column in columns.units:
+                self._row_units.update(zip(rows.text("sensor"), rows.at(column), strict=True))
             yield Batch(rows.numbers, rounds, stamps, own, values.T)
         self.notices += self._table.notices

@@ -5,6 +5,7 @@ The site's file is read once, in batches, and a host then fetches its part of on
 any zero or resolution.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterator
 from datetime import datetime
 from hashlib import sha256
@@ -18,7 +19,6 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.formats.cells import Cells, Clash, by_region, cell_type, values_of
 from oddspan.site.formats.clock import start_of
-from oddspan.site.formats.columns import mixed_units
 from oddspan.site.formats.markers import Markers
 from oddspan.site.formats.numerals import SET_MARK
 from oddspan.site.formats.roster import Passed, Roster, some
@@ -28,10 +28,12 @@ from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
 from oddspan.site.formats.times import SECOND_US, as_datetime
+from oddspan.site.formats.units import require_one_unit
 from oddspan.site.model import Readings, in_range, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
 
 ANEW: Final = "that needs a new data folder"
+_STRANGER_ROUNDS: Final = 8
 _BLOCK_BYTES: Final = 2**20
 _RECORD: Final = np.dtype(
     [("place", "i8"), ("value", "f8"), ("nearness", "u4"), ("row", "u4"), ("stamp", "u4")]
@@ -105,11 +107,11 @@ class SpoolWriter:
         if within and (within.timeline is None) != (self._timed is None):
             raise UserError(f"{source.path}: rounds cannot begin or cease to go by its times; {ANEW}")
         self._cells = Cells(file, self._timed is not None)
-        self._markers = Markers(settings.readings)
-        self._stranger_rounds: dict[int, tuple[int, int]] = {}
-        """The last round of each name that is passed over, and its row."""
-        self._sizes = np.zeros((len(self._channels), 4), bool)
-        """Whether each channel has values below 1, below 100, below 1,000 and beyond."""
+        self._markers = Markers(settings.readings, roster.channel_of)
+        self._stranger_rounds: dict[int, deque[tuple[int, int]]] = {}
+        """The last rounds of each name that is passed over, and their rows."""
+        self._sizes = np.zeros((len(self._channels), 4, 2), bool)
+        """Whether each channel has values below 1, 100, 1,000 and beyond: whole ones, and others."""
         self._rounds = 0
         self._out_of_range = 0
         self._first_out_of_range = ""
@@ -144,20 +146,23 @@ class SpoolWriter:
         return self._contents()
 
     def _doubt_strangers(self) -> None:
-        """A name may be a sensor's, misspelt, if it has a reading where some sensor has none."""
+        """A name may be a sensor's, misspelt, if that sensor has no reading where the name has one."""
         source = self._source
         for name, number in source.strangers.items():
-            last, row = self._stranger_rounds[number]
-            if np.isnan(self._cells.values(last * self._sensors, self._sensors)).any():
+            rounds, rows = zip(*self._stranger_rounds[number], strict=True)
+            values = [self._cells.values(each * self._sensors, self._sensors) for each in rounds]
+            if np.isnan(values).all(0).any():
                 cure = f"correct it, or {how_to_add(self._stated, ignore=[name])}"
-                refusal = source.error(row, f"no revision has a sensor {shown(name)}; {cure}")
+                refusal = source.error(rows[-1], f"no revision has a sensor {shown(name)}; {cure}")
                 source.sensors.passed[name] = Passed([name], str(refusal))
 
     def _contents(self) -> Contents:
         if not self._rounds:
             raise UserError("; ".join([f"{self._source.path} has no readings", *self._source.notices]))
-        # In one channel, `1.002` beside `998` speaks against the convention of CSV.
-        if unproved := self._source.numerals.unproved(even_in_csv=bool(self._sizes[:, 1:3].all(1).any())):
+        # In one channel, `1.002` beside `998` and no `100.250` speaks against the convention of CSV.
+        units, hundreds = self._sizes[:, 1], self._sizes[:, 2]
+        against = units.any(1) & hundreds[:, 0] & ~hundreds[:, 1]
+        if unproved := self._source.numerals.unproved(even_in_csv=bool(against.any())):
             raise UserError(f"{self._source.path}: {unproved}; {SET_MARK}")
         self._markers.refuse_doubted(self._source.error)
         contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
@@ -178,10 +183,8 @@ class SpoolWriter:
         names, channel_of = self._roster.names, self._roster.channel_of
         notices = self._source.notices + (self._timed.notices if self._timed else [])
         notices += self._source.unused()
-        notices += mixed_units(
-            (self._channels[channel_of[sensor]].name, names[sensor], self._source.unit(column))
-            for sensor, column in self._source.columns.of_sensors.items()
-        )
+        labels = ((self._channels[channel_of[n]].name, names[n], unit) for n, unit in self._source.units())
+        notices += require_one_unit(self._source.path, labels, self._stated)
         if self._beyond:
             notices.append(f"values passed over for lying outside the log's rounds: {self._beyond:,}")
         if self._cells.passed_over:
@@ -211,11 +214,14 @@ class SpoolWriter:
         rows, sensors, values = batch._replace(values=self._markers.blanked(batch.values)).stated()
         names, zeros, channels = self._roster.names, self._roster.zero, self._roster.channel_of[sensors]
         valid, numbers = in_range(values, self._channels, channels), np.asarray(batch.rows)
-        self._markers.see(valid, channels, numbers[rows])
+        self._markers.see(valid, sensors, numbers[rows])
         if not self._source.numerals.proved:
-            self._sizes[channels, np.digitize(np.abs(values), [1, 100, 1000])] = True
+            self._sizes[
+                channels, np.digitize(np.abs(values), [1, 100, 1000]), 1 * (values != values.round())
+            ] = True
         for row in np.flatnonzero(batch.sensors < 0).tolist():
-            self._stranger_rounds[batch.sensors[row, 0]] = batch.rounds[row], batch.rows[row]
+            last = self._stranger_rounds.setdefault(batch.sensors[row, 0], deque(maxlen=_STRANGER_ROUNDS))
+            last.append((batch.rounds[row], batch.rows[row]))
         if (bad := np.isnan(to_steps(valid, zeros[sensors], self._resolution[sensors]))).any():
             first = f"{names[sensors[bad.argmax()]]} in row {batch.rows[rows[bad.argmax()]]}"
             self._first_out_of_range = self._first_out_of_range or first

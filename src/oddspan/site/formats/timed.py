@@ -90,19 +90,22 @@ class TimedReadings:
                 self.notices.append(
                     f"not used, as the heading names {named}: time_zone; headings can rename it"
                 )
-            rows, indices, series, filled = self._near_repeated_hour()
-            self._hour = RepeatedHour(self.stamps, indices, series)
+            self._hour_rows, self._hour_stamps, series, self._hour_filled = self._near_repeated_hour()
+            self._hour = RepeatedHour(self.stamps, self._hour_stamps, series)
             self._hour.settle(self.stamps)
             self.timeline = self._grid or self._laid_out(
                 self._series() or [Series(np.unique(self.stamps.first), 1)]
             )
-            try:
-                self._hour.require_told(self.timeline, filled)
-            except BadStamp as bad:
-                cell = shown(self.written(indices[bad.index]))
-                raise source.error(rows[bad.index], f"time {cell} {bad.cause}") from None
+            self._require_told(self.timeline)
             for batch, times in self._replay():
                 yield batch._replace(rounds=self.timeline.rounds(times)), self.timeline.nearness(times)
+
+    def _require_told(self, timeline: Timeline) -> None:
+        try:
+            self._hour.require_told(timeline, self._hour_filled)
+        except BadStamp as bad:
+            cell = shown(self.written(self._hour_stamps[bad.index]))
+            raise self._source.error(self._hour_rows[bad.index], f"time {cell} {bad.cause}") from None
 
     def _laid_out(self, series: list[Series]) -> Timeline:
         timeline, notices = lay_out(self.stamps, series, self._stated_us(), self._round_us)
@@ -220,6 +223,7 @@ class TimedReadings:
             if first := min(self._rounds):
                 self.notices.append(f"its round {first:,} is round 0 in verdicts, events and revisions")
             return interval_us if rounds.any() else None
+        self._require_told(Timeline(0, SECOND_US))  # The repeated hour may be all that is out of step.
         source, settings = self._source, self._settings
         by_time = how_to_add(settings, headings={(source.columns.round or 0) + 1: ""})
         cure = f"to go by the times, {by_time}; to go by the rounds, do so for the times"

@@ -19,22 +19,21 @@ from oddspan.errors import UserError
 from oddspan.site.formats.autumn import NEAR_US, RepeatedHour
 from oddspan.site.formats.cells import Cells, Clash
 from oddspan.site.formats.clock import read_stamps
-from oddspan.site.formats.columns import mixed_units, role
+from oddspan.site.formats.columns import role
 from oddspan.site.formats.dates import NOT_A_TIME
 from oddspan.site.formats.interval import NoGrid, Series
-from oddspan.site.formats.logger_file import LoggerFile, read_logger_file
+from oddspan.site.formats.logger_file import FP2_LIMIT, LoggerFile, read_logger_file
 from oddspan.site.formats.numerals import is_number
 from oddspan.site.formats.outline import write_outline
 from oddspan.site.formats.roster import TOTALS, Index, read_roster
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, why_twice
 from oddspan.site.formats.times import SECOND_US, BadStamp, Times, as_datetime, seconds
+from oddspan.site.formats.units import require_one_unit
 from oddspan.site.load import find_files
 from oddspan.site.settings import ReadingsSettings, read_settings, readings_settings
 from oddspan.site.write import write_csv
 
-FP2_LIMIT: Final = 7999
-"""The logger's two-byte format stores anything out of range as this, with either sign."""
 LAYOUT: Final = ("header_row", "first_row", "headings", "time_column", "time_format", "start_time")
 """The settings that describe some other readings file."""
 MAX_CELLS: Final = 100_000_000
@@ -76,7 +75,8 @@ def import_toa5(
     timeline, values = job.place(fields, settings)
     units = {name: job.unit(name, own) for name, own in fields.items()}
     if files:
-        job.notes += mixed_units((channels[name], name, unit) for name, unit in units.items())
+        labels = ((channels[name], name, unit) for name, unit in units.items())
+        job.notes += require_one_unit(files["sensors.csv"], labels, stated)
     else:
         write_outline(folder, job.files[0].station, units, values)
         job.notes.append("wrote an outline of a site too: edit its positions, channels and queries")
@@ -242,8 +242,7 @@ class _Import:
         if not self.zoned:
             self.notes.append(
                 "the times are taken as UTC; if they are local, import again with --time-zone and --replace."
-                " If a cluster has played some by then, name a new data folder too, or records can be skipped"
-                " or played twice"
+                " If a cluster has played some by then, `up` will ask which record comes next"
             )
         for group, names in groups.items():
             self._keep_loggers_apart(group, names[-1])

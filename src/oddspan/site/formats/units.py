@@ -1,0 +1,50 @@
+"""The labels that a file gives its values. None is converted, so a channel must have only one unit."""
+
+import re
+import unicodedata
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Final
+
+from oddspan.errors import UserError
+from oddspan.site.settings import ReadingsSettings, how_to_add
+
+_SPELLINGS: Final = (
+    r"(μ|u|micro)(ε|e|strain|m/m)",
+    r"(m|milli)(ε|strain|m/m)",
+    r"ε|m/m",
+    r"[μu]m",
+    r"(°|deg)c",
+    r"(°|deg)f",
+    r"°|deg(rees?)?",
+)
+"""Each is one unit."""
+_SYMBOL: Final = re.compile(r"[mck]?(m|m/s2?|g|n|pa|bar|v|v/v|hz|rad)|in|psi")
+
+
+def _unit(label: str) -> str | None:
+    """None for a label that may be another spelling, or no unit at all, as in `H1 (north)`."""
+    text = re.sub(r"[\s_^()\[\]-]", "", unicodedata.normalize("NFKC", label).casefold())
+    if _SYMBOL.fullmatch(text):
+        return text
+    return next((each for each in _SPELLINGS if re.fullmatch(each, text)), None)
+
+
+def require_one_unit(
+    path: Path, labels: Iterable[tuple[str, str, str]], stated: ReadingsSettings
+) -> list[str]:
+    """Takes a channel, a sensor and its label. Returns notices of labels that are not known to differ."""
+    channels: dict[str, dict[str, str]] = {}
+    for channel, sensor, label in labels:
+        if label and label not in (stated.ignore_units or ()):
+            channels.setdefault(channel, {}).setdefault(label, f"{sensor} in {label}")
+    notices = []
+    for channel, examples in channels.items():
+        cause = f"channel {channel} compares different units, and none is converted"
+        if len(units := [*{_unit(label): label for label in examples if _unit(label)}.values()]) > 1:
+            both = " and ".join(examples[label] for label in units[:2])
+            cure = f"if only the label is wrong, {how_to_add(stated, ignore_units=units[1:])}"
+            raise UserError(f"{path}: {cause}: {both}; convert one, or give it its own channel; {cure}")
+        if len(examples) > 1:
+            notices.append(f"{cause}: {', '.join([*examples.values()][:3])}")
+    return notices
