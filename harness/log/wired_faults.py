@@ -222,6 +222,7 @@ class History:
         for name, readings in taken.items():
             require(readings[-1][1] - readings[0][1] <= ROUND_S + FRESH_S, f"mixed: {name} names {readings}")
         for _, verdict in self.cluster.judged:
+            require(taken[verdict.name], f"mixed: no gateway took readings as {verdict.name}")
             for earlier in filter(taken.get, verdict.after):
                 proved = taken[earlier][0][1] <= taken[verdict.name][-1][1] + SKEW_S
                 require(proved, f"order: {verdict.name} claims to come after {earlier}")

@@ -14,5 +14,5 @@ forget them after 2 s. So a restored station now shows its pending verdicts unde
 `test_after_a_restore_it_shows_those_verdicts_unless_it_is_on_a_backup` has real processes. It replaces an expected failure whose fake could not tell the two cases apart.
 
 **Attempts that failed.** The first form took saved revisions back in two cases. A station on an old disk took a later mark for an earlier one. It now borrows under a mark that it does not know,
-with a backup's doubts. So a revision [can still come back](backup-doubts-a-borrowed-revision-open.md) if a second rebuild from the same backup has forgotten the first. And a gateway without its folder kept the mark 0 for
+with a backup's doubts. So a revision [can still come back](backup-doubts-a-borrowed-revision.md) if a second rebuild from the same backup has forgotten the first. And a gateway without its folder kept the mark 0 for
 revisions that a lone station had passed on. That station now vouches for them.

@@ -7,7 +7,6 @@ import pytest
 from msgspec import structs
 
 from harness.log.wired import wired
-from oddspan.log.patience import LEAST_WAIT_S
 from oddspan.station.clock import State
 
 ROUND_S = 2
@@ -27,9 +26,7 @@ def renumber(cluster, row):
     cut_off(cluster)
     cluster.reach[row], goal = {"a", "b"}, len(cluster.stations.rounds) + 4
     cluster.start(row)
-    assert cluster.stations.run_until(
-        lambda: len(cluster.stations.rounds) >= goal, LEAST_WAIT_S + 10, cluster
-    )
+    assert cluster.stations.run_until(lambda: len(cluster.stations.rounds) >= goal, 60, cluster)
 
 
 def healed(cluster):
@@ -270,7 +267,7 @@ def test_a_kept_round_whose_number_was_given_anew_makes_up_no_rounds(tmp_path, a
         cluster.reach, goal = dict.fromkeys(cluster.reach, EVERY), len(stations.rounds) + 4
         stations.kill("c")
         cluster.start(0)
-        assert stations.run_until(lambda: len(stations.rounds) >= goal, LEAST_WAIT_S + 10, cluster)
+        assert stations.run_until(lambda: len(stations.rounds) >= goal, 60, cluster)
         stations.start("c")
         power_cut(cluster)
         stations.start("a")

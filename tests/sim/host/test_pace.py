@@ -47,6 +47,15 @@ def frame(slot):
     return slot, 0, 1, 0, b"x", False
 
 
+def test_a_host_that_is_told_to_wait_for_the_others_stands_and_makes_up_no_time_afterwards():
+    rig = Rig()
+    held = rig.pass_time(1)
+    rig.pace.ahead = True
+    assert rig.pass_time(20) == held
+    rig.pace.ahead = False
+    assert rig.pass_time(1) == pytest.approx(held + SLOTS_PER_S, abs=1)
+
+
 def test_an_idle_host_keeps_to_the_wall_clock():
     assert Rig().pass_time(2) == pytest.approx(2000, abs=1)
 

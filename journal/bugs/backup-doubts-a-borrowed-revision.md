@@ -1,4 +1,4 @@
-# A station on or from a backup cannot tell a missed revision from a lost one (open)
+# A station on or from a backup cannot tell a missed revision from a lost one
 
 **Found by** the model that stopped [the lending of lost revisions](lost-revision-lent-from-memory.md).
 
@@ -19,3 +19,5 @@ Taking every unknown mark for an earlier one had gateways forget a saved revisio
 
 **Fix of (1).** Nothing needs to tell the two apart any more. A verdict under a lost revision is saved as late, and the station judged under the
 borrowed one in any case. So a backup shows those verdicts. It passes the revision to every gateway, except one that names a loss which the lender does not know.
+
+**What became of (2).** It is a limit: those verdicts are saved as late, so none is lost.
