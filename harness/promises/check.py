@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from harness.promises import alarms, events, pending, restores, revisions, times, webhook
+from harness.promises import alarms, events, late, pending, restores, revisions, times, webhook
 from harness.promises import history as rules
 from harness.promises.history import History
 from harness.promises.outages import MOST_OF_RAW, outages, steady_shares
@@ -30,6 +30,7 @@ PROMISES = {
     "failover": "saving resumes within 5 s, with at most one round not exact",
     "pair": "nothing is saved without a pair",
     "pending": "a lone station keeps detecting, and a pending round is saved as nothing worse",
+    "late": "every pending verdict is saved once, as the round of its tick or as a true late verdict",
     "refused": "rounds with no station up are refused",
     "host": "a lost host's sensors are listed, and the others' rounds go on in time",
     "rejoin": "a host that returns rejoins",
@@ -68,6 +69,7 @@ def judge(truth, history, faults, speed, before=None, lost=None):
         *alarms.late_alarms(history, truth, episodes),
         *alarms.refusals(history, episodes),
         *pending.breaches(history, faults),
+        *late.breaches(history, truth, faults, restored=bool(before)),
         *events.breaches(history),
         *revisions.breaches(history, truth, faults),
     ]
@@ -107,6 +109,7 @@ def report(site, record, faults_file, speed, control=None, drafts=None, before=N
     statuses = Counter(round["status"] for round in history.rounds.values())
     refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
     print(f"{len(history.rounds)} rounds {dict(statuses)}, served {len(history.served):,} times")
+    print(f"{max((len(each['verdicts']) for each in history.events['late']), default=0)} late verdicts")
     print(f"{len(history.events['follower'])} followers had {len(history.events['event']):,} events")
     print(f"{len(history.confirmed):,} of {len(history.events['ack']):,} acknowledgements were confirmed")
     tries = [event["tries"] for event in history.events["insisted"]]

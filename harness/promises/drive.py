@@ -171,13 +171,16 @@ class Driver:
         with self.faults.open("a") as out:
             print(json.dumps(entry | fields), file=out)
 
-    def crash(self, what, targets, seconds=OUTAGE_S, meanwhile=None):
-        with self.fault(what, targets, restart=True):
+    def crash(self, what, targets, seconds=OUTAGE_S, meanwhile=None, **fields):
+        with self.fault(what, targets, restart=True, **fields):
             self.kill(*targets)
             time.sleep(seconds)
             if meanwhile:
                 meanwhile(targets[0])
         self.start(*targets)
+
+    def lose_disk(self, what, station, damage):
+        self.crash(what, [station], meanwhile=damage, damaged=[station])
 
     def pause(self, what, targets, seconds=OUTAGE_S):
         with self.fault(what, targets):
@@ -259,13 +262,13 @@ def disks(d):
         d.settle()
     for damage in (d.old, d.empty, d.corrupt):
         for role in ("leader", "partner"):
-            d.crash(f"kill the {role}; {damage.__name__} disk", [d.roles()[role]], meanwhile=damage)
+            d.lose_disk(f"kill the {role}; {damage.__name__} disk", d.roles()[role], damage)
             d.settle()
         leader, partner, *spare = d.roles().values()
         with d.fault(f"only the dead leader holds the last rounds; {damage.__name__} disk", [], free=True):
             d.kill(*spare)
             time.sleep(CALM_S + 2 * d.pace_s)
-            with d.fault("kill the pair", [leader, partner], restart=True, free=True):
+            with d.fault("kill the pair", [leader, partner], restart=True, free=True, damaged=[partner]):
                 d.kill(leader, partner)
                 time.sleep(0.5)
                 damage(partner)
@@ -280,7 +283,7 @@ def sectors(d):
     for role, with_a_round in product(("leader", "leader", "partner"), (True, False)):
         station = d.roles()[role]
         digest = bytes.fromhex(d.dice.choice(d.get(station, "rounds"))["digest"])
-        with d.fault(f"stop the {role}; zero sectors", [station], restart=True):
+        with d.fault(f"stop the {role}; zero sectors", [station], restart=True, damaged=[station]):
             d.stop(station)
             d.zero_sector(d.disk(station) / "log.sqlite", digest if with_a_round else b"")
             d.zero_sector(d.disk(station) / "derived.sqlite")
@@ -317,9 +320,9 @@ def runbook(d):
     leader = d.roles()["leader"]
     subprocess.run([*ODDSPAN, "backup", d.disk(leader), d.folder / f"backup-{leader}"], check=True)
     d.settle(1)
-    d.crash("kill the leader; restore its backup", [leader], meanwhile=partial(d.old, copy="backup"))
+    d.lose_disk("kill the leader; restore its backup", leader, partial(d.old, copy="backup"))
     d.settle()
-    d.crash("kill the leader; replace it", [d.roles()["leader"]], meanwhile=d.replace)
+    d.lose_disk("kill the leader; replace it", d.roles()["leader"], d.replace)
     d.settle()
 
 
@@ -333,7 +336,13 @@ def restore(d):
     d.settle(6)
     d.end_record()
     # The hosts install their nodes afresh, so this costs what their loss does.
-    with d.fault("lose every disk; restore a backup", d.stations + d.hosts, free=True, backup=backup_s):
+    with d.fault(
+        "lose every disk; restore a backup",
+        d.stations + d.hosts,
+        free=True,
+        backup=backup_s,
+        damaged=d.stations,
+    ):
         d.kill(*d.stations)
         for station in d.stations:
             d.old(station, "last-backup") if station == leader else d.empty(station)
@@ -458,7 +467,9 @@ def lost_revisions(d):
     d.settle()
     leader = d.roles()["leader"]
     d.reviser.propose(leader, *d.reviser.draft(reviser.retire, reviser.k_and_top))
-    with d.fault("kill all stations after a revision; empty disk", d.stations, restart=True):
+    with d.fault(
+        "kill all stations after a revision; empty disk", d.stations, restart=True, damaged=[leader]
+    ):
         d.kill(*d.stations)
         time.sleep(CALM_S)
         d.empty(leader)
@@ -466,7 +477,7 @@ def lost_revisions(d):
     d.settle(1)
     leader, (base, draft) = d.roles()["leader"], d.reviser.draft(reviser.zeros)
     d.reviser.propose(leader, base, draft)
-    with d.fault("stop the leader; zero a revision's sector", [leader], restart=True):
+    with d.fault("stop the leader; zero a revision's sector", [leader], restart=True, damaged=[leader]):
         d.stop(leader)
         d.zero_sector(d.disk(leader) / "log.sqlite", draft.name.encode())
         time.sleep(CALM_S)

@@ -4,6 +4,7 @@ A fault is an object with `what`, `start` and `end` (Unix time, by the recorder'
 
     stations, hosts   which ones were lost, by their place in the recorder's addresses and the cluster file
     restart           they were killed, and started again at `end`
+    damaged           the stations whose disks were lost, spoilt or put back meanwhile
     in_part           the stations could still reach each other
     sensors           the roster numbers of a lone lost host's sensors
     whole_meshes      no other host's sensor needs that host

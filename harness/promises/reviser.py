@@ -193,7 +193,8 @@ class Reviser:
                 answer = None
             if answer and answer.status_code != 503:
                 revision = answer.json()["revision"] if answer.status_code == 200 else None
-                self._note(base, draft, answer.status_code, revision, sent=sent, tries=target - station + 1)
+                more = {"sent": sent, "tries": target - station + 1, "said": answer.text}
+                self._note(base, draft, answer.status_code, revision, **more)
                 if answers:
                     return
                 answers, self.took_s = 1, time.time() - sent

@@ -40,6 +40,8 @@ def saved_round(number, unreached=()):
     }
     return {
         "round": number,
+        "clock": 0,
+        "tick": number,
         "time": f"1970-01-01T00:{number // 2:02}:{number % 2 * 30:02}Z",
         "status": "partial" if unreached else "complete",
         "reason": None,
@@ -196,6 +198,7 @@ def pending_then_refused(run):
     run.stations = 2
     run.hold_up([0])
     run.show_pending(10)
+    serve_late(run, saved_round(10))
     run.refuse(10)
 
 
@@ -244,11 +247,20 @@ def postdate_shelving(run):
         body["sequence"] = 2 * place
 
 
+def serve_late(run, *verdicts, station=0):
+    run.add("late", 1201, station=station, verdicts=[each | {"round": n} for n, each in enumerate(verdicts)])
+
+
 def save_late_verdicts(run):
-    lists = {"strain": {"too_few": False, "threshold": entries((0, 500), certain=True)}}
-    run.add(
-        "late", 1201, verdicts=[saved_round(n) | {"clock": 7, "tick": n, "channels": lists} for n in range(3)]
-    )
+    """Without its neighbours, S0 is an outlier."""
+    rows, unreached = ((0, 800), (8, 405), (6, 400), (7, 400)), [f"S{n}" for n in (1, 2, 3, 4, 5, 10, 11)]
+    lists = {"too_few": False, "threshold": entries(*rows, certain=False), "top": entries(*rows[:2])}
+    serve_late(run, *(saved_round(n, unreached) | {"channels": {"strain": lists}} for n in range(3)))
+
+
+def count_a_late_verdict(run):
+    run.add("status", 900, status={"saving": True, "serving": True, "last_saved": 29, "late": 1})
+    serve_late(run)
 
 
 def send_a_fifth(run):
@@ -303,10 +315,15 @@ def never_join(run):
         run.rounds[number] = saved_round(number, ["S0"]) | {"revision": 1}
 
 
-def pending_at_a_cut_off_station(run, **fault):
+def drop_a_pending_verdict(run, **fault):
     run.show_pending(10, t=305, station=0)
     run.refuse(10)
     run.faults[1] |= {"restart": False} | fault
+
+
+def pending_at_a_cut_off_station(run, **fault):
+    drop_a_pending_verdict(run, **fault)
+    serve_late(run, saved_round(10))
 
 
 def date_an_action(run, number):
@@ -332,6 +349,18 @@ def restore(run):
 
 
 DOCTORED = {
+    "a cut-off station's verdict is thrown away": ("late", drop_a_pending_verdict),
+    "a restart loses a verdict": ("late", partial(drop_a_pending_verdict, restart=True, damaged=[1])),
+    "a round is saved as late too": ("late", lambda run: serve_late(run, saved_round(2))),
+    "a late verdict is saved twice": ("late", lambda run: serve_late(run, saved_round(5), saved_round(5))),
+    "a late verdict is wrong": ("late", lambda run: serve_late(run, saved_round(5) | {"covered": 3})),
+    "a refusal is saved as late": ("late", lambda run: (run.refuse(10), serve_late(run, run.rounds[10]))),
+    "a late verdict that was counted is gone": ("late", count_a_late_verdict),
+    "stations differ in a late verdict": (
+        "late",
+        lambda run: (serve_late(run, saved_round(4)), serve_late(run, saved_round(5), station=1)),
+    ),
+    "a round of hosts has another tick": ("late", lambda run: run.rounds[20].update(tick=50)),
     "a restore changes an earlier round": ("restored", lambda run: restore(run).rounds[19].update(digest="")),
     "a restore changes an earlier event": (
         "restored",
@@ -345,9 +374,12 @@ DOCTORED = {
     "a revision costs a sensor 11 rounds": ("letters", never_join),
     "a pending round is refused with no fault": (
         "pending",
-        lambda run: (run.show_pending(20, t=605), run.refuse(20)),
+        lambda run: (run.show_pending(20, t=605), run.refuse(20), serve_late(run, saved_round(20))),
     ),
-    "a pending round is saved with less coverage": ("pending", lambda run: run.show_pending(5, t=155)),
+    "a pending round is saved with less coverage": (
+        "pending",
+        lambda run: (run.show_pending(5, t=155), serve_late(run, saved_round(5))),
+    ),
     "a pending round is refused though a third station reaches it": (
         "pending",
         partial(pending_at_a_cut_off_station, in_part=True),
@@ -553,6 +585,7 @@ def test_a_record_that_keeps_every_promise_passes(truth):
     [
         restore,
         pending_at_a_cut_off_station,
+        partial(drop_a_pending_verdict, restart=True, damaged=[0]),
         lambda run: run.show_pending(12, t=365),
         partial(date_an_action, number=40),
         lambda run: (never_join(run), run.rounds.__setitem__(32, saved_round(32) | {"revision": 1})),
@@ -560,6 +593,7 @@ def test_a_record_that_keeps_every_promise_passes(truth):
     ids=[
         "a restore",
         "a late record",
+        "a verdict that is lost with its disk",
         "a pending round",
         "an action's time",
         "a letter in the tenth round",
