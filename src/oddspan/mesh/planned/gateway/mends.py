@@ -179,6 +179,7 @@ class Mends:
         self._broken = {
             node: self._broken.get(node, self._round) for node in (trailed | silent) & roles.keys()
         }
+        self._aggregators.broken = self._broken.keys()
         for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
             hopeful = node in trailed or lasted <= 3 * _SETTLING_ROUNDS

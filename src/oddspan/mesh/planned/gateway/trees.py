@@ -1,6 +1,6 @@
 """What a gateway knows of the trunk: whose readings a label means, and the tree along which to call."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from typing import Final
 
 from oddspan.mesh.collect.messages import Contributors
@@ -28,6 +28,8 @@ class Aggregators:
         """These may hold another by now."""
         self.guarded: set[int] = set()
         """A call gets round a break above these, so it needs no trail while their parents are alive."""
+        self.broken: Set[int] = frozenset()
+        """Those whose reports did not get through in the last round."""
 
     def serve(self, name: ScheduleId, routes: dict[int, Route]) -> None:
         """Its own schedule, from now on."""
@@ -101,7 +103,9 @@ class Aggregators:
         """
         wanted, trails = self.parents(reports), dict[int, int]()
         arrived, alive = self.parents(each for each in standing if not each.trail), {*wanted, self._gateway}
-        through = {node for node in self.guarded if node in arrived or self.roles[node].parent in alive}
+        through = {
+            node for node in self.guarded - self.broken if node in arrived or self.roles[node].parent in alive
+        }
         readable = (each.trail for each in reports if each.trail and self._knows(each.label))
         for trail in (each[::-1] for each in readable if each[0] not in through):
             trails = dict(zip(trail, (self._gateway, *trail), strict=False)) | trails
