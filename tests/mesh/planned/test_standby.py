@@ -7,7 +7,6 @@ import pytest
 from harness.known import known_issue
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
-from oddspan.log.decision import members
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.notes import Roster
 from oddspan.mesh.planned.routes import Cluster, Neighbour
@@ -204,7 +203,6 @@ def test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long(tmp_path
     )
     edit_site(tmp_path, tmp_path, toml={"range_m = 25": "range_m = 21", "loss = 0.02": "loss = 0.03"})
     site, dead = load_site(tmp_path), [102, 164, 7, 117, 124, 116, 99, 126, 146, 49, 103, 22]
-    last = played(site, *away(site, 200, 5), *power(site, dead, 85, 0, "off"), protocol="planned").decisions[
-        -1
-    ]
-    assert not {*members(last.unreached)} & ({*site.members(1).tolist()} - {*dead})
+    result = played(site, *away(site, 200, 5), *power(site, dead, 85, 0, "off"), protocol="planned")
+    for decision in result.decisions[-10:]:
+        assert not unreached(decision) & ({*site.members(1).tolist()} - {*dead})

@@ -26,6 +26,9 @@ _TRIES: Final = 4
 """In so many further rounds. By then the gateway sends a parcel again."""
 _BLAMING_AGES: Final = (1, _TRIES)
 """In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
+_RESTING_PART: Final = 3
+"""A parcel that has failed leaves out its first cell in one round of so many, in case it has collided."""
+_CELL_TRIES: Final = 2
 LONG_BYTES: Final = 200
 BUSY_ROUNDS: Final = 5
 _BUSY_BEATS: Final = 9
@@ -183,17 +186,16 @@ class Porter:
             if age <= _TRIES and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
                 size, rousing = size + len(body), held.heading.rousing
                 cells = _slots(link, held.to.rank, rousing or len(body) > LONG_BYTES)
-                if len(cells) > 1:
-                    slots = [
-                        each for each in cells if each == cells[0] or draw(2, link.node, link.base + each)
-                    ]
-                    del slots[: age > 0 and not draw(3, link.node, link.round)]
-                else:
-                    slots = [] if age > 1 and not draw(6, link.node, link.round) else list(cells)
+                first = [] if age and not draw(_RESTING_PART, link.node, link.round) else cells[:1]
+                slots = [*first, *(each for each in cells[1:] if draw(2, link.node, link.base + each))]
                 self._held.append(held)
-                self.outgoing.append(
-                    link.prepare(held.to.node, frames.PARCEL, body, slots, 2 if len(cells) > 1 else 3)
-                )
+                self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, slots, _CELL_TRIES))
+        # Only a receiver's first cell is certain, so no try in a later one may run into such a cell.
+        certain = [*self.cells[:1], *(link.timetable.downlink_cell(each.to.rank) for each in self._held)]
+        barred = {cell - before for cell in certain for before in range(_CELL_TRIES)}
+        for held, each in zip(self._held, self.outgoing, strict=True):
+            own = link.timetable.downlink_cell(held.to.rank)
+            each.slots = [slot for slot in each.slots if slot == own or slot not in barred]
 
 
 def _slots(link: Link, rank: int, busy: bool) -> range:
