@@ -27,7 +27,7 @@ _TRIES: Final = 4
 _BLAMING_AGES: Final = (1, _TRIES)
 """In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
 _RESTING_PART: Final = 3
-"""A parcel that has failed leaves out its first cell in one round of so many, in case it has collided."""
+"""A parcel that has failed twice may be colliding, and leaves out its first cell in one round of so many."""
 _CELL_TRIES: Final = 2
 LONG_BYTES: Final = 200
 BUSY_ROUNDS: Final = 5
@@ -186,7 +186,7 @@ class Porter:
             if age <= _TRIES and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
                 size, rousing = size + len(body), held.heading.rousing
                 cells = _slots(link, held.to.rank, rousing or len(body) > LONG_BYTES)
-                first = [] if age and not draw(_RESTING_PART, link.node, link.round) else cells[:1]
+                first = [] if age > 1 and not draw(_RESTING_PART, link.node, link.round) else cells[:1]
                 slots = [*first, *(each for each in cells[1:] if draw(2, link.node, link.base + each))]
                 self._held.append(held)
                 self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, slots, _CELL_TRIES))
