@@ -43,10 +43,18 @@ def reset(panel, site, *alarms):
     return panel.take_act(act, 0, deed, panel.alarms.get)
 
 
-class Played:
-    """`gone` and `edits` are by round, and `resets` are (round, sensor). The `named` are watched."""
+def acknowledge_all(panel):
+    act, deed = Act(b"", tuple(panel.alarms), "", ""), Deed(0, None, "", "", "acknowledged")
+    panel.take_act(act, 0, deed, panel.alarms.get)
 
-    def __init__(self, folder, rows, named=(), gone=None, edits=None, pins=(), resets=(), **alarms):
+
+class Played:
+    """`gone` and `edits` are by round, and `resets` are (round, sensor). The `named` are watched.
+
+    After each round in `seen`, all alarms are acknowledged.
+    """
+
+    def __init__(self, folder, rows, named=(), gone=None, edits=None, pins=(), resets=(), seen=(), **alarms):
         sensors, channels = rows.shape[1], {"strain": {"unit": "a", "k": 5, "threshold": 200}}
         log = Log(write_site(folder, rows[:1], [(s, sensors) for s in range(sensors)], channels=channels))
         if alarms:
@@ -64,6 +72,8 @@ class Played:
             self.events += self.panel.take_round(structs.replace(decision, revision=site.revision), site)
             for sensor in (sensor for when, sensor in resets if when == number):
                 self.events += reset(self.panel, site, self.active[sensor].id)
+            if number in seen:
+                acknowledge_all(self.panel)
         self.site = log.site
 
     def changes(self, change):

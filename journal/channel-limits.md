@@ -51,3 +51,12 @@ So a channel has one alarm, and newcomers raise it again. Two things followed fr
 - Joining in silence would hide a broken hanger behind last week's lorry, and raising at once would page every 30 s during a slow crossing.
   Newcomers at `low` or `high` therefore gather for `off_rounds`. Those at a wider limit never wait.
 - A gauge that is stuck at its rail keeps the alarm active, and someone will shelve it. Newcomers must not join a shelved alarm, or that shelf would blind the channel.
+  That includes those that were still gathering when it was shelved.
+
+## A second strike
+
+At first an alarm held its sensors until it was reset, so a second strike on the same gauges paged nobody. Letting them be due again once the alarm is resettable
+is not enough: one stuck gauge keeps it from ever being so, and after one jam the alarm holds the whole channel. So each sensor is let go by itself, for each limit,
+after `off_rounds` within it.
+
+Late verdicts first raised alarms of their own, and a slow crossing among them made one for each verdict. Their due sensors now join the channel's alarm by the same rules.

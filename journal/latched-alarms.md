@@ -28,7 +28,8 @@ and we latch. On a noisy site that also pages less, since a flickering sensor st
 - The zero needs a careful operator. One who resets all that can be reset lost 33% of the found damage in the model, against 36% before.
   So the page shows values, ticks nothing by itself, and the command lists before it asks.
 - A sensor that comes to read like an alarmed one no longer gets its own alarm: 6 such cases were found, against 12. Limits cover those.
-- A mended sensor that nobody has reset pages nobody if it fails again by as much. Raising it on each new listing would bring back the pages of every flicker.
+- At first a mended sensor that nobody had reset paged nobody if it failed again by as much, though 0.3.0 paged. Raising it on each new listing would bring back
+  the pages of every flicker. So a relapse needs 4 d, the same margin as growth, and an acknowledged alarm. A second failure between d and 4 d still pages only after a reset.
 - Without the pass for earlier readings, a sensor that leaps from deep in a crowd has no value from before. Its neighbours' trends must serve.
 
 ## Smaller choices

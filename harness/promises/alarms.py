@@ -1,7 +1,7 @@
 """The alarms that the saved rounds imply, as docs/alarms.md has it, and whether each station listed those.
 
-The stations' events are asked only when something happened between two rounds: a reset, or a rise from late
-verdicts or from a page. Whether it was allowed to happen is judged here.
+The stations' events are asked only when something happened between two rounds: an action, or a rise from
+late verdicts or from a page. Whether it was allowed to happen is judged here.
 """
 
 from collections import defaultdict
@@ -66,7 +66,7 @@ def paged(history):
 
 
 def _between_rounds(history, truth):
-    """By the round before, the resets that an operator sent, and the rises that have other grounds."""
+    """By the round before, the actions that an operator sent, and the rises that have other grounds."""
     late, pages = late_rises(history, truth), paged(history) | {*history.events["paged before"]}
     resets = {act["comment"]: act for act in history.events["resetting"]}
     served = {event["number"]: event for page in history.events["events"] for event in page["events"]}
@@ -75,6 +75,8 @@ def _between_rounds(history, truth):
         act = resets.get(event["comment"])
         if event["change"] == "reset" and act and act["alarm"] == event["alarm"]:
             between[event["round"]].append(event | {"seen": act["round"]})
+        elif event["change"] == "acknowledged" and event["alarm"].startswith("outlier"):
+            between[event["round"]].append(event)
         elif event["change"] == "raised" and (event.get("late") or event["alarm"] in pages):
             kind = event["alarm"].split("-")[0]
             sensors = [sensor for span in event["sensors"]["ranges"] for sensor in range(*span)]
@@ -138,6 +140,10 @@ def episodes(history, truth):
         for event in between[number]:
             if event["change"] == "reset":
                 outliers.reset(event["alarm"], number, event["seen"])
+            elif event["change"] == "acknowledged":
+                outliers.acknowledge(event["alarm"])
+            elif event["kind"] == "outlier" and event.get("late") and event["escalated"]:
+                outliers.relapse_late(event["alarm"], in_steps(event["reading"], truth), number, truth)
             elif event["alarm"] not in found and event["kind"] in shared:
                 shared[event["kind"]].open(event["alarm"], number, event["sensors"], between=True)
             elif event["alarm"] not in found and event["kind"] == "outlier":
@@ -205,6 +211,9 @@ def listings(history, found, rounds):
                 allowed.add("closed")
             # A station that cannot save its events judges on, ahead of the list's round.
             ready = {each in episode.resettable for each in range(number, max(number, newest) + 1)}
+            if any(number <= each <= max(number, newest) for each in episode.late_relapses):
+                ready.add(False)
+                allowed.add(unseen)
             if state in ("new", "standing") and (alarm in listing.get("resettable", ())) not in ready:
                 yield "alarms", f"{who} is wrong about whether {alarm} can be reset"
             if state not in allowed and (listing["whole"] or state != "closed"):

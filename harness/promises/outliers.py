@@ -20,6 +20,8 @@ class Episode:
     listed: list[int] = field(default_factory=list)
     resettable: set[int] = field(default_factory=set)
     """Those after which it can be."""
+    late_relapses: list[int] = field(default_factory=list)
+    """Those after which late verdicts raised it again."""
     between: bool = False
     """It rose between two rounds, from late verdicts or from a page."""
 
@@ -75,6 +77,19 @@ class Case:
     growth: Growth
     unlisted: int = 0
     owes_hidden: bool = True
+    acknowledged: bool = False
+    far_out: float | None = None
+    """Once it has been resettable, its count towards a relapse."""
+
+    def rise(self, number):
+        self.episode.escalations.append(number)
+        self.owes_hidden, self.acknowledged, self.far_out = True, False, None
+
+    def relapse(self, entry, number, truth):
+        self.far_out = None
+        if self.acknowledged:
+            self.growth, self.unlisted = Growth(self.growth.sensor, entry, number, truth), 0
+            self.rise(number)
 
 
 class Outliers:
@@ -93,14 +108,21 @@ class Outliers:
         """`absent` is a mask of the sensors that the round has judged, and not listed."""
         number, listed, unsettled = round["round"], entries(round, truth), self._unsettled(round, truth)
         self.counts = np.maximum(self.counts - absent / 2, 0)
+        for sensor, case in self.cases.items():
+            if case.far_out is not None and (sensor in listed or absent[sensor]):
+                is_far = sensor in listed and _is_far_out(sensor, listed[sensor], truth)
+                case.far_out = max(case.far_out + (1 if is_far else -1 / 2), 0)
         for sensor, entry in listed.items():
+            trusted = entry[2] or truth.channel_of[sensor] not in unsettled
             if case := self.cases.get(sensor):
                 if case.growth.doubled(entry, number, truth):
-                    case.episode.escalations.append(number)
-                    case.owes_hidden = True
+                    case.rise(number)
+                is_due = (case.far_out or 0) >= truth.alarms["on_rounds"]
+                if is_due and trusted and _is_far_out(sensor, entry, truth):
+                    case.relapse(entry, number, truth)
             elif self.counts[sensor] + 1 < truth.alarms["on_rounds"]:
                 self.counts[sensor] += 1
-            elif entry[2] or truth.channel_of[sensor] not in unsettled:
+            elif trusted:
                 self.open(f"outlier-{sensor}-{number}", Episode(number, 1), entry, truth)
         for sensor, case in self.cases.items():
             queried = truth.in_use[sensor] and "threshold" in truth.query(sensor)
@@ -109,12 +131,12 @@ class Outliers:
             if not queried or case.unlisted >= truth.alarms["off_rounds"]:
                 case.episode.resettable.add(number)
                 case.episode.hidden += [number] * case.owes_hidden
-                case.owes_hidden = False
+                case.owes_hidden, case.far_out = False, case.far_out or 0
 
     def hold(self, number):
         """A refused round changes nothing."""
         for case in self.cases.values():
-            if number - 1 in case.episode.resettable:
+            if number - 1 in case.episode.resettable and not case.owes_hidden:
                 case.episode.resettable.add(number)
 
     def open(self, alarm, episode, entry, truth):
@@ -122,6 +144,20 @@ class Outliers:
         if sensor not in self.cases:
             self.found[alarm], self.counts[sensor] = episode, 0
             self.cases[sensor] = Case(episode, Growth(sensor, entry, number, truth))
+
+    def acknowledge(self, alarm):
+        if case := self._active(alarm):
+            case.acknowledged = True
+
+    def relapse_late(self, alarm, entry, number, truth):
+        case = self._active(alarm)
+        if case and case.far_out is not None and _is_far_out(case.growth.sensor, entry, truth):
+            case.episode.late_relapses.append(number)
+            case.relapse(entry, number, truth)
+
+    def _active(self, alarm):
+        case = self.cases.get(int(alarm.split("-")[1]))
+        return case if case and case.episode is self.found.get(alarm) else None
 
     def reset(self, alarm, number, seen):
         episode = self.found.get(alarm)
@@ -135,6 +171,10 @@ class Outliers:
         self.waited = self.waited + 1 if still.any() and (still == self.awaited).all() else 0
         self.awaited = still & (self.waited < LETTER_ROUNDS)
         return {*truth.channel_of[self.awaited]}
+
+
+def _is_far_out(sensor, entry, truth):
+    return entry[1] >= 4 * truth.d(sensor)
 
 
 def in_steps(entry, truth):

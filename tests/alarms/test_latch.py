@@ -107,6 +107,40 @@ def test_damage_just_after_a_reset_raises_a_new_alarm_however_small_it_is(tmp_pa
     assert played.active[SLACK].before.value == 6050
 
 
+@pytest.mark.parametrize("seen", [10, 35], ids=["while listed", "once resettable"])
+@pytest.mark.parametrize("again", [4000, 5200], ids=["as much", "by 4 d"])
+def test_an_acknowledged_alarm_that_was_not_reset_rises_when_its_sensor_fails_again(tmp_path, seen, again):
+    rows = bridge(80)
+    rows[5:15, SLACK], rows[40:60, SLACK] = 4000, again
+    played = Played(tmp_path, rows, seen=[seen, 45])
+    changes = [(each.round, each.change) for each in played.events]
+    assert changes == [(7, "raised"), (24, "hidden"), (42, "raised"), (69, "hidden")]
+    alarm, rise = played.events[2].alarm, played.events[2].rise
+    assert (alarm.id, alarm.state, rise.escalated, rise.reading.value) == ("outlier-8-7", "new", True, again)
+
+
+@pytest.mark.parametrize(
+    ("rounds", "again", "seen"),
+    [
+        (slice(40, 80), 4000, 50),
+        (slice(40, 80), 5250, 10),
+        (slice(40, 42), 4000, 10),
+        (slice(24, 80), 4000, 10),
+    ],
+    ids=["unacknowledged", "under 4 d", "a spike", "never resettable"],
+)
+def test_a_new_listing_that_is_no_relapse_raises_nothing(tmp_path, rounds, again, seen):
+    rows = bridge(80)
+    rows[5:15, SLACK], rows[rounds, SLACK] = 4000, again
+    assert Played(tmp_path, rows, seen=[seen]).changes("raised") == [(7, SLACK)]
+
+
+def test_a_relapse_that_creeps_up_to_4_d_rises_and_then_grows_from_its_own_size(tmp_path):
+    rows = bridge(100)
+    rows[5:15, SLACK], rows[40:, SLACK], rows[70:, SLACK], rows[90:, SLACK] = 20_000, 6400, 7000, 8200
+    assert Played(tmp_path, rows, seen=[10]).changes("raised") == [(7, SLACK), (72, SLACK), (92, SLACK)]
+
+
 def test_an_alarm_that_is_raised_again_is_announced_again(tmp_path):
     rows = bridge(70)
     rows[5:10, SLACK], rows[30:40, SLACK] = 5700, 9000

@@ -59,3 +59,12 @@ def test_a_late_absence_gets_its_own_id_for_the_sensors_that_have_no_alarm(clust
     save_late(cluster, range(10), unreached=[(9, 12)])
     shared = {name: each["sensors"]["names"] for name, each in alarms(cluster).items() if not each["reading"]}
     assert shared == {"unreached-12": ["S8", "S9"], "unreached-12.1": ["S10", "S11"]}
+
+
+def test_a_relapse_in_late_verdicts_raises_an_acknowledged_alarm_again(cluster):
+    cluster.save(times=10)
+    http.post(f"{cluster.urls[0]}/api/alarms/acknowledge", json={"alarms": ["outlier-6-2"]})
+    save_late(cluster, range(9), outliers={6: (12026, 9632)})
+    (alarm,) = alarms(cluster).values()
+    assert (alarm["state"], alarm["resettable"], alarm["late"]) == ("new", False, True)
+    assert alarm["escalated"]["time"] == "2027-03-02T07:31:00Z"

@@ -5,10 +5,13 @@ import json
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import oddspan
+from harness.hangers import acknowledge_all
 from harness.sites import random_site
-from harness.web.fake import decide_exactly
+from harness.web.fake import Log, decide_exactly, served
+from harness.web.helpers import answered
 from oddspan.alarms.events import Shelf
 from oddspan.alarms.panel import Panel
 from oddspan.log.decision import members
@@ -17,16 +20,29 @@ SENSORS = 40
 CHANNELS = {"cables": {"low": -100, "high": 100, "high_high": 1000}}
 
 
+def verdict(site, round, values, unreached=()):
+    steps = [values.get(sensor, 0) for sensor in range(SENSORS)]
+    return replace(decide_exactly(site, round, steps, unreached), revision=site.revision)
+
+
 class Bridge:
     def __init__(self, folder):
-        self.site, self.panel = random_site(folder, sensors=SENSORS, channels=CHANNELS), Panel()
+        self.log, self.panel = Log(random_site(folder, sensors=SENSORS, channels=CHANNELS)), Panel()
         self.events = []
+
+    @property
+    def site(self):
+        return self.log.site
+
+    def play_late(self, rows):
+        late = (replace(verdict(self.site, n, row), time_ms=30_000 * n) for n, row in enumerate(rows, 900))
+        return [e for each in late for e in self.panel.take_late(each, self.site, self.panel.alarms.get)]
 
     def play(self, values, rounds=1, unreached=()):
         """Returns each event's change, alarm and sensors."""
-        steps, events = [values.get(sensor, 0) for sensor in range(SENSORS)], []
+        events = []
         for _ in range(rounds):
-            decision = decide_exactly(self.site, self.panel.tracker.rounds, steps, unreached)
+            decision = verdict(self.site, self.panel.tracker.rounds, values, unreached)
             events += [each for each in self.panel.take_round(decision, self.site) if each.rise.excursion]
             self.panel = msgspec.msgpack.decode(msgspec.msgpack.encode(self.panel), type=Panel)
         self.events += events
@@ -105,9 +121,121 @@ def test_a_station_that_has_only_the_events_carries_the_alarm_on(bridge):
 
 def test_a_strike_in_a_late_verdict_raises_one_alarm(bridge):
     bridge.play({}, 5)
-    late = [decide_exactly(bridge.site, tick, [2000] * 3 + [0] * (SENSORS - 3)) for tick in (1, 2)]
-    (event,) = [event for decision in late for event in bridge.panel.take_late(decision, bridge.site)]
+    (event,) = bridge.play_late([dict.fromkeys(range(3), 2000)] * 2)
     assert (event.alarm.id, event.rise.sensors, event.rise.late) == ("limit-4", [(0, 3)], True)
+    assert event.alarm.latest == (2000, 4, 0, 30_000 * 900)
+
+
+def test_a_channel_that_crosses_a_limit_sensor_by_sensor_in_late_verdicts_is_one_alarm(bridge):
+    bridge.play({}, 5)
+    events = bridge.play_late(dict.fromkeys(range(n + 1), 200) for n in range(60))
+    assert [each.alarm.id for each in events] == ["limit-4"]
+    assert bridge.play({}, 10) == [("raised", "limit-4", [*range(SENSORS)])]
+
+
+@pytest.mark.parametrize(("value", "delay"), [(200, 3), (2000, 1)])
+def test_an_acknowledged_limit_alarm_that_was_not_reset_rises_when_a_sensor_is_due_again(
+    bridge, value, delay
+):
+    bridge.play({5: 2000})
+    acknowledge_all(bridge.panel)
+    bridge.play({}, 10)
+    assert bridge.play({5: value}, delay - 1) == []
+    assert bridge.play({5: value}) == [("raised", "limit-0", [5])]
+    acknowledge_all(bridge.panel)
+    assert bridge.play({5: value}, 30) == []
+
+
+def test_a_relapse_raises_no_limit_alarm_that_is_still_unacknowledged(bridge):
+    bridge.play({5: 2000})
+    bridge.play({}, 10)
+    assert bridge.play({5: 2000}, 5) == []
+    acknowledge_all(bridge.panel)
+    assert bridge.play({5: 2000}, 30) == []
+
+
+def test_a_sensor_that_flickers_at_a_limit_raises_its_acknowledged_alarm_no_more(bridge):
+    bridge.play({5: 101}, 3)
+    acknowledge_all(bridge.panel)
+    for _ in range(5):
+        assert bridge.play({5: 100}, 9) + bridge.play({5: 101}, 5) == []
+
+
+def test_a_stuck_gauge_in_the_same_alarm_hides_no_second_strike(bridge):
+    bridge.play({5: 9999, 6: 2000})
+    acknowledge_all(bridge.panel)
+    bridge.play({5: 9999}, 10)
+    assert bridge.play({5: 9999, 6: 2000}) == [("raised", "limit-0", [5, 6])]
+    assert bridge.events[-1].rise.excursion.shown == 6
+
+
+def test_relapses_raise_an_alarm_at_most_once_in_off_rounds(bridge):
+    bridge.play(dict.fromkeys(range(SENSORS), 2000))
+    bridge.play({}, 10)
+    for sensor in range(25):
+        acknowledge_all(bridge.panel)
+        bridge.play({sensor: 2000})
+    assert [each.round for each in bridge.events if each.change == "raised"] == [0, 11, 21, 31]
+
+
+def test_a_second_strike_in_late_verdicts_raises_the_acknowledged_alarm_again(bridge):
+    bridge.play({5: 2000})
+    acknowledge_all(bridge.panel)
+    bridge.play({}, 10)
+    (event,) = bridge.play_late([{5: 2000}] * 2)
+    assert (event.alarm.id, event.alarm.state, event.alarm.resettable) == ("limit-0", "new", False)
+
+
+def test_a_sensor_that_was_waiting_to_join_an_alarm_when_it_was_shelved_gets_a_new_one(bridge):
+    bridge.play({5: 9999})
+    bridge.play({5: 9999, 6: 200}, 3)
+    bridge.panel.shelves["limit-0"] = Shelf(0, 1000, None)
+    assert bridge.play({5: 9999, 6: 200}, 20) == [("raised", "limit-4", [6])]
+    assert bridge.events[-1].rise.excursion.shown == 6
+
+
+def test_an_alarm_whose_limits_are_taken_out_can_be_reset_at_once_and_says_why(bridge):
+    bridge.play({5: 2000, 6: 2000})
+    bridge.log.edit(toml={"high_high = 1000": "k = 3", "high = 100": "top = 1", "low = -100": ""})
+    assert bridge.play({5: 2000}, unreached=[(6, 7)]) == [("hidden", "limit-0", [5, 6])]
+    assert bridge.events[-1].alarm.reason.startswith("its channel has no limits now")
+
+
+@pytest.mark.parametrize("kind", ["limit", "unreached"])
+def test_no_round_raises_an_id_that_a_page_has_already_brought_into_the_log(bridge, kind):
+    def fault(sensor):
+        return ({sensor: 200}, []) if kind == "limit" else ({}, [(sensor, sensor + 1)])
+
+    def rises(panel, rounds, sensor):
+        first = 17 if kind == "limit" else 10
+        verdicts = (verdict(bridge.site, n, *(fault(sensor) if n >= first else ({}, []))) for n in rounds)
+        return [
+            e.rise for each in verdicts for e in panel.take_round(each, bridge.site) if e.change == "raised"
+        ]
+
+    (paged,) = rises(Panel(), range(20), 5)
+    rises(bridge.panel, range(15), 6)
+    bridge.panel.adopt(paged, bridge.site)
+    bridge.panel.shelves[f"{kind}-19"] = Shelf(0, 1000, None)
+    (rise,) = rises(bridge.panel, range(15, 20), 6)
+    assert (str(rise.alarm), rise.sensors) == (f"{kind}-19.1", [(6, 7)])
+
+
+def test_events_have_all_the_alarms_sensors_and_its_settings_though_the_channel_is_renamed(bridge, tmp_path):
+    with served(bridge.site, tmp_path) as cluster:
+        for round, values in enumerate([{5: 2000}, *[{6: 200}] * 3, *[{}] * 20]):
+            if round == 5:
+                cluster.edit(
+                    toml={"cables": "ropes"},
+                    sensors=lambda rows: [row | {"channel": "ropes"} for row in rows],
+                )
+            cluster.save(verdict(cluster.site, round, values))
+        events = answered(f"{cluster.urls[0]}/api/events")
+    assert [(each["change"], each["sensors"]["count"], each["settings"]["name"]) for each in events] == [
+        ("raised", 1, "cables"),
+        ("raised", 2, "cables"),
+        ("hidden", 2, "cables"),
+    ]
 
 
 def test_a_run_alarms_a_strike_and_an_overload_that_make_no_outlier_alarm(tmp_path):

@@ -168,3 +168,17 @@ def test_a_reset_is_confirmed_though_its_events_take_longer_than_a_question_wait
 
     monkeypatch.setattr(Panel, "take_act", slow)
     assert reset(cluster).status_code == 200
+
+
+@pytest.mark.parametrize(
+    ("missing", "title"),
+    [
+        ([(8, 11)], "3 sensors unreached"),
+        ([(9, 10)], "S9 unreached"),
+        ([], "3 sensors back after being unreached"),
+    ],
+)
+def test_a_refusal_names_a_shared_alarm_as_the_dashboard_does(cluster, missing, title):
+    cluster.save(unreached=[(8, 11)], times=10)
+    cluster.save(unreached=missing)
+    assert f"the alarm “{title}” clears by itself" in reset(cluster, "unreached-9").json()["detail"]

@@ -3,6 +3,7 @@
 Everything is in sensor numbers and steps. These classes are stored: add fields at the end, with defaults.
 """
 
+from collections.abc import Callable
 from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct
@@ -21,7 +22,7 @@ class AlarmId(NamedTuple):
     """GROUP for an alarm that sensors share."""
     raised: int
     serial: int = 0
-    """Tells a shared alarm that late verdicts raise from another of the same round."""
+    """Tells a shared alarm from others of the same kind and round."""
 
     def __str__(self) -> str:
         return self.tag if self.sensor == GROUP else f"{self.tag}-{self.raised}"
@@ -31,6 +32,13 @@ class AlarmId(NamedTuple):
         """What a shelf holds: a sensor's own alarms of one kind, or one shared alarm."""
         tag = f"{self.kind}-{self.raised if self.sensor == GROUP else self.sensor}"
         return f"{tag}.{self.serial}" if self.serial else tag
+
+    def unused(self, is_taken: Callable[[str], object]) -> "AlarmId":
+        """This id or, if another alarm has it, the next that none has."""
+        name = self
+        while is_taken(str(name)):
+            name = name._replace(serial=name.serial + 1)
+        return name
 
 
 class Reading(NamedTuple):

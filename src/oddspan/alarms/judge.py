@@ -129,7 +129,8 @@ class Judge:
         content = decoded(_NOTE, note.body)
         if is_late(note):
             verdict = verdict_of(note)
-            finding = Finding(self._panel.take_late(verdict, self._history.sites[verdict.revision]))
+            site = self._history.sites[verdict.revision]
+            finding = Finding(self._panel.take_late(verdict, site, self._finder()))
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
         else:

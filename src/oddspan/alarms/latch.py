@@ -6,12 +6,14 @@ its crowd, or a revision was mistaken. The rounds cannot tell these apart, so th
 1. After `off_rounds` in a row without its condition, the alarm can be reset. Unknown rounds change nothing.
 2. So it can while it is *released*: a revision has left nothing that could show its condition.
 3. It announces that once for each time that it is raised, however often its condition comes back.
+4. From then on its sensors can *relapse*, which raises it again if it has been acknowledged.
 
 Nothing here knows what the condition is. Each latched kind says that in a `Finding`.
 """
 
+from collections.abc import Container
 from enum import Enum
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from msgspec import Struct
 
@@ -28,6 +30,18 @@ class Finding(NamedTuple):
     condition: Condition
     release: str | None = None
     """Rule 2, in words."""
+
+
+class Heed(NamedTuple):
+    """What operators have done with the active alarms."""
+
+    acknowledged: Container[str] = ()
+    """Their ids."""
+    shelved: Container[str] = ()
+    """Their tags."""
+
+
+UNHEEDED: Final = Heed()
 
 
 class Latch(Struct, array_like=True):

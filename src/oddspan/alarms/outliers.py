@@ -9,9 +9,9 @@ from typing import Final
 from msgspec import Struct, field
 
 from oddspan.alarms.events import Alarm, AlarmId, Reading, Rise, Sample
-from oddspan.alarms.latch import Condition, Finding
+from oddspan.alarms.latch import Condition, Finding, Heed
 from oddspan.alarms.letters import Letters
-from oddspan.alarms.severity import Course, Terms
+from oddspan.alarms.severity import LEAST_GROWTH, Course, Terms
 from oddspan.alarms.stretches import is_among
 from oddspan.api.views import values_in_roster
 from oddspan.log.decision import Decision, Outlier
@@ -30,6 +30,8 @@ class Case(Struct, array_like=True):
     course: Course
     latest: Sample
     before: Sample | None
+    relapse: int | None = None
+    """Once its alarm has been resettable: like the count towards an alarm, but of listings far out."""
 
 
 class Outliers(Struct, omit_defaults=True):
@@ -40,25 +42,31 @@ class Outliers(Struct, omit_defaults=True):
     """The last saved values of other sensors, the oldest first."""
     letters: Letters = field(default_factory=Letters)
 
-    def take(self, decision: Decision, site: Site) -> tuple[list[Rise], list[AlarmId]]:
+    def take(self, decision: Decision, site: Site, heed: Heed) -> tuple[list[Rise], list[AlarmId]]:
         """Returns the alarms that it raises or raises again, and those that it is the first to confirm."""
         listed, unsettled = _listed(decision), self.letters.take(decision, site)
         for sensor in [each for each in self.counts if each not in listed and _judges(decision, site, each)]:
             self.counts[sensor] -= 1
             if not self.counts[sensor]:
                 del self.counts[sensor]
-        rises, confirmed = [], []
+        rises, confirmed, relapsed = [], [], self._count_relapses(decision, site)
         for sensor, outlier in sorted(listed.items()):
+            is_trusted = outlier.certain or site.channel_of[sensor] not in unsettled
             if case := self.cases.get(sensor):
                 if outlier.certain and not case.course.certain:
                     confirmed.append(case.alarm)
                 if case.course.take(outlier, decision.round, site):
+                    case.relapse = None
                     rises.append(_rise(case, outlier, escalated=True))
+                elif sensor in relapsed and is_trusted:
+                    case.relapse = None
+                    if str(case.alarm) in heed.acknowledged:
+                        rises.append(_relapse(case, outlier, decision.round, site))
                 continue
             count = self.counts.get(sensor, 0) + ABSENCES_TO_FORGET
             if count < site.alarms.on_rounds * ABSENCES_TO_FORGET:
                 self.counts[sensor] = count
-            elif outlier.certain or site.channel_of[sensor] not in unsettled:
+            elif is_trusted:
                 rises.append(_rise(self._open(outlier, decision.round, site), outlier, escalated=False))
         self._note_values(decision, site)
         return rises, confirmed
@@ -92,11 +100,38 @@ class Outliers(Struct, omit_defaults=True):
         course = Course.starting(outlier, round, Terms.of(sensor, site))
         course.size = max(course.size, course.terms.threshold << alarm.severity - 1)
         latest = alarm.latest or Sample(value, round, rise.revision, rise.time_ms)
-        self.cases[sensor] = Case(rise.alarm, course, latest, alarm.before)
+        self.cases[sensor] = Case(rise.alarm, course, latest, alarm.before, 0 if alarm.announced else None)
         self.counts.pop(sensor, None)
+
+    def take_late(self, rise: Rise, round: int, site: Site, heed: Heed) -> list[Rise]:
+        """For a sensor in alarm, a rise among late verdicts is a relapse if it is far out."""
+        assert rise.reading
+        sensor, value, distance, certain = rise.reading
+        case, outlier = self.cases[sensor], Outlier(sensor, value, distance or 0, certain)
+        if case.relapse is None or not _is_far_out(outlier, site) or str(case.alarm) not in heed.acknowledged:
+            return []
+        return [_relapse(case, outlier, round, site)]
+
+    def rearm(self, alarm: AlarmId) -> None:
+        case = self.cases[alarm.sensor]
+        case.relapse = case.relapse or 0
 
     def drop(self, alarm: AlarmId) -> None:
         self.samples[alarm.sensor] = self.cases.pop(alarm.sensor).latest
+
+    def _count_relapses(self, decision: Decision, site: Site) -> set[int]:
+        """Returns the sensors whose listing in this round reaches the delay."""
+        listed, enough, due = _listed(decision), site.alarms.on_rounds * ABSENCES_TO_FORGET, set()
+        for sensor, case in self.cases.items():
+            if case.relapse is None:
+                continue
+            if sensor in listed and _is_far_out(listed[sensor], site):
+                case.relapse += ABSENCES_TO_FORGET
+                if case.relapse >= enough:
+                    due.add(sensor)
+            elif case.relapse and (sensor in listed or _judges(decision, site, sensor)):
+                case.relapse -= 1
+        return due
 
     def _open(self, outlier: Outlier, round: int, site: Site) -> Case:
         sensor = outlier.sensor
@@ -126,6 +161,11 @@ def _listed(decision: Decision) -> dict[int, Outlier]:
     return {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
 
 
+def _is_far_out(outlier: Outlier, site: Site) -> bool:
+    threshold = site.channels[site.channel_of[outlier.sensor]].threshold_steps
+    return outlier.distance >= LEAST_GROWTH * (threshold or 1)
+
+
 def _judges(decision: Decision, site: Site, sensor: int) -> bool:
     """Whether the round would have listed the sensor, had it been an outlier."""
     if decision.status not in ("complete", "partial") or not is_among(sensor, site.roster):
@@ -140,6 +180,12 @@ def _release(sensor: int, site: Site) -> str | None:
     if site.channels[site.channel_of[sensor]].threshold_steps is None:
         return "its channel has no threshold now"
     return None
+
+
+def _relapse(case: Case, outlier: Outlier, round: int, site: Site) -> Rise:
+    """Growth is counted from the new failure."""
+    case.course, case.relapse = Course.starting(outlier, round, Terms.of(outlier.sensor, site)), None
+    return _rise(case, outlier, escalated=True)
 
 
 def _rise(case: Case, outlier: Outlier, escalated: bool) -> Rise:

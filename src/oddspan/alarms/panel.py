@@ -12,15 +12,21 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from oddspan.alarms.events import Alarm, AlarmId, Deed, Event, Rise, Shelf
+from oddspan.alarms.latch import Heed
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import LATCHED, Tracker
 from oddspan.alarms.stretches import common
 from oddspan.api.models import ChangeKind
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
 
 _LATE_CLOCKS: Final = 4
 """So many stations' backlogs may be saved by turns."""
+_ABSENCES: Final = {
+    "unreached": "unreached",
+    "no_reading": "with no reading",
+    "low_battery": "with a low battery",
+}
 Find = Callable[[str], Alarm | None]
 """Looks up an id that the panel lacks: that of a closed alarm, or another name of any."""
 
@@ -83,7 +89,7 @@ class Panel(Struct, omit_defaults=True):
 
     def take_round(self, decision: Decision, site: Site) -> list[Event]:
         """`site` is under the decision's revision."""
-        step = self.tracker.take(decision, site, self.shelves)
+        step = self.tracker.take(decision, site, self._heed())
         freed = [alarm for tag in self._run_out(site) for alarm in self._with_tag(tag) if alarm.shelf]
         events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
         for name, ending in step.cleared.items():
@@ -93,7 +99,7 @@ class Panel(Struct, omit_defaults=True):
         events += [self._raise(rise) for rise in step.raised]
         return events + [self._record(change, self.alarms[str(name)]) for change, name in step.remarked]
 
-    def take_late(self, decision: Decision, site: Site) -> list[Event]:
+    def take_late(self, decision: Decision, site: Site, find: Find) -> list[Event]:
         """A run of late verdicts is judged apart. It raises alarms as of the last round, and ends none."""
         run, events = self.late.get(decision.clock), []
         if decision.status == "refused" or (run and decision.round == run.rounds - 1):
@@ -102,13 +108,16 @@ class Panel(Struct, omit_defaults=True):
             run = Tracker(revision=site.revision, schedule=deepcopy(self.tracker.schedule))
         others = [each for each in self.late.items() if each[0] != decision.clock]
         self.late = dict([*others, (decision.clock, run)][-_LATE_CLOCKS:])
+        heed = self._heed()
         for rise in run.take(decision, site).raised:
             if rise.alarm.kind in LATCHED:
                 run.reset(rise.alarm)  # It goes on among the saved rounds, where it can be reset.
-            name = rise.alarm._replace(raised=self._round)
-            while str(name) in self.alarms:
-                name = name._replace(serial=name.serial + 1)
-            events += self.adopt(rise._replace(alarm=name, late=True, time_ms=decision.time_ms), site)
+            name = rise.alarm._replace(raised=self._round).unused(find)
+            late = rise._replace(alarm=name, late=True, time_ms=decision.time_ms)
+            if rise.excursion or name.sensor in self.tracker.outliers.cases:
+                events += [self._raise(each) for each in self.tracker.take_late(late, site, heed)]
+            else:
+                events += self.adopt(late, site)
         return events
 
     def adopt(self, rise: Rise, site: Site) -> list[Event]:
@@ -135,7 +144,7 @@ class Panel(Struct, omit_defaults=True):
         alarm, why = refused[0]
         if alarm.origin.reading:
             return f"the alarm of {site.names[alarm.origin.alarm.sensor]} {why}"
-        return f"the alarm {alarm.id} {why}"
+        return f"the alarm “{self._title(alarm, site)}” {why}"
 
     def take_act(self, act: Act, note: int, deed: Deed, find: Find) -> list[Event]:
         """For an act that has no `refusal`."""
@@ -160,6 +169,21 @@ class Panel(Struct, omit_defaults=True):
     @property
     def _round(self) -> int:
         return max(self.tracker.rounds - 1, 0)
+
+    def _heed(self) -> Heed:
+        return Heed(
+            {name for name, each in self.alarms.items() if each.acknowledged is not None}, self.shelves
+        )
+
+    def _title(self, alarm: Alarm, site: Site) -> str:
+        """Of a shared alarm, as the dashboard has it."""
+        rise = alarm.last_rise
+        if rise.excursion:
+            return f"{_who(rise.sensors, site)} beyond a limit of {rise.excursion.channel}"
+        absence = _ABSENCES[rise.alarm.kind]
+        if wanting := self.tracker.wanting().get(rise.alarm) if alarm.cleared is None else rise.sensors:
+            return f"{_who(wanting, site)} {absence}"
+        return f"{_who(rise.sensors, site)} back after being {absence}"
 
     def _record(self, change: ChangeKind, alarm: Alarm, act: int | None = None) -> Event:
         event = Event(change, self._round, self.tracker.revision, self.now(alarm), act)
@@ -213,3 +237,8 @@ class Panel(Struct, omit_defaults=True):
         if latch := self.tracker.latches.get(alarm.id):
             return latch.why_no_reset(seen_round)
         return "clears by itself, and cannot be reset"
+
+
+def _who(sensors: Ranges, site: Site) -> str:
+    count = sum(stop - start for start, stop in sensors)
+    return site.names[sensors[0][0]] if count == 1 else f"{count:,} sensors"

@@ -14,13 +14,13 @@ in proportion to its lists of ranges, however many sensors they hold.
 """
 
 import math
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct, field, structs
 
 from oddspan.alarms.events import GROUP, Alarm, AlarmId, Rise
-from oddspan.alarms.latch import Condition, Latch
+from oddspan.alarms.latch import UNHEEDED, Condition, Heed, Latch
 from oddspan.alarms.limits import LimitAlarms
 from oddspan.alarms.outliers import ABSENCES_TO_FORGET, Outliers
 from oddspan.alarms.runs import Evidence, Run, RunKind, Runs, absences
@@ -79,7 +79,7 @@ class Tracker(Struct, omit_defaults=True):
     empty_rounds: int = 0
     """Those in which sensors were heard, since the last one in which any had a reading."""
 
-    def take(self, decision: Decision, site: Site, shelved: Container[str] = ()) -> Step:
+    def take(self, decision: Decision, site: Site, heed: Heed = UNHEEDED) -> Step:
         """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
         assert decision.round >= self.rounds
         self.rounds, step = decision.round + 1, Step([], {}, [])
@@ -87,7 +87,7 @@ class Tracker(Struct, omit_defaults=True):
         for revised in _unseen(site, self.revision):
             self._revise(revised, step)
         if decision.status != "refused":
-            self._follow_latched(decision, site, shelved, step)
+            self._follow_latched(decision, site, heed, step)
         delays, evidence = site.alarms, absences(decision, site)
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
         excused = self.schedule.take(decision, site)
@@ -99,13 +99,15 @@ class Tracker(Struct, omit_defaults=True):
             ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1, 1),
         ]
         for kind, listed, otherwise, on, off, weight in rules:
-            before, new = self.timers.get(kind, []), AlarmId(kind, GROUP, decision.round)
+            before = self.timers.get(kind, [])
+            earlier = _members(before)
+            new = AlarmId(kind, GROUP, decision.round).unused({*map(str, earlier)}.__contains__)
             self.timers[kind] = joined(
                 (start, stop, _advance(timer, said or otherwise, new, on, off, weight))
                 for start, stop, timer, said in overlay(before, listed)
             )
             active = _members(self.timers[kind])
-            self._clear([alarm for alarm in _members(before) if alarm not in active], step)
+            self._clear([alarm for alarm in earlier if alarm not in active], step)
             if sensors := active.get(new):
                 severity = absence_severity(sum(stop - start for start, stop in sensors))
                 step.raised.append(Rise(new, sensors, None, severity, False, site.revision))
@@ -128,6 +130,13 @@ class Tracker(Struct, omit_defaults=True):
         if self.empty_rounds < overdue:
             return 0
         return overdue if self.empty_rounds == overdue else 1
+
+    def take_late(self, rise: Rise, site: Site, heed: Heed) -> list[Rise]:
+        """What a late verdict's rise raises here. It is a limit's, or that of an outlier in alarm."""
+        round, kind = rise.alarm.raised, self.limits if rise.excursion else self.outliers
+        rises = kind.take_late(rise, round, site, heed)
+        self.latches.update((str(each.alarm), Latch(round)) for each in rises)
+        return [each._replace(late=True, time_ms=rise.time_ms) for each in rises]
 
     def now(self, alarm: Alarm) -> Alarm:
         """The alarm with what changes without an event: its values, and whether it can be reset."""
@@ -204,17 +213,20 @@ class Tracker(Struct, omit_defaults=True):
     def _shared(self) -> dict[AlarmId, Ranges]:
         return _members(stretch for timers in self.timers.values() for stretch in timers)
 
-    def _follow_latched(self, decision: Decision, site: Site, shelved: Container[str], step: Step) -> None:
-        rises, confirmed = self.outliers.take(decision, site)
+    def _follow_latched(self, decision: Decision, site: Site, heed: Heed, step: Step) -> None:
+        rises, confirmed = self.outliers.take(decision, site, heed)
         findings = self.outliers.findings(decision, site, self.revision)
-        rises += self.limits.take(decision, site, shelved)
-        findings |= self.limits.findings(decision, site)
+        rises += self.limits.take(decision, site, heed)
+        findings |= self.limits.findings(decision, site, self.revision)
         step.raised.extend(rises)
         step.remarked.extend(("confirmed", alarm) for alarm in confirmed)
         self.latches.update((str(rise.alarm), Latch(decision.round)) for rise in rises)
         for alarm, finding in findings.items():
-            if self.latches[str(alarm)].take(finding, decision.round, site.alarms.off_rounds):
+            latch = self.latches[str(alarm)]
+            if latch.take(finding, decision.round, site.alarms.off_rounds):
                 step.remarked.append(("hidden", alarm))
+            if latch.resettable:
+                (self.limits if alarm.kind == "limit" else self.outliers).rearm(alarm)
 
     def _revise(self, site: Site, step: Step) -> None:
         """Retired sensors leave the alarms that they share, and one that has none left clears."""

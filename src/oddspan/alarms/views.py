@@ -81,7 +81,8 @@ class AlarmViews(Views):
     def change(self, happening: Happening | WorksHappening) -> models.Change:
         if isinstance(happening, WorksHappening):
             return self._change_of_works(happening)
-        event, rise, deed = happening.event, happening.event.rise, happening.deed
+        event, deed = happening.event, happening.deed
+        rise = event.alarm.last_rise if event.rise.excursion else event.rise
         settings, reading = self._reading(rise)
         places = self.under(rise.revision)._named_places(rise.sensors)
         return models.Change(
@@ -92,7 +93,7 @@ class AlarmViews(Views):
             time=self._when(event.round, deed.time_ms if deed else None),
             shelved=event.alarm.shelf is not None,
             severity=event.alarm.severity,
-            escalated=rise.escalated,
+            escalated=event.rise.escalated,
             sensors=self.under(rise.revision)._set(rise.sensors, ALARM_RANGES),
             channel=_channel(rise, settings),
             reading=reading,
@@ -141,7 +142,7 @@ class AlarmViews(Views):
             value_settings=latest.settings if latest else None,
             uncertain=alarm.uncertain,
             hidden_by=[self.under()._site.names[sensor] for sensor in alarm.hiders],
-            late=alarm.origin.late,
+            late=alarm.origin.late or alarm.last_rise.late,
             beyond=self._excursion(alarm),
         )
 
@@ -315,7 +316,9 @@ class AlarmViews(Views):
 
     def _escalation(self, round: int, rise: Rise) -> models.Escalation | None:
         settings, reading = self._reading(rise)
-        return models.Escalation(round, self.time(round), reading, settings) if reading else None
+        return (
+            models.Escalation(round, self._when(round, rise.time_ms), reading, settings) if reading else None
+        )
 
     def _action(self, deed: Deed) -> models.Action:
         assert deed.change
