@@ -78,7 +78,8 @@ The price of raising is a short false alarm for an absence that the saved rounds
 The aim was to number them by an epoch and the event, with no clock. That cannot keep the promise that `sequence` rises across a restore: two restores
 of one backup hold the same bytes, so they would choose the same epoch. Something outside the log must tell them apart. The clock stays as that witness,
 but only at a start, and only as far as two stations' clocks agree. One fast clock then does no harm. With two stations and one unset clock,
-a restore now lifts nothing, where the other's clock used to be enough.
+a restore at first lifted nothing, where the other's clock used to be enough. So a clock that is before 2020 or behind the log now counts as the one
+that is wrong, and the others are believed.
 
 ## The time of an action
 

@@ -1,12 +1,13 @@
 import random
 import threading
+import time
 from contextlib import closing
 
 import pytest
 from msgspec import structs
 
 from harness.sites import edit_site, with_cells
-from harness.web.fake import Cluster, decide, served
+from harness.web.fake import Cluster, Log, decide, served
 from harness.web.helpers import answered, eventually, get, http, small_site, with_sensor
 from oddspan.alarms.findings import Started
 from oddspan.alarms.index import AlarmIndex
@@ -267,6 +268,28 @@ def test_one_fast_clock_before_a_restore_costs_a_receiver_that_goes_by_numbers_n
         for sensor in 4, 6:
             if sensor == 4:
                 cluster.save_note(encode_note(Started("a", 2**52)))
+            cluster.save(outliers=[sensor], times=3)
+            eventually(lambda: noted(cluster))
+            cluster.stop(0)
+            del cluster.entries[backup.rounds :], cluster.notes[backup.notes :]
+            cluster.tip = backup
+            cluster.start(0)
+    assert [change[1] for change in changes(handled(hook.accepted))] == [ALARM, "outlier-6-2"]
+
+
+@pytest.mark.parametrize("ever_right", [True, False], ids=["since the restore", "all along"])
+def test_one_unset_clock_of_two_costs_such_a_receiver_nothing_after_a_restore(
+    tmp_path, hook, monkeypatch, ever_right
+):
+    def note_start(log):
+        is_right = ever_right and not hook.accepted
+        log.save_note(encode_note(Started("a", now_us := time.time_ns() // 1000)))
+        log.save_note(encode_note(Started("b", now_us if is_right else 40_000_000)))
+
+    monkeypatch.setattr(Log, "note_start", note_start)
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        backup = cluster.tip
+        for sensor in 4, 6:
             cluster.save(outliers=[sensor], times=3)
             eventually(lambda: noted(cluster))
             cluster.stop(0)

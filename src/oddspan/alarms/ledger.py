@@ -41,6 +41,9 @@ CREATE INDEX by_time ON events (time_ms) WHERE time_ms NOT NULL;
 CREATE INDEX by_alarm ON events (alarm);
 CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WITHOUT ROWID;
 """
+_EARLIEST_US: Final = 1_577_836_800_000_000
+"""The start of 2020. A clock that was never set counts from 1970 or 2000."""
+_SLOW: Final = 0
 _Entry = Findings | Part | Delivered | Started
 _ENTRY: Final[msgspec.msgpack.Decoder[_Entry]] = msgspec.msgpack.Decoder(_Entry)
 _FINDING: Final = msgspec.msgpack.Decoder(Finding)
@@ -164,13 +167,16 @@ class Ledger:
 
         A log goes back, as to a backup, only while its stations are down, and nothing in it tells how far it
         had got. The time of the next start does, as time outruns the events. One fast clock is outvoted.
+        A clock that is unset, or behind the log, is the one that is wrong. Then the others need no witness.
         """
         filed = self._filed
         if start.clock_us is None:
             return
-        filed.clocks_us[start.station] = start.clock_us
+        is_slow = start.clock_us < max(filed.sequence, _EARLIEST_US)
+        filed.clocks_us[start.station] = _SLOW if is_slow else start.clock_us
         if len(filed.clocks_us) > 1:
-            self._lift(sorted(filed.clocks_us.values())[-2])
+            clocks_us = sorted(filed.clocks_us.values())
+            self._lift(clocks_us[-1] if _SLOW in clocks_us else clocks_us[-2])
             filed.hooked_round = rounds if filed.hooked_round is None else filed.hooked_round
 
     def _lift(self, floor: int) -> None:
