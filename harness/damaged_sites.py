@@ -278,6 +278,12 @@ class WideSite(DamagedSite):
             self.gone[number] = ranges(each for each in self.unharmed if edge[each] and each != outermost)
         self.rows = np.rint(rows + self.offsets)
 
+    def _wrong_events(self, events):
+        yield from super()._wrong_events(events)
+        for event in (each for each in events if each.change == "raised" and each.rise.escalated):
+            if not self.offsets[event.round, event.rise.reading.sensor]:
+                yield f"{event.alarm.id} is raised again in round {event.round}, though it is sound"
+
 
 class NearSite(DamagedSite):
     """A pinned hanger falls to beside a deck that reads near, where no round lists it, and moves on later."""

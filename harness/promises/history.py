@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import math
 from bisect import bisect_left
 from collections import defaultdict
 from datetime import datetime
@@ -58,9 +59,12 @@ class Peak:
 
 
 def verdicts(history, truth, lost=None):
-    """After a restore, a pending round may be true under a revision of the log that was `lost`."""
-    for round in history.bodies.values():
-        if lost and "digest" not in round and not any(lost.faults_of(round)):
+    """A pending round may be true under a revision of a `lost` log, until its station serves the new one."""
+    serving_s = {station: t for t, station, *_ in reversed(history.served)}
+    unaware = (e for e in history.events["pending"] if e["sent"] < serving_s.get(e["station"], math.inf))
+    excused = {content for event in unaware for _, content in event["rounds"]}
+    for content, round in history.bodies.items():
+        if lost and content in excused and not any(lost.faults_of(round)):
             continue
         for promise, text in truth.faults_of(round):
             yield promise, f"{'round' if 'digest' in round else 'pending round'} {round['round']} {text}"

@@ -29,12 +29,22 @@ RENAMED = {
     "toml": {'"strain"': '"force"'},
     "sensors": lambda rows: [row | {"channel": "force"} for row in rows],
 }
+SEEDS = {
+    DamagedSite: [*range(30), 1122, 2010, 2376, 2847, 3670, 6830, 7830],
+    HarshSite: [
+        *range(8),
+        *(12, 35, 38, 50, 52, 60, 92, 96, 122, 139, 156, 187, 306, 368, 369, 5261, 6005, 6187, 6292),
+        *(6517, 6530, 6559, 7626, 7658, 8088, 8570, 8573, 8602, 20071),
+    ],
+    UnseenSite: [*range(16), 57, 73, 99, 141, 20049, 20282, 20406, 40086],
+    WideSite: [*range(36), 63, 145, 172, 230, 260, 288, 50005, 50045, 50147],
+    NearSite: [*range(12), 53, 110, 159, 306],
+    StraySite: range(20),
+    RevisedSite: [*range(8), 17, 66, 438, 483, 493, 758],
+}
 
 
-@pytest.mark.parametrize("seed", range(8))
-@pytest.mark.parametrize(
-    "kind", [DamagedSite, HarshSite, UnseenSite, WideSite, NearSite, StraySite, RevisedSite]
-)
+@pytest.mark.parametrize(("kind", "seed"), [(kind, seed) for kind in SEEDS for seed in SEEDS[kind]])
 def test_no_damage_is_cleared_and_every_sound_gauge_can_be_reset(tmp_path, kind, seed):
     assert list(kind(tmp_path, seed).play()) == []
 

@@ -615,12 +615,13 @@ def test_added_nodes_take_the_next_numbers_and_their_readings_count(folder, tmp_
     assert "exact" in dict(truth.faults_of(saved_round(2) | {"revision": 2, "covered": 14}))
 
 
-def test_only_a_pending_round_may_be_under_a_revision_that_a_restore_has_lost(folder, truth):
-    (run := Run()).show_pending(12, revision=1)
-    run.show_pending(13, revision=1, covered=5)
+def test_only_an_unaware_station_s_pending_round_may_be_under_a_revision_that_a_restore_lost(folder, truth):
+    (run := Run()).show_pending(12, t=-1, revision=1)
+    run.show_pending(13, t=-1, revision=1, covered=5)
+    run.show_pending(14, revision=1)
     run.rounds[39]["revision"] = 1
     wrong = {text.split(" names")[0] for _, text in verdicts(run.history(), Truth(folder), lost=truth)}
-    assert wrong == {"pending round 13", "round 39"}
+    assert wrong == {"pending round 13", "pending round 14", "round 39"}
 
 
 def test_a_revision_that_is_kept_and_comes_in_time_passes(truth):

@@ -226,6 +226,21 @@ def test_a_backup_covers_a_gateway_that_has_missed_a_saved_revision(history, tmp
     assert [each.revision.number for each in reply.revisions] == [1]
 
 
+def test_a_lost_revision_that_is_borrowed_after_a_second_rebuild_from_one_backup_reaches_no_round(history):
+    """The backup does not know the first restore's mark, which could as well be a later one."""
+    stations = Stations()
+    stations.run_until(stations.leader, 30)
+    first, second = (stations.machines["a"].disk.synced.disks.replacing("b", kept=1) for _ in range(2))
+    desk = wired(history.first(1), term=2)
+    desk.era = Era(last_loss=second.last_loss, earlier_losses=second.earlier_losses)
+    stamp = {"revision": 1, "digest": history.digests[1]}
+    reply, _ = report(desk, 0, 0, 0, last_loss=first.last_loss, **stamp)
+    reply, _ = report(desk, 0, 1, 100, revisions=lent(history, reply), last_loss=first.last_loss, **stamp)
+    restored = saved_by_a_log_with(history.first(1), judged_alone(history, (desk, stamp, reply)))
+    assert [each.opened().revision for each in restored.late()] == [1]
+    assert all(each.status == "refused" for each in restored.decisions())
+
+
 def test_a_lender_that_has_restarted_gets_the_borrowed_revision_back(history):
     desk, stamp, _ = borrowing(history)
     desk.peer_down(0)

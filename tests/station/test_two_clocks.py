@@ -245,7 +245,7 @@ def test_a_cut_off_station_s_verdicts_are_saved_as_late_if_the_pair_has_gone_on(
     with wired(tmp_path, 1, ROUND_S) as cluster:
         renumber(cluster, 0)
         unnumbered = unnumbered_once_it_has_judged(cluster, 1)
-        assert unnumbered == late(cluster)
+        assert unnumbered == late(cluster) != []
 
 
 def test_no_verdict_is_lost_if_the_clocks_were_set_back_among_the_missed_rounds(tmp_path):
