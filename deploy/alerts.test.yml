@@ -19,7 +19,7 @@ tests:
       - {series: 'oddspan_webhook_failures_total{instance="a"}', values: 0x10 1x400}
       - {series: 'oddspan_webhook_deliveries_total{instance="a"}', values: 0x11 1x400}
       - {series: 'oddspan_share_of_raw_ratio{instance="a"}', values: 0.08x400}
-      - {series: 'oddspan_life_with_turns_seconds{instance="a"}', values: 3e8x400}
+      - {series: 'oddspan_life_too_short{instance="a"}', values: 0x400}
     promql_expr_test:
       - {expr: 'last_over_time(ALERTS{alertstate="firing"}[400m])', eval_time: 400m, exp_samples: []}
 
@@ -36,7 +36,7 @@ tests:
       - {series: 'oddspan_round_sensors{instance="c", coverage="unreached"}', values: 0x400}
       - {series: 'oddspan_round_status{instance="a", status="incomplete"}', values: 1x400}
       - {series: 'oddspan_share_of_raw_ratio{instance="a"}', values: 0.3x400}
-      - {series: 'oddspan_life_with_turns_seconds{instance="a"}', values: 9e7x400}
+      - {series: 'oddspan_life_too_short{instance="a"}', values: 1x400}
     promql_expr_test:
       - expr: &firing count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 400m
@@ -60,7 +60,7 @@ tests:
       - {series: 'oddspan_round_status{instance="a", status="refused"}', values: 0x400}
       - {series: 'oddspan_round_status{instance="c", status="refused"}', values: 1x400}
       - {series: 'oddspan_share_of_raw_ratio{instance="c"}', values: 0.3x400}
-      - {series: 'oddspan_life_with_turns_seconds{instance="c"}', values: 9e7x400}
+      - {series: 'oddspan_life_too_short{instance="c"}', values: 1x400}
     promql_expr_test:
       - expr: *firing
         eval_time: 400m

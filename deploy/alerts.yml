@@ -95,7 +95,7 @@ groups:
           summary: "The mesh sends {{ $value | humanizePercentage }} of raw collection's bytes"
 
       - alert: OddspanShortBatteryLife
-        expr: min(oddspan_life_with_turns_seconds and on (instance) oddspan:current) < 3 * 365 * 86400
+        expr: max(oddspan_life_too_short and on (instance) oddspan:current) == 1
         for: 6h
         labels: {severity: ticket}
         annotations:

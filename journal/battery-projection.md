@@ -120,3 +120,8 @@ The one figure above 1 is a first day that was 2% cheaper than two days. The sit
 
 The price is a figure that is far too short in the first hours. Warning by it would turn every healthy bridge amber on its first day, so
 the former figure stays beside it, named as an assumption, and decides the warnings.
+
+A reader takes the kinder of two figures, though, and takes a missing warning for a pass. Dividing the former figure by 1.5 would cover its worst
+error here. But `field` with 6,000 sensors had once read 0.64 of its 5.5 years after 25 rounds, and would then be condemned at 2.3. So the former
+figure is no longer shown. It can only condemn a site, the cautious one can only pass it, and between them the answer is "too early to tell". After
+2,880 rounds the two are the same. A planned mesh on poor links can still be condemned wrongly at first: see `field` and `steel` above.

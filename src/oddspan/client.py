@@ -25,6 +25,7 @@ from oddspan.api.models import (
     MeshHealth,
     Overview,
     Problem,
+    Revision,
     Round,
     SensorValue,
     SiteInfo,
@@ -159,6 +160,16 @@ def follow(
                     log.warning("%s: %s", url, troubles[url])
             if url == urls[-1]:
                 time.sleep(_RETRY_S)
+
+
+def revision_at(urls: Sequence[str], number: int, token: str | None) -> Revision | None:
+    """From the first station that gives it. None if none does just now."""
+    for url in map(_checked, urls):
+        with suppress(httpx.HTTPError, msgspec.DecodeError), _client(url, token, SILENCE_S) as client:
+            body = client.get(f"{url}/api/revisions").raise_for_status().content
+            if found := msgspec.json.decode(body, type=list[Revision])[number:]:
+                return found[0]
+    return None
 
 
 class StationSource:

@@ -89,9 +89,15 @@ def test_a_neck_behind_a_well_linked_gateway_is_tried(tmp_path, monkeypatch, cap
     tried = trials_of(site)
     assert {each.mesh.names[-1] for each in tried} == ({"G1"} if most_readings == 1 else {"G0", "G1"})
     check(site.folder)
-    worst, said = max(tried, key=lambda each: each.worst_uc), capsys.readouterr().out
-    assert f"about {life_words(worst.worst_uc, site)}, among {worst.mesh.names[-1]}'s" in said
+    worst, said = max(tried, key=lambda each: each.unrelieved_uc), capsys.readouterr().out
+    assert f"about {life_words(worst.unrelieved_uc, site)}, among {worst.mesh.names[-1]}'s" in said
     assert f"first: {len(tried)} of 2" in said
+
+
+def test_check_neither_passes_nor_condemns_a_life_that_depends_on_fair_turns(tmp_path, capsys):
+    check(random_site(tmp_path, "strip", 300, rounds=3, degree=14, capacity_mah=550).folder)
+    said = capsys.readouterr().out
+    assert "whether it lasts 3 years: too early to tell" in said and "will not last" not in said
 
 
 def test_a_site_in_which_no_sensor_has_a_path_has_no_trial(tmp_path):

@@ -8,10 +8,11 @@ import pytest
 from playwright.sync_api import expect
 
 from harness.web.fake import decide_exactly
-from harness.web.helpers import http, with_sensor, without
+from harness.web.helpers import eventually, http, with_sensor, without
 from oddspan.net.health import Gauge
 from tests.web import dashboard
 from tests.web.dashboard import CHANNELS, SENSORS, expect_round, figure, served, small_site
+from tests.web.test_report import save_from
 
 cluster = pytest.fixture(dashboard.one_station)
 
@@ -43,6 +44,44 @@ def test_a_dead_battery_is_called_dead(cluster, visit):
     page = visit(f"{cluster.urls[0]}/#sensor=S3")
     expect(figure(page, "Dead batteries").locator(".value")).to_have_text("1")
     expect(page.locator("#history")).to_contain_text("Battery: dead")
+
+
+def test_the_charge_of_a_sensor_that_fell_silent_before_it_was_low_has_its_date(cluster, visit):
+    cluster.save(charges=[(3, 8000)])
+    cluster.save(unreached=[(3, 4)])
+    page = visit(f"{cluster.urls[0]}/#sensor=S3")
+    for part in figure(page, "Least charge left"), page.locator("#history"):
+        expect(part).to_contain_text(re.compile("reported 2027-03-02.*; unreached since 2027-03-02 08:30:30"))
+    expect(figure(page, "Least charge left")).to_contain_class("warning")
+    expect(page.locator("#batteries")).to_contain_text("unreached")
+
+
+def test_a_life_that_fair_turns_cannot_mend_is_a_warning_at_once(cluster, visit):
+    sensors, radio_uc = np.arange(SENSORS), np.full(SENSORS, 4000.0)
+    gauge = Gauge(0, sensors, sensors[:0], np.ones(SENSORS, int), shift_rounds=96)
+    cluster.health = [gauge.report(0, 90, 1000, radio_uc, radio_uc + 100)]
+    cluster.save()
+    expect(figure(visit(cluster.urls[0]), "battery life")).to_contain_class("warning")
+    assert "oddspan_life_too_short 1.0" in http.get(f"{cluster.urls[0]}/metrics").text
+
+
+def test_a_trend_draws_no_line_across_a_standstill(cluster, visit):
+    for minute in 0, 100:
+        save_from(cluster, minute, 10, outliers=[3])
+    page = visit(f"{cluster.urls[0]}/#sensor=S3")
+    expect(page.locator("#trend-notes li").first).to_contain_text("402.6")
+    inked = """async ([from, to]) => {
+        const { colour } = await import(new URL("canvas.js", document.querySelector("script[src]").src));
+        const chart = document.querySelector("#trend-chart canvas, canvas#trend-chart");
+        const pen = chart.getContext("2d");
+        pen.fillStyle = colour("ink");
+        const { width, height } = chart;
+        const { data } = pen.getImageData(from * width, 20, (to - from) * width, height / 2);
+        const ink = [1, 3, 5].map((at) => parseInt(pen.fillStyle.slice(at, at + 2), 16));
+        return data.some((_, at) => at % 4 === 0 && ink.every((each, part) => data[at + part] === each));
+    }"""
+    eventually(lambda: page.evaluate(inked, [0.9, 1]))
+    assert not page.evaluate(inked, [0.5, 0.7])
 
 
 def test_an_old_value_has_its_time_and_a_length_is_not_rounded_to_hours(cluster, visit):
@@ -149,9 +188,10 @@ def test_the_life_shown_is_no_longer_than_the_metered_one_and_none_once_a_batter
     cluster.health = [gauge.report(0, 90, 1000, radio_uc, radio_uc + 100)]
     cluster.save()
     life = figure(visit(cluster.urls[0]), "battery life")
-    expect(life).to_contain_text(
-        "1.7 yearsS39 · 1.7 years from full at its rate so far, or about 22.9 years if"
-    )
+    expect(life).to_contain_text("1.7 yearsS39 · 1.7 years from full at its rate so far; 3 years are needed")
+    expect(life).to_contain_text("too early to tell")
+    expect(life).not_to_contain_class("warning")
+    assert "oddspan_life_too_short 0.0" in http.get(f"{cluster.urls[0]}/metrics").text
     cluster.health = [gauge.report(1, 90, 1000, radio_uc, radio_uc + 100, 1.0 * (sensors > 1))]
     cluster.save()
     expect(life).to_contain_text("NoneBy the meters, 2 are empty")

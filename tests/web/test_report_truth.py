@@ -390,3 +390,11 @@ def test_late_verdicts_of_the_period_are_listed_with_what_they_flagged(cluster):
     assert "4 late verdicts flagged 1 sensor" in text
     assert "08:30:30 2027-03-02 08:31:30 3 partial S5 in 2" in text and "1 partial None" in text
     assert "1 late verdict flagged nothing" in words(cluster, "2027-03-02T08:33")
+
+
+@pytest.mark.parametrize(("minute", "pieces"), [(5, 1), (100, 2)])
+def test_a_trends_line_is_broken_at_a_standstill(cluster, minute, pieces):
+    for start in 0, minute:
+        save_from(cluster, start, 10, outliers=[3])
+    lines = re.findall(r' d="(M[^"]*h0L[^"]*)"', report(oddspan.Results(cluster.urls[0])))
+    assert {line.count("M") for line in lines} == {pieces}

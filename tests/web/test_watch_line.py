@@ -3,6 +3,7 @@ from typer.testing import CliRunner
 
 from harness.sites import write_site
 from harness.web.fake import served
+from harness.web.helpers import small_site
 from oddspan.cli.main import app
 
 
@@ -14,3 +15,17 @@ def test_of_many_channels_watch_names_those_with_an_outlier_and_counts_most_othe
         line = CliRunner().invoke(app, ["watch", cluster.urls[0], "--count", "1"]).stdout
     assert [name for name in channels if f"{name}:" in line] == ["c0", "c6"]
     assert line.endswith("6 more with none beyond d\n")
+
+
+def test_watch_warns_once_from_the_round_in_which_a_channel_can_no_longer_alarm(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save()
+        cluster.edit(toml={"threshold = 4.0": ""})
+        cluster.save(times=2)
+        first, every, whole = (
+            CliRunner().invoke(app, ["watch", cluster.urls[0], "--after=-1", *options])
+            for options in (["--count=1"], ["--count=3"], ["--count=3", "--json"])
+        )
+    assert first.stderr == ""
+    assert every.stderr.count("cannot alarm") == whole.stderr.count("cannot alarm") == 1
+    assert ["strain: 0 beyond d" in line for line in every.stdout.splitlines()] == [True, False, False]

@@ -655,7 +655,8 @@ class Series:
 class Trend:
     """One round in every `step`, and the last. The first series is the sensor's; its neighbours' follow.
 
-    `thresholds` has the channel's d in each of these rounds.
+    `thresholds` has the channel's d in each of these rounds. `after_standstill` has those of them to which
+    no line should be drawn.
     """
 
     channel: str
@@ -664,6 +665,7 @@ class Trend:
     times: list[str]
     series: list[Series]
     thresholds: list[float | None] = field(default_factory=list)
+    after_standstill: list[int] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -752,8 +754,8 @@ class MeshHealth:
     for single rounds, as (round, share). `busiest` goes by radio charge; `worst` runs out first.
     `single_parents` holds the first 100 of the sensors with only one surveyed neighbour nearer the gateway.
     Every charge is a mean over at least `metered_rounds`. Lives assume that no relay is ever relieved.
-    `life_years_with_turns` is the shortest if those equally far from a gateway take fair turns instead. It
-    differs only while the record is too short to show each one's lasting share: then `assumes_turns` is true.
+    `life_too_short` says that one is under three years. While the record is too short to show each relay's
+    lasting share, `assumes_turns` is true, and it says so only if fair turns would not be enough.
     `empty` counts the batteries that have run out, which have no life here.
 
     `batteries` rests on the sensors' saved reports, not on the meters. It is null until the station has
@@ -773,7 +775,7 @@ class MeshHealth:
     single_parent_count: int
     single_parents: list[Place]
     batteries: Batteries | None = None
-    life_years_with_turns: float | None = None
+    life_too_short: bool = False
     empty: int = 0
 
 

@@ -7,6 +7,8 @@ from typing import Final, NamedTuple
 
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.downloads import Downloads
+from oddspan.api.intervals import Beat, after_standstills, seconds
 from oddspan.api.views import Views
 from oddspan.log.decision import Decision
 from oddspan.log.record import Entry
@@ -16,11 +18,14 @@ POINTS: Final = 240
 """The most in a trend."""
 _CACHED_POINTS: Final = 8 * POINTS
 """Enough for so many pages that each show another trend."""
+_LAST_WITHOUT_INTERVAL: Final = 3
+"""The version of 0.2.0's rounds."""
 
 
 class Point(NamedTuple):
     time: str
     revision: int
+    version: int
     values: list[models.SensorValue | None]
     """Of each of some sensors."""
 
@@ -41,8 +46,8 @@ def saved_entries(backend: Backend, rounds: range) -> Sequence[Entry]:
 class Trends:
     """For worker threads."""
 
-    def __init__(self, backend: Backend, views: Views) -> None:
-        self._backend, self._views = backend, views
+    def __init__(self, backend: Backend, views: Views, downloads: Downloads) -> None:
+        self._backend, self._views, self._downloads = backend, views, downloads
         # An open page asks for nearly the same points after every round.
         self._point: Callable[[int, tuple[int, ...]], Point] = lru_cache(_CACHED_POINTS)(self._read_point)
 
@@ -86,13 +91,22 @@ class Trends:
             values = [each.value if each else None for each in own]
             series.append(models.Series(place, values, [each.distance if each else None for each in own]))
         thresholds = [then.threshold if then else None for then in channels]
-        return models.Trend(
-            channel, samples.step, numbers, [point.time for point in points], series, thresholds
-        )
+        times, resumed = [point.time for point in points], self._after_standstills(numbers, points)
+        return models.Trend(channel, samples.step, numbers, times, series, thresholds, resumed)
+
+    def _after_standstills(self, numbers: list[int], points: list[Point]) -> list[int]:
+        numbered = list(zip(numbers, points, strict=True))
+        beats = [Beat(number, seconds(point.time)) for number, point in numbered]
+        former = [number + 1 for number, point in numbered if point.version <= _LAST_WITHOUT_INTERVAL]
+        saved = models.Intervals(max(former, default=0), self._downloads.saved(self._backend.site))
+        return [numbers[place] for place in after_standstills(beats, self._views.site_info({}), saved)]
 
     def _read_point(self, number: int, sensors: Sequence[int]) -> Point:
         (entry,) = saved_entries(self._backend, range(number, number + 1))
         decision = Decision.decode(entry.body, False)
         return Point(
-            self._views.time(number), decision.revision, self._views.sensor_values(decision, sensors)
+            self._views.time(number),
+            decision.revision,
+            decision.version,
+            self._views.sensor_values(decision, sensors),
         )

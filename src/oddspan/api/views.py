@@ -26,7 +26,7 @@ from oddspan.net.health import (
     median_radio_uc,
     projected_uc,
 )
-from oddspan.net.life import cautious_uc, years_of
+from oddspan.net.life import cautious_uc, is_too_short, years_of
 from oddspan.site import alarming
 from oddspan.site.history import History
 from oddspan.site.load import Site
@@ -211,7 +211,7 @@ class Views:
             round=max((report.round for report in reports), default=None),
             metered_rounds=basis.rounds,
             assumes_turns=basis.own_weight < 1,
-            life_years_with_turns=years_of(max(with_turns_uc), self._site) if rows else None,
+            life_too_short=any(is_too_short(each, self._site) for each in with_turns_uc),
             empty=sum(report.empty for report in reports),
             hosts=len(reports),
             sensors=sum(report.sensors for report in reports),

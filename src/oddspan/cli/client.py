@@ -67,19 +67,29 @@ def watch(
 
     import msgspec
 
-    from oddspan.client import follow
+    from oddspan.api.criteria import criteria_in
+    from oddspan.client import follow, revision_at
+    from oddspan.site.alarming import cannot_alarm
 
     def flagged_before(number: int) -> set[str]:
         earlier = (next(follow(urls, after=n - 1, token=token)) for n in range(number)[::-1][:_LOOK_BACK])
         return next((_flagged(each) for each in earlier if each.status in _EXACT), set())
 
     before: set[str] | None = None
+    known, warned, without_d = None, list[str](), set[str]()
     for round in islice(follow(urls, after=after, token=token), count):
+        if round.revision != known and (revision := revision_at(urls, round.revision, token)):
+            warnings = cannot_alarm(criteria_in(revision, revision.channel_sensors).values())
+            for warning in warnings:
+                if warning not in warned:
+                    print(printable(f"Warning: {warning}"), file=sys.stderr)
+            known, warned = round.revision, warnings
+            without_d = {each.name for each in revision.channels if each.threshold is None}
         if json:
             print(jsons.dumps(msgspec.to_builtins(round), separators=(",", ":")), flush=True)
             continue
         before = flagged_before(round.round) if before is None else before
-        print(printable(_line(round, before)), flush=True)
+        print(printable(_line(round, before, without_d)), flush=True)
         if round.status in _EXACT:
             before = _flagged(round)
 
@@ -181,7 +191,7 @@ def _flagged(round: "Round") -> set[str]:
     return {outlier.sensor for channel in round.channels.values() for outlier in channel.threshold}
 
 
-def _line(round: "Round", before: set[str]) -> str:
+def _line(round: "Round", before: set[str], without_d: set[str]) -> str:
     parts = [f"round {round.round}", round.time, f"{round.status:<10}", f"{round.covered:,} covered"]
     for names, label in ((round.unreached, "unreached"), (round.no_reading, "without a reading")):
         if names:
@@ -196,7 +206,8 @@ def _line(round: "Round", before: set[str]) -> str:
         elif round.status != "refused":
             new = [outlier.sensor for outlier in channel.threshold if outlier.sensor not in before]
             more = f" and {len(new) - _NAMED:,} more" if len(new) > _NAMED else ""
-            part = f"{name}: {len(channel.threshold):,} beyond d"
+            found = "no threshold" if name in without_d else f"{len(channel.threshold):,} beyond d"
+            part = f"{name}: {found}"
             part += f" (new: {', '.join(new[:_NAMED])}{more})" if new else ""
             part += "".join(f", first {top.sensor} at {top.distance:g}" for top in channel.top[:1])
             parts.append(part)

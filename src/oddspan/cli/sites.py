@@ -111,7 +111,7 @@ def check(
 def _predict(site: "Site") -> None:
     from rich.console import Console
 
-    from oddspan.net.life import life_words
+    from oddspan.net.life import LEAST_YEARS, TOO_EARLY, is_too_short, life_words
     from oddspan.sim.trial import trials_of
     from oddspan.site.reach import wired_gateways
 
@@ -128,9 +128,10 @@ def _predict(site: "Site") -> None:
     if several:
         print(f"  meshes tried, each alone, the most loaded first: {len(trials):,} of {site.gateways:,}")
     where = f", among {worst.mesh.names[-1]}'s {worst.mesh.sensors:,} sensors" * several
-    unrelieved = life_words(max(each.unrelieved_uc for each in trials), site)
-    print(f"  worst battery: about {unrelieved}, if the busiest relay is never relieved")
-    print(f"  if relays take fair turns: about {life_words(worst.worst_uc, site)}{where}")
+    unrelieved = life_words(worst.unrelieved_uc, site)
+    print(f"  worst battery: about {unrelieved}{where}, if the busiest relay is never relieved")
+    if is_too_short(worst.unrelieved_uc, site) and not any(is_too_short(t.worst_uc, site) for t in trials):
+        print(f"  whether it lasts {LEAST_YEARS} years: {TOO_EARLY}")
     share = sum(each.share * each.raw_bytes for each in trials) / sum(each.raw_bytes for each in trials)
     print(f"  radio bytes: {share:.1%} of raw collection")
     gateways: dict[str, list[int]] = {}

@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.log.decision import Decision, members
-from oddspan.net.life import cautious_uc, life_words, projected_uc
+from oddspan.net.life import LEAST_YEARS, TOO_EARLY, cautious_uc, is_too_short, life_words, projected_uc
 from oddspan.sim.outputs import Part, RadioRow
 from oddspan.site.alarming import warning_lines
 from oddspan.site.history import History
@@ -80,9 +80,10 @@ def _batteries(site: Site, meters: Part) -> dict[str, str]:
             f" {life_words(float(np.median(metered_uc)) or drawn_uc[worst], site)} for the median"
         )
     }
-    if basis.own_weight < 1:
-        with_turns = life_words(projected_uc(loads, basis).max(), site)
-        lives["With turns"] = f"about {with_turns}, if relays take fair turns and one-off costs do not recur"
+    if is_too_short(projected_uc(loads, basis).max(), site):
+        lives["Needed"] = f"{LEAST_YEARS} years, which will not be reached"
+    elif is_too_short(drawn_uc[worst], site) and basis.own_weight < 1:
+        lives["Needed"] = f"{LEAST_YEARS} years: {TOO_EARLY}"
     cell = f"{battery.capacity_mah:,g} mAh and {battery.sleep_ua:g} µA of sleep"
     most = f"{metered_uc[busiest]:,.0f} µC a round by {site.names[meters.sensors[busiest]]}"
     lives |= {"Rests on": f"{basis.rounds:,} rounds, {cell}", "Drawn most": f"{most}, with one-off costs"}

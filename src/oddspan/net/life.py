@@ -3,7 +3,8 @@
 A short record catches a few relays on shift and the rest at leisure. Nobody knows yet whether those will be
 relieved, so the life that users are given assumes that they never are: see `cautious_uc`.
 
-Beside it stands the life if relays do take fair turns, which can be too long: see `projected_uc`.
+The life if relays do take fair turns can be too long, so it is never shown: see `projected_uc`. It only
+warns early of a site that falls short even so.
 The mean of a *ring*, the sensors that are equally many hops from one gateway, is right almost at once.
 So the record is carried on to a whole day, in which each sensor
 
@@ -24,8 +25,11 @@ from oddspan.site.model import Site
 Floats = NDArray[np.float64]
 
 YEAR_S: Final = 365 * 86_400
+LEAST_YEARS: Final = 3
 WHOLE_ROUNDS: Final = 2880
 """From so many rounds on, a sensor's own mean is its projection."""
+TOO_EARLY: Final = f"too early to tell, as relays may yet take turns; {WHOLE_ROUNDS:,} rounds will show it"
+"""Of a life that is too short by `cautious_uc`, but not by `projected_uc`."""
 ONE_OFF_ROUNDS: Final = 8
 """A cost that a sensor has met in no more rounds than this is a one-off. A reboot's scan takes one to four.
 More would forgive more reboots, and would hide a relay's shift that is no longer than this."""
@@ -163,6 +167,10 @@ class ChargeRecord:
 def years_of(charge_uc: float, site: Site) -> float:
     """How long a full battery lasts at this charge a round."""
     return site.battery.capacity_uc / charge_uc * site.round_seconds / YEAR_S
+
+
+def is_too_short(charge_uc: float, site: Site) -> bool:
+    return bool(years_of(charge_uc, site) < LEAST_YEARS)
 
 
 def life_words(charge_uc: float, site: Site) -> str:

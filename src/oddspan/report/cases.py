@@ -8,10 +8,10 @@ from functools import cached_property
 from math import inf
 from typing import Final, NamedTuple
 
+from oddspan.api.intervals import seconds
 from oddspan.api.models import Alarm, Event, Period, Place, Round, Works
 from oddspan.report.listings import Listing, Listings
 from oddspan.report.losses import Roster
-from oddspan.report.service import seconds
 
 _GRAVER_KINDS: Final = {"limit": 2, "outlier": 1}
 """An engineer has set a limit as a danger, while an outlier is only unusual."""

@@ -4,9 +4,9 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from oddspan.api.intervals import seconds
 from oddspan.api.models import Round
 from oddspan.report.listings import beyond_limits
-from oddspan.report.service import seconds
 
 
 @dataclass

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from oddspan.api.criteria import criteria_in
 from oddspan.api.models import Layout, Place, Revision, Round
 from oddspan.site.alarming import Criteria
 
@@ -48,17 +49,8 @@ class Roster:
         self.sizes = Counter[str | None](self.channels.values())
         self.sizes[_UNKNOWN] = revision.sensors - len(own.names)
         self.whole = not self.sizes[_UNKNOWN]
-        counts = revision.channel_sensors or (self.sizes if self.whole else None)
-        self.criteria = {
-            each.name: Criteria(
-                each.name,
-                counts[each.name] if counts else None,
-                each.k,
-                each.threshold is not None,
-                bool(each.limits),
-            )
-            for each in revision.channels
-        }
+        counts = revision.channel_sensors or (Counter(self.channels.values()) if self.whole else None)
+        self.criteria = criteria_in(revision, counts)
         self.blind_part: Callable[[tuple[str, ...]], frozenset[str]] = lru_cache(1)(self._blind_part)
         """An outage lacks the same thousands of sensors in round after round."""
 

@@ -8,7 +8,8 @@ from typing import Final, NamedTuple
 
 import jinja2
 
-from oddspan.api.models import ChannelInfo, Place, Revision, RoundValues
+from oddspan.api.intervals import Beat, after_standstills, intervals_s, seconds
+from oddspan.api.models import ChannelInfo, Overview, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
 from oddspan.report.cases import Case, acted_s, cases, wanting, works_in
@@ -16,7 +17,7 @@ from oddspan.report.late import late_runs
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis, Plot, Tick, plot
-from oddspan.report.service import Beat, Pace, Period, Service, intervals_s, seconds
+from oddspan.report.service import Pace, Period, Service
 from oddspan.results import Results, When, moment
 from oddspan.site.alarming import cannot_alarm_under
 
@@ -69,7 +70,10 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     )
 
     def intervals(own: list[Beat]) -> Pace:
-        (around_s, stated), at = intervals_s([*before, *own, *after], overview), len(before)
+        (around_s, stated), at = (
+            intervals_s([*before, *own, *after], overview, overview.intervals),
+            len(before),
+        )
         lead = (before[-1].time_s, float(around_s[0])) if before else None
         stated = (stated if before else [True, *stated])[: 1 + len(own)]
         return Pace(around_s[at:][: len(own)], lead, after[0].time_s if after else None, stated)
@@ -91,7 +95,9 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     outliers = [case for case in found if case.worst.reading]
     values = lru_cache(1)(lambda span: list(results.round_values(span)))
     usual_s = service.last_interval_s
-    trends = [(case, _trend(case, rounds, values, revisions, usual_s)) for case in outliers[:MOST_TRENDS]]
+    trends = [
+        (case, _trend(case, rounds, values, revisions, overview, usual_s)) for case in outliers[:MOST_TRENDS]
+    ]
     late = late_runs(results.late(start, end))
     longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
@@ -138,6 +144,7 @@ def _trend(
     rounds: range,
     values: Callable[[range], list[RoundValues]],
     revisions: list[Revision],
+    site: Overview,
     usual_s: float,
 ) -> Trend | None:
     """From a little before its first alarm to a little after its last."""
@@ -172,15 +179,17 @@ def _trend(
         for name in names
     ]
     known = [[each.value for each in own if each] for own in series]
-    axis = Axis([seconds(each.time) for each in samples], span.step * usual_s)
+    beats = [Beat(each.round, seconds(each.time)) for each in samples]
+    breaks = after_standstills(beats, site, site.intervals)
+    axis = Axis([each.time_s for each in beats], span.step * usual_s)
     times = axis.places_s.tolist()
     xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
     thresholds = [channel.threshold if channel else None for channel in channels]
     return Trend(
         names,
         [(own[0], own[-1]) if own else None for own in known],
-        plot(xs, [[each.value if each else None for each in own] for own in series]),
-        plot(xs, [[each.distance if each else None for each in own] for own in series], thresholds),
+        plot(xs, breaks, [[each.value if each else None for each in own] for own in series]),
+        plot(xs, breaks, [[each.distance if each else None for each in own] for own in series], thresholds),
         axis.ticks(times[0], times[-1]),
         span.step,
         unit,

@@ -52,9 +52,12 @@ class Axis:
 
 
 def plot(
-    xs: Sequence[float], columns: Sequence[Sequence[float | None]], marks: Sequence[float | None] = ()
+    xs: Sequence[float],
+    breaks: Sequence[int],
+    columns: Sequence[Sequence[float | None]],
+    marks: Sequence[float | None] = (),
 ) -> Plot:
-    """With `marks`, the scale holds those and 0."""
+    """No line leads to the points at `breaks`. With `marks`, the scale holds those and 0."""
     known = [
         each for column in (*columns, marks, [0] if marks else []) for each in column if each is not None
     ]
@@ -67,8 +70,8 @@ def plot(
     def path(column: Sequence[float | None]) -> str:
         # A line of no length has round ends, so a lone reading shows as a dot.
         return "".join(
-            f"M{x:.4f} {y(value):.3f}h0" if before is None else f"L{x:.4f} {y(value):.3f}"
-            for x, before, value in zip(xs, [None, *column], column, strict=False)
+            f"M{x:.4f} {y(value):.3f}h0" if before is None or at in breaks else f"L{x:.4f} {y(value):.3f}"
+            for at, (x, before, value) in enumerate(zip(xs, [None, *column], column, strict=False))
             if value is not None
         )
 

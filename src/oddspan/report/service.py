@@ -7,23 +7,19 @@ Starts and ends are places on an `Axis`, as a log's times can go back.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from datetime import datetime
 from itertools import groupby
-from typing import Final, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.api.models import Overview, Round, Status
+from oddspan.api.intervals import STANDSTILL, Beat, seconds
+from oddspan.api.models import Round, Status
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis
 from oddspan.site.alarming import Criteria
-
-_STANDSTILL: Final = 1.5
-"""Two rounds that lie so many usual intervals apart have a standstill between them."""
-_ROUNDING_MS: Final = 1.5
 
 Lack = Literal["standstill", "unknown", "refused", "incomplete", "blind", "part"]
 
@@ -44,17 +40,6 @@ class Slice(NamedTuple):
     end_s: float
     available: float
     coverage: float
-
-
-class Beat(NamedTuple):
-    """What tells a round's interval."""
-
-    round: int
-    time_s: float
-
-    @classmethod
-    def of(cls, round: Round) -> "Beat":
-        return cls(round.round, seconds(round.time))
 
 
 class Pace(NamedTuple):
@@ -95,37 +80,6 @@ class _Tally(NamedTuple):
         return self.status in ("complete", "partial")
 
 
-def seconds(time: str) -> float:
-    return datetime.fromisoformat(time).timestamp()
-
-
-def intervals_s(beats: Sequence[Beat], site: Overview) -> tuple[NDArray[np.float64], list[bool]]:
-    """How long each round stands for, and whether that is on record. If not, it is the least that it can be.
-
-    A round has the interval of the download that dated it. Two can give it the same time, and then the last
-    that has a record for it counts. Versions up to 0.2.0 saved no downloads. One of their rounds has the
-    site's own interval if the next is just that much later.
-    """
-    rounds, times_s = map(np.array, zip(*beats, strict=True))
-    steps_s, own_s = np.diff(times_s), np.full(len(beats), float(site.round_seconds))
-    if site.intervals is None:  # Only the folder of a `run` lacks them, and a run never stands still.
-        return np.append(steps_s, steps_s[-1]) if len(steps_s) else own_s, [True] * len(beats)
-    former = rounds < site.intervals.former_rounds
-    stated = ~former
-    if site.interval_seconds:
-        fits = former & np.append(1000 * np.abs(steps_s - site.interval_seconds) <= _ROUNDING_MS, False)
-        own_s[fits], stated = site.interval_seconds, stated | fits
-    recorded = np.zeros(len(beats), bool)
-    for each in site.intervals.downloads:
-        records = rounds - each.first_round
-        fits = np.abs(each.start_ms + 1000 * (records * each.interval_seconds - times_s)) <= _ROUNDING_MS
-        fits &= (records >= 0) | ~former
-        own_s[fits & ((records >= 0) | ~recorded)] = each.interval_seconds
-        recorded |= fits & (records >= 0)
-        stated |= fits
-    return own_s, stated.tolist()
-
-
 @dataclass
 class Service:
     axis: Axis
@@ -160,7 +114,7 @@ class Service:
         first_s, usual_s = max(float(own_s[0]), before[1] if before else 0), float(own_s[-1])
         axis = Axis(times_s, np.roll(own_s, 1))
         starts_s = axis.places_s
-        followed = np.diff(starts_s, append=np.inf) <= _STANDSTILL * own_s
+        followed = np.diff(starts_s, append=np.inf) <= STANDSTILL * own_s
         ends_s = np.where(followed, np.roll(starts_s, -1), starts_s + own_s)
         last_s = tallies[-1].time_s if tallies else period.before.time_s
         stood_s, end_s = _end(period, last_s, usual_s, next_s)
@@ -256,7 +210,7 @@ def _lack(tally: _Tally, losses: Losses) -> tuple[Lack, tuple[str, ...]] | None:
 
 def _start(period: Period, first_s: float, before: tuple[float, float] | None) -> float:
     """The time for which the round before stands belongs to that round's period."""
-    if period.since_s is None or before is None or first_s - before[0] <= _STANDSTILL * before[1]:
+    if period.since_s is None or before is None or first_s - before[0] <= STANDSTILL * before[1]:
         return first_s
     return max(period.since_s, sum(before))
 
@@ -265,7 +219,7 @@ def _end(period: Period, last_s: float, interval_s: float, next_s: float | None)
     """Until when the last round stands, and the end of the period."""
     due_s, until_s = last_s + interval_s, period.until_s
     if next_s is not None:
-        if 0 <= next_s - last_s <= _STANDSTILL * interval_s:
+        if 0 <= next_s - last_s <= STANDSTILL * interval_s:
             return next_s, next_s
         return due_s, max(due_s, min(next_s, until_s or due_s))
     if period.present:
@@ -279,7 +233,7 @@ def _site_time_s(status: Status, end_s: float, usual_s: float) -> float:
     """One that is not played in real time has moved on by the rounds that an outage has cost."""
     missed = (status.since_saved_s or 0) / status.pace_s - 1 if status.pace_s else 0
     # Only the leader needs the gateways. Another's reason counts if no round comes.
-    overdue = not status.now and (status.since_saved_s is None or missed > _STANDSTILL)
+    overdue = not status.now and (status.since_saved_s is None or missed > STANDSTILL)
     stopped = not status.saving or (status.reason is not None and (status.leader == status.name or overdue))
     if status.now:
         return max(seconds(status.now), end_s + stopped * usual_s)

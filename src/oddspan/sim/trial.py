@@ -10,13 +10,12 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.net.life import cautious_uc, life_words, projected_uc, years_of
+from oddspan.net.life import LEAST_YEARS, cautious_uc, is_too_short, life_words, projected_uc, years_of
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 from oddspan.site.reach import most_loaded, wired_gateways
 
-LEAST_YEARS: Final = 3
 MOST_SHARE: Final = 0.2
 LEAST_COVERAGE: Final = 0.99
 _FEWEST_ROUNDS: Final = 12
@@ -59,7 +58,7 @@ class Trial:
             shorter = f"a verdict lists {self.listed:,.0f} readings: raise the thresholds, or lower k or top"
             return shorter if cost > _DEARER * brief_cost else other
 
-        if years_of(self.worst_uc, self.mesh) < LEAST_YEARS:
+        if is_too_short(self.worst_uc, self.mesh):
             other = "add a gateway, or links to this one, or make the rounds longer"
             if years_of(self.rest_uc or 1e-9, self.mesh) < 2 * LEAST_YEARS:
                 other = f"sampling and sleep alone empty one in {life_words(self.rest_uc, self.mesh)}"
@@ -90,7 +89,7 @@ def trials_of(site: Site) -> list[Trial]:
             trial = replace(trial, brief=_trial(Excerpt(site, row, rounds, brief=True)))
         trials.append(trial)
         readings += sensors * rounds
-    return sorted(trials, key=lambda trial: -trial.worst_uc)
+    return sorted(trials, key=lambda trial: -trial.unrelieved_uc)
 
 
 def _trial(mesh: Site) -> Trial:

@@ -79,8 +79,7 @@ async def exposition(station: Service) -> bytes:
     if health.worst:
         life_s = min(each.life_years for each in (health.worst, *health.busiest)) * YEAR_S
         scrape.gauge("worst_life_seconds", "The shortest life, if no relay is ever relieved", life_s)
-        with_turns_s = health.life_years_with_turns and health.life_years_with_turns * YEAR_S
-        scrape.gauge("life_with_turns_seconds", "The shortest life, if relays take fair turns", with_turns_s)
+        scrape.gauge("life_too_short", "1 once a life is known to be under 3 years", health.life_too_short)
         scrape.gauge(
             "single_parent_sensors", "Sensors with only one possible parent", health.single_parent_count
         )

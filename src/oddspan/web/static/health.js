@@ -38,14 +38,15 @@ const YEAR_S = 365 * 86_400;
 
 const years = (life) => (life >= 1 ? `${life.toFixed(1)} years` : duration(life * YEAR_S));
 
-/** Early on the figure is far too short, so it is a warning only if fair turns would not be enough either. */
-function life({ worst, empty, assumes_turns, life_years_with_turns: withTurns }) {
+/** Early on the figure is far too short, so a short one is not yet a warning. */
+function life({ worst, empty, assumes_turns, life_too_short }) {
   const label = "Least battery life left";
   if (empty > 0) return figure(label, "None", `By the meters, ${count(empty)} ${empty === 1 ? "is" : "are"} empty`, "warning");
   if (!worst) return null;
-  const turns = assumes_turns ? ` at its rate so far, or about ${years(withTurns)} if relays take turns` : "";
-  const detail = ` · ${years(worst.life_years)} from full${turns}; ${LEAST_LIFE_YEARS} years are needed`;
-  const kind = withTurns < LEAST_LIFE_YEARS ? "warning" : "";
+  const rate = assumes_turns ? " at its rate so far" : "";
+  const doubt = worst.life_years < LEAST_LIFE_YEARS && !life_too_short ? ". It is too early to tell, as relays may yet take turns" : "";
+  const detail = ` · ${years(worst.life_years)} from full${rate}; ${LEAST_LIFE_YEARS} years are needed${doubt}`;
+  const kind = life_too_short ? "warning" : "";
   return figure(label, years(worst.years_left), [sensorLink(worst.place.name), detail], kind);
 }
 
@@ -75,14 +76,20 @@ function leastCharge({ lowest: [least], low, dead }) {
   if (!least) return null;
   if (dead > 0)
     return figure("Dead batteries", count(dead), `Low, and no longer heard · ${count(low - dead)} more low`, "warning");
-  const about = [sensorLink(least.place.name), low > 0 && ` · ${count(low)} low`];
-  return figure("Least charge left", chargeLeft(least), about, low > 0 ? "warning" : "");
+  const silence = least.unreached_since && `; unreached since ${moment(least.unreached_since)}`;
+  const about = [sensorLink(least.place.name), low > 0 && ` · ${count(low)} low`, ` · reported ${day(least.time)}`, silence];
+  return figure("Least charge left", chargeLeft(least), about, low > 0 || silence ? "warning" : "");
 }
 
 function showBatteries(batteries, site) {
   if (!batteries) return fill(byId("batteries"));
-  const battery = ({ place, left_share, dead, time }) =>
-    row([sensorLink(place.name), bar(dead ? 0 : left_share), chargeLeft({ dead, left_share }), h("time", { title: moment(time) }, day(time))]);
+  const battery = ({ place, left_share, dead, time, unreached_since }) =>
+    row([
+      sensorLink(place.name),
+      unreached_since ? "unreached" : bar(left_share),
+      chargeLeft({ dead, left_share }),
+      h("time", { title: moment(time) }, day(time)),
+    ]);
   const headings = [["Sensor"], ["Charge", "grow"], ["Left", "right"], ["Reported", "right"]];
   fill(
     byId("batteries"),

@@ -107,7 +107,9 @@ function episode(alarm) {
 
 function batteryWords({ left_share, time, dead, unreached_since }) {
   const report = `${percent(left_share)} left, reported ${moment(time)}`;
-  return dead ? `Battery: dead. It had ${report}, and is unreached since ${moment(unreached_since)}` : `Battery: ${report}`;
+  if (dead) return `Battery: dead. It had ${report}, and is unreached since ${moment(unreached_since)}`;
+  if (unreached_since) return `Battery: not known. It had ${report}; unreached since ${moment(unreached_since)}`;
+  return `Battery: ${report}`;
 }
 
 export function showHistory(history, intervalSeconds, held, changed) {

@@ -54,24 +54,24 @@ function timeAxis(pen, [first, last], toX, left, right, y) {
   axis(pen, marks, toX, label, left, right, y);
 }
 
-/** A reading with none beside it is a dot, as it would make no line. */
-function stroke(pen, xs, ys, place) {
+/** A reading with none beside it is a dot, as it would make no line. None leads to a point that `breaks` marks. */
+function stroke(pen, xs, ys, place, breaks) {
   pen.strokeStyle = pen.fillStyle = colour(place ? "refined" : "ink");
   pen.lineWidth = place ? 1.25 : 2;
   pen.setLineDash(DASHES[place]);
   pen.beginPath();
   ys.forEach((y, at) => {
     if (y === null) return;
-    if (ys[at - 1] != null) return pen.lineTo(xs[at], y);
+    if (ys[at - 1] != null && !breaks[at]) return pen.lineTo(xs[at], y);
     pen.moveTo(xs[at], y);
-    if (ys[at + 1] == null) pen.fillRect(xs[at] - 1.5, y - 1.5, 3, 3);
+    if (ys[at + 1] == null || breaks[at + 1]) pen.fillRect(xs[at] - 1.5, y - 1.5, 3, 3);
   });
   pen.stroke();
   pen.setLineDash([]);
 }
 
 /** Returns the map to heights. `also` are values that the scale must hold. */
-function lines(pen, xs, columns, { title, left, right, top, floor, also = [] }) {
+function lines(pen, xs, columns, { title, left, right, top, floor, breaks, also = [] }) {
   const known = [...columns.flat(), ...also].filter((value) => value !== null);
   const [low, high] = [Math.min(...known), Math.max(...known)];
   const toY = scale(low, high, floor - 3, top + 3);
@@ -82,7 +82,7 @@ function lines(pen, xs, columns, { title, left, right, top, floor, also = [] }) 
   }
   for (const [place, column] of [...columns.entries()].reverse()) {
     const ys = column.map((value) => (value === null ? null : toY(value)));
-    stroke(pen, xs, ys, place);
+    stroke(pen, xs, ys, place, breaks);
   }
   return toY;
 }
@@ -93,16 +93,17 @@ function changes(values) {
   return values.map((value) => (value === null ? null : value - first));
 }
 
-function draw(pen, width, height, { series, times, thresholds, channel, asChange }) {
+function draw(pen, width, height, { series, rounds, times, thresholds, after_standstill, channel, asChange }) {
   const [left, right, floor] = [MARGIN.left, width - MARGIN.right, height - MARGIN.bottom];
   const moments = times.map(Date.parse);
+  const breaks = rounds.map((round) => after_standstill.includes(round));
   const ends = [moments[0], moments.at(-1)];
   const toX = scale(...ends, left, right);
   const [xs, middle] = [moments.map(toX), floor * VALUE_SHARE];
   const [values, distances] = ["values", "distances"].map((name) => series.map((each) => each[name]));
   const title = `${asChange ? "Change since each one’s first value" : "Value"}${channel.unit && `, in ${channel.unit}`}`;
-  lines(pen, xs, asChange ? values.map(changes) : values, { title, left, right, top: MARGIN.top, floor: middle });
-  const lower = { title: "Distance, where it is known", left, right, top: middle + MARGIN.between, floor };
+  lines(pen, xs, asChange ? values.map(changes) : values, { title, left, right, top: MARGIN.top, floor: middle, breaks });
+  const lower = { title: "Distance, where it is known", left, right, top: middle + MARGIN.between, floor, breaks };
   const toY = lines(pen, xs, distances, { ...lower, also: [0, ...thresholds] });
   // Each d reaches from the first point that was judged by it up to the next change.
   const steps = [...thresholds.keys()].filter((at) => thresholds[at] !== thresholds[at - 1]);
