@@ -7,6 +7,7 @@ import numpy as np
 
 from harness.log.stations import BrokenPromise
 from oddspan.log.numbering import NOBODY_DECIDED
+from oddspan.net.names import FIRST_CLOCK
 
 
 def require(condition, complaint):
@@ -22,6 +23,7 @@ def check_round(scenario, decision):
 
 
 def _check_round(scenario, decision):
+    require(decision.name == (FIRST_CLOCK, decision.round), "a host's tick is not its round's number")
     plan = scenario.script.plans[decision.revision]
     require(plan.round <= decision.round, f"revision {decision.revision} came early")
     unreached, blank = (_mask(plan, listed) for listed in (decision.unreached, decision.no_reading))

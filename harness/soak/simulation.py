@@ -30,7 +30,6 @@ from oddspan.log.revisions import revision_id
 from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.timeline import Timeline
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
-from oddspan.net.names import FIRST_CLOCK
 from oddspan.sim.host.paced import NewLogError
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluator, ParsedAnswer
@@ -130,7 +129,6 @@ class World:
             require(not overcounts, f"{one} counts frames that {other} never had")
         for entry in self.stations.rounds[len(self.saved) :]:
             self.saved.append(decision := Decision.decode(entry.body))
-            require(decision.name == (FIRST_CLOCK, decision.round), "a host's tick is not its round's number")
             check_round(self.scenario, decision)
             require(decision.revision >= self.saved[-2:][0].revision, "a round went back to an old revision")
             self._tell(f"saved {_gist(decision)}")
