@@ -97,8 +97,13 @@ def load(site, record, control=None, drafts=None):
     """`drafts` is the folder in which reviser.py kept what it proposed."""
     proposals = (drafts / "proposals.jsonl").read_text().splitlines() if drafts else ()
     history = History.load(record, proposals)
-    saved = {each["revision"]: each["comment"] for each in history.events["proposal"] if each["code"] == 200}
-    return Truth(site, control, [drafts / comment for _, comment in sorted(saved.items())]), history
+    return Truth(site, control, saved_drafts(drafts, history.events["proposal"])), history
+
+
+def saved_drafts(drafts, proposals):
+    """The folder of each revision from 1 on."""
+    saved = {each["revision"]: each["comment"] for each in proposals if each["code"] == 200}
+    return [drafts / comment for _, comment in sorted(saved.items())]
 
 
 def report(site, record, faults_file, speed, control=None, drafts=None, before=None):

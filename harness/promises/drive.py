@@ -47,7 +47,7 @@ def host_faults(site_folder, hosts):
     return [{"sensors": share, "whole_meshes": whole} for share in shares]
 
 
-def _wait(failure, condition):
+def wait(failure, condition):
     until_s = time.monotonic() + RECOVERY_S
     while time.monotonic() < until_s:
         with suppress(httpx.HTTPError):
@@ -135,7 +135,7 @@ class Driver:
 
     def settle(self, rounds=0):
         """Waits until all stations save, and some more, so that faults fall anywhere in a round."""
-        _wait("the stations did not all save again", self.all_save)
+        wait("the stations did not all save again", self.all_save)
         time.sleep(CALM_S + rounds * self.pace_s + self.dice.uniform(0, min(self.pace_s, 10)))
 
     def all_save(self):
@@ -219,6 +219,15 @@ class Driver:
         command = "replace-station", self.processes[station]["name"], *options
         subprocess.run([*ODDSPAN, *command, "--cluster", self.folder / "data/cluster.toml"], check=True)
 
+    def accept_loss(self, restored):
+        """Goes on from the backup of that station, while the others are empty."""
+        for station in sorted(self.stations, key=lambda station: station != restored)[:-1]:
+            wait("the station did not say that data is lost", partial(self.says, station, "have lost data"))
+            self.kill(station)
+            self.replace_station(station, "--accept-loss")
+            self.start(station)
+        wait("the stations did not all save again", self.all_save)
+
     def corrupt(self, station):
         """Noise in ten places of every file."""
         for path in sorted(self.disk(station).iterdir()):
@@ -240,7 +249,7 @@ class Driver:
 def first_acknowledgement(d):
     """Faults are timed by acknowledgements, and the recorder can send none until an alarm has risen."""
     newest = partial(d.get, 0, f"events?before={2**53}")
-    _wait("no alarm was acknowledged", lambda: any(each["change"] == "acknowledged" for each in newest()))
+    wait("no alarm was acknowledged", lambda: any(each["change"] == "acknowledged" for each in newest()))
 
 
 def failover(d):
@@ -289,7 +298,7 @@ def sectors(d):
             d.zero_sector(d.disk(station) / "derived.sqlite")
             time.sleep(CALM_S)
         d.start(station)
-        _wait("the station did not serve everything again", partial(d.is_whole, station))
+        wait("the station did not serve everything again", partial(d.is_whole, station))
         d.settle()
 
 
@@ -349,12 +358,7 @@ def restore(d):
         d.record(d.folder / "restored")
         d.reviser.go_back(kept, d.folder / "restored/drafts")
         d.start(*d.stations)
-        for station in sorted(d.stations, key=lambda station: station != leader)[:-1]:
-            _wait("the station did not say that data is lost", partial(d.says, station, "have lost data"))
-            d.kill(station)
-            d.replace_station(station, "--accept-loss")
-            d.start(station)
-        _wait("the stations did not all save again", d.all_save)
+        d.accept_loss(leader)
         # The checker counts rounds from the last that was served, and the new clients start at round 0.
         time.sleep(CALM_S)
     d.settle(5)
@@ -362,14 +366,14 @@ def restore(d):
     d.settle(12)
 
 
-def _between(some, others):
+def between(some, others):
     return [*product(some, others), *product(others, some)]
 
 
 def partitions(d):
     """The leader is cut off: wholly, each way alone, from the hosts, and from one or both stations."""
     for what, in_part, ways in (
-        ("off", False, lambda leader, others: _between([leader], others + d.hosts)),
+        ("off", False, lambda leader, others: between([leader], others + d.hosts)),
         (
             "off one way, so that it is deaf",
             False,
@@ -380,9 +384,9 @@ def partitions(d):
             False,
             lambda leader, others: product([leader], others + d.hosts),
         ),
-        ("from the stations", False, lambda leader, others: _between([leader], others)),
-        ("from its partner", len(d.stations) > 2, lambda leader, others: _between([leader], others[:1])),
-        ("from the hosts", True, lambda leader, others: _between([leader], d.hosts)),
+        ("from the stations", False, lambda leader, others: between([leader], others)),
+        ("from its partner", len(d.stations) > 2, lambda leader, others: between([leader], others[:1])),
+        ("from the hosts", True, lambda leader, others: between([leader], d.hosts)),
     ):
         leader, *others = d.roles().values()
         d.cut(f"cut the leader {what}", [leader], ways(leader, others), in_part=in_part)
@@ -392,17 +396,17 @@ def partitions(d):
 def long_partitions(d):
     """For 4 rounds: no two stations meet, one has the hosts to itself, or none has them."""
     seconds = 4 * d.pace_s
-    d.cut("cut all stations apart", d.stations[1:], _between(d.stations, d.stations), seconds)
+    d.cut("cut all stations apart", d.stations[1:], between(d.stations, d.stations), seconds)
     d.settle(2)
     for role in "leader", "partner":
         alone = d.roles()[role]
         others = [station for station in d.stations if station != alone]
         # The others count as lost, so whatever the lone one decides must be saved.
         d.cut(
-            f"leave the hosts to the {role}", others, _between(others, [alone, *d.hosts]), seconds, free=True
+            f"leave the hosts to the {role}", others, between(others, [alone, *d.hosts]), seconds, free=True
         )
         d.settle(2)
-    d.cut("cut the hosts from all stations", d.stations, _between(d.stations, d.hosts), seconds, free=True)
+    d.cut("cut the hosts from all stations", d.stations, between(d.stations, d.hosts), seconds, free=True)
     d.settle(3)
 
 
@@ -482,7 +486,7 @@ def lost_revisions(d):
         d.zero_sector(d.disk(leader) / "log.sqlite", draft.name.encode())
         time.sleep(CALM_S)
     d.start(leader)
-    _wait("the station did not serve everything again", partial(d.is_whole, leader))
+    wait("the station did not serve everything again", partial(d.is_whole, leader))
     d.settle(5)
 
 
@@ -593,7 +597,7 @@ def play(options, scenarios):
         if with_wires:
             with driver.fault("restart everything behind proxies", driver.stations + driver.hosts, free=True):
                 driver.lay_wires()
-                _wait("the stations did not all save again", driver.all_save)
+                wait("the stations did not all save again", driver.all_save)
         driver.settle(3 + 2 * bool(with_wires))
         for scenario in scenarios:
             scenario(driver)

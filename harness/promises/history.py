@@ -70,6 +70,12 @@ def verdicts(history, truth, lost=None):
             yield promise, f"{'round' if 'digest' in round else 'pending round'} {round['round']} {text}"
 
 
+def unchanged(history):
+    for station, number, content in sorted({served[1:] for served in history.served}):
+        if history.bodies[content] != history.rounds[number]:
+            yield "unchanged", f"station {station} served round {number} with other content than it first had"
+
+
 def one_log(history, round_seconds, faults, speed):
     # In real time rounds bear true times, and time stands still while no host runs.
     uneven = [
@@ -77,9 +83,7 @@ def one_log(history, round_seconds, faults, speed):
         for fault in faults
         if speed == 1 and fault.get("hosts")
     ]
-    for station, number, content in sorted({served[1:] for served in history.served}):
-        if history.bodies[content] != history.rounds[number]:
-            yield "unchanged", f"station {station} served round {number} with other content than it first had"
+    yield from unchanged(history)
     for number in range(1, max(history.rounds, default=0) + 1):
         before, round = history.rounds.get(number - 1), history.rounds.get(number)
         if not before or not round:

@@ -14,7 +14,7 @@ class Wires:
     """`processes` are those of cluster.json, and go by their place in it."""
 
     def __init__(self, processes):
-        self.processes, self.down, self.servers = processes, set(), []
+        self.processes, self.cuts, self.servers = processes, [], []
         self.loop = asyncio.new_event_loop()
         self.thread = threading.Thread(target=self.loop.run_forever, daemon=True)
         self.thread.start()
@@ -38,12 +38,12 @@ class Wires:
 
     @contextmanager
     def cut(self, ways):
-        """Each way is (from, to)."""
-        self.down = set(ways)
+        """Each way is (from, to). Cuts may overlap."""
+        self.cuts.append(cut := set(ways))
         try:
             yield
         finally:
-            self.down = set()
+            self.cuts.remove(cut)
 
     def close(self):
         self._do(self._hang_up())
@@ -62,7 +62,7 @@ class Wires:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _mended(self, *ways):
-        while self.down.intersection(ways):
+        while any(cut.intersection(ways) for cut in self.cuts.copy()):
             await asyncio.sleep(0.02)
 
     async def _join(self, source, target, reader, writer):
