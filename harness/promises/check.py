@@ -12,6 +12,7 @@ from harness.promises import alarms, events, late, pending, restores, revisions,
 from harness.promises import history as rules
 from harness.promises.history import History
 from harness.promises.outages import MOST_OF_RAW, outages, steady_shares
+from harness.promises.reviser import saved_drafts
 from harness.promises.truth import EXACT, Truth
 
 PROMISES = {
@@ -98,12 +99,6 @@ def load(site, record, control=None, drafts=None):
     proposals = (drafts / "proposals.jsonl").read_text().splitlines() if drafts else ()
     history = History.load(record, proposals)
     return Truth(site, control, saved_drafts(drafts, history.events["proposal"])), history
-
-
-def saved_drafts(drafts, proposals):
-    """The folder of each revision from 1 on."""
-    saved = {each["revision"]: each["comment"] for each in proposals if each["code"] == 200}
-    return [drafts / comment for _, comment in sorted(saved.items())]
 
 
 def report(site, record, faults_file, speed, control=None, drafts=None, before=None):

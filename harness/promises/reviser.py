@@ -143,6 +143,12 @@ def copy_site(site, copy):
     return copy
 
 
+def saved_drafts(drafts, proposals):
+    """The folder of each revision from 1 on."""
+    saved = {each["revision"]: each["comment"] for each in proposals if each["code"] == 200}
+    return [drafts / comment for _, comment in sorted(saved.items())]
+
+
 class Reviser:
     """Each proposal's files lie in `folder`, under its comment, and its answer in `proposals.jsonl`."""
 

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import polars as pl
 
-from harness.promises import check, events, logger, webhook
+from harness.promises import events, logger, reviser, webhook
 from harness.promises import history as rules
 from harness.promises.truth import EXACT, Truth
 
@@ -85,7 +85,7 @@ def _truth(record, verdicts):
             rows += [(index, sensor, float(value)) for sensor, value in logger.readings(taking).items()]
     pl.DataFrame(rows, ["round", "sensor", "value"], orient="row").write_parquet(site / "readings.parquet")
     proposals = lines(record.folder / "drafts/proposals.jsonl")
-    return Truth(site, revised=check.saved_drafts(record.folder / "drafts", proposals))
+    return Truth(site, revised=reviser.saved_drafts(record.folder / "drafts", proposals))
 
 
 def _true(truth, verdicts):
