@@ -259,3 +259,5 @@ def test_a_run_alarms_a_strike_and_an_overload_that_make_no_outlier_alarm(tmp_pa
     assert overload["settings"]["limits"] == {"high": 1000, "high_high": 2500}
     (breach,) = [*results.rounds()][-1].channels["cables"].beyond
     assert breach.sensors == [f"S{sensor}" for sensor in range(1, 60, 2)]
+    columns = "limits", "furthest", "value", "threshold"
+    assert results.frame("events")[columns].rows()[0] == ("high_high", "S0", 3000, None)

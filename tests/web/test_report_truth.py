@@ -8,9 +8,10 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 import oddspan
-from harness.sites import write_site
+from harness.sites import with_cells, write_site
 from harness.web.fake import START, decide_exactly, served
 from harness.web.helpers import small_site, with_sensor, without
 from oddspan.api.models import Status
@@ -380,6 +381,26 @@ def test_a_small_channel_with_limits_is_monitored_and_its_alarm_is_the_gravest(t
         assert "2 beyond high = 100. At its last rise, S3 read 170" in text and "cannot alarm" not in text
         save([900] + [0] * 11, 12)
         assert "The gravest is S0" in words(cluster) and "until an engineer resets it" in words(cluster)
+
+
+def test_an_alarm_that_has_risen_again_since_it_was_resettable_does_not_merely_await_a_reset(cluster):
+    cluster.save(outliers=[4], times=3)
+    cluster.save(times=10)
+    cluster.save(outliers={4: (12026, 9632)}, times=3)
+    cluster.save()
+    assert "until an engineer resets it" not in words(cluster)
+
+
+def test_a_sensor_that_is_beyond_a_limit_of_its_renamed_channel_does_not_merely_await_a_reset(tmp_path):
+    site = write_site(tmp_path / "site", np.zeros((1, 2)), [(0, 2), (1, 2)], channels={"tilt": {"high": 100}})
+    with served(site, tmp_path) as cluster:
+        for round, value in enumerate([150] * 3 + [0] * 10 + [150]):
+            if round == 13:
+                renamed = with_cells("channel", S0="lean", S1="lean")
+                cluster.edit(toml={"tilt": "lean"}, sensors=renamed)
+            verdict = decide_exactly(cluster.site, round, [value, 0])
+            cluster.save(structs.replace(verdict, revision=cluster.site.revision))
+        assert "1 alarm was active" in words(cluster) and "until an engineer resets it" not in words(cluster)
 
 
 def test_late_verdicts_of_the_period_are_listed_with_what_they_flagged(cluster):

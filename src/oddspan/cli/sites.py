@@ -187,7 +187,7 @@ def tune(
     for channel, result in zip(site.channels, results, strict=True):
         print(f"\n{channel.name} ({channel.unit})" if channel.unit else f"\n{channel.name}")
         if result is None:
-            print("  No round that was played has two readings.")
+            print("  No round that was played has two readings, so only limits can raise an alarm here.")
         else:
             print(*_outlier_lines(result), "", *_alarm_lines(result, site.names, days), sep="\n")
 

@@ -38,7 +38,9 @@ class Case:
     @property
     def awaits_reset(self) -> Event | None:
         """If it is active only because nobody has reset it, the event that says why."""
-        hidden = [each for each in self.events if each.change == "hidden" and each.alarm == self.latest.alarm]
+        hidden = [
+            each for each in self.events if each.change == "hidden" and each.number > self.rises[-1].number
+        ]
         return hidden[-1] if hidden and not (self.cleared or self.still_listed) else None
 
     @property
@@ -144,7 +146,8 @@ def cases(
                 reading.sensor in listings.lasting,
             )
         elif case.worst.kind == "limit":
-            case.still_listed = case.latest.channel in listings.beyond.values()
+            is_named = not listings.beyond.keys().isdisjoint(case.latest.sensors.names)
+            case.still_listed = is_named or case.latest.channel in listings.beyond.values()
     return sorted(found, key=_gravity)
 
 

@@ -23,6 +23,7 @@ _ROUND: Final[dict[str, type]] = {"round": int, "time": str, "status": str}
 _SUBJECT: Final[dict[str, type]] = {"kind": str, "severity": int, "sensors": int, "sensor": str}
 _SUBJECT.update(channel=str, value=float, distance=float, unit=str, threshold=float, reason=str)
 _LATEST: Final[dict[str, type]] = {"latest_value": float, "uncertain": bool, "latest_unit": str}
+_BEYOND: Final[dict[str, type]] = {"limits": str, "furthest": str}
 COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "flags": _ROUND
     | {"channel": str, "query": str, "rank": int, "sensor": str}
@@ -35,10 +36,12 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "events": {"number": int, "round": int, "time": str, "change": str, "alarm": str}
     | _SUBJECT
     | {"escalated": bool, "shelved": bool, "operator": str, "comment": str}
-    | _LATEST,
+    | _LATEST
+    | _BEYOND,
     "alarms": {"alarm": str, "round": int, "time": str, "state": str, "cleared_round": int}
     | _SUBJECT
-    | _LATEST,
+    | _LATEST
+    | _BEYOND,
     "revisions": {"revision": int, "round": int, "time": str, "changes": str, "comment": str, "channel": str}
     | {"unit": str, "resolution": float, "k": int, "threshold": float, "top": int}
     | {"operator": str, "ended_alarms": str}
@@ -91,12 +94,12 @@ def value_rows(rounds: Iterable[RoundValues]) -> Iterator[Row]:
 def event_row(event: Event) -> Row:
     head = event.number, event.round, event.time, event.change, event.alarm
     action = event.escalated, event.shelved, event.operator, event.comment
-    return *head, *_subject(event), *action, *_latest(event)
+    return *head, *_subject(event), *action, *_latest(event), *_beyond(event)
 
 
 def alarm_row(alarm: Alarm) -> Row:
     head = alarm.id, alarm.raised_round, alarm.raised, alarm.state, alarm.cleared_round
-    return *head, *_subject(alarm), *_latest(alarm)
+    return *head, *_subject(alarm), *_latest(alarm), *_beyond(alarm)
 
 
 def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
@@ -112,10 +115,18 @@ def _latest(of: Alarm | Change) -> Row:
     return of.value, of.uncertain, of.value_settings.unit if of.value_settings else None
 
 
+def _beyond(of: Alarm | Change) -> Row:
+    if of.beyond is None:
+        return None, None
+    return " ".join(of.beyond.sensors), of.beyond.furthest.sensor if of.beyond.furthest else None
+
+
 def _subject(of: Alarm | Change) -> Row:
     sensor = of.sensors.names[0] if of.sensors.count == 1 else None
-    reading = (of.reading.value, of.reading.distance) if of.reading else (None, None)
-    settings = (of.settings.unit, of.settings.threshold) if of.settings else (None, None)
+    shown = of.beyond.furthest if of.beyond else of.reading
+    reading = shown.value if shown else None, of.reading.distance if of.reading else None
+    threshold = of.settings.threshold if of.settings and of.reading else None
+    settings = of.settings.unit if of.settings else None, threshold
     return of.kind, of.severity, of.sensors.count, sensor, of.channel, *reading, *settings, of.reason
 
 

@@ -142,7 +142,7 @@ export function showHistory(history, intervalSeconds, held, changed) {
   fill(
     byId("history-lanes"),
     h("header", null, h("h3", null, "History", held && [" ", h("span", { class: "note" }, "up to now")]), h("div", { class: "actions" }, pages)),
-    rows.length === 0 ? note("Never flagged and never absent.") : lanes(history),
+    rows.length === 0 ? note("Never an outlier and never absent.") : lanes(history),
     history.battery && note(batteryWords(history.battery)),
   );
   fill(
