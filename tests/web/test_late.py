@@ -9,6 +9,7 @@ from harness.web.fake import decide, served
 from harness.web.helpers import get, small_site
 from oddspan.cli import client
 from oddspan.errors import UserError
+from oddspan.log.decision import LACKS_REVISION, Withheld, refused
 from oddspan.results import Results
 
 DAY_MS = 86_400_000
@@ -39,6 +40,13 @@ def test_late_verdicts_are_served_in_pages_in_the_form_of_rounds(cluster):
     assert get(f"{url}/api/late?after=0&limit=1") == late[1:2]
     assert get(f"{url}/api/late?after=2") == get(f"{url}/api/late?after={10**30}") == []
     assert get(f"{url}/api/status")["late"] == 3
+
+
+def test_a_late_verdict_under_a_lost_revision_says_why_it_shows_no_readings(cluster):
+    held = Withheld(b"", decide(cluster.site, 10).encode())
+    cluster.save_late(structs.replace(refused(10, LACKS_REVISION), withheld=held))
+    (late,) = get(f"{cluster.urls[0]}/api/late?after=2")
+    assert late["status"] == "refused" and "a revision that was lost in a restore" in late["reason"]
 
 
 def test_results_choose_late_verdicts_by_their_times(cluster):

@@ -84,6 +84,8 @@ class Views:
         """The JSON of a `models.Round`, for the late verdict that has so many before it."""
         decision = verdict_of(note)
         own = {"round": number, "time": self.pending_time(decision)}
+        if decision.withheld:
+            own["reason"] = "it was judged under a revision that was lost in a restore, and cannot be read"
         chain = {"previous": note.previous.hex(), "digest": note.digest.hex()}
         return msgspec.json.encode(self.under(decision.revision)._record(decision) | own | chain)
 
