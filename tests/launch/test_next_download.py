@@ -1,6 +1,7 @@
 """`up` on the same data, after the site's folder has moved on or gone back."""
 
 import re
+import shutil
 import subprocess
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -8,6 +9,7 @@ from functools import partial
 import pytest
 
 from harness.deployment import HOST, Deployment
+from harness.known import known_issue
 from harness.processes import assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
@@ -128,6 +130,34 @@ def test_every_record_of_three_downloads_is_played_once_at_its_time(site, up_to,
         rounds = up_to(each[-1], answer=1 if lacks_the_last_record else None)
     assert [*map(date_of, rounds)] == sorted([*records, NEXT_DAY - timedelta(seconds=30)])
     assert judged(site, rounds) == records[:4] + records[5:] and rounds[4]["status"] == "refused"
+
+
+@known_issue("the first new record falls in the round in which all sensors reboot")
+def test_the_first_new_record_of_a_download_is_judged(site, up_to):
+    for count in 2, 4:
+        download(site, records := times(DAY, count))
+        rounds = up_to(records[-1])
+    assert judged(site, rounds) == records
+
+
+def test_a_host_that_was_stopped_through_a_restore_plays_the_lost_records_again(tmp_path, processes, site):
+    download(site, records := times(DAY, 2000))
+    cluster = Deployment(tmp_path, processes, site, "ab")
+    processes.rounds(cluster.url(), at_least=1)
+    assert oddspan("backup", cluster.folder("a"), tmp_path / "backup").returncode == 0
+    kept = Reader(tmp_path / "backup").head()[1].saved.rounds
+    processes.rounds(cluster.url(), at_least=kept + 4)
+    cluster.stop(HOST)
+    cluster.lose("a", "b")
+    shutil.copytree(tmp_path / "backup", cluster.folder("a"))
+    cluster.start("a")
+    cluster.says("a", "b is silent")
+    cluster.do("replace-station", "b", "--accept-loss")
+    cluster.start("b")
+    until(lambda: all(cluster.status(name).get("saving") for name in "ab"))
+    cluster.start(HOST)
+    rounds = processes.rounds(cluster.url(), at_least=kept + 4)
+    assert judged(site, rounds[kept + 1 : kept + 4]) == records[kept + 1 : kept + 4]
 
 
 def test_a_stations_folder_knows_the_interval_of_each_download(tmp_path, site, up_to):

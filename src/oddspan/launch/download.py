@@ -25,11 +25,10 @@ def answer_for(
     history: History, folder: Path, cluster: Cluster, named: str | None, tell: Callable[[str], None]
 ) -> Stated:
     """What the hosts need in the cluster file. `named` is `--from`. Raises UserError with the question."""
-    end, stated = _log_end(folder), Stated()
+    (end, last_loss), stated = _log_end(folder), Stated()
     if history.site.has_file and end.rounds:
-        joining = Joining(
-            history, structs.replace(end, unbegun=_unbegun(history, folder, cluster)), Checksums()
-        )
+        unbegun = _unbegun(history, folder, cluster, last_loss)
+        joining = Joining(history, structs.replace(end, unbegun=unbegun), Checksums())
         if not joining.is_placed():
             _require_own_settings(history, joining, end)
             stated = _answer(joining, named, tell)
@@ -83,19 +82,20 @@ def _record(named: str, records: Records, dated: bool) -> int:
     )
 
 
-def _log_end(folder: Path) -> LogEnd:
-    """As it will be once the stations have saved their pending verdicts."""
-    ends = [LogEnd(0)]
+def _log_end(folder: Path) -> tuple[LogEnd, int]:
+    """As it will be once the stations have saved their pending verdicts; and that log's `last_loss`."""
+    ends = [(LogEnd(0), 0)]
     for station in STATIONS:
         with suppress(StoreError):  # The others have copies.
             reader = Reader(folder / station)
             notes, saved = PlacingNotes(reader), reader.head()[1].saved.rounds
             notes.read()
-            ends.append(notes.end(saved, pending(reader)))
-    return max(ends, key=lambda end: (end.placings, end.rounds))
+            ends.append((notes.end(saved, pending(reader)), reader.disks().last_loss))
+    return max(ends, key=lambda each: (each[0].placings, each[0].rounds))
 
 
-def _unbegun(history: History, folder: Path, cluster: Cluster) -> int:
+def _unbegun(history: History, folder: Path, cluster: Cluster, last_loss: int) -> int:
     folders = (folder / host_name(index) for index in range(len(cluster.host_addresses)))
     checkpoints = (Checkpoints(each, history, cluster.protocol).load() for each in folders)
-    return max((-(-each.slot // history.site.round_slots) for each in checkpoints if each), default=0)
+    slots = (each.slot for each in checkpoints if each and not each.is_undone_by(last_loss))
+    return -(-max(slots, default=0) // history.site.round_slots)

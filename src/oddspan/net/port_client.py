@@ -76,6 +76,10 @@ class PortClient(Generic[Reply]):
     def awaits_revisions(self) -> bool:
         return any(reply.more for reply in self.replies.values())
 
+    @property
+    def last_loss(self) -> int:
+        return self._kept.last_loss
+
     def keep_revisions(self) -> None:
         self._kept.keep(self.log, self.follower.history, [*self.replies.values()])
 
@@ -117,5 +121,5 @@ class PortClient(Generic[Reply]):
             known=self._of_other_clocks(),
             revision=history.site.revision,
             digest=history.digests[-1],
-            last_loss=self._kept.last_loss,
+            last_loss=self.last_loss,
         )

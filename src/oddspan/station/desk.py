@@ -151,7 +151,10 @@ class Desk:
 
     def _holds_back(self, host: int, report: HostToStation, logged: bool) -> bool:
         """It does if the host's readings file is not placed. The host needs the revisions to tell."""
-        plays = self.placer.hear(host, report.download, -(-report.slot // self._round_slots), logged)
+        # Once it hears of a restore, a host that waits will go back to the log's end.
+        undone = not report.running and report.last_loss in self.era.earlier_losses
+        unbegun = 0 if undone else -(-report.slot // self._round_slots)
+        plays = self.placer.hear(host, report.download, unbegun, logged)
         self._follow_placing()
         if plays or not (report.running or report.digest == self.config.history.digests[-1]):
             return False

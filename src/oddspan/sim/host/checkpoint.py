@@ -45,6 +45,8 @@ class Checkpoint(Struct, frozen=True):
     """The revisions that may have written to the flash, as by letters from another host."""
     log: str = ""
     """The log whose rounds `slot` counts. Empty in an older checkpoint."""
+    last_loss: int | None = None
+    """That log's, as the host knew it. None in an older checkpoint."""
 
     @classmethod
     def of(
@@ -68,6 +70,10 @@ class Checkpoint(Struct, frozen=True):
         """Whether its revisions are among these. A log that was restored from a backup may lack them."""
         own = [Mark(self.revision, self.digests[1])] if self.digests else []
         return all(mark.among(history.digests) for mark in (*own, *self.marks))
+
+    def is_undone_by(self, last_loss: int) -> bool:
+        """Whether the log has been restored since. The rounds that it has lost are then played again."""
+        return self.last_loss not in (None, last_loss)
 
     @property
     def sensors(self) -> list[int]:

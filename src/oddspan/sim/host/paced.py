@@ -92,7 +92,7 @@ class PacedHost(Host):
         self._informed = False
         """It has all the revisions of the stations that it reaches, and reaches some."""
         self._stale = False
-        """Its nodes hold letters of a revision that the log lacks."""
+        """Its nodes must be made anew, as when they hold letters of a revision that the log lacks."""
         self._marks = Marks()
         self._download = Download(site, Stated(cluster.first_round, cluster.answer))
         self._no_scratch = Trouble("there is room for scratch files again, and the revision is played")
@@ -116,17 +116,19 @@ class PacedHost(Host):
         self._client.log = self._client.log or (checkpoint.log if checkpoint else "")
         if checkpoint and checkpoint.log not in ("", self._client.log):
             checkpoint = None
-        usable = checkpoint if checkpoint and checkpoint.fits(history) else None
+        self._last_loss = self._client.last_loss
+        current = checkpoint if checkpoint and not checkpoint.is_undone_by(self._last_loss) else None
+        usable = current if current and current.fits(history) else None
         site = history.sites[usable.revision] if usable else self._follower.in_force(number)
         if site.revision and not follows_revisions(cluster.protocol):
             site, usable = history.sites[0], None
         self._enter(share := Share(site, self._staging))
         flash = usable.flash_for(share.world.nodes, share.installer.fingerprint) if usable else None
-        self._recommissioned = checkpoint is not None and flash is None
+        self._recommissioned = current is not None and flash is None
         self._world = share.with_flash(flash or share.installer.commission())
         self._marks.held = list(usable.marks) if usable and flash else []
         self._around, self._latest, self._changes = dict(share.around), share, list[Change]()
-        self._saved_slot = checkpoint.slot if checkpoint else 0
+        self._saved_slot = current.slot if current else 0
         if checkpoint:
             checkpoint.restore(self._world)
         if checkpoint and checkpoint.record and flash:
@@ -193,6 +195,7 @@ class PacedHost(Host):
         self._informed = bool(self._client.replies) and not self._awaits_revisions()
         if self._informed:
             self._client.keep_revisions()
+        self._stale |= not self._running and self._last_loss != self._client.last_loss
         self._stale |= self._informed and self._marks.foreign(self._follower.history.digests)
         if (replaced or self._stale) and self._running:
             self._lived, self._running = max(self._lived, self._medium.now + 1), False
@@ -282,7 +285,7 @@ class PacedHost(Host):
             self._gauge.record.dump(),
             self._marks.held,
         )
-        return structs.replace(checkpoint, log=self._client.log)
+        return structs.replace(checkpoint, log=self._client.log, last_loss=self._client.last_loss)
 
     def _report(self, report: HostToStation) -> None:
         super()._report(self._stamped(report))
