@@ -47,14 +47,14 @@ def host_faults(site_folder, hosts):
     return [{"sensors": share, "whole_meshes": whole} for share in shares]
 
 
-def wait(failure, condition):
-    until_s = time.monotonic() + RECOVERY_S
+def wait(failure, condition, within_s=RECOVERY_S):
+    until_s = time.monotonic() + within_s
     while time.monotonic() < until_s:
         with suppress(httpx.HTTPError):
             if condition():
                 return
         time.sleep(0.2)
-    raise TimeoutError(f"{failure} within {RECOVERY_S:g} s")
+    raise TimeoutError(f"{failure} within {within_s:g} s")
 
 
 class Driver:

@@ -19,13 +19,15 @@ from itertools import product
 from pathlib import Path
 
 from harness.promises import logger, reviser, takings
-from harness.promises.drive import ODDSPAN, Driver, between, wait
+from harness.promises.drive import ODDSPAN, RECOVERY_S, Driver, between, wait
 from harness.promises.wires import Wires
 from oddspan.launch.ports import Ports
 
 STORM_S = 25.0
 MEAN_GAP_S = 2.5
 FAULT_S = 0.5, 14.0
+PATIENCE_S = 60.0
+"""docs/replication.md: after a short outage, a leader waits so long for a station that is away."""
 CLOCK_ERRORS_S = -400 * 86400, -3600, -20, -4, 4, 20, 3600, 400 * 86400
 SETTINGS = """\
 name = "Storms"
@@ -117,7 +119,8 @@ class WiredDriver(Driver):
         for target in targets:
             argv = [*self._faked(target), self.python, "-Xfaulthandler", *self.processes[target]["argv"]]
             with self.disk(target).with_suffix(".log").open("a") as log:
-                child = subprocess.Popen(argv, stdout=log, stderr=log)
+                # In the driver's group, a paused process would get SIGHUP when the driver's shell ends.
+                child = subprocess.Popen(argv, stdout=log, stderr=log, start_new_session=True)
             self.restarted[target], self.processes[target]["pid"] = child, child.pid
 
     def kill(self, *targets):
@@ -163,18 +166,19 @@ class WiredDriver(Driver):
         with (self.folder / "owed.jsonl").open("a") as out:
             out.writelines(json.dumps(each) + "\n" for each in verdicts)
 
-    def resume(self):
-        """Waits until every station serves a complete round that was taken since now."""
-        since = time.time()
+    def resume(self, away=()):
+        """Waits until every other station serves a complete round that was taken since now."""
+        since, stations = time.time(), [each for each in self.stations if each not in away]
 
         def has_resumed(station):
             taken = takings.lines(self.folder / "takings.jsonl")
             last = self.get(station, f"rounds/{self.get(station, 'status')['last_saved'] or 0}")
             is_new = takings.name(last) in {takings.name(each) for each in taken if each["t"] > since}
-            return is_new and last["status"] == "complete"
+            return is_new and last["status"] == "complete" and self.get(station, "status")["saving"]
 
-        wait("the cluster did not resume", lambda: self.all_save() and all(map(has_resumed, self.stations)))
-        print(f"    whole after {time.time() - since:.1f} s", flush=True)
+        within_s = RECOVERY_S + PATIENCE_S * len(away)
+        wait("the cluster did not resume", lambda: all(map(has_resumed, stations)), within_s)
+        print(f"    {len(stations)} stations have resumed after {time.time() - since:.1f} s", flush=True)
 
     def judges(self, station, rounds):
         def enough():
@@ -236,7 +240,7 @@ def _draw(d, loser):
 
 def storm(d):
     """For 25 s, random faults begin whatever others are going on. Then the cluster must resume by itself."""
-    loser, running, at_s = d.dice.choice(d.stations), [], 0.0
+    loser = d.dice.choice(d.stations)
     d.back_up(loser)
     for target in (loser, *d.hosts):
         if d.dice.random() < 0.5 or not (d.folder / f"old-{target}").exists():
@@ -244,9 +248,33 @@ def storm(d):
                 d.signal(signal.SIGSTOP, target)
                 d.keep_copy(target)
                 d.signal(signal.SIGCONT, target)
+    _overlap(d, partial(_draw, d, loser))
+
+
+def without_one(d):
+    """A station with pending rounds is away through a storm, and the other two must resume without it."""
+
+    def draw():
+        """No other station restarts, as it would wait for that one."""
+        needs, fault = _draw(d, away)
+        restarts_a_station = fault.func is not _pause and set(needs) & set(d.stations)
+        return draw() if away in needs or restarts_a_station else (needs, fault)
+
+    away, *others = d.dice.sample(d.stations, len(d.stations))
+    with d.fault(f"{d.names([away])} judges alone, and is then away", d.everything):
+        with d.wires.cut(between([away, *d.hosts], others)):
+            d.judges(away, 10)
+            d.signal(signal.SIGSTOP, away)
+        _overlap(d, draw)
+        d.resume([away])
+        d.signal(signal.SIGCONT, away)
+
+
+def _overlap(d, draw):
+    running, at_s = [], 0.0
     with ThreadPoolExecutor(64) as pool:
         while at_s < STORM_S:
-            needs, fault = _draw(d, loser)
+            needs, fault = draw()
             if not any(set(needs) & set(held) for held, job in running if not job.done()):
                 running.append((needs, pool.submit(fault)))
             time.sleep(gap_s := d.dice.expovariate(1 / MEAN_GAP_S))
@@ -337,7 +365,9 @@ def restore(d):
         d.accept_loss(kept)
 
 
-SCENARIOS = {each.__name__: each for each in (storm, by_turns, two_clocks, wrong_clocks, missed_revision)}
+SCENARIOS = {
+    each.__name__: each for each in (storm, without_one, by_turns, two_clocks, wrong_clocks, missed_revision)
+}
 
 
 def _drive(d, options):
@@ -387,8 +417,8 @@ def parse(arguments=None):
     options = parser.parse_args(arguments)
     if wrong_clocks.__name__ in options.scenarios and not options.faketime:
         parser.error("wrong_clocks needs --faketime")
-    if missed_revision.__name__ in options.scenarios and options.no_spare:
-        parser.error("missed_revision needs three stations")
+    if options.no_spare and {missed_revision.__name__, without_one.__name__} & set(options.scenarios):
+        parser.error("missed_revision and without_one need three stations")
     return options
 
 
