@@ -7,7 +7,10 @@ import polars as pl
 import pytest
 
 from harness.processes import assert_exact, assert_refused, children_of, gone, oddspan, until
+from harness.scenes import played
 from harness.sites import random_site
+from oddspan.launch.summary import summarize
+from oddspan.site.history import History
 
 FILES = [
     "alarms.jsonl",
@@ -91,3 +94,11 @@ def test_a_run_that_cannot_be_made_is_refused_with_the_cause(tmp_path):
     assert_refused(oddspan("run", tmp_path / "absent", *out), "absent is not a site's folder")
     assert_refused(oddspan("run", site, *out, "--warmup", 3), "--warmup 3 leaves nothing")
     assert_refused(oddspan("run", site, "--out", site / "site.toml"), "is not a folder")
+
+
+def test_the_summary_gives_no_survivor_s_life_once_a_battery_has_run_out(tmp_path):
+    site = random_site(tmp_path, "strip", 30, rounds=30, capacity_mah=0.0028)
+    result = played(site)
+    said = summarize(History.begin(site), result.decisions, result.radio, result.meters)
+    assert 0 < result.meters.empty < 30
+    assert f"{result.meters.empty} ran out within these 30 rounds" in said and "worst-off" not in said

@@ -36,6 +36,8 @@ def test_a_channel_with_only_limits_is_judged_and_its_readings_beyond_them_are_s
         expect(page.locator("#why")).to_contain_text("it read 150, beyond the limit high = 100")
         expect(page.locator("#banners")).to_be_empty()
         assert dashboard.painted(page, "warning")["x"] < 0.2
+        cluster.save(unreached=[(2, SENSORS)])
+        expect(figure(page, "Beyond a limit")).to_contain_text("0among only 2 readings")
 
 
 def test_a_dead_battery_is_called_dead(cluster, visit):

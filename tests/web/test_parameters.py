@@ -34,6 +34,10 @@ def test_a_parameter_that_would_count_for_nothing_is_refused(cluster, request_, 
     assert response.status_code == 422 and words in response.json()["detail"]
 
 
+def test_the_dashboard_opens_from_a_link_to_which_a_mailer_has_added_a_parameter(cluster):
+    assert http.get(f"{cluster.urls[0]}/?utm_source=mail").status_code == 200
+
+
 def test_a_sensors_values_are_selected_by_time(cluster):
     cluster.save(outliers=[3], times=10)
 

@@ -3,6 +3,7 @@
 import json
 import re
 from dataclasses import replace
+from datetime import timedelta
 from html import unescape
 from unittest.mock import patch
 
@@ -419,3 +420,18 @@ def test_a_trends_line_is_broken_at_a_standstill(cluster, minute, pieces):
         save_from(cluster, start, 10, outliers=[3])
     lines = re.findall(r' d="(M[^"]*h0L[^"]*)"', report(oddspan.Results(cluster.urls[0])))
     assert {line.count("M") for line in lines} == {pieces}
+
+
+def test_a_limit_that_was_passed_too_briefly_for_an_alarm_is_told(cluster):
+    cluster.edit(toml={"threshold = 4.0": "threshold = 4.0\nhigh = 100"})
+    for number, steps in enumerate([0, 5000, 5000, 0]):
+        decision = decide_exactly(cluster.site, number, [steps] * cluster.site.sensors)
+        cluster.save(structs.replace(decision, revision=1))
+    assert "There was no alarm in this period. 40 sensors read beyond a limit" in words(cluster)
+
+
+def test_an_exported_alarm_s_latest_value_has_its_time(cluster):
+    cluster.save(outliers=[3], times=4)
+    cluster.save(no_reading=[(3, 4)], times=5)
+    (row,) = oddspan.Results(cluster.urls[0]).frame("alarms").to_dicts()
+    assert (row["latest_time"] - START, row["resettable"]) == (timedelta(seconds=90), False)

@@ -65,9 +65,10 @@ def summarize(
 
 def _batteries(site: Site, meters: Part) -> dict[str, str]:
     loads, basis, battery = meters.loads, meters.basis, site.battery
-    rows = {"Empty": f"{meters.empty:,} of the batteries"} if meters.empty else {}
+    if meters.empty:  # Their means take in rounds in which they drew nothing, and so give too long a life.
+        return {"Battery": f"{meters.empty:,} ran out within these {len(meters.airtime):,} rounds"}
     if not len(loads.sensor):
-        return rows
+        return {}
     metered_uc = meters.total_uc / meters.rounds
     drawn_uc = dict(zip(meters.sensors.tolist(), metered_uc.tolist(), strict=True))
     for sensor, charge_uc in zip(loads.sensor.tolist(), cautious_uc(loads, basis).tolist(), strict=True):
@@ -86,5 +87,7 @@ def _batteries(site: Site, meters: Part) -> dict[str, str]:
         lives["Needed"] = f"{LEAST_YEARS} years: {TOO_EARLY}"
     cell = f"{battery.capacity_mah:,g} mAh and {battery.sleep_ua:g} µA of sleep"
     most = f"{metered_uc[busiest]:,.0f} µC a round by {site.names[meters.sensors[busiest]]}"
-    lives |= {"Rests on": f"{basis.rounds:,} rounds, {cell}", "Drawn most": f"{most}, with one-off costs"}
-    return lives | rows
+    return lives | {
+        "Rests on": f"{basis.rounds:,} rounds, {cell}",
+        "Drawn most": f"{most}, with one-off costs",
+    }

@@ -35,6 +35,8 @@ class Listings:
         """The sensors that no verdict since their latest listing has shown to be ordinary."""
         self.beyond: dict[str, str] = {}
         """Those that none has shown to be back within its limits, each with its channel."""
+        self.first_beyond: dict[str, str] = {}
+        """When each sensor first passed a limit, the earliest first."""
 
     def of(self, verdict: Round) -> dict[str, Listing]:
         return {
@@ -56,7 +58,9 @@ class Listings:
             }
             self.beyond = {name: channel for name, channel in self.beyond.items() if name in missing}
         listed = self.of(verdict)
-        self.beyond |= beyond_limits(verdict)
+        for sensor, channel in beyond_limits(verdict).items():
+            self.beyond[sensor] = channel
+            self.first_beyond.setdefault(sensor, verdict.time)
         self.latest |= listed
         self.lasting.update(listed)
         return verdict

@@ -121,6 +121,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         late_count=sum(run.statuses.total() for run in late),
         late_flagged=len({sensor for run in late for sensor in run.flagged}),
         cases=found,
+        first_beyond=list(listings.first_beyond.items()),
         alarms=sum(case.active_in(rounds) for case in found),
         trends=trends,
         lesser=_listed(outliers[MOST_TRENDS:]),

@@ -69,9 +69,11 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         app.include_router(routes.router)
     app.mount("/static", StaticFiles(directory=STATIC))
 
-    @app.api_route("/", methods=["GET", "HEAD"], include_in_schema=False)
-    async def dashboard() -> Response:
+    async def dashboard(_: Request) -> Response:
         return FileResponse(STATIC / "index.html")
+
+    # A plain route refuses no parameter. Mailers and sign-on proxies add their own to a link.
+    app.add_route("/", dashboard, include_in_schema=False)
 
     @app.exception_handler(Unavailable)
     @app.exception_handler(StoreError)

@@ -41,7 +41,8 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "alarms": {"alarm": str, "round": int, "time": str, "state": str, "cleared_round": int}
     | _SUBJECT
     | _LATEST
-    | _BEYOND,
+    | _BEYOND
+    | {"latest_time": str, "resettable": bool},
     "revisions": {"revision": int, "round": int, "time": str, "changes": str, "comment": str, "channel": str}
     | {"unit": str, "resolution": float, "k": int, "threshold": float, "top": int}
     | {"operator": str, "ended_alarms": str}
@@ -99,7 +100,8 @@ def event_row(event: Event) -> Row:
 
 def alarm_row(alarm: Alarm) -> Row:
     head = alarm.id, alarm.raised_round, alarm.raised, alarm.state, alarm.cleared_round
-    return *head, *_subject(alarm), *_latest(alarm), *_beyond(alarm)
+    latest_time = alarm.values.latest.time if alarm.values else None
+    return *head, *_subject(alarm), *_latest(alarm), *_beyond(alarm), latest_time, alarm.resettable
 
 
 def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
@@ -134,7 +136,7 @@ def frame(columns: dict[str, type], table: list[Row]) -> "pl.DataFrame":
     import polars as pl
 
     text = pl.DataFrame(table, schema=columns, orient="row")
-    return text.with_columns(pl.col("time").str.to_datetime("%+", time_zone="UTC"))
+    return text.with_columns(pl.col("^(latest_)?time$").str.to_datetime("%+", time_zone="UTC"))
 
 
 def write_whole(path: Path, write: Callable[[Path], object]) -> None:

@@ -75,7 +75,7 @@ const chargeLeft = ({ dead, left_share }) => (dead ? "Dead" : percent(left_share
 function leastCharge({ lowest: [least], low, dead }) {
   if (!least) return null;
   if (dead > 0)
-    return figure("Dead batteries", count(dead), `Low, and no longer heard · ${count(low - dead)} more low`, "warning");
+    return figure("Dead batteries", count(dead), `Low, and no longer heard · ${count(low - dead)} more low. Other unreached sensors may be dead too`, "warning");
   const silence = least.unreached_since && `; unreached since ${moment(least.unreached_since)}`;
   const about = [sensorLink(least.place.name), low > 0 && ` · ${count(low)} low`, ` · reported ${day(least.time)}`, silence];
   return figure("Least charge left", chargeLeft(least), about, low > 0 || silence ? "warning" : "");

@@ -5,7 +5,7 @@
 
 import { axis, chart, colour, line, scale, stamp, tag, ticks } from "./canvas.js";
 import { byId, fill, legend } from "./dom.js";
-import { count, number, reading } from "./format.js";
+import { count, number, plural, reading } from "./format.js";
 
 const MARGIN = { side: 12, top: 34, bottom: 50 };
 const FATES = {
@@ -70,9 +70,9 @@ function draw(pen, width, height, { channel, verdict, flag }) {
 }
 
 /** Relays may stop counting a crowded bucket, and the count is then a lower bound. */
-function total(buckets) {
+function total(buckets, words = count) {
   const sum = buckets.reduce((before, bucket) => before + bucket.count, 0);
-  return `${buckets.some((bucket) => bucket.at_least) ? "≥ " : ""}${count(sum)}`;
+  return `${buckets.some((bucket) => bucket.at_least) ? "≥ " : ""}${words(sum)}`;
 }
 
 const show = chart(byId("histogram"), draw);
@@ -84,7 +84,7 @@ export function showHistogram(channel, verdict, flag, passes) {
   const entries = Object.entries(FATES).map(([fate, meaning]) => {
     return [fate, `${meaning} (${total(verdict.buckets.filter((bucket) => bucket.fate === fate))})`];
   });
-  const title = `Among ${total(verdict.buckets)} readings of ${channel.name}${channel.unit && `, in ${channel.unit}`}`;
+  const title = `Among ${total(verdict.buckets, (sum) => plural(sum, "reading"))} of ${channel.name}${channel.unit && `, in ${channel.unit}`}`;
   byId("histogram-title").textContent = title;
   byId("histogram-passes").textContent = `log scale · ${passes} radio ${passes === 1 ? "pass" : "passes"}`;
   byId("histogram").setAttribute("aria-label", `Histogram. ${title}.`);

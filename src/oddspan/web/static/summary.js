@@ -36,10 +36,11 @@ function outliers(site, { view, before, flags, unjudged, thin }) {
   return [value, detail.filter(Boolean).join(" · "), thin];
 }
 
-function beyondLimits({ view, beyond }) {
+function beyondLimits({ view, beyond, thin }) {
   if (view.status === "refused") return ["–", "", false];
   const channels = Object.keys(view.channels).filter((name) => view.channels[name].beyond.length > 0);
-  return [`${view.status === "incomplete" ? "≥ " : ""}${count(beyond)}`, channels.join(", "), beyond > 0];
+  const detail = [channels.join(", "), thin && `among only ${plural(view.covered, "reading")}`];
+  return [`${view.status === "incomplete" ? "≥ " : ""}${count(beyond)}`, detail.filter(Boolean).join(" · "), beyond > 0 || thin];
 }
 
 function verdict(site, { view, unjudged, thin }) {
