@@ -6,8 +6,8 @@ import pytest
 
 from harness.web.fake import Log
 from harness.web.helpers import small_site
+from oddspan.api import columns
 from oddspan.api.columns import Columns
-from oddspan.log import columns
 from oddspan.log.values import Value
 
 BLOCK = 8
