@@ -1,4 +1,4 @@
-# A round was served after 31.5 s, because its deadline went by lagging hosts
+# A round was served after 31.5 s, as its deadline went by lagging hosts and its verdict waited for a plan
 
 **Found by** [the promise check on 0.3](../promise-check-0.3.md), in real time with a host paused.
 
@@ -6,7 +6,7 @@
 slots. Whatever they lagged the wall clock was added to the deadline. The two rounds after a host is lost are the only ones that
 last so long, as its neighbours repair their trees, and those repairs are also when the hosts have most to simulate.
 
-Two runs of `python -m harness.promises.drive bridge one_host` at 91df9bd show both halves. The machine had twice as much work as cores.
+Two runs of `python -m harness.promises.drive bridge one_host` at 91df9bd show how little is left. The machine had twice as much work as cores.
 Neither run broke the promise: their slowest rounds took 29.2 s and 29.6 s. The lag is the time to serving, less `decided_after_s`.
 It includes up to 1 s by which a round's `time` is rounded down, which is the same throughout a run.
 
@@ -28,4 +28,20 @@ Their radios lose those last seconds, so such a round may be `incomplete` on tim
 Hosts that are further behind keep the whole round, and the verdict is late. Otherwise a machine that is too slow for its site would give
 no exact verdict at all. An earlier last call for everyone was not tried: it would cost real gateways radio time for a fault that only hosts have.
 
-**Test.** `test_a_round_in_doubt_ends_on_time_though_the_hosts_lag_by_seconds`.
+**That was not all.** To make the failure repeat, the two surviving hosts were stopped for 75 ms in every 100 during the pause.
+The machine was as busy as before. Each figure is one run's slowest round.
+
+| | served after |
+|---|---|
+| 91df9bd | 32.1 s |
+| The last call by the wall clock | 30.4 s |
+| And hosts report their wall clock as of the report, not as of the slice before | 30.1 and 29.1 s |
+| And the station's copy of it does not stand still between reports | 30.2 and 30.3 s |
+| And a verdict at the last call does not wait for the plan's review | 29.5 and 29.5 s |
+
+The step in round 5 of the first table had been put down to the hosts alone, which was a second wrong guess. Timing the desk showed 0.47 s of CPU for an
+`incomplete` verdict, against 0.02 s for others. After a round in doubt the planner reviews its plan at once, and the verdict waited for that.
+At the last call the review now follows the verdict. Its plan then goes out a round later, and what that costs the radios was not measured.
+
+**Tests.** `test_a_round_in_doubt_ends_on_time_though_the_hosts_lag_by_seconds` and
+`test_a_verdict_at_the_last_call_does_not_wait_for_the_plan_s_review`.

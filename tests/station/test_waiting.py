@@ -1,9 +1,11 @@
 """What waiting for one gateway may cost the others."""
 
 from functools import partial
+from unittest.mock import patch
 
 from harness.known import known_issue
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS
+from oddspan.detect.plan import Planner
 from tests.station.test_conductor import mend, paced, warm
 
 
@@ -41,3 +43,21 @@ def test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact():
     for gateway in mesh.gateways:
         gateway.plan = next(iter(gateway.known))
     assert mend(mesh, [1500], 2 * ROUND_SLOTS).status == "partial"
+
+
+def test_a_verdict_at_the_last_call_does_not_wait_for_the_plan_s_review():
+    """After a round in doubt, that takes about as long as there is left."""
+    mesh = warm()
+    for gateway in mesh.gateways:
+        gateway.plan = next(iter(gateway.known))
+    review, rounds, number = Planner._review, [], mesh.conductor.round
+
+    def noted(planner, failed=False):
+        if failed:
+            rounds.append(mesh.conductor.round)
+        review(planner, failed)
+
+    with patch.object(Planner, "_review", noted):
+        assert mend(mesh, [1500], 2 * ROUND_SLOTS).decided_slot >= 0.98 * ROUND_SLOTS
+        mesh.conductor.drain()
+    assert rounds == [number + 1]

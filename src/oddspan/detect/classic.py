@@ -34,7 +34,7 @@ def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
 class ClassicPlanner(Planner):
     """Buckets are as wide as the deciding distance, the widest that can prove itself crowded."""
 
-    def observe(self, scenes: Sequence[Scene], hurried: bool = False) -> None:
+    def observe(self, scenes: Sequence[Scene], hurried: bool = False, overdue: bool = False) -> None:
         self.plan = Query(tuple(map(_lane, self.plan.lanes, scenes)))
 
 

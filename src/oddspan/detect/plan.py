@@ -267,11 +267,14 @@ class Planner:
         self._rest = 0
         """Rounds until the next review."""
         self._expects_pull = False
+        self._failed = False
+        """The plan has served a round badly, and has yet to be reviewed."""
 
-    def observe(self, scenes: Sequence[Scene], hurried: bool = False) -> None:
+    def observe(self, scenes: Sequence[Scene], hurried: bool = False, overdue: bool = False) -> None:
         """Learn from the end of a round. If the plan served it badly, it is reviewed at once.
 
-        `hurried` says that the mesh had no time for a pass after its first Answers.
+        `hurried` says that the mesh had no time for a pass after its first Answers. If the verdict is
+        `overdue`, the review is left to `idle`.
         """
         self._hurried = HISTORY_ROUNDS if hurried else max(0, self._hurried - 1)
         for track, scene in zip(self._tracks, scenes, strict=True):
@@ -281,12 +284,16 @@ class Planner:
         missed = scenes[0].finding.picture.queries > 1 + self._expects_pull
         missed |= not all(scene.finding.decided for scene in scenes)
         jumped = any(track.jumps[-1] and not track.restless for track in self._tracks)
-        if missed or jumped:
-            self._review(failed=True)
+        self._failed |= missed or jumped
+        if self._failed and not overdue:
+            self.idle()
 
     def idle(self) -> None:
-        """Make any routine review now, while no gateway waits for the result."""
-        if self._rest <= 0 and self._seen:
+        """Make any review that is due now, while no gateway waits for the result."""
+        if self._failed:
+            self._failed = False
+            self._review(failed=True)
+        elif self._rest <= 0 and self._seen:
             self._review()
 
     def _review(self, failed: bool = False) -> None:

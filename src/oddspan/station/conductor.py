@@ -325,7 +325,8 @@ class Conductor:
                 decision = structs.replace(decision, values=b"")
             self._full_rolls = evaluation.beyond.large_groups
             if not self._inherit or self._adopt_plan(evaluation.queries):
-                self._planner.observe(evaluation.scenes, self._slow(evaluation))
+                overdue = not (self._lockstep or passed) and self._now >= self.last_call
+                self._planner.observe(evaluation.scenes, self._slow(evaluation), overdue)
                 if self.watcher:
                     self.watcher.review(decision, evaluation.scenes, self._planner.plan)
         else:
