@@ -57,6 +57,34 @@ def test_an_outage_s_verdicts_are_saved_though_the_gateway_is_back_before_their_
     assert all_saved(stations, gateway)
 
 
+def cut_short():
+    """Station c has the gateway to itself from the middle of round 1 on, and finishes that round."""
+    stations = idle()
+    stations.isolate("c")
+    stations.decide("a", exact(0))
+    stations.decide("c", exact(1))
+    stations.run(10)
+    stations.decide("a", structs.replace(exact(1), status="incomplete", reason="in doubt"))
+    stations.run(LEAST_WAIT_S)
+    return stations
+
+
+def test_a_round_that_a_partition_cut_short_is_saved_as_the_station_with_the_gateway_finished_it():
+    stations = cut_short()
+    stations.heal()
+    assert settles(stations)
+    assert statuses(stations) == ["complete", "complete"]
+    assert [each.status for each in stations.late()] == ["incomplete"]
+
+
+def test_a_round_that_was_cut_short_is_pending_only_until_a_gateway_is_back():
+    stations = cut_short()
+    assert (statuses(stations), stations.status("a").pending) == (["complete"], 1)
+    stations.machines["a"].replica_node.set_gateways(1)
+    stations.run(GRACE_S + 1)
+    assert statuses(stations) == ["complete", "incomplete"]
+
+
 def test_a_single_verdict_is_awaited_too():
     stations = idle()
     stations.isolate("c")

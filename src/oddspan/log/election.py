@@ -106,6 +106,7 @@ class Election:
         heard_from = max(self._frontiers.get(peer, 0) for peer in absent) if recent else None
         leading, saved = replica.role is Role.LEADER, replica.state.saved.rounds
         backlog = bool(self.pair) and self.horizon > saved
+        self.patience.hears_gateways = self.gateways > 0
         self.patience.tick(self._now_s, saved, leading, bool(absent), heard_from, backlog)
         echoes = (beat.poll_echo or (None, 0) for beat in self.beats.values() if beat.standing)
         self.patience.answered(

@@ -36,6 +36,7 @@ class Patience:
         self._heard_from: int | None = None
         self.long = False
         """A backlog is being held up."""
+        self.hears_gateways = False
 
     def tick(
         self, now_s: float, saved: int, leading: bool, absent: bool, heard_from: int | None, backlog: bool
@@ -72,6 +73,10 @@ class Patience:
         Each of those comes with how many ticks of the old clock are known to be missing before it.
         """
         doubting = self._absent and self._now_s - self._doubted_s < GRACE_S
+        # The gateways may have gone over to the absent station, and finished the last round there.
+        last = horizon - 1
+        is_cut_short = last in inexact and last not in refusals and not self.hears_gateways
+        stop = last if is_cut_short and self._absent else horizon
         refusals = [number for number in refusals if number >= self._given_up]
         changes = {number: missing for number, missing in changes.items() if number >= self._given_up}
         doubtful = sorted({*refusals, *changes})
@@ -85,7 +90,7 @@ class Patience:
         if doubtful and doubtful[0] >= self._vouched:
             return 0
         unvouched = [number for number in doubtful if number >= self._vouched]
-        return min([*unvouched, *(inexact if doubting else ())], default=horizon)
+        return min([stop, *unvouched, *(inexact if doubting else ())])
 
     def _begin_wait(self, first: int, doubting: bool) -> bool:
         """Returns whether there is one."""
