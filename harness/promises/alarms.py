@@ -11,7 +11,7 @@ from itertools import count, takewhile
 
 import numpy as np
 
-from harness.promises.outliers import Episode, Outliers, in_steps
+from harness.promises.outliers import Episode, Outliers, in_steps, new_id
 from harness.promises.truth import EXACT
 
 LAG_ROUNDS = 3
@@ -65,6 +65,14 @@ def paged(history):
     return {change["alarm"] for change in changes if change["change"] == "unsaved_raised"}
 
 
+def _logged_early(history):
+    """The paged ids that reached the log before the rounds that they name."""
+    pages = paged(history) | {*history.events["paged before"]}
+    named = {alarm: int(alarm.rpartition("-")[2].partition(".")[0]) for alarm in pages}
+    served = (event for page in history.events["events"] for event in page["events"])
+    return {event["alarm"] for event in served if event["round"] < named.get(event["alarm"], 0)}
+
+
 def _between_rounds(history, truth):
     """By the round before, the actions that an operator sent, and the rises that have other grounds."""
     late, pages = late_rises(history, truth), paged(history) | {*history.events["paged before"]}
@@ -88,8 +96,8 @@ def _between_rounds(history, truth):
 class Shared:
     """The alarms of one kind that sensors share."""
 
-    def __init__(self, kind, found, sensors):
-        self.kind, self.found = kind, found
+    def __init__(self, kind, found, sensors, taken=()):
+        self.kind, self.found, self.taken = kind, found, taken
         self.alarm, self.streak = np.full(sensors, "", object), np.zeros(sensors)
         self.empty = 0
 
@@ -111,7 +119,7 @@ class Shared:
         self.alarm[turned | ~truth.in_use], self.streak[turned] = "", 0
         for alarm in before - {*self.alarm, ""}:
             self.found[alarm].cleared = number
-        self.open(f"{self.kind}-{number}", number, np.flatnonzero(turned & ~up))
+        self.open(new_id(f"{self.kind}-{number}", self.taken), number, np.flatnonzero(turned & ~up))
 
     def open(self, alarm, number, sensors, between=False):
         if free := [sensor for sensor in sensors if not self.alarm[sensor]]:
@@ -122,8 +130,9 @@ class Shared:
 def episodes(history, truth):
     """Every alarm by its id, and how many rounds that was worked out from."""
     found, revision, between = {}, 0, _between_rounds(history, truth)
-    outliers = Outliers(found, len(truth.names))
-    shared = {kind: Shared(kind, found, len(truth.names)) for kind in ("unreached", "no_reading")}
+    taken = _logged_early(history)
+    outliers = Outliers(found, len(truth.names), taken)
+    shared = {kind: Shared(kind, found, len(truth.names), taken) for kind in ("unreached", "no_reading")}
     numbers = list(takewhile(history.rounds.__contains__, count()))
     for number in numbers:
         round = history.rounds[number]

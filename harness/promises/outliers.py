@@ -93,8 +93,8 @@ class Case:
 
 
 class Outliers:
-    def __init__(self, found, sensors):
-        self.found, self.cases = found, {}
+    def __init__(self, found, sensors, taken=()):
+        self.found, self.cases, self.taken = found, {}, taken
         self.counts, self.awaited, self.waited = np.zeros(sensors), np.zeros(sensors, bool), 0
 
     def revise(self, old, new):
@@ -123,7 +123,7 @@ class Outliers:
             elif self.counts[sensor] + 1 < truth.alarms["on_rounds"]:
                 self.counts[sensor] += 1
             elif trusted:
-                self.open(f"outlier-{sensor}-{number}", Episode(number, 1), entry, truth)
+                self.open(new_id(f"outlier-{sensor}-{number}", self.taken), Episode(number, 1), entry, truth)
         for sensor, case in self.cases.items():
             queried = truth.in_use[sensor] and "threshold" in truth.query(sensor)
             case.unlisted = 0 if sensor in listed else case.unlisted + bool(queried and absent[sensor])
@@ -140,7 +140,7 @@ class Outliers:
                 case.episode.resettable.add(number)
 
     def open(self, alarm, episode, entry, truth):
-        sensor, number = map(int, alarm.split("-")[1:])
+        sensor, number = map(int, alarm.partition(".")[0].split("-")[1:])
         if sensor not in self.cases:
             self.found[alarm], self.counts[sensor] = episode, 0
             self.cases[sensor] = Case(episode, Growth(sensor, entry, number, truth))
@@ -171,6 +171,10 @@ class Outliers:
         self.waited = self.waited + 1 if still.any() and (still == self.awaited).all() else 0
         self.awaited = still & (self.waited < LETTER_ROUNDS)
         return {*truth.channel_of[self.awaited]}
+
+
+def new_id(alarm, taken):
+    return f"{alarm}.1" if alarm in taken else alarm
 
 
 def _is_far_out(sensor, entry, truth):

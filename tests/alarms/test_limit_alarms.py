@@ -201,26 +201,6 @@ def test_an_alarm_whose_limits_are_taken_out_can_be_reset_at_once_and_says_why(b
     assert bridge.events[-1].alarm.reason.startswith("its channel has no limits now")
 
 
-@pytest.mark.parametrize("kind", ["limit", "unreached"])
-def test_no_round_raises_an_id_that_a_page_has_already_brought_into_the_log(bridge, kind):
-    def fault(sensor):
-        return ({sensor: 200}, []) if kind == "limit" else ({}, [(sensor, sensor + 1)])
-
-    def rises(panel, rounds, sensor):
-        first = 17 if kind == "limit" else 10
-        verdicts = (verdict(bridge.site, n, *(fault(sensor) if n >= first else ({}, []))) for n in rounds)
-        return [
-            e.rise for each in verdicts for e in panel.take_round(each, bridge.site) if e.change == "raised"
-        ]
-
-    (paged,) = rises(Panel(), range(20), 5)
-    rises(bridge.panel, range(15), 6)
-    bridge.panel.adopt(paged, bridge.site)
-    bridge.panel.shelves[f"{kind}-19"] = Shelf(0, 1000, None)
-    (rise,) = rises(bridge.panel, range(15, 20), 6)
-    assert (str(rise.alarm), rise.sensors) == (f"{kind}-19.1", [(6, 7)])
-
-
 def test_events_have_all_the_alarms_sensors_and_its_settings_though_the_channel_is_renamed(bridge, tmp_path):
     with served(bridge.site, tmp_path) as cluster:
         for round, values in enumerate([{5: 2000}, *[{6: 200}] * 3, *[{}] * 20]):

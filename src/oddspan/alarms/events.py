@@ -22,16 +22,16 @@ class AlarmId(NamedTuple):
     """GROUP for an alarm that sensors share."""
     raised: int
     serial: int = 0
-    """Tells a shared alarm from others of the same kind and round."""
+    """Tells it from other alarms that would have the same id."""
 
     def __str__(self) -> str:
-        return self.tag if self.sensor == GROUP else f"{self.tag}-{self.raised}"
+        name = f"{self.kind if self.sensor == GROUP else self.tag}-{self.raised}"
+        return f"{name}.{self.serial}" if self.serial else name
 
     @property
     def tag(self) -> str:
         """What a shelf holds: a sensor's own alarms of one kind, or one shared alarm."""
-        tag = f"{self.kind}-{self.raised if self.sensor == GROUP else self.sensor}"
-        return f"{tag}.{self.serial}" if self.serial else tag
+        return str(self) if self.sensor == GROUP else f"{self.kind}-{self.sensor}"
 
     def unused(self, is_taken: Callable[[str], object]) -> "AlarmId":
         """This id or, if another alarm has it, the next that none has."""

@@ -33,12 +33,14 @@ class Finding(NamedTuple):
 
 
 class Heed(NamedTuple):
-    """What operators have done with the active alarms."""
+    """What operators have done with the active alarms, and have been told."""
 
     acknowledged: Container[str] = ()
     """Their ids."""
     shelved: Container[str] = ()
     """Their tags."""
+    paged: Container[str] = ()
+    """Ids that no new alarm may take."""
 
 
 UNHEEDED: Final = Heed()

@@ -221,7 +221,8 @@ class LimitAlarms(Struct, omit_defaults=True):
             due = due._replace(sensors=others)
         if due.sensors:
             unshelved = (each for each in own if each.alarm.tag not in heed.shelved)
-            incident = next(unshelved, None) or Incident(new.unused(self.incidents.get), due.channel)
+            new = new.unused(lambda name: name in self.incidents or name in heed.paged)
+            incident = next(unshelved, None) or Incident(new, due.channel)
             self.incidents[str(incident.alarm)] = incident
             incident.join(due)
 

@@ -67,7 +67,7 @@ class Outliers(Struct, omit_defaults=True):
             if count < site.alarms.on_rounds * ABSENCES_TO_FORGET:
                 self.counts[sensor] = count
             elif is_trusted:
-                rises.append(_rise(self._open(outlier, decision.round, site), outlier, escalated=False))
+                rises.append(_rise(self._open(outlier, decision.round, site, heed), outlier, escalated=False))
         self._note_values(decision, site)
         return rises, confirmed
 
@@ -133,11 +133,11 @@ class Outliers(Struct, omit_defaults=True):
                 case.relapse -= 1
         return due
 
-    def _open(self, outlier: Outlier, round: int, site: Site) -> Case:
+    def _open(self, outlier: Outlier, round: int, site: Site, heed: Heed) -> Case:
         sensor = outlier.sensor
         self.counts.pop(sensor, None)
         self.cases[sensor] = Case(
-            AlarmId("outlier", sensor, round),
+            AlarmId("outlier", sensor, round).unused(lambda name: name in heed.paged),
             Course.starting(outlier, round, Terms.of(sensor, site)),
             Sample(outlier.value, round, site.revision),
             self.samples.pop(sensor, None),

@@ -43,6 +43,8 @@ class Panel(Struct, omit_defaults=True):
     """By clock, of the last run of late verdicts."""
     quiet: list[Alarm] = field(default_factory=list)
     """Those that judging has changed without an event of their own. Whoever files them empties this."""
+    paged: dict[str, int] = field(default_factory=dict)
+    """The ids that pages have brought before the rounds that they name, and those rounds."""
 
     def apply(self, event: Event) -> list[Alarm]:
         """Returns the alarms that the event changes, its own first."""
@@ -79,6 +81,7 @@ class Panel(Struct, omit_defaults=True):
         for alarm in sorted(self.alarms.values(), key=lambda each: -each.origin.alarm.raised):
             if alarm.cleared is None:
                 self.tracker.adopt(alarm, site)
+            self.paged[alarm.id] = alarm.origin.alarm.raised
 
     def now(self, alarm: Alarm) -> Alarm:
         """The alarm with all that changes without an event."""
@@ -90,6 +93,7 @@ class Panel(Struct, omit_defaults=True):
     def take_round(self, decision: Decision, site: Site) -> list[Event]:
         """`site` is under the decision's revision."""
         step = self.tracker.take(decision, site, self._heed())
+        self.paged = {name: round for name, round in self.paged.items() if round > decision.round}
         freed = [alarm for tag in self._run_out(site) for alarm in self._with_tag(tag) if alarm.shelf]
         events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
         for name, ending in step.cleared.items():
@@ -122,6 +126,7 @@ class Panel(Struct, omit_defaults=True):
 
     def adopt(self, rise: Rise, site: Site) -> list[Event]:
         """Raises an alarm that the saved rounds did not, for those of its sensors that have none."""
+        self.paged[str(rise.alarm)] = rise.alarm.raised
         if not (sensors := self.tracker.unalarmed(rise, site)):
             return []
         rise = rise._replace(sensors=sensors, escalated=False)
@@ -171,9 +176,8 @@ class Panel(Struct, omit_defaults=True):
         return max(self.tracker.rounds - 1, 0)
 
     def _heed(self) -> Heed:
-        return Heed(
-            {name for name, each in self.alarms.items() if each.acknowledged is not None}, self.shelves
-        )
+        acknowledged = {name for name, each in self.alarms.items() if each.acknowledged is not None}
+        return Heed(acknowledged, self.shelves, self.paged)
 
     def _title(self, alarm: Alarm, site: Site) -> str:
         """Of a shared alarm, as the dashboard has it."""

@@ -100,14 +100,13 @@ class Tracker(Struct, omit_defaults=True):
         ]
         for kind, listed, otherwise, on, off, weight in rules:
             before = self.timers.get(kind, [])
-            earlier = _members(before)
-            new = AlarmId(kind, GROUP, decision.round).unused({*map(str, earlier)}.__contains__)
+            new = AlarmId(kind, GROUP, decision.round).unused(lambda name: name in heed.paged)
             self.timers[kind] = joined(
                 (start, stop, _advance(timer, said or otherwise, new, on, off, weight))
                 for start, stop, timer, said in overlay(before, listed)
             )
             active = _members(self.timers[kind])
-            self._clear([alarm for alarm in earlier if alarm not in active], step)
+            self._clear([alarm for alarm in _members(before) if alarm not in active], step)
             if sensors := active.get(new):
                 severity = absence_severity(sum(stop - start for start, stop in sensors))
                 step.raised.append(Rise(new, sensors, None, severity, False, site.revision))
