@@ -13,6 +13,7 @@ The worst round is no better. In the first seed, the branch that stays out repor
 
 **Attempts that failed.** Carrying the count of strained rounds over a schedule's start lost 1,160 and 781, against 1,666 and 775, with an earlier form of that fix. It changed nothing in the test's rounds, and was not kept.
 
-**Not tried.** Making a schedule afresh when many of its sensors have died before its start.
+**Lessened again** by [heirs, new seats, and making a schedule afresh that has lost an aggregator](../planned-lost-readings.md#deaths).
+The test passed with two of the firmware's intermediate forms, and fails with the last. Mends take several rounds to get past dead sensors.
 
 **Test.** `test_sensors_behind_many_scattered_dead_ones_find_another_way`, which is expected to fail.

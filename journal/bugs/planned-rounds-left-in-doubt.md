@@ -11,3 +11,6 @@ short, for as long as a dozen sensors lack their routes. But 22 that lacked thei
 now gets its schedule more slowly.
 
 **Test.** `test_sensors_that_died_without_their_routes_never_cut_a_round_short`. No attempt failed.
+
+**Later.** No pass is cut short any more, as [the downlink runs beside it](../planned-lost-readings.md). The test is now
+`test_a_schedule_arrives_though_every_pass_runs_far_into_the_downlink`.
