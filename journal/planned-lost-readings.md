@@ -79,7 +79,22 @@ On 600 sensors and two hosts, rounds 110 to 160 after the loss lacked 135 to 333
   nine tenths for good, and now loses up to half for about four rounds of a new schedule.
 
 ## Scores
-SCORES
+Coverage, share of raw and charge, over rounds 240 to 599. `storms` counts from round 120, and `decay` over its whole run. The later runs lack the last change,
+by which a parcel is retried once before it makes way. `faults`, `hot` 9301 and `field` with fades lack up to three more. Fresh seeds have no earlier run to compare.
+
+| site | before, seed 9301 | after, seed 9301 | after, a fresh seed |
+|---|---|---|---|
+| `hot` | 0.896, 31.4%, 10,400, to round 450 | 0.9971, 19.6%, 3,700, to round 583 | 0.9944, 19.6%, 3,800 |
+| `steel` with lorries | | | 0.9982, 17.4%, 2,900 |
+| `fades` | 0.977, 21.6%, 4,900 | | 0.9992, 21.3%, 3,800 |
+| `steel` with fades | 0.967, 28.5%, 5,700 | | 0.9979, 27.8%, 4,300 |
+| `field` with fades | | 0.9939, 21.1%, 4,100 | |
+| `faults`, from round 0 and from 240 | 0.9986, to round 491 | 0.9999, to round 435 | |
+| `decay` | 0.975 | | 0.989 |
+| `storms` | 0.951 of the reachable | 0.947 of the powered | |
+
+On `hot`, one and two `incomplete` rounds are nearly all of the loss. `steel` with lorries lost a branch in four rounds, without detours. Earlier runs on other
+seeds gave it 0.9995 or more, so a loss there is not ruled out.
 
 In the fault simulation, 89 of 90 seeds were whole again in time, shortly before the last changes. Seed 32 kept losing one or two sensors. No verdict was wrong.
 A trace of 50 rounds of `field` with fades, on 2,000 sensors, passed an independent audit of the radio's rules.
@@ -89,7 +104,7 @@ A trace of 50 rounds of `field` with fades, on 2,000 sensors, passed an independ
 |---|---|
 | An aggregator dies or reboots. If that falls between two passes, no call reaches its branch, and dear readings leave the round `incomplete`. If it falls earlier, its children's reports meet its members' values in the fallback, and calls along their trails are slow | Detours that end at the grandparent. Keep the trunk's top off sensors that often reboot |
 | Under fades, 6 to 25 values a round are stuck in the fallback. On `fades` dozens of loads, mostly copies, collide within two hops of the gateway as the sweeps end | Let leftover values join the trunk at the first aggregator that they meet |
-| Fades take 21 to 27% of raw. An earlier trace put nine points on backups and the fallback | Fewer copies from children that have only missed a confirmation |
+| Fades take 21 to 29% of raw. An earlier trace put nine points on backups and the fallback | Fewer copies from children that have only missed a confirmation |
 | At 50% loss on all links, passes outlast their limits | Stretch a pass by the measured loss |
 | A schedule takes 70 to 90 rounds on `steel`, and may start with up to 50 sensors lacking it. Short parcels from several senders meet in a hub's one cell | One way down to each hub for as long as parcels are under way, and one parcel for each receiver |
 | `hot`'s trunk spends 3,500 to 5,000 µC, with summaries of 1.5 KB | Smaller summaries, and a measured `PASS_UC` |
