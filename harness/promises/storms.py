@@ -242,12 +242,7 @@ def storm(d):
     """For 25 s, random faults begin whatever others are going on. Then the cluster must resume by itself."""
     loser = d.dice.choice(d.stations)
     d.back_up(loser)
-    for target in (loser, *d.hosts):
-        if d.dice.random() < 0.5 or not (d.folder / f"old-{target}").exists():
-            with d.fault(f"take a snapshot of {d.names([target])}", [target]):
-                d.signal(signal.SIGSTOP, target)
-                d.keep_copy(target)
-                d.signal(signal.SIGCONT, target)
+    _take_snapshots(d, [loser, *d.hosts])
     _overlap(d, partial(_draw, d, loser))
 
 
@@ -261,6 +256,7 @@ def without_one(d):
         return draw() if away in needs or restarts_a_station else (needs, fault)
 
     away, *others = d.dice.sample(d.stations, len(d.stations))
+    _take_snapshots(d, d.hosts)
     with d.fault(f"{d.names([away])} judges alone, and is then away", d.everything):
         with d.wires.cut(between([away, *d.hosts], others)):
             d.judges(away, 10)
@@ -268,6 +264,15 @@ def without_one(d):
         _overlap(d, draw)
         d.resume([away])
         d.signal(signal.SIGCONT, away)
+
+
+def _take_snapshots(d, targets):
+    for target in targets:
+        if d.dice.random() < 0.5 or not (d.folder / f"old-{target}").exists():
+            with d.fault(f"take a snapshot of {d.names([target])}", [target]):
+                d.signal(signal.SIGSTOP, target)
+                d.keep_copy(target)
+                d.signal(signal.SIGCONT, target)
 
 
 def _overlap(d, draw):
