@@ -237,6 +237,22 @@ def test_a_station_knows_at_once_how_far_its_clock_was_set_and_a_pause_is_no_err
         assert errors_s() == [0, 0, 3600], "in a standstill, only a clock that was outvoted stays in doubt"
 
 
+def test_two_stations_that_were_paused_together_do_not_outvote_the_gateway_s_clock(tmp_path):
+    with wired(tmp_path, 1, 1) as cluster:
+        machines = cluster.stations.machines
+        cluster.run(10)
+        cluster.stations.kill("c")
+        machines["a"].paused = machines["b"].paused = True
+        cluster.run(2)
+        _, name, taken_s = cluster.taken[-1]
+        cluster.stop(0)
+        cluster.run(20)
+        machines["a"].paused = machines["b"].paused = False
+        cluster.run(1)
+        time_ms = machines["a"].replica_node._calendar.date(name)
+        assert time_ms / 1000 - START_S == pytest.approx(taken_s, abs=2)
+
+
 @pytest.mark.parametrize("round_ms", [4000, 30_000])
 def test_the_old_answers_of_a_host_that_ran_on_through_a_standstill_turn_no_time_back(round_ms):
     calendar = ClockCalendar(round_ms, replayed=True)

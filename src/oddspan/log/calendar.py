@@ -40,6 +40,8 @@ class Sightings(NamedTuple):
     steady_ms: int | None = None
     told: Sighting | None = None
     """The last saved round, as that peer has it from a leader."""
+    prompt: bool = True
+    """Otherwise the peer's report may have waited through a pause, which makes the station's times late."""
 
 
 class TrueTime(NamedTuple):

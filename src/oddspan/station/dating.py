@@ -52,10 +52,13 @@ class ClockCalendar(Calendar):
 
     def take(self, station: str, sightings: Sightings) -> None:
         name = sightings.name
-        self.own, self._told = Sighting(name, sightings.own_ms), sightings.told or self._told
-        self.sight(station, self.own)
+        own, self._told = Sighting(name, sightings.own_ms), sightings.told or self._told
+        # Stations that were paused together are late alike. If they told each other, they would win the vote.
+        if sightings.prompt:
+            self.own = own
+        self.sight(station, own)
         self.sight(_HOST, Sighting(name, sightings.peer_ms))
-        if sightings.steady_ms is not None:
+        if sightings.prompt and sightings.steady_ms is not None:
             self._steady = Sighting(name, sightings.steady_ms)
             self._keep_step()
 

@@ -73,13 +73,13 @@ class DeskThread(Worker):
             return
         self._sighted, self._epoch_s = (report.clock_id, reached), wall_s() - steady_s()
         age_ms, peer_ms = report.began
-        prompt = arrived_s - self._resumed_s > FRESH_S  # Or the report may have waited through a pause.
         sightings = Sightings(
             RoundName(report.clock_id, reached[0]),
             own_ms=round(1000 * arrived_wall_s) - age_ms,
             peer_ms=peer_ms,
-            steady_ms=round(1000 * arrived_s) - age_ms if prompt else None,
+            steady_ms=round(1000 * arrived_s) - age_ms,
             told=Sighting(*report.saved) if report.saved else None,
+            prompt=arrived_s - self._resumed_s > FRESH_S,
         )
         self._pair.replica_node.sight(sightings)
         self._pair.wake()
