@@ -12,3 +12,6 @@ tables. Acknowledgements of alarms from more than that many, in turn, read a rev
 6,000 sensors, and up to 72 MB. The first page after a start still reads each revision that it names, once.
 
 **Test.** `test_labels_under_many_revisions_in_turn_read_each_one_s_tables_once`. No attempt failed.
+
+**It came back** when alarms began to show the `zero` of each of their values, as that column was not among those held. After 12 revisions,
+no station confirmed an acknowledgement for 40 s. Zeros are now held too, which makes it up to 88 MB, and the test asks for them.

@@ -52,7 +52,7 @@ def test_only_a_few_revisions_hold_their_tables(history):
 
 
 def labels(site):
-    return site.names[1], site.channels_of([1]).tolist(), site.positions([1]).tolist()
+    return site.names[1], site.channels_of([1]).tolist(), site.positions([1]).tolist(), *site.zeros([1])
 
 
 def test_labels_under_many_revisions_in_turn_read_each_one_s_tables_once(history, monkeypatch):

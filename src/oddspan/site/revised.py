@@ -2,7 +2,7 @@
 
 Channels likewise keep their *lanes* in a query. What a revision changed is worked out once, and kept. Its
 tables are large, so only the few revisions that were last asked for hold them. The others read them again.
-Many more hold their nodes' names, channels and positions, as one list of alarms can span many revisions.
+Many more hold their nodes' names, channels, zeros and positions, as one list of alarms spans many revisions.
 """
 
 import logging
@@ -37,9 +37,9 @@ Ints = NDArray[np.int64]
 OPEN_REVISIONS: Final = 8
 """Beside the last two."""
 LABELLED_SENSORS: Final = 2_000_000
-"""Summed over the revisions that hold their labels, at 36 bytes each."""
+"""Summed over the revisions that hold their labels, at 44 bytes each."""
 _TABLES: Final = ["_listed", "_listing", "_by_name", "_owners", "order", "events", "gauges"]
-_LABELS: Final = ["names", "channel_of", "_positions"]
+_LABELS: Final = ["names", "channel_of", "_zeros", "_positions"]
 
 
 class _Effect(Struct, array_like=True):
@@ -338,8 +338,12 @@ class RevisedSite(Site):
     def channels_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
         return self._listed.channels_of(sensors) if self._vast else super().channels_of(sensors)
 
+    @cached_property
+    def _zeros(self) -> NDArray[np.float64]:
+        return np.asarray(self._pick(self._listed.zeros, np.arange(self.sensors), 0))
+
     def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
-        return np.asarray(self._pick(self._listed.zeros, sensors, 0))
+        return self._listed.zeros(sensors) if self._vast else self._zeros[np.asarray(sensors, np.int64)]
 
     @cached_property
     def home(self) -> NDArray[np.int32]:
