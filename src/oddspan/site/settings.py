@@ -31,8 +31,9 @@ CALENDARS: Final = {"unix": ("s", 0), "unix_ms": ("ms", 0), "excel": ("d", 25_56
 USUAL_K: Final = 10
 READINGS_PER_K: Final = 20
 NO_TIMES: Final = "none"
-_MARKER_SIZES: Final = (999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 99_999, 999_999)
-USUAL_MARKERS: Final[list[float]] = [*_MARKER_SIZES, *(-size for size in _MARKER_SIZES), -32_768]
+_MARKER_SIZES: Final = (999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 32_767, 99_999, 999_999)
+_OF_ONE_SIGN: Final = (-999.25, -32_768, 65_535)
+USUAL_MARKERS: Final[list[float]] = [*_MARKER_SIZES, *(-size for size in _MARKER_SIZES), *_OF_ONE_SIGN]
 """The numbers that loggers write where they have no value."""
 STEP_RANGE: Final = 2**32
 """No two readings are this many steps apart."""

@@ -20,7 +20,7 @@ from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.table import Table
 from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
 from oddspan.site.recording import Copy, Gauges, Recording
-from oddspan.site.settings import SiteSettings
+from oddspan.site.settings import SiteSettings, how_to_set
 
 _LISTED_IN: Final = "sensors.csv or gateways.csv"
 
@@ -188,13 +188,25 @@ class TableSite(Site):
 
     def check(self) -> list[str]:
         of_events, doubts = event_notices(path, self) if (path := self.paths.get("events.csv")) else ([], [])
-        doubts = [*self._roster.doubts, *self._mesh("doubts")[0].tolist(), *doubts]
+        doubts = [*self._roster.doubts, *self._mesh("doubts")[0].tolist(), *doubts, *self._round_doubts()]
         if doubts and not self._lenient:
             raise UserError(doubts[0])
         notices = doubts + self._roster.notices + self._mesh_notices()
         if self._readings_path:
             notices += [f"{self._readings_path}: {notice}" for notice in self._copy.spool.contents.notices]
         return notices + of_events
+
+    def _round_doubts(self) -> list[str]:
+        """Where a round could be as long as the records' interval, a round's number has two meanings."""
+        if not ((self.events_file or self.script) and self._contents.inferred):
+            return []
+        if not self.round_seconds < self.interval_s <= limits.MAX_ROUND_SECONDS:
+            return []
+        return [
+            f"{self._readings_path}: the records are {self.interval_s:g} s apart; if the rounds of the events"
+            f" and revisions count records, {how_to_set(interval_seconds=self.interval_s)}; if they count"
+            f" round_seconds, set it to {self.round_seconds:g}"
+        ]
 
     @property
     def scripted_names(self) -> set[str]:

@@ -5,8 +5,9 @@ from datetime import UTC, datetime, timedelta, timezone
 from unittest.mock import patch
 from zoneinfo import ZoneInfo
 
+import numpy as np
 import pytest
-from msgspec import structs
+from msgspec import msgpack, structs
 
 from harness.downloads import DAY, STEP, Rig, answer, live, write_download
 from harness.log.stations import BrokenPromise
@@ -223,6 +224,22 @@ def test_at_an_upgrade_a_next_download_is_asked_about(tmp_path, times, values, i
     assert offered or (times != "own" and ids[0] < 9)
     rig.play(ids, len(ids))
     assert rig.played() == list(range(ids[-1] + 1))
+
+
+@pytest.mark.parametrize(("share", "record"), [(1 / 2, 5), (1 / 3, 3), (2 / 3, 6)])
+@pytest.mark.parametrize("is_same", [True, False])
+def test_at_an_upgrade_a_file_that_was_played_in_shorter_rounds_goes_on(tmp_path, share, record, is_same):
+    rig, (site, _) = unmarked("a clock's", False), file(range(20))(tmp_path)
+    values = np.full(9, np.nan)
+    for id in range(record):
+        values[int(np.ceil(id / share - 0.5))] = id + (not is_same)
+    sample = "specimen", 0, 30, DAY, share * STEP.total_seconds(), "", [*range(9)], [0], values.tobytes()
+    notes = PlacingNotes(rig.stations.machines["a"].replica_node.reader)
+    notes.read()
+    end = notes.end(9)
+    end = structs.replace(end, unmarked=structs.replace(end.unmarked, sample=msgpack.encode(sample)))
+    place = Joining(History.begin(site), end, Checksums()).unasked()
+    assert (place and place.first_round) == (9 - record if is_same else None)
 
 
 def test_no_record_is_skipped_or_repeated_in_loggers_lives(tmp_path):

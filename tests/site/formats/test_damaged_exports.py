@@ -182,6 +182,38 @@ def test_a_joined_download_with_other_columns_or_units_or_of_another_logger_is_r
         bench.read(export.text(export.records[:3]) + second, **export.settings)
 
 
+def titled(name, first, second):
+    export = EXPORTS[name]
+    return f"{first}\n{export.text(export.records[:3])}{second}\n{export.text(export.records[3:])}"
+
+
+@pytest.mark.parametrize("settings", [{}, {"time_zone": "UTC"}, {"time_zone": "America/Chicago"}])
+@pytest.mark.parametrize(
+    "titles",
+    [
+        ("Zone,UTC+1", "Zone,UTC+2"),
+        ("Times in GMT+01:00", "Times in GMT-01:00"),
+        ("Pier (CET)", "Pier (CEST)"),
+        ("Clock,Europe/Berlin", "Clock,Europe/London"),
+        ("Time zone,1", "Time zone,2"),
+    ],
+)
+def test_joined_downloads_whose_titles_differ_in_zone_need_zones_on_their_times(bench, titles, settings):
+    with pytest.raises(UserError, match="row 8: this title names another zone"):
+        bench.read(titled("a node's", *titles), **settings)
+    assert bench.read(titled("plain", *titles), **settings) == EXPORTS["plain"].known
+
+
+@pytest.mark.parametrize("titles", [("Zone,UTC+1", "Zone,UTC+2"), ("Pier (CET)", "Pier (CEST)")])
+def test_a_time_zone_explains_titles_in_its_winter_and_summer_time(bench, titles):
+    assert len(bench.read(titled("a node's", *titles), time_zone="Europe/Berlin")) == len(TIMES) * len(NAMES)
+
+
+@pytest.mark.parametrize("title", ["Saved 03-17-2027 {}:00 UTC+1", "Period,08:00-{}:00", "TEST {}"])
+def test_titles_that_differ_only_beside_their_zone_are_joined(bench, title):
+    assert bench.read(titled("a node's", title.format(10), title.format(11))) == EXPORTS["a node's"].known
+
+
 def test_a_record_may_be_moved_or_repeated_anywhere(bench, export):
     for source in range(5):
         for target in range(6):
@@ -224,12 +256,6 @@ def test_a_late_repeat_does_not_shorten_the_interval(bench, count, repeaters, de
     assert bench.read(long(records + again)) == bench.read(long(records))
 
 
-@pytest.mark.parametrize("interval_s", [40, 45, 60, 90, 120])
-def test_a_logger_that_is_a_little_slower_than_the_rounds_keeps_them(bench, interval_s):
-    read = bench.read(long(staggered(interval_s, 20, apart=0)))
-    assert (bench.site.interval_s, len(read)) == (30, 20 * len(NAMES))
-
-
 @pytest.mark.parametrize(
     ("seconds", "rounds"),
     [
@@ -264,11 +290,6 @@ def test_records_that_lie_on_no_one_grid_need_their_interval(bench, seconds):
     with pytest.raises(UserError, match="set interval_seconds = "):
         bench.read(text)
     assert len(bench.advised(text)) > 0.7 * len(NAMES) * bench.site.rounds
-
-
-def test_outages_are_no_rate_though_they_are_alike(bench):
-    bench.read(long((day * 7200 + 30 * n, "H1", 1) for day in range(8) for n in range(6)))
-    assert bench.site.interval_s == 30
 
 
 @pytest.mark.parametrize(

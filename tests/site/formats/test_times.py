@@ -175,10 +175,10 @@ def test_a_site_may_state_what_a_round_stands_for(load):
     assert column(load(counting(after([0, 60, 120, 180])), interval_seconds=180)) == [0, 3]
 
 
-def test_records_that_a_longer_round_could_match_keep_to_round_seconds(load):
+def test_a_few_records_that_a_longer_round_could_match_keep_to_round_seconds(load):
     site = load(counting(after([0, 60, 120])))
     assert_array_equal(column(site), [0, nan, 1, nan, 2])
-    assert "set round_seconds to match" in site.notes
+    assert "no sensor has a reading: 2 of 5" in site.notes
 
 
 def test_rounds_beside_times_say_what_a_round_stands_for_if_they_keep_step(load):

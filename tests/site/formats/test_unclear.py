@@ -40,6 +40,7 @@ def test_a_short_row_that_ends_within_a_number_is_left_out(load, cell):
                 [({"missing": [marker]}, np.nan), ({"not_missing": [marker]}, marker)],
             )
             for marker, usual, twin in [(9999, 600, 601), (999, 600, 601), (-9999, -9950, -10020)]
+            + [(marker, 600, 601) for marker in (32767, -32767, -32768, 65535, -999.25)]
         ],
         (
             "round,007,V4\n0,9.5,1\n1,10.2\n2,9.5,1\n",

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import structs
 
 from oddspan.net.downloads import File, LogEnd, Placing, Stated
-from oddspan.sim.host.unmarked import contradicts, former_place, last_time_ms
+from oddspan.sim.host.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
 from oddspan.site.bookmarks import Bookmark, Records
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -86,6 +86,8 @@ class Joining:
             record = self.records.next_after(self._mark)
             return None if record is None else self.going_on_with(record)
         if unmarked := self._end.unmarked:
+            if record := next_at_another_interval(unmarked, self._history.site, self._end.rounds):
+                return self.going_on_with(record)
             if contradicts(unmarked, self._history, first_round := former_place(unmarked)):
                 return None
             note = "the log has no bookmark yet, and nothing in it contradicts the readings file, whose first"

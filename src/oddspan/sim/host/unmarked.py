@@ -1,5 +1,6 @@
 """Holding a readings file against a log that has no bookmarks, as that of an earlier release."""
 
+import math
 from datetime import datetime
 
 import numpy as np
@@ -35,6 +36,21 @@ def last_time_ms(log: Unmarked) -> int | None:
     return Decision.decode(log.rounds[0], explained=False).time_ms
 
 
+def next_at_another_interval(log: Unmarked, site: Site, rounds: int) -> int | None:
+    """The record after so many `rounds`, if the log's sample shows this file played in shorter ones."""
+    if not log.sample:
+        return None
+    assert site.recording
+    sample, dating = msgpack.decode(log.sample, type=_Sample), site.file_dating
+    if sample.start != dating.start or sample.interval_s >= dating.interval_s:
+        return None
+    scale, played = sample.interval_s / dating.interval_s, min(rounds - sample.first_round, sample.length)
+    record = math.floor((played - 0.5) * scale) + 1
+    if not 0 < record <= site.recording.contents(site.reads_by).rounds:
+        return None
+    return None if _sample_differs(sample, site, rounds - 1, scale) else record
+
+
 def contradicts(log: Unmarked, history: History, first_round: int) -> bool:
     """Whether the log has a time or a value that the file would not have given it from that place."""
     rounds = [Decision.decode(body, explained=False) for body in log.rounds]
@@ -67,11 +83,13 @@ def _round_differs(decision: Decision, history: History, record: int) -> bool:
     return not np.array_equal(steps, [each.value for each in saved.values()])
 
 
-def _sample_differs(sample: _Sample, site: Site, last_round: int) -> bool:
+def _sample_differs(sample: _Sample, site: Site, last_round: int, scale: float = 1) -> bool:
+    """`scale` is the sample's interval over the file's. Records between the file's do not count."""
     saved = np.frombuffer(sample.values, "<f8").reshape(len(sample.records), len(sample.sensors))
     read, in_use = _reader(site, site, sample.sensors), site.in_use(sample.sensors)
     for record, values in zip(sample.records, saved, strict=True):
-        known = in_use & ~np.isnan(values)
-        if sample.first_round + record <= last_round and (read(record) != values)[known].any():
+        known, own = in_use & ~np.isnan(values), round(record * scale)
+        is_played, is_kept = sample.first_round + record <= last_round, abs(own / scale - record) < 0.5
+        if is_played and is_kept and (read(own) != values)[known].any():
             return True
     return False

@@ -80,7 +80,7 @@ def read_stamps(
         unix = _UNIX_US[0] <= np.median(times) < _UNIX_US[1] and (settings.start_time or "2001") >= "2001"
         if not (unix or form in CALENDARS):
             return _elapsed(times, label, settings)
-        stamps = in_zone(times, zone_of(label, settings) if origin else UTC)
+        stamps = in_zone(times, zone_of(label, settings) if origin else UTC)._replace(local=bool(origin))
     if settings.start_time:
         raise BadStamp(0, "has its own date, so start_time cannot apply")
     return stamps

@@ -58,7 +58,7 @@ def read_dates(cells: Iterable[str], label: list[str], settings: ReadingsSetting
     days_us = np.array([0, *(days[text] // timedelta(microseconds=1) for text in first_cells)], np.int64)
     whole = np.asarray(times) + days_us[np.searchsorted([-1, *first_cells.values()], firsts)]
     if not zoned:
-        return in_zone(whole, zone_of(label, settings))
+        return in_zone(whole, zone_of(label, settings))._replace(local=True)
     return lettered(
         in_zone(whole, UTC)._replace(zones=list(zones), zone_of=np.asarray(zone_numbers)), settings
     )

@@ -1,15 +1,18 @@
 """How much of a file's time one round stands for, if the site does not say.
 
-An interval is inferred only where the records lie on one grid: they keep to one rate for nine tenths of the
-time, and the sensors share their rounds. Otherwise most rounds would be empty, or hold too few readings to
-compare, and damage would raise no alarm. Gaps are measured within each sensor's records, so that loggers
-which record at staggered times share their rounds.
+An interval is taken only if it makes whole rounds: the sensors keep that one pace for nine tenths of their
+time, and so fill most of their rounds. Shorter rounds would be empty, or hold too few readings to compare,
+and longer ones would pass over records.
+
+A sensor's *pace* is the shortest of a few gaps in a row, which no missed record or outage changes. Gaps are
+measured within each sensor's records, so that loggers which record at staggered times share their rounds.
 """
 
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from oddspan.site import limits
@@ -19,15 +22,14 @@ from oddspan.site.settings import how_to_set
 JITTER: Final = 0.25
 """A gap within this share of another is the same."""
 ODD_SHARE: Final = 0.1
-"""Of the time, which may go by at other rates."""
-STEADY_GAPS: Final = 5
-"""So many like gaps in a row are a rate. Fewer are outages, or stray records."""
-SPARSE_GAPS: Final = 3
-"""So many long gaps in a row are no outages, as the records never resume."""
-BY_CHANCE: Final = 2
-"""Among faster records, a sensor can happen to miss every second one for a while."""
-OUTAGE: Final = 4
-"""A gap of more rounds is an outage, whose length counts for nothing."""
+"""Of the time, which may go by at another pace."""
+PACE_GAPS: Final = 4
+OUTAGES: Final = 3
+"""So many of a sensor's longest gaps may have any length."""
+SHIFT_US: Final = 4 * 3600 * SECOND_US
+"""So may one more for each such time of recording, as when a logger is off every night."""
+BURST_US: Final = 300 * SECOND_US
+"""A longer burst may as well be a spell of recording between outages."""
 
 
 class Series(NamedTuple):
@@ -42,26 +44,24 @@ class NoGrid(ValueError):
 
 
 class _Gaps:
-    """Between each sensor's records."""
+    """The shortest of every so many gaps `in_a_row` between a sensor's records."""
 
-    def __init__(self, series: Sequence[Series]) -> None:
-        own = [np.diff(each.times) for each in series]
-        self.sizes, self.most = np.concatenate(own), max(map(len, own))
+    def __init__(self, series: Sequence[Series], in_a_row: int = 1) -> None:
+        self.most = max(len(each.times) for each in series) - 1
+        series = [each for each in series if len(each.times) >= max(min(in_a_row, self.most + 1), 2)]
+        gaps = (np.diff(each.times) for each in series)
+        own = [sliding_window_view(each, min(in_a_row, len(each))).min(1) for each in gaps]
+        self.sizes = np.concatenate(own)
         self.sensors = np.repeat([each.sensors for each in series], list(map(len, own)))
-        self.time = self.sizes * self.sensors
-        runs = (
-            np.cumsum(np.concatenate([np.abs(np.diff(gaps, prepend=0)) > JITTER * gaps for gaps in own])) - 1
-        )
-        lengths = np.bincount(runs)
-        self.rates = (np.bincount(runs, self.sizes) / lengths * (lengths >= STEADY_GAPS))[runs]
-        """The mean of the steady run that each is in, or 0."""
-        self._own = np.split(self.sizes, np.cumsum(list(map(len, own))))
 
-    def quantile(self, share: float, weights: NDArray[np.float64]) -> int:
-        """With jitter, the roundest figure that keeps step with the records from first to last."""
+    def quantile(self, share: float) -> int:
+        """That share of the time goes by in gaps that are no longer."""
         sizes = np.unique(self.sizes)
-        totals = np.bincount(np.searchsorted(sizes, self.sizes), weights)
-        gap = int(np.quantile(sizes, share, weights=totals, method="inverted_cdf"))
+        time = sizes * np.bincount(np.searchsorted(sizes, self.sizes), self.sensors)
+        return int(np.quantile(sizes, share, weights=time, method="inverted_cdf"))
+
+    def usual_near(self, gap: int) -> int:
+        """With jitter, the roundest figure that keeps step with the records from first to last."""
         gap = int(np.median(self.sizes[self.near(gap)]))
         if np.mean(self.sizes == gap) > 0.5:
             return gap
@@ -72,81 +72,83 @@ class _Gaps:
                 return figure
         return round(float(like.mean()))
 
-    def near(self, gap: float) -> NDArray[np.bool_]:
-        return (self.sizes >= (1 - JITTER) * gap) & (self.sizes <= (1 + JITTER) * gap)
+    def are_multiples(self, interval_us: int) -> bool:
+        """Whether at least half of them are."""
+        steps = self.sizes / interval_us
+        return bool(np.average(np.abs(steps - steps.round()) <= JITTER, weights=self.sensors) >= 0.5)
 
-    def keep_to(self, interval_us: int) -> bool:
-        """Whether there is no other rate, shorter gaps are rare, and longer ones rare or multiples."""
-        steps, rates, usual = self.sizes / interval_us, self.rates / interval_us, self.near(interval_us)
-        short, off_grid = steps < 1 - JITTER, (steps > 1) & (np.abs(steps - steps.round()) > JITTER)
-        other_rate = (rates > 0) & (np.abs(rates - rates.round().clip(1, BY_CHANCE)) > ODD_SHARE)
-        count = self.sensors[usual].sum()
-        spare_us = ODD_SHARE * interval_us * (self.sensors * steps.clip(max=OUTAGE))[~short].sum()
-        strays = self.sensors[short].sum() <= JITTER * count
-        spell = self.time[short].sum() <= spare_us and self.rates[usual].any()
-        one_rate = self.time[other_rate].sum() <= spare_us
-        return bool(one_rate and (strays or spell) and self.sensors[off_grid].sum() <= count)
-
-    def keep_up_with(self, interval_us: int) -> bool:
-        """Whether little of the time goes by at a slower rate, be it steady or not."""
-        slow = self.rates > (1 + ODD_SHARE) * interval_us
-        long = [gaps > OUTAGE * interval_us for gaps in self._own]
-        runs = np.cumsum(np.concatenate([~each | np.diff(each, prepend=False) for each in long]))
-        slow |= np.bincount(runs)[runs] >= SPARSE_GAPS
-        outages = np.concatenate(long) & ~slow
-        return bool(self.time[slow].sum() <= ODD_SHARE * self.time[~outages].sum())
+    def near(self, gap: float, share: float = JITTER) -> NDArray[np.bool_]:
+        return (self.sizes >= (1 - share) * gap) & (self.sizes <= (1 + share) * gap)
 
 
-def infer_interval(series: Sequence[Series], round_us: int) -> tuple[int, int]:
-    """The time that a round stands for, and that between records, or 0 if they keep to none. Raises NoGrid.
-
-    `round_us` is for records that a radio's round could keep up with; 0 in an import.
-    """
+def infer_interval(series: Sequence[Series], round_us: int) -> int:
+    """Raises NoGrid. Faster records get rounds of `round_us`, which is 0 in an import."""
     if all(len(each.times) < 2 for each in series):
-        series = [Series(np.unique(np.concatenate([each.times for each in series])), 1)]
-    records = max(len(each.times) for each in series)
-    series = [_once(each, round_us / 2) for each in series]
-    gaps = _Gaps(series)
-    if not gaps.most or (gaps.most == 1 and records > 2):  # One gap among fast records is an outage.
-        return round_us or SECOND_US, 0
-    longest = gaps.quantile(0.5, gaps.time)
-    # A repeat that comes a few rounds late can hide a slow rate, or pass for its jitter.
-    close_us = longest * JITTER / (1 - JITTER)
-    unrepeated = _Gaps([_once(each, close_us, STEADY_GAPS) for each in series])
-    if unrepeated.rates.any() or (
-        unrepeated.most >= SPARSE_GAPS and unrepeated.near(longest + close_us / 2).all()
-    ):
-        gaps = unrepeated
-    middle = gaps.quantile(0.5, gaps.sensors)
-    candidates = {gaps.quantile(0.5, gaps.time), middle, gaps.quantile(ODD_SHARE, gaps.sensors)}
-    interval_us = own_us = max(filter(gaps.keep_to, candidates), default=0)
-    if round_us and (own_us or middle) <= limits.MAX_ROUND_SECONDS * SECOND_US:
-        interval_us = round_us if gaps.keep_up_with(max(own_us, BY_CHANCE * round_us)) else 0
-        if own_us > round_us and _presence(series, round_us) < (1 - ODD_SHARE) * _presence(series, own_us):
-            # Rounds of the usual length would keep staggered sensors apart.
-            interval_us = own_us if longest <= (1 + JITTER) * own_us else 0
-    if not interval_us or (gaps.most >= STEADY_GAPS and _presence(series, interval_us) <= 0.5):
-        advised = max(longest, round_us)
-        cure = how_to_set(interval_seconds=advised / SECOND_US)
-        raise NoGrid(f"the records fill no one grid of rounds; for a round every {seconds(advised)}, {cure}")
-    return interval_us, own_us
+        series = [Series(_all_times(series), 1)]
+        if len(series[0].times) < 2:
+            return round_us or SECOND_US
+    # A burst, or a record that comes twice, is one record if such groups come regularly.
+    close_us = _Gaps(series).quantile(0.5) * JITTER / (1 - JITTER)
+    grouped = [_grouped(each, min(close_us, BURST_US)) for each in series]
+    if _are_regular(grouped):
+        series = grouped
+    gaps, paces = _Gaps(series), _Gaps(series, PACE_GAPS)
+    # In a short file, a sensor can happen to miss every second record for much of the time.
+    by_chance = len(paces.sizes) ** -0.5
+    interval_us = gaps.usual_near(paces.quantile(max(1 - ODD_SHARE - by_chance, 0.5)))
+    # A few records that the rounds could keep up with may only have missed some.
+    is_tiny = gaps.most < PACE_GAPS and len(_all_times(series)) <= PACE_GAPS
+    is_unproved = is_tiny and interval_us <= limits.MAX_ROUND_SECONDS * SECOND_US
+    if round_us and (is_unproved or interval_us <= (1 + ODD_SHARE) * round_us):
+        interval_us = round_us
+    fast_us, slow_us = (
+        max(gaps.usual_near(paces.quantile(share)), round_us)
+        for share in (min(ODD_SHARE + 1 / len(paces.sizes), 0.5), 1 - ODD_SHARE)
+    )
+    has_one_pace = fast_us > (1 - JITTER) * interval_us and slow_us <= (2 + JITTER) * interval_us
+    is_grid = interval_us == round_us or gaps.are_multiples(interval_us)
+    outages = OUTAGES + gaps.most * paces.quantile(0.5) // SHIFT_US
+    if (has_one_pace or is_unproved) and is_grid and _filled(series, interval_us, outages) > 0.5:
+        return interval_us
+    if _filled(series, slow_us, outages=1) < 1 - ODD_SHARE:
+        slow_us = max(_between_spells(series, gaps.quantile(0.5)), round_us)
+    cure = how_to_set(interval_seconds=slow_us / SECOND_US)
+    if fast_us < (1 - JITTER) * slow_us:
+        cure += f"; to keep the faster records, in rounds that lack some, set it to {fast_us / SECOND_US:g}"
+    raise NoGrid(f"the records fill no one grid of rounds; for a round every {seconds(slow_us)}, {cure}")
 
 
-def _once(series: Series, close_us: float, most: float = np.inf) -> Series:
-    """Of up to `most` records that lie by themselves within `close_us`, only the first."""
+def _all_times(series: Sequence[Series]) -> Times:
+    return np.unique(np.concatenate([each.times for each in series]))
+
+
+def _grouped(series: Series, close_us: float) -> Series:
+    """Of records that lie by themselves within `close_us`, only the first."""
     times = series.times
     starts = np.append(True, np.diff(times) >= close_us)
-    groups = np.cumsum(starts) - 1
-    lasting = times[np.roll(starts, -1)] - times[starts] >= close_us
-    kept = starts | (lasting | (np.bincount(groups) > most))[groups]
+    lasting = times[np.roll(starts, -1)] - times[starts] > close_us
+    kept = starts | lasting[np.cumsum(starts) - 1]
     return series if kept.all() else series._replace(times=times[kept])
 
 
-def _presence(series: Sequence[Series], interval_us: int) -> float:
-    """Of the rounds that have any record, the share that a sensor is in while it lives."""
-    start = min(each.times[0] for each in series) - interval_us // 2
-    rounds = [np.unique((each.times - start) // interval_us) for each in series]
-    used, weights = np.unique(np.concatenate(rounds)), [each.sensors for each in series]
-    possible = [np.ptp(np.searchsorted(used, own)) for own in rounds]
-    present = np.dot([len(own) - 1 for own in rounds], weights)
-    return float(present / np.dot(possible, weights)) if any(possible) else 1
+def _are_regular(series: Sequence[Series]) -> bool:
+    gaps = _Gaps(series)
+    alike = gaps.near(gaps.quantile(0.5), ODD_SHARE)
+    return gaps.most > 1 and bool(np.average(alike, weights=gaps.sensors) > 0.5)
+
+
+def _filled(series: Sequence[Series], interval_us: int, outages: int) -> float:
+    """The share of their rounds in which the sensors have a record, apart from so many outages each."""
+    filled = rounds = 0.0
+    for times, sensors in series:
+        steps = np.sort(np.diff(np.unique((times - times[0] + interval_us // 2) // interval_us)))
+        filled += sensors * len(steps[:-outages])
+        rounds += sensors * steps[:-outages].sum()
+    return filled / rounds if rounds else 1
+
+
+def _between_spells(series: Sequence[Series], pause_us: int) -> int:
+    """From the start of one spell of records to the next, where such pauses part them."""
+    starts = (np.append(True, np.diff(each.times) > (1 - JITTER) * pause_us) for each in series)
+    gaps = _Gaps([each._replace(times=each.times[own]) for each, own in zip(series, starts, strict=True)])
+    return gaps.usual_near(gaps.quantile(0.5))

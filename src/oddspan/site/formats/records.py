@@ -35,6 +35,7 @@ class Records(Headed):
     def batches(self, max_rows: int = limits.MAX_READINGS) -> Iterator[Rows]:
         head = [row for row in (*map(self._cells, self._head), self.own_header) if not self.is_record(row)]
         self._head_rows = set(map(_trimmed, head))
+        self.titles = list(map(self._cells, self._head[: self.header_row - 1]))
         self._labels = {cell for row in head for cell in row[:1] + row[-1:] if cell}
         self.later_titles: dict[int, Row] = {}
         """By row, those of joined downloads that differ from the first one's."""

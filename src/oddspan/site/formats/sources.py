@@ -20,6 +20,7 @@ from oddspan.site.formats.numerals import Numerals
 from oddspan.site.formats.records import Records
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.text import check_size, logger_format
+from oddspan.site.formats.times import zones_in
 from oddspan.site.settings import ReadingsSettings, how_to_add
 
 RECENT_TIMES: Final = 2**18
@@ -120,6 +121,8 @@ class Source(ABC):
         self.notices, self.stamps = list(self.columns.notices), Written()
         self.strangers: dict[str, int] = {}
         """The number, below 0, of each name in a long file that is passed over."""
+        self.other_zones: dict[int, set[str]] = {}
+        """Once all is read: by row, the zones in which a joined download's title and the first's differ."""
 
     @property
     def label(self) -> list[str]:
@@ -190,3 +193,7 @@ class CsvSource(Source):
                 self._row_units.update(zip(rows.text("sensor"), rows.at(column), strict=True))
             yield Batch(rows.numbers, rounds, stamps, own, values.T)
         self.notices += self._table.notices
+        first = zones_in(list(chain.from_iterable(self._table.titles)))
+        for row, title in self._table.later_titles.items():
+            if (zones := zones_in(title)) - first:
+                self.other_zones[row] = zones ^ first

@@ -54,6 +54,8 @@ class Contents(Struct):
     """A digest of which rounds have readings. It changes if a time zone moves only some of the records."""
     zones: list[tuple[int, str]] = []
     """Each round from which the records are in another zone, and its `zone_name`. Empty without dates."""
+    inferred: bool = False
+    """Whether the interval is the records' own pace, as neither the site nor the file states one."""
 
 
 class Spool:
@@ -173,6 +175,7 @@ class SpoolWriter:
         if timed := self._timed:
             contents.timeline, contents.zones = timed.timeline, timed.zones()
             contents.interval_s = timed.timeline.interval_us / SECOND_US
+            contents.inferred = timed.inferred
             contents.start = as_datetime(timed.timeline.start_us) if timed.stamps.dated else None
         else:
             contents.interval_s = self._stated.interval_seconds

@@ -22,7 +22,16 @@ from oddspan.site.formats.interval import NoGrid, Series
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timeline import Timeline, lay_out
-from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, named_zone, seconds
+from oddspan.site.formats.times import (
+    SECOND_US,
+    BadStamp,
+    Stamps,
+    Times,
+    as_datetime,
+    named_zone,
+    names_of,
+    seconds,
+)
 from oddspan.site.settings import NO_TIMES, ReadingsSettings, how_to_add, how_to_set, time_zone
 
 LEAST_SERIES, SERIES = 20, 200
@@ -50,6 +59,7 @@ class TimedReadings:
     _again: Callable[[], Iterator[Batch]]
     timeline: Timeline
     stamps: Stamps
+    inferred = False
 
     def __init__(
         self,
@@ -90,6 +100,8 @@ class TimedReadings:
                 self.notices.append(
                     f"not used, as the heading names {named}: time_zone; headings can rename it"
                 )
+            if self.stamps.local and not named:
+                self._require_one_zone()
             self._hour_rows, self._hour_stamps, series, self._hour_filled = self._near_repeated_hour()
             self._hour = RepeatedHour(self.stamps, self._hour_stamps, series)
             self._hour.settle(self.stamps)
@@ -100,6 +112,17 @@ class TimedReadings:
             for batch, times in self._replay():
                 yield batch._replace(rounds=self.timeline.rounds(times)), self.timeline.nearness(times)
 
+    def _require_one_zone(self) -> None:
+        stated, year = self._settings.time_zone, as_datetime(self.stamps.first[0]).year
+        explained = names_of(time_zone(stated), year) if stated else set()
+        for row, zones in self._source.other_zones.items():
+            if not zones <= explained:
+                cure = (
+                    f"for one place's winter and summer time, {how_to_set('time_zone')}; otherwise"
+                    " write each time with its offset, or delete this title if the clock was not changed"
+                )
+                raise self._source.error(row, f"this title names another zone than the first; {cure}")
+
     def _require_told(self, timeline: Timeline) -> None:
         try:
             self._hour.require_told(timeline, self._hour_filled)
@@ -108,7 +131,9 @@ class TimedReadings:
             raise self._source.error(self._hour_rows[bad.index], f"time {cell} {bad.cause}") from None
 
     def _laid_out(self, series: list[Series]) -> Timeline:
-        timeline, notices = lay_out(self.stamps, series, self._stated_us(), self._round_us)
+        stated_us = self._stated_us()
+        timeline, notices = lay_out(self.stamps, series, stated_us, self._round_us)
+        self.inferred = not stated_us
         self.notices += notices
         if not self.stamps.zoned:
             self.notices.append("the times are taken as UTC; if they are local, set time_zone in [readings]")

@@ -48,14 +48,10 @@ def lay_out(
     """The grid, and what the user should be told of it. Raises BadStamp, or NoGrid as `infer_interval`."""
     times = np.unique(stamps.first)
     gap_us, gap = _longest_gap(stamps, times)
-    interval_us, own_us = (stated_us, 0) if stated_us else infer_interval(records, round_us)
+    interval_us = stated_us or infer_interval(records, round_us)
     notices = [gap] if gap_us > 10 * interval_us else []
     if round_us and interval_us not in (stated_us, round_us):
         notices.append(f"the records are {seconds(interval_us)} apart, and each round takes the next")
-    elif own_us > (1 + JITTER) * interval_us:
-        notices.append(
-            f"the records are {seconds(own_us)} apart; set round_seconds to match, for no empty rounds"
-        )
     timeline, series = Timeline(int(times[0]), interval_us), [each.times for each in records]
     if not any(_outruns(each, interval_us) for each in series):
         timeline = _fitted(timeline, series)

@@ -35,6 +35,10 @@ _NAMES_A_ZONE: Final = re.compile(
 """One zone, with nothing beside it that could change its meaning."""
 _AFTER_ANOTHER: Final = re.compile(r"(?<![a-z])[a-z]{1,2}[sde][tz]([\W_]|or|and)+(utc|gmt|[+-]\d)")
 """As in `BST/GMT` or `CET (UTC+1)`, where the clock may keep summer time."""
+_IN_A_TITLE: Final = re.compile(
+    r"(?i:\b(?:utc|gmt)(?: ?[+-] ?\d[\d:]*)?\b|(?<=time zone )[+-]?\d[\d:]*)"
+    r"|\b(?:[A-Z]{1,2}[SDE][TZ]|[A-Z][a-z]{3,}/[A-Z]\w+)\b"
+)
 _SKIPPED: Final = (
     "if the logger kept winter time, give its offset instead; "
     "if import-toa5 wrote this file, import again with --replace, now that the zone is set"
@@ -58,6 +62,8 @@ class Stamps(NamedTuple):
     """Each as `zone_name` gives it. There are none unless the cells have dates of their own."""
     zone_of: NDArray[np.uint16] | None = None
     """Each cell's, as an index into `zones`."""
+    local: bool = False
+    """True for dates whose cells name no zone."""
 
 
 def require(good: NDArray[np.bool_], cause: str) -> None:
@@ -130,6 +136,22 @@ def named_zone(label: list[str]) -> tzinfo | None:
         if clear and not _AFTER_ANOTHER.search(text.lower()):
             return time_zone(clear["zone"].replace(" ", ""))
     return None
+
+
+def zones_in(title: list[str]) -> set[str]:
+    """Those that it names, each as `zone_name` gives it, or else as it is written."""
+    found = set()
+    for name in _IN_A_TITLE.findall(_joined(title)):
+        with suppress(ValueError, KeyError, OSError):
+            name = name if name.isalpha() and name != "UTC" else zone_name(time_zone(name.replace(" ", "")))
+        found.add(name)
+    return found
+
+
+def names_of(zone: tzinfo, year: int) -> set[str]:
+    """The letters and the offsets of its winter and summer time."""
+    days = [datetime(year, month, 1, tzinfo=zone) for month in (1, 7)]
+    return {name for day in days for name in (f"{day:%Z}", day.isoformat()[19:])}
 
 
 def zone_of(label: list[str], settings: ReadingsSettings) -> tzinfo | None:
