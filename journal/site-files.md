@@ -32,8 +32,8 @@ A radio round is at most 120 s, because of the mesh's clocks.
 | a round every 30 s, most of them empty | 23,881 rounds | 3,660,481 rounds | every sensor raises a "no reading" alarm between records |
 | a round for each record, dated by the records | 200 | 1,272 | chosen; a round's time is no longer `round_seconds` after the last |
 
-It applies by itself only beyond 120 s, where no `round_seconds` could match. Below that an empty round may be
-what the author meant, so there is a note. The importer writes `round` beside `time`, which states the
+At first it applied by itself only beyond 120 s, where no `round_seconds` could match. Below that an empty round may be
+what the author meant, so there was a note, until [such files too got a round for each record](site-one-meaning.md#whole-rounds). The importer writes `round` beside `time`, which states the
 interval without editing anyone's `site.toml`.
 
 The interval is taken within one sensor's records. Taken from all the file's times, three loggers 20 minutes

@@ -110,4 +110,41 @@ The false alarm of a one-minute logger came from the alarm's count, in which a g
 Of the same 2,000 files with jitter, stagger, drift, absences or outages, 1 is now refused, where 266 were. 1,838 read as in 0.3.0. Of the 161 with other rounds, 121 have
 sensors that record every 60 or 120 s at different moments. `site/formats` grew again, to about 4,100 lines.
 
-One sensor that records exactly twice as often as the others still sets the rounds, so the others lack every second reading.
+## Whole rounds
+
+Three kinds of file were still wrong. One sensor that recorded twice as often as the rest set the rounds. Twelve hourly bursts of a minute gave 1,323 rounds, and shorter ones
+in an import 39,610. A one-minute logger raised a false alarm in rounds of 5 s, and the report called its empty rounds blind. Each passed through an exception to "one rate":
+doubled gaps were chance, long ones were outages, and records up to 120 s apart kept `round_seconds`. That design is the parent of "Take an interval unasked only if it makes whole rounds".
+
+| option | result |
+|---|---|
+| The shortest interval in which most sensors have a reading | Not built. Sensors that miss half their records fill 53% of the right rounds, and three of which one is twice as fast fill 67% of the wrong ones |
+| Teach the alarms and the report that a round may be empty | Not built. It mends only the third kind |
+| A sensor's *pace* is the shortest of four gaps in a row. Take the pace of nine tenths of the time, if it fills most rounds; otherwise ask | Chosen. One measure replaces the runs of like gaps, the runs of long ones, and the test for staggered sensors |
+
+The bare rule refused 28 of 1,750 generated files, and some of the tests' own. Each of these had to be added:
+
+| file | what it needed |
+|---|---|
+| Twelve records, of which one sensor happens to miss every second | A margin that shrinks with the root of the file's length. A window of six or seven gaps would take a slow spell for outages |
+| Times 0 and 60 s, with round 1 absent | Up to four times keep `round_seconds` |
+| Six readings by hand, which that margin let through | Half the gaps must be multiples of the interval, as before |
+| Hourly records in office hours | One outage is allowed for each four hours of recording. Such a file has the shape of hourly bursts, and only its scale differs |
+| A one-minute logger beside `events.csv` | A question, as the events would otherwise move in silence |
+
+| 1,750 files with jitter, stagger, drift, absences or outages | the right interval | empty rounds between records | another interval | refused |
+|---|---|---|---|---|
+| 0.3.0 | 1,360 | 347 | 43 | 0 |
+| before | 1,508 | 225 | 16 | 1 |
+| now | 1,689 | 43 | 17 | 1 |
+
+The 61 that are not right have three or six records. Records of 300 s that all come again after 100 s were refused, and now get rounds of 100 s, a third of them empty.
+We expected one rule to need less code, and were wrong: `interval.py` is as long as it was.
+
+A log of 0.3.0 has a sample of its file, with the interval. If the sample agrees with the file at the new interval, the log goes on after its last record. We ran that upgrade on
+a one-minute logger with dates and without, on bursts, and on the fast sensor. No record was skipped or played twice.
+
+## Zones in titles
+
+A title's zone is not applied, as it may be that of the computer that made the download. Refusing every title that differs would stop downloads that only bear their own dates.
+So only the zones in the titles are compared, and only where the times name none. A bare offset at the end of a title's date is not seen, since `08:00-10:00` looks the same.
