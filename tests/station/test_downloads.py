@@ -11,9 +11,10 @@ from oddspan.errors import DecodeError
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.downloads import Playing, Stated, Waiting
 from oddspan.net.hostlink import HostToStation
+from oddspan.net.revisions import BATCH_REVISIONS
 from oddspan.sim.host.download import Download
 from oddspan.sim.host.paced import PacedHost
-from oddspan.site.history import History
+from oddspan.site.history import History, Revision
 from oddspan.station.desk import Desk
 
 STATIONS = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
@@ -177,3 +178,20 @@ def test_a_file_that_was_replaced_before_a_revision_does_not_inherit_the_last_on
     path = rig.history.local.folder / "readings.csv"
     path.write_text(path.read_text().replace(",10", ",200"))
     assert not rig.download.follow(rezoned(rig, tmp_path))
+
+
+def test_a_waiting_host_that_got_its_revisions_from_another_station_is_not_promised_more(tmp_path):
+    site = dated(tmp_path / "site", 1)
+    history = first = History.begin(site)
+    for number in range(1, 2 * BATCH_REVISIONS + 2):
+        history = history.then(Revision(number, site.files))
+    desk = Desk(CLUSTER, site)
+    desk.follow(history, 0)
+
+    def promised_more(known, now_s):
+        has = {"revision": known.site.revision, "digest": known.digests[-1]}
+        desk.receive(0, HostToStation(0, running=False, download=Waiting(), **has), now_s)
+        return dict(desk.drain(now_s)[0])[0].more
+
+    assert promised_more(first, 0)
+    assert not promised_more(history, 1)
