@@ -56,9 +56,9 @@ class _Gaps:
 
     def quantile(self, share: float) -> int:
         """That share of the time goes by in gaps that are no longer."""
-        sizes = np.unique(self.sizes)
-        time = sizes * np.bincount(np.searchsorted(sizes, self.sizes), self.sensors)
-        return int(np.quantile(sizes, share, weights=time, method="inverted_cdf"))
+        order = np.argsort(self.sizes)
+        time = np.cumsum((self.sizes * self.sensors)[order])
+        return int(self.sizes[order[np.searchsorted(time, share * time[-1])]])
 
     def usual_near(self, gap: int) -> int:
         """With jitter, the roundest figure that keeps step with the records from first to last."""
@@ -141,7 +141,8 @@ def _filled(series: Sequence[Series], interval_us: int, outages: int) -> float:
     """The share of their rounds in which the sensors have a record, apart from so many outages each."""
     filled = rounds = 0.0
     for times, sensors in series:
-        steps = np.sort(np.diff(np.unique((times - times[0] + interval_us // 2) // interval_us)))
+        steps = np.diff((times - times[0] + interval_us // 2) // interval_us)
+        steps = np.sort(steps[steps > 0])
         filled += sensors * len(steps[:-outages])
         rounds += sensors * steps[:-outages].sum()
     return filled / rounds if rounds else 1
