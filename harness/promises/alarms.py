@@ -60,9 +60,23 @@ def late_rises(history, truth):
     return reached
 
 
-def paged(history):
+def _pages(history):
     changes = (change for each in history.events["delivery"] for change in each["body"]["changes"])
-    return {change["alarm"] for change in changes if change["change"] == "unsaved_raised"}
+    return [change for change in changes if change["change"] == "unsaved_raised"]
+
+
+def paged(history):
+    return {change["alarm"] for change in _pages(history)}
+
+
+def groundless_pages(history, truth):
+    """A page grants its alarm a place in the log, so some verdict on its round must list its sensors."""
+    verdicts = [*history.bodies.values(), *(v for each in history.events["late"] for v in each["verdicts"])]
+    for page in _pages(history):
+        sensors = [sensor for span in page["sensors"]["ranges"] for sensor in range(*span)]
+        evidence = (_evidence(each, truth.of(each)) for each in verdicts if each["tick"] == page["round"])
+        if not any(page["kind"] in each and each[page["kind"]][0][sensors].all() for each in evidence):
+            yield "alarms", f"{page['alarm']} was paged, but no verdict on round {page['round']} lists it"
 
 
 def _logged_early(history):

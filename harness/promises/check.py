@@ -68,6 +68,7 @@ def judge(truth, history, faults, speed, before=None, lost=None):
         *rules.nothing_lost(history),
         *alarms.listings(history, episodes, rounds),
         *alarms.late_alarms(history, truth, episodes),
+        *alarms.groundless_pages(history, truth),
         *alarms.refusals(history, episodes),
         *pending.breaches(history, faults),
         *late.breaches(history, truth, faults, restored=bool(before)),

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from harness.promises import reviser
-from harness.promises.alarms import episodes
+from harness.promises.alarms import episodes, groundless_pages
 from harness.promises.check import PROMISES, judge
 from harness.promises.history import History, verdicts
 from harness.promises.truth import Truth, kth_gaps
@@ -622,6 +622,16 @@ def test_only_an_unaware_station_s_pending_round_may_be_under_a_revision_that_a_
     run.rounds[39]["revision"] = 1
     wrong = {text.split(" names")[0] for _, text in verdicts(run.history(), Truth(folder), lost=truth)}
     assert wrong == {"pending round 13", "pending round 14", "round 39"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "sensor", "breaches"),
+    [("outlier", 6, 0), ("outlier", 0, 1), ("unreached", 10, 0), ("unreached", 6, 1)],
+)
+def test_a_page_needs_a_verdict_that_lists_its_sensors(truth, kind, sensor, breaches):
+    fields = {"kind": kind, "sensors": {"ranges": [[sensor, sensor + 1]]}}
+    (run := Run()).deliveries = [{"changes": [change("unsaved_raised", "paged", 5) | fields]}]
+    assert len(list(groundless_pages(run.history(), truth))) == breaches
 
 
 def test_a_revision_that_is_kept_and_comes_in_time_passes(truth):
