@@ -37,6 +37,23 @@ def test_a_repair_does_not_cost_the_other_gateways_the_pass_that_they_need():
     assert decision.unreached == [(1500, 1501)]
 
 
+def test_a_verdict_near_the_deadline_does_not_wait_for_the_next_plan(monkeypatch):
+    mesh, order = warm(), []
+    planner, drain = mesh.conductor._planner, mesh.conductor.drain
+    monkeypatch.setattr(planner, "_review", lambda failed=False: failed and order.append("review"))
+
+    def noting_verdicts():
+        words, decisions = drain()
+        order.extend("verdict" for _ in decisions)
+        return words, decisions
+
+    monkeypatch.setattr(mesh.conductor, "drain", noting_verdicts)
+    for gateway in mesh.gateways:
+        gateway.plan = next(iter(gateway.known))
+    mend(mesh, [1500], round(0.95 * ROUND_SLOTS))
+    assert order == ["verdict", "review"]
+
+
 @known_issue("a gateway does not break off its repair for a query, so its doubts leave the round incomplete")
 def test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact():
     mesh = warm()

@@ -42,7 +42,10 @@ GRACE: Final = 0.05
 LAST_CALL: Final = 0.98
 """Once there are Answers in hand, the rest of the round is left for saving the verdict."""
 REFUSAL_CALL: Final = 0.9
-"""With no gateway up, a round is refused this early, so that even a failover leaves the refusal on time."""
+"""With no gateway up, a round is refused this early, so that even a failover leaves the refusal on time.
+
+From then on no verdict waits for a review of the plan either, which can take over half a second.
+"""
 SILENT_CALL: Final = 0.84
 """The verdict is held so long for the first Answer of a gateway that has not been slow before."""
 JUDGING_SLOTS: Final = 0.4
@@ -325,7 +328,7 @@ class Conductor:
                 decision = structs.replace(decision, values=b"")
             self._full_rolls = evaluation.beyond.large_groups
             if not self._inherit or self._adopt_plan(evaluation.queries):
-                overdue = not (self._lockstep or passed) and self._now >= self.last_call
+                overdue = not (self._lockstep or passed) and self._now >= self.refusal_call
                 self._planner.observe(evaluation.scenes, self._slow(evaluation), overdue)
                 if self.watcher:
                     self.watcher.review(decision, evaluation.scenes, self._planner.plan)
