@@ -100,6 +100,25 @@ def test_a_host_refuses_to_start_on_a_file_with_a_misspelt_name(tmp_path, proces
     assert_refused(host, "'Misspelt' is not in sensors")
 
 
+def test_a_host_comes_back_to_its_placed_file_though_that_names_a_lost_revision_s_sensor(
+    tmp_path, processes, site
+):
+    """One gauge is dead, so in a new file that name could be its own, misspelt."""
+    path, rows = site.folder / "readings.csv", lambda name: "".join(f"{n},{name},1\n" for n in range(2000))
+    path.write_text("round,sensor,value\n" + "".join(map(rows, site.names[1 : site.sensors])))
+    _, cluster = processes.up(site, tmp_path / "data", "--no-spare", "--speed", 60, "--hosts", 1)
+    processes.rounds(url := cluster["a"]["url"], at_least=1)
+    kill(cluster["host-0"])
+    path.write_text(path.read_text() + rows("Lost"))
+    with subprocess.Popen(cluster["host-0"]["argv"]) as host:
+        try:
+            goal = len(processes.rounds(url)) + 5
+            until(lambda: host.poll() is not None or len(processes.rounds(url)) >= goal)
+            assert host.poll() is None
+        finally:
+            host.kill()
+
+
 def test_the_next_download_is_played_from_its_first_record(site, up_to):
     """The first is stopped in the middle of a round."""
     download(site, times(DAY, 2000))

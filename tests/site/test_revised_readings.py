@@ -335,6 +335,13 @@ def test_a_revision_is_refused_if_its_new_sensors_column_is_misspelt(folder, tmp
         History.begin(load_site(folder, lenient=True)).draft(files_of(added(folder, tmp_path / "new")))
 
 
+def test_a_dead_gauge_and_a_lost_revision_s_name_do_not_keep_a_sensor_from_being_added(folder, tmp_path):
+    (folder / "readings.csv").write_text("round,sensor,value\n0,S0,1\n0,S1,1\n0,S2,1\n0,Lost,1\n0,N,7\n")
+    history = History.begin(load_site(folder, lenient=True))
+    site = history.then(history.draft(files_of(added(folder, tmp_path / "new")))).site
+    assert_array_equal(site.readings([site.number("N")])(0), [7])
+
+
 def test_check_passes_over_the_names_that_a_site_ignores(folder):
     (folder / "events.csv").write_text("round,second,action,a\n0,0,sensor_off,N\n")
     with pytest.raises(UserError, match="'N' is not in"):

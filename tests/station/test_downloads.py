@@ -7,7 +7,7 @@ from msgspec import structs
 
 from harness.downloads import Rig, write_download
 from harness.sites import edit_site
-from oddspan.errors import DecodeError
+from oddspan.errors import DecodeError, UserError
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.downloads import Playing, Stated, Waiting
 from oddspan.net.hostlink import HostToStation
@@ -15,6 +15,7 @@ from oddspan.net.revisions import BATCH_REVISIONS
 from oddspan.sim.host.download import Download
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History, Revision
+from oddspan.site.load import load_site
 from oddspan.station.desk import Desk
 
 STATIONS = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
@@ -64,6 +65,22 @@ def test_a_host_joins_the_others_with_their_file_or_a_longer_copy(rig, tmp_path,
 def test_a_host_with_another_file_is_refused_while_one_plays_the_last(rig, tmp_path, day, records, settings):
     with pytest.raises(DecodeError, match="restart both on one file"):
         second_host(rig, dated(tmp_path / "own", day, records, settings))
+
+
+@pytest.mark.parametrize("first", [0, 2], ids=["grown", "next"])
+def test_new_records_under_a_misspelt_name_are_never_placed(tmp_path, first):
+    def download(name, records):
+        site = write_download(tmp_path / name, "round", [(0, 1, 2, 3)])
+        rows = (
+            f"2027-03-01T00:0{n}:00Z,{each},{n}\n" for n in records for each in ("ABC" if n < 2 else "ABX")
+        )
+        (site.folder / "readings.csv").write_text("time,sensor,value\n" + "".join(rows))
+        return load_site(site.folder, lenient=True)
+
+    (rig := Rig()).place(download("first", range(2)))
+    rig.play(range(2), 2)
+    with pytest.raises(UserError, match="no revision has a sensor 'X'"):
+        rig.place(download("second", range(first, 4)))
 
 
 def test_hosts_on_downloads_without_dates_are_compared_by_their_readings(tmp_path):

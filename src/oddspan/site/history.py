@@ -133,7 +133,7 @@ class History:
         if scripted is None:
             _require_sound_k(site, self.site)
             _require_readings(site, self.site, comment == AT_A_START)
-            if site.sensors > self.site.sensors:
+            if _adds_unread(site, self.site):
                 self._unknown_sensors(site)
         changes = tuple(differences(self.site, site))
         return Revision(len(self.revisions), files, changes, comment, scripted, effect=site.effect)
@@ -242,6 +242,15 @@ def _reads_anew(site: Site, before: Site) -> bool:
         before.settings
     )
     return restated or bool((site.in_use(sensors) & ~had).any())
+
+
+def _adds_unread(site: Site, before: Site) -> bool:
+    """Whether it adds a sensor for which the readings file has nothing, at least not under that name."""
+    if not (site.sensors > before.sensors and site.recording and site.gauges):
+        return False
+    numbers = np.arange(before.sensors, site.sensors)
+    added = [site.names[number] for number in numbers[site.in_use(numbers)]]
+    return not site.recording.has_readings(site.gauges.read_by(site.reads_by), added)
 
 
 def _require_readings(site: Site, before: Site, starting: bool) -> None:

@@ -199,6 +199,15 @@ class Recording:
             notices += [f"{self._path}: {notice}" for notice in contents.notices]
         return notices
 
+    def has_readings(self, gauges: Gauges, names: Sequence[str]) -> bool:
+        """Whether each of these is known to have some."""
+        try:
+            copy = self._saved_copy(gauges, anew=False)
+            blocks = copy.spool.blocks(np.array([copy.numbers[name] for name in names], np.int64))
+            return bool(np.any([~np.isnan(block).all(0) for block in blocks], axis=0).all())
+        except UserError:
+            return False
+
     def unknown_names(self, gauges: Gauges, known: Index) -> list[str]:
         """A note on the file's names that are not `known`. Raises UserError if one may cost readings."""
         try:

@@ -61,7 +61,7 @@ class Download:
         return end.placing is None or end.placing.place != self.placing.place
 
     def seek(self, history: History, ends: Iterable[LogEnd]) -> bool:
-        """Returns whether it has news for the stations."""
+        """Returns whether it has news for the stations. Raises UserError if new records may be misspelt."""
         end = max(ends, key=lambda each: (each.leads, each.placings, each.rounds), default=None)
         if end is None or (end.placing and end.placing.file.revision > history.site.revision):
             return False
@@ -69,13 +69,16 @@ class Download:
         if end.placing and joining.is_placed():
             self._found = end.placing
             self._records = {history.site.revision: self._checksums.of(history, end.placing.roster)}
+            if len(self._records[history.site.revision]) > end.placing.file.records:
+                history.unknown_names()
             self.follow(history)
             if self._note:
                 log.info("%s", self._note)
             return True
         self._waiting = self._offer(joining) if end.vacant else Waiting(end.placings)
+        if end.vacant and self._waiting != before:
+            history.unknown_names()
         if self._waiting.question not in ("", before.question):
-            history.unknown_names()  # A misspelt name changes the records too, and no answer would mend it.
             log.warning("%s", self._waiting.question)
         return self._waiting != before
 

@@ -28,7 +28,7 @@ from typing import Final
 
 from msgspec import structs
 
-from oddspan.errors import DecodeError
+from oddspan.errors import DecodeError, UserError
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.downloads import Stated
@@ -364,8 +364,7 @@ class PacedHost(Host):
         if self._recommissioned:
             log.warning("the survey or the firmware has changed; commissioning every node afresh")
         self._recommissioned = False
-        for note in self._history.unknown_names():
-            log.warning("%s", note)
+        self._note_unknown_names()
         if self._running or self._saved_slot or self._lived or slot >= world.round_slots:
             self._booted = slot = max(slot, self._lived)
             log.info("rebooting every node in round %d", slot // world.round_slots)
@@ -384,6 +383,17 @@ class PacedHost(Host):
         self._mark_own()
         self._note_round()
         self._report_due_s = -math.inf
+
+    def _note_unknown_names(self) -> None:
+        """A placed file is played whatever else it names, such as the sensors of a lost revision."""
+        try:
+            notes = self._history.unknown_names()
+        except UserError as error:
+            if not self._download.placing:
+                raise
+            notes = [str(error)]
+        for note in notes:
+            log.warning("%s", note)
 
     def _step(self) -> float:
         """Simulate what is due and tell the stations. Returns how long there is nothing to do."""
