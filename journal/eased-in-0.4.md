@@ -27,7 +27,7 @@ judged by their names against their successors; only their seeded sites were pla
 | The planted leader that hears only its voters was found in 60 random seeds | A set scene finds it | Only 1 seed in 300 shows it now, and 3 did before. The search is too weak for this bug either way |
 | One station's start lifted `sequence` | Both restart | A log goes back only while all are down |
 | A survivor sent a dead leader's alarm as `raised` | As `unsaved_raised`, if only its round was saved | An event is served only once it is saved |
-| The checker demanded saved rounds for every rise | It grants one whose id was paged, and does not judge a page's content | The paged rounds may be lost with their disk |
+| The checker demanded saved rounds for every rise | It grants one whose id was paged, if a verdict on that round lists its sensors. A page that comes too early passes | The paged rounds may be lost with their disk |
 | The soak's hosts ran on through a restore | They restart if it lost their placing | Real ones must too |
 | Redated or undated downloads were placed unasked | A question, whose offered answer must play each record once | Guessing skipped records |
 | A hanger that hid others got an alarm | It gets none, unless its channel has limits | That went with the guessing of homes |
