@@ -147,4 +147,5 @@ a one-minute logger with dates and without, on bursts, and on the fast sensor. N
 ## Zones in titles
 
 A title's zone is not applied, as it may be that of the computer that made the download. Refusing every title that differs would stop downloads that only bear their own dates.
-So only the zones in the titles are compared, and only where the times name none. A bare offset at the end of a title's date is not seen, since `08:00-10:00` looks the same.
+So only the zones in the titles are compared, and only where the times name none. A bare offset after a title's time was at first not seen, since the period `08:00-10:00` looks like one.
+Only that spelling has both meanings, and it is still taken for a period. With a plus, a `T`, seconds or a space before the sign, it is an offset.

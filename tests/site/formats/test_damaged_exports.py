@@ -196,6 +196,11 @@ def titled(name, first, second):
         ("Pier (CET)", "Pier (CEST)"),
         ("Clock,Europe/Berlin", "Clock,Europe/London"),
         ("Time zone,1", "Time zone,2"),
+        ("Saved,2027-03-17 13:05+01:00", "Saved,2027-03-17 14:05+02:00"),
+        ("Saved,2027-03-17 13:05:00.5-05:00", "Saved,2027-03-17 14:05:00.5-04:00"),
+        ("Saved,2027-03-17T13:05-05:00", "Saved,2027-03-17T14:05-04:00"),
+        ("Saved,17 Mar 2027 1:05 PM -0500", "Saved,17 Mar 2027 2:05 PM -0400"),
+        ("Saved,2027-03-17 13:05:00+01", "Saved,2027-03-17T14:05:00Z"),
     ],
 )
 def test_joined_downloads_whose_titles_differ_in_zone_need_zones_on_their_times(bench, titles, settings):
@@ -204,12 +209,27 @@ def test_joined_downloads_whose_titles_differ_in_zone_need_zones_on_their_times(
     assert bench.read(titled("plain", *titles), **settings) == EXPORTS["plain"].known
 
 
-@pytest.mark.parametrize("titles", [("Zone,UTC+1", "Zone,UTC+2"), ("Pier (CET)", "Pier (CEST)")])
+@pytest.mark.parametrize(
+    "titles",
+    [("Zone,UTC+1", "Zone,UTC+2"), ("Pier (CET)", "Pier (CEST)"), ("Saved 13:05+01:00", "Saved 14:05 +0200")],
+)
 def test_a_time_zone_explains_titles_in_its_winter_and_summer_time(bench, titles):
     assert len(bench.read(titled("a node's", *titles), time_zone="Europe/Berlin")) == len(TIMES) * len(NAMES)
 
 
-@pytest.mark.parametrize("title", ["Saved 03-17-2027 {}:00 UTC+1", "Period,08:00-{}:00", "TEST {}"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Saved 03-17-2027 {}:00 UTC+1",
+        "Saved 2027-03-17T{}:00:00-05:00",
+        "Saved,08:00,-{},degrees",
+        "Period,08:00-{}:00",
+        "Period,08:00:00-{}:00:00",
+        "Period,09.03.2027 08:00-{}.03.2027 08:00",
+        "Period,2009-03-17 08:00-20{}-03-17 08:00",
+        "TEST {}",
+    ],
+)
 def test_titles_that_differ_only_beside_their_zone_are_joined(bench, title):
     assert bench.read(titled("a node's", title.format(10), title.format(11))) == EXPORTS["a node's"].known
 

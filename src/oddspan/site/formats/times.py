@@ -39,6 +39,11 @@ _IN_A_TITLE: Final = re.compile(
     r"(?i:\b(?:utc|gmt)(?: ?[+-] ?\d[\d:]*)?\b|(?<=time zone )[+-]?\d[\d:]*)"
     r"|\b(?:[A-Z]{1,2}[SDE][TZ]|[A-Z][a-z]{3,}/[A-Z]\w+)\b"
 )
+_AFTER_A_TIME: Final = re.compile(
+    r"(?<![\d:])(?!(?<!T)\d\d?:\d\d-\d\d:)\d\d?:\d\d(?::\d\d(?:[.,]\d+)?)?(?i: ?[ap]m)?"
+    r"( ?[+-]\d\d:?\d\d|[+-]\d\d|Z)(?!\w|[:./-]\w)"
+)
+"""A bare offset. A period, such as `08:00-10:00`, has none."""
 _SKIPPED: Final = (
     "if the logger kept winter time, give its offset instead; "
     "if import-toa5 wrote this file, import again with --replace, now that the zone is set"
@@ -140,10 +145,11 @@ def named_zone(label: list[str]) -> tzinfo | None:
 
 def zones_in(title: list[str]) -> set[str]:
     """Those that it names, each as `zone_name` gives it, or else as it is written."""
-    found = set()
-    for name in _IN_A_TITLE.findall(_joined(title)):
+    found, text = set(), _joined(title)
+    for name in _IN_A_TITLE.findall(text) + _AFTER_A_TIME.findall(text):
+        is_letters = name.isalpha() and name not in ("UTC", "Z")
         with suppress(ValueError, KeyError, OSError):
-            name = name if name.isalpha() and name != "UTC" else zone_name(time_zone(name.replace(" ", "")))
+            name = name if is_letters else zone_name(time_zone(name.replace(" ", "")))
         found.add(name)
     return found
 
