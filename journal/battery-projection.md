@@ -125,3 +125,4 @@ A reader takes the kinder of two figures, though, and takes a missing warning fo
 error here. But `field` with 6,000 sensors had once read 0.64 of its 5.5 years after 25 rounds, and would then be condemned at 2.3. So the former
 figure is no longer shown. It can only condemn a site, the cautious one can only pass it, and between them the answer is "too early to tell". After
 2,880 rounds the two are the same. A planned mesh on poor links can still be condemned wrongly at first: see `field` and `steel` above.
+With 150 sensors and a wrong survey, the former figure is 2.8 years after 20 rounds, while after 100 even the cautious one is 5.0.

@@ -73,3 +73,14 @@ The code is no shorter than the guessing was. The rule itself is ten lines, and 
 
 A restart still reboots every sensor. So where a download follows without a gap, its first new record falls in a `refused` round, as in 0.3.0.
 A spare round there would have to share its time with the last record.
+
+## What a restart's reboot costs
+
+Each site played four records under `up`, was stopped cleanly, and went on with eight more. Every round before the stop was complete. These are single runs.
+
+| mesh | sensors that each new record lacked |
+|---|---|
+| A star of 10 | all, then none |
+| A disc of 600 | all, 13, then none |
+| A strip of 600 | all, 9, then none |
+| A disc of 6,000 | all, 1,099 (`incomplete`), 466, 197, 97, 39, 19, 14 |

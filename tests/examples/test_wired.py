@@ -17,8 +17,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from harness.known import known_issue
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
+from harness.web.helpers import small_site
 from oddspan import UserError
 from oddspan.detect.query import Lane, Query
 from oddspan.gateway import Ask, Port, steady_s
@@ -29,6 +31,7 @@ from oddspan.net.port import GatewayToStation, StationToGateway
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.load import load_site
 from oddspan.station.desk import Desk
+from tests.alarms.test_rules import play
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "wired"
 LINES = (EXAMPLE / "lines.csv").read_bytes()
@@ -338,6 +341,31 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch, c
     asyncio.run(example["serve"](Waited()))
     assert told == [{"H2": 2.0}]
     assert "left out 1 of 2 sensors" in capsys.readouterr().err
+
+
+@known_issue("nothing says how often a sensor is due, so it is missing between its records")
+def test_a_logger_that_records_every_third_round_raises_no_alarm(monkeypatch, tmp_path):
+    serve, told, inputs = runpy.run_path(str(EXAMPLE / "gateway.py"))["serve"], [], []
+
+    class Slow(nullcontext):
+        site, answer = SimpleNamespace(round_seconds=0), staticmethod(lambda round, readings: readings)
+        tell, hear = told.append, staticmethod(lambda round: asyncio.sleep(0))
+        sensors = dict.fromkeys(["H1", "H2"])
+
+        async def rounds(self):
+            for round in range(30):
+                names = ["H2"] if round % 3 else ["H1", "H2"]
+                inputs[0].update(dict.fromkeys(names, (steady_s() + 600, 1.0)))
+                yield round
+
+    def arrive(target, args, daemon):
+        inputs.append(args[1])
+        return SimpleNamespace(start=lambda: None)
+
+    monkeypatch.setitem(serve.__globals__, "threading", SimpleNamespace(Thread=arrive))
+    asyncio.run(serve(Slow()))
+    rounds = [{} if "H1" in readings else {"unreached": [(0, 1)]} for readings in told]
+    assert play(small_site(tmp_path), rounds, "unreached") == ([], [])
 
 
 def start_reader():

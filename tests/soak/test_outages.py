@@ -1,9 +1,11 @@
 """One fault at a time in the simulated cluster, at real time, for what a random storm cannot time."""
 
 import math
+from itertools import permutations
 
 import pytest
 
+from harness.known import known_issue
 from harness.promises.outages import REJOIN_ROUNDS
 from harness.soak.processes import simulated_time
 from harness.soak.scenario import Scenario
@@ -146,3 +148,26 @@ def test_no_round_passes_while_every_host_is_dead(watch):
     run.world.heal_hosts()
     run.until(10.5)
     assert len(run.world.saved) in (4, 5)
+
+
+LOG_MOVES_ON = known_issue("that station's verdicts move the log on, and the others skip to its end")
+
+
+@pytest.mark.parametrize("stations", [pytest.param("", id="alone"), pytest.param("c", marks=LOG_MOVES_ON)])
+def test_a_cut_off_host_that_outruns_the_others_costs_them_no_readings(watch, stations):
+    run = watch(gateways=3, hosts=3, speed=30)
+    world, apart = run.world, {host_name(0), *stations}
+    for host in 1, 2:
+        run.throttle(host, slots_per_step=100)
+    for station in stations:
+        world.stations.isolate(station)
+    pairs = permutations(world.network.endpoints, 2)
+    world.network.cuts |= {(one, other) for one, other in pairs if (one in apart) != (other in apart)}
+    first = len(world.saved)
+    while world.round < first + 24:
+        world.step()
+    world.heal()
+    while len(world.saved) < first + 27:
+        world.step()
+    missed = {sensor for each in world.saved[first:] for sensor in members(each.unreached)}
+    assert missed == set(world.site.share(3, 0).tolist()) & set(range(world.site.sensors))

@@ -7,6 +7,7 @@ from harness.log.stations import BrokenPromise
 from harness.scenes import event, played, unreached, wrong_survey
 from harness.sites import random_site, site_with_hubs
 from harness.soak.simulation import simulate
+from oddspan.net.life import cautious_uc, is_too_short, projected_uc
 
 
 @known_issue("the firmware is told nothing of fades")
@@ -35,3 +36,14 @@ def test_a_wrong_survey_costs_no_round_after_the_census_one_sensor_in_a_hundred(
 @known_issue("the far end stays out", raises=BrokenPromise)
 def test_a_deep_strip_is_whole_again_within_150_rounds_of_heavy_faults():
     simulate(3, protocol="planned", shape="strip", sensors=140, degree=5, process_faults=0, mesh_faults=2)
+
+
+@known_issue("a short record takes the cost of the census and the first schedules for a lasting one")
+def test_a_mesh_that_proves_to_last_three_years_gets_no_battery_warning_at_first(tmp_path):
+    site = site_with_hubs(tmp_path, 150, 200)
+
+    def falls_short(rule, rounds):
+        meters = played(site, *wrong_survey(site), protocol="planned", rounds=rounds).meters
+        return is_too_short(rule(meters.loads, meters.basis).max(), site)
+
+    assert not falls_short(projected_uc, 20) or falls_short(cautious_uc, 70)

@@ -4,7 +4,10 @@ from datetime import timedelta
 
 import pytest
 
+from harness.known import known_issue
+from harness.web.helpers import small_site
 from oddspan.errors import UserError
+from tests.alarms.test_rules import play
 from tests.site.formats.test_damaged_exports import EXPORTS, NAMES, START, Bench, long
 
 
@@ -98,3 +101,19 @@ def test_outages_leave_the_interval_as_it_is(tmp_path, seconds):
         len(seconds) * len(NAMES),
         seconds[1],
     )
+
+
+@known_issue("a tenth of the sensors' time may go by at another pace")
+def test_one_slow_sensor_among_many_raises_no_alarm_unasked(tmp_path, tmp_path_factory):
+    bench = Bench(tmp_path, [f"S{n}" for n in range(40)])
+    records = [(600 * n, f"S{k}", n) for k in range(40) for n in range(0, 61, 1 if k else 2)]
+    read, site = bench.advised(long(records)), bench.site
+    rounds = [{} if ("S0", site.time_of(n)) in read else {"no_reading": [(0, 1)]} for n in range(site.rounds)]
+    assert play(small_site(tmp_path_factory.mktemp("alarms")), rounds, "no_reading") == ([], [])
+
+
+@known_issue("they look like records of 100 s of which every third is missed")
+def test_records_that_all_come_again_after_a_third_of_their_interval_leave_no_round_empty(tmp_path):
+    bench = Bench(tmp_path)
+    read = bench.advised(together(300 * n + delay_s for n in range(30) for delay_s in (0, 100)))
+    assert len(read) == bench.site.rounds * len(NAMES)
