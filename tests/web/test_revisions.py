@@ -70,3 +70,9 @@ def test_pending_rounds_and_their_alarms_go_by_their_own_revisions(cluster):
     assert [each["channels"]["strain"]["threshold"][0]["value"] for each in pending] == [100, 101]
     raised = answered(f"{cluster.urls[0]}/api/pending/alarms")
     assert [(each["round"], each["reading"]["value"]) for each in raised] == [(2, 100), (3, 101)]
+
+
+def test_a_round_whose_revision_cannot_be_read_is_answered_with_503(cluster):
+    """As when a damaged store is set aside just after the round was read from it."""
+    cluster.save(replace(decide(cluster.site, 0), revision=1))
+    assert http.get(f"{cluster.urls[0]}/api/rounds/0").status_code == 503

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from oddspan.api import models
+from oddspan.api.backend import Unavailable
 from oddspan.api.times import Times, unix_ms
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.late import verdict_of
@@ -68,7 +69,10 @@ class Views:
 
     def under(self, revision: int = -1) -> Self:
         """By default the latest. It may block."""
-        return self.of(self._history().sites[revision])
+        sites = self._history().sites
+        if revision >= len(sites):  # The store may have been set aside since a round was read from it.
+            raise Unavailable(f"this station cannot read revision {revision} yet")
+        return self.of(sites[revision])
 
     def by(self, history: History) -> Self:
         """For other revisions than the log's."""
