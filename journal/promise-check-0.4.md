@@ -1,0 +1,89 @@
+# The promise check on 0.4, with simulated hosts
+
+Round numbering, the hosts' port client, the desk, placing, alarms and saved events had all been rebuilt. A model that wrote none of
+that compared [the promises](../docs/guarantees.md) with [the check](../harness/promises/README.md), widened the check, and ran every row.
+It also made the fixes below, which no other model had reviewed when this was written.
+
+**No saved round was wrong or lost, and no confirmed action was lost,** in any record that was judged. Five bugs showed, and were fixed.
+
+## What is promised, and what is judged
+
+| promise | the check |
+|---|---|
+| Each round names the sensors that it covers | Judged, for saved, pending and now late verdicts |
+| The outliers equal a centralized computation | The same |
+| A round is saved by the pair, never changes, and comes in order | Judged |
+| A round that misses its deadline is `incomplete` or `refused` | Judged; by the wall clock only in real time |
+| Steady rounds send under 20% of raw | Judged, by the hosts' own meters |
+| Old, empty and damaged disks catch up; failover; revisions; restores; actions; events; the webhook | Judged |
+| Every verdict is saved once, as a round or as late; hosts' ticks are the round numbers | **Was not judged.** A cut-off station's verdict could vanish, and a late one could be false. `late.py` now judges both |
+| An alarm that is paged ahead has grounds | **Was not judged.** A verdict on its round must now list its sensors. Its delay is still not judged |
+| A next download skips and repeats nothing; limits' alarms; battery life; access; upgrades | Not judged with hosts. Tests hold them |
+
+## Runs
+
+All ran on one shared machine of 32 cores, up to five at once. The load is the mean and the peak of the one-minute load average.
+Each row is the end of `python -m harness.promises.drive SITE`. The site is `oddspan new bridge --rounds 400 --seed 9101`. `spans` has
+`--spans 3 --sensors 2000 --seed 9102`, and for `during_loss` also 30% loss from round 12 to 32.
+
+By an oversight, the runs marked * lacked the compiled radios, so their hosts were slower than an install's.
+
+| scenarios and options | seed | commit | load | rounds | result |
+|---|---|---|---|---|---|
+| `failover one_host standstill`, in real time * | 9111 | d98a60d | 75, 104 | 33 | **Failed**: rounds were served after 30.1 s and 30.5 s (1) |
+| `partitions long_partitions --speed 6` * | 9114 | d98a60d | 84, 104 | 57 | **Failed**: an exact pending round was saved as `incomplete` (2) |
+| `revisions lost_revisions --speed 6` * | 9113 | d98a60d | 56, 75 | 67 | **Failed**: a station did not serve its events within 60 s (3). The driver ended there, so the record was not judged |
+| `restore --speed 6` * | 9112 | d98a60d | 87, 104 | 17, then 43 | Passed, but see (4) |
+| `disks sectors outages runbook hosts --speed 6` * | 9116 | d98a60d | 73, 104 | 230 | Passed |
+| `upkeep late_station no_host full_disks new_zeros` * | 9115 | fa3ce64 | 75, 104 | 144 | Passed. At a14d294 it had not started, as that commit lacked `late.py` |
+| `outages disks --speed 5 --no-spare` * | 9117 | fa3ce64 | 63, 103 | 90 | Passed |
+| `growth gateways restore --speed 6` * | 9118 | fa3ce64 | 68, 104 | 81, then 116 | **Failed**: three added sensors were not covered within 10 rounds (5) |
+| `revisions lost_revisions --speed 6`, with fix (3) * | 9113 | 5535011 | 51, 61 | 70 | Passed |
+| The four `after_` scenarios, `--speed 6`, on `spans` | 9119 | after 5535011 | 46, 59 | 76 | **Failed**: a lost host cost 1.45% of the others' sensors (6) |
+| `during_loss --speed 6`, on `spans` | 9120 | 8c9841a | 33, 38 | 30 | Passed |
+
+The records of `partitions`, `restore` and `disks` at d98a60d were later held against `late.py`, and pass it. No failed run had another breach.
+
+These rows were repeated after the fixes. A row that had failed kept its seed.
+
+| scenarios and options | seed | commit | load | rounds | result |
+|---|---|---|---|---|---|
+| `failover one_host standstill`, in real time | 9111 | a895321, before its rebase | 37, 57 | 32 | Passed. Its slowest round without a host took 29.5 s. The load was half as high, so this alone does not prove fix (1) |
+| `growth gateways restore --speed 6` | 9118 | 8c9841a | 34, 45 | 118, then 156 | Passed, with compiled radios and no fix for (5) |
+| `partitions long_partitions --speed 6` | 9114 | b974d56 | 37, 45 | 56 | Passed. No verdict was late, so only the test shows fix (2) |
+| `runbook hosts --speed 6` | 9122 | b974d56 | 34, 45 | 104 | Passed |
+| `disks sectors --speed 6` | 9124 | b974d56 | 37, 57 | 80 | Passed |
+| `upkeep late_station no_host full_disks new_zeros` | 9123 | a0f4e57 | 48, 58 | 134 | Passed |
+| `storms storm by_turns storm two_clocks missed_revision without_one`, with real gateways | 9125 | a0f4e57 | 49, 58 | 254 | Passed, with 36 faults and 41 late verdicts |
+| `revisions lost_revisions --speed 6` | 9121 | a0f4e57 | 46, 58 | 72 | **Failed**: one request got 500 (7). No other breach. It was not run again after that fix |
+
+`outages`, `--no-spare`, the `after_` scenarios and `during_loss` were not repeated.
+
+After a failure, `storms` had stopped counting refusals in its rule that a verdict is served once. That is sound: another rule forbids two rounds of one name.
+It cannot see a lost revision's verdict that is saved twice, but neither can a client tell that from two different ones.
+
+## What failed
+
+1. **A verdict waited for the next plan.** The [last call by the wall clock](bugs/deadline-went-by-lagging-hosts.md) works, but was not the whole cause of 0.3.0's late round.
+   A further run of `one_host`, with timers in the desk and stopped early, showed a round that ended at 29.2 s. It left the desk at 29.9 s, as the plan was reviewed first, which took 0.56 s.
+   Only a verdict after the last call had been spared that. Now one in the last tenth of a round is, at the price that its new plan goes out a round later.
+   That fits the round of 30.5 s, which ended at 29.31 s. It does not explain that of 30.1 s, which ended at the last call: at a load of 50, the remaining 0.6 s were too little.
+   An earlier last call was not tried, as the gateways' answers after a repair come at up to 29.3 s. Test: `test_a_verdict_near_the_deadline_does_not_wait_for_the_next_plan`.
+2. **The pair gave up a round that the third station had finished.** It lost the hosts between two passes, and saved the round as `incomplete` 10 s later. The exact verdict was kept, but as late.
+   Refusals already waited for a gateway or that station, and now such a last round does. Holding it in the desk would have been simpler, but then what it proved would be on no disk.
+   Test: `test_a_round_that_a_partition_cut_short_is_saved_as_the_station_with_the_gateway_finished_it`.
+3. **Lists of alarms read old revisions' tables again and again,** for their zeros. It looked like load, but all three stations had slowed, and a profile showed the cause.
+   It is [an old bug](bugs/events-of-many-revisions-stalled-alarms.md) in a new column.
+4. **A lost revision's names stopped work after a restore.** An earlier run at d8ae7dc had got 422 for the next revision. Its files give that refusal at that commit, and no longer do since 781d608.
+   But one dead gauge still made every unknown name a possible misspelling. That refused any revision that added a sensor, and ended a host at its next start.
+   The check's bridge has no dead gauge, so only new tests show it. A revision is now refused only if its own new sensor has no readings, and a host refuses only new records.
+   It had refused those after they were placed, and now does so before. `up` still refuses, and names `ignore` as the cure.
+5. **The hosts were starved,** at a load of about 100 during those rounds. Rounds of 5 s took up to 23 s, the hosts' logs call each other too slow, and two rebooted. Seven of the eleven rounds were `refused`. Nothing was changed for it.
+6. **A dead gateway took its guests along,** which is a known issue. All 58 sensors lay within 240 m of its span, belonged to the neighbour that had restarted about seven rounds before, and were back after three rounds.
+7. **A request met a store that was being set aside.** A station had started with a revision's sector zeroed. It read a round, lacked that round's revision, and answered 500, 13 ms before it logged the store's removal.
+   It now answers 503. Test: `test_a_round_whose_revision_cannot_be_read_is_answered_with_503`.
+
+## Not covered
+
+Several machines, power loss, wrong clocks, partitions between hosts, the planned mesh, a next download, the `after_` scenarios on one gateway, and any commit after those named.
+[Real gateways](promise-check-real-gateways.md) were checked apart.
