@@ -84,3 +84,13 @@ Each site played four records under `up`, was stopped cleanly, and went on with 
 | A disc of 600 | all, 13, then none |
 | A strip of 600 | all, 9, then none |
 | A disc of 6,000 | all, 1,099 (`incomplete`), 466, 197, 97, 39, 19, 14 |
+
+## A placing that the log lacks
+
+A restored log takes back the placing that its hosts play. At first it took any whose number was above its own. The test of damaged messages
+then sent the number 2^31: the leader saved one void placing after another, every verdict became late, and no round was saved again.
+
+| cure | result |
+|---|---|
+| Believe such a host only if the log has recorded a loss | Failed. Three of the soak's tests roll every disk back with no recorded loss, and saving never resumed. The damaged messages still stopped the log too |
+| **The leader seals each placing with a checksum, and stations refuse a host whose placing does not match its seal** | Chosen |

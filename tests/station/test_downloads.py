@@ -175,6 +175,14 @@ def test_a_log_that_lost_its_placings_in_a_restore_gets_back_the_one_that_is_pla
     assert restored.download.placing.place == rig.download.placing.place
 
 
+def test_a_host_that_names_a_placing_which_no_station_made_is_refused(rig):
+    placer, placing = rig.placers[rig.stations.leader()], rig.download.placing
+    with pytest.raises(DecodeError, match="no station has made"):
+        placer.hear(1, Playing(structs.replace(placing, number=2**31)), 0)
+    rig.settle()
+    assert ([note.id for note in rig.stations.notes], placer.placing) == (["placing-1"], placing)
+
+
 def rezoned(rig, tmp_path):
     site = rig.history.local
     edited = edit_site(

@@ -5,9 +5,10 @@ with the one that is placed, the host plays it there. Otherwise it offers the le
 a question for the operator. Once the pair has saved the offer, that is the file which is placed.
 """
 
-from typing import Annotated
+import zlib
+from typing import Annotated, Self
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from oddspan.site.dating import Dating, FirstRound
 from oddspan.site.limits import MAX_ROUNDS
@@ -51,6 +52,11 @@ class Placing(Struct, frozen=True, array_like=True, tag="placing"):
     file: File
     restored: bool = False
     """A backup lacked it, and it was saved again because the hosts still played it."""
+    seal: int = 0
+    """The leader that saves it sets this. A log takes back a placing that it lacks only under its seal."""
+
+    def sealed(self) -> Self:
+        return structs.replace(self, seal=zlib.crc32(repr((self.place, self.roster)).encode()))
 
     @property
     def place(self) -> tuple[int, int, int]:

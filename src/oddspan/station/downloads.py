@@ -158,6 +158,8 @@ class Placer:
 
         Unless its revisions are all `logged`, what it says of its file is not saved.
         """
+        if isinstance(said, Playing) and said.placing.seal != said.placing.sealed().seal:
+            raise DecodeError("a placing that no station has made")
         self._unbegun = max(self._unbegun, unbegun)
         if isinstance(said, Playing) and self._stands(said.placing):
             self._held.pop(peer, None)
@@ -224,7 +226,7 @@ class Placer:
         self._offered_s = now_s if self._offered_s is None else self._offered_s
         if end.rounds and len(fresh) < self._hosts and now_s < self._offered_s + GATHER_S:
             return None
-        return notes.next_id, max(fresh, key=lambda each: each.first_round)
+        return notes.next_id, max(fresh, key=lambda each: each.first_round).sealed()
 
     def _is_vouched_for(self, placing: Placing) -> bool:
         return any(self._playing.get(peer) == placing for peer in self._logged)
