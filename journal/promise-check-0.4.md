@@ -83,6 +83,15 @@ It cannot see a lost revision's verdict that is saved twice, but neither can a c
 7. **A request met a store that was being set aside.** A station had started with a revision's sector zeroed. It read a round, lacked that round's revision, and answered 500, 13 ms before it logged the store's removal.
    It now answers 503. Test: `test_a_round_whose_revision_cannot_be_read_is_answered_with_503`.
 
+## After the last fixes
+
+Another checker ran four rows once each on b058b07, at a load of 40 to 53, and all passed: `revisions lost_revisions` (seed 9311), `partitions long_partitions` (9312),
+`restore` (9313), and the storms of real gateways (9314).
+
+By reading, it found that holding back a round that was cut short could deadlock. With one station dead and an `incomplete` last round, hosts that restarted on a next
+download waited for their place. The placing waited for that round, and the round waited for a gateway, because a waiting host's gateways did not count as reached.
+They now do. No row was run after that fix.
+
 ## Not covered
 
 Several machines, power loss, wrong clocks, partitions between hosts, the planned mesh, a next download, the `after_` scenarios on one gateway, and any commit after those named.

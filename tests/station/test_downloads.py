@@ -8,6 +8,7 @@ from msgspec import structs
 from harness.downloads import Rig, write_download
 from harness.sites import edit_site
 from oddspan.errors import DecodeError, UserError
+from oddspan.log.decision import Decision
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.downloads import Playing, Stated, Waiting
 from oddspan.net.hostlink import HostToStation
@@ -220,3 +221,23 @@ def test_a_waiting_host_that_got_its_revisions_from_another_station_is_not_promi
 
     assert promised_more(first, 0)
     assert not promised_more(history, 1)
+
+
+def test_a_next_download_is_placed_after_an_incomplete_last_round_while_a_station_is_dead(rig, tmp_path):
+    stations, site = rig.stations, dated(tmp_path / "next", 2)
+    stations.kill("c")
+    del rig.placers["c"]
+    rig.run_until(bool, 10)
+    placer = rig.placers[leader := stations.leader()]
+    placer.hear(0, rig.download.report(rig.history, {3: 0}), 0)
+    stations.decide(leader, placer.marked(Decision(3, "incomplete", "in doubt", 0, 4, [], [], [])))
+    rig.start_host(site)
+    desk = Desk(CLUSTER, site)
+    for host in 0, 1:
+        desk.receive(
+            host, HostToStation(0, running=False, download=Waiting(), digest=rig.history.digests[-1]), 0
+        )
+    for name in "ab":
+        stations.machines[name].replica_node.set_gateways(desk.gateways_up)
+    rig.run_until(lambda: rig.download.placing, 20)
+    assert rig.download.placing

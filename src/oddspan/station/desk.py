@@ -123,7 +123,9 @@ class Desk:
         self._check_gateways(peer, report)
         logged = self.config.logged.has(report.revision, report.digest)
         if isinstance(report, HostToStation) and not self._turns and self._holds_back(peer, report, logged):
-            if not report.running:  # It looks for its place only once no station has more revisions for it.
+            if not report.running:
+                # Placing awaits its revisions, and the saving of a last round that awaits a gateway.
+                self.peers.note(peer, report, logged)
                 self.config.hear(peer, report, self.era, now_s)
             return False
         if not (self._turns or self.clock.believes(peer, report, self.era)):
