@@ -99,6 +99,29 @@ seeds gave it 0.9995 or more, so a loss there is not ruled out.
 In the fault simulation, 89 of 90 seeds were whole again in time, shortly before the last changes. Seed 32 kept losing one or two sensors. No verdict was wrong.
 A trace of 50 rounds of `field` with fades, on 2,000 sensors, passed an independent audit of the radio's rules.
 
+## Independent scores
+
+These are of the final firmware, on seeds from 5521 that nothing was tuned on, with every verdict checked. None was wrong. Cells are settled coverage, share of raw
+and the worst-off sensor's years. The runs are single, of 360 to 840 rounds, so they understate life. Both columns play the same sites on the planned mesh.
+
+| site | 0.3.0 | now |
+|---|---|---|
+| `fades` | 0.898, 23.5%, 1.4 | 0.9991, 21.6%, 1.5 |
+| `steel` with fades | 0.953, 30.1%, 1.3 | 0.988, 29.3%, 1.2 |
+| storms, two gateways | 0.870, 22.1%, 1.4 | 0.901, 19.8%, 1.7 |
+| **storms, one gateway** | 0.957, 22.1%, 1.8 | **0.869, 30.2%**, 1.8 |
+| `field` 5521 | 0.99995, 14.4%, 3.5 | 0.9998, 13.9%, 3.5 |
+| `field` 5522 | did not end in time | 0.9966, 13.6%, 3.2 |
+| `decay` | did not end in time | 0.989, 25.1%, 1.5 |
+| `steady` | 1, 10.9%, 4.9 | 1, 10.8%, 4.7 |
+
+Storms on one gateway got worse, and the cause is not traced. 0.3.0 had 11 `incomplete` and 51 refused rounds there, and now 77 are not exact.
+
+Whole days are in [the manual](../docs/mesh-planned.md#figures). `hot` no longer collapses. But `steel` and its lorries cover 0.997 to 0.9995, where 0.3.0 gave 0.9988 to 0.9998
+on other seeds. No day of 0.3.0 was played on these seeds, so a regression is likely and not shown. Nearly all of the loss is in 3 to 17 rounds a day that lack
+a whole branch of 900 to 3,700 sensors, or are `incomplete`. On `steel` 5521 they are rounds 945, 1185, 1438, 2177, 2610, 2815, 2887, 2897, 2898, 2935 and 2936.
+Trace those and the storms before anything below.
+
 ## What remains, and what to try
 | cause, as traced | the likely way |
 |---|---|
