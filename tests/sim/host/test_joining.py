@@ -265,7 +265,7 @@ def one_alike(file, mark, holds):
 def place_alone(download, history, ends, seek=Download.seek):
     seek(download, history, [structs.replace(end, vacant=True) for end in ends])
     if not download.placing and (offer := download._waiting.offer):
-        seek(download, history, [structs.replace(ends[0], placing=offer, bookmark=b"")])
+        seek(download, history, [structs.replace(ends[0], placing=offer.sealed(), bookmark=b"")])
 
 
 def mark_as_latest(placer, decision, marked=Placer.marked):
