@@ -111,8 +111,8 @@ and the worst-off sensor's years. The runs are single, of 360 to 840 rounds, so 
 | storms, two gateways | 0.870, 22.1%, 1.4 | 0.901, 19.8%, 1.7 |
 | **storms, one gateway** | 0.957, 22.1%, 1.8 | **0.869, 30.2%**, 1.8 |
 | `field` 5521 | 0.99995, 14.4%, 3.5 | 0.9998, 13.9%, 3.5 |
-| `field` 5522 | did not end in time | 0.9966, 13.6%, 3.2 |
-| `decay` | did not end in time | 0.989, 25.1%, 1.5 |
+| `field` 5522 | 0.985, 15.4%, 2.2 | 0.9966, 13.6%, 3.2 |
+| `decay` | 0.992, 22.0%, 2.0; 0.975 over the whole run | 0.989, 25.1%, 1.5; 0.990 over the whole run |
 | `steady` | 1, 10.9%, 4.9 | 1, 10.8%, 4.7 |
 
 Storms on one gateway got worse, and the cause is not traced. 0.3.0 had 11 `incomplete` and 51 refused rounds there, and now 77 are not exact.

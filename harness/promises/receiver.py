@@ -22,7 +22,7 @@ class Receiver:
             yield self
 
     async def take(self, reader, writer):
-        with closing(writer), suppress(asyncio.IncompleteReadError, ConnectionError):
+        with closing(writer), suppress(asyncio.IncompleteReadError, ConnectionError, asyncio.CancelledError):
             head = await reader.readuntil(b"\r\n\r\n")
             body = json.loads(
                 await reader.readexactly(int(re.search(rb"(?i)content-length: *(\d+)", head)[1]))
