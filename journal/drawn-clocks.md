@@ -59,7 +59,7 @@ furthest gateway, so with three hosts at 1,000 times real speed, a cut of 12 s c
 
 The held host's sensors stay unreached in the rounds that it played alone, as a radio cannot live a slot twice.
 
-One case is left. If the host was cut off together with a station, that station's verdicts move the log on, and the other hosts are moved up
+One case was left, and has [a fix of its own](bugs/lone-station-outran-the-hosts.md). If the host was cut off together with a station, that station's verdicts move the log on, and the other hosts are moved up
 to its end. In one run they were unreached in about 220 rounds, and whole from then on. It takes hosts that lag. In the simulated cluster, with two of three hosts held to
 a third of the speed, a cut of 24 rounds cost those two all their sensors in 18 rounds. With hosts that kept up, it cost them none.
 

@@ -90,7 +90,7 @@ def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s,
         status=Status("a", pair=("a", "b"), duty=Duty(3, 0)),
         reader=SimpleNamespace(note=lambda _: None),
         submit=None,
-        set_gateways=int,
+        set_gateways=lambda count, unplayed: None,
     )
     known = SimpleNamespace(tend=lambda *_: log, behind=False)
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=busy_s)
@@ -114,7 +114,7 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
         status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)),
         reader=reader,
         submit=None,
-        set_gateways=int,
+        set_gateways=lambda count, unplayed: None,
     )
     known, replies = Revisions(node, site), []
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0)

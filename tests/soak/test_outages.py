@@ -5,7 +5,6 @@ from itertools import permutations
 
 import pytest
 
-from harness.known import known_issue
 from harness.promises.outages import REJOIN_ROUNDS
 from harness.soak.processes import simulated_time
 from harness.soak.scenario import Scenario
@@ -150,11 +149,10 @@ def test_no_round_passes_while_every_host_is_dead(watch):
     assert len(run.world.saved) in (4, 5)
 
 
-LOG_MOVES_ON = known_issue("that station's verdicts move the log on, and the others skip to its end")
-
-
-@pytest.mark.parametrize("stations", [pytest.param("", id="alone"), pytest.param("c", marks=LOG_MOVES_ON)])
-def test_a_cut_off_host_that_outruns_the_others_costs_them_no_readings(watch, stations):
+@pytest.mark.parametrize(
+    ("stations", "leader_dies"), [("", False), ("c", False), ("c", True)], ids=["alone", "c", "c leads next"]
+)
+def test_a_cut_off_host_that_outruns_the_others_costs_them_no_readings(watch, stations, leader_dies):
     run = watch(gateways=3, hosts=3, speed=30)
     world, apart = run.world, {host_name(0), *stations}
     for host in 1, 2:
@@ -167,7 +165,12 @@ def test_a_cut_off_host_that_outruns_the_others_costs_them_no_readings(watch, st
     while world.round < first + 24:
         world.step()
     world.heal()
+    while leader_dies and len(world.saved) < first + 15:
+        world.step()
+    if leader_dies:
+        world.stations.kill(world.stations.leader())
     while len(world.saved) < first + 27:
         world.step()
     missed = {sensor for each in world.saved[first:] for sensor in members(each.unreached)}
     assert missed == set(world.site.share(3, 0).tolist()) & set(range(world.site.sensors))
+    assert not leader_dies or world.stations.leader() == "c"

@@ -99,7 +99,8 @@ class ReplicaNode:
         self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
         self._rounds: deque[Sightings | Decision] = deque()
         self._gateways, self._fitness = deque([0], maxlen=1), deque([True], maxlen=1)
-        """Of these two inputs, only the latest counts."""
+        self._unplayed = deque[int | None]([None], maxlen=1)
+        """Of these three inputs, only the latest counts."""
         self._notes, self._polls = WaitingNotes(store), Polls()
         self._lags_s = deque([0.0] * 3, maxlen=3)
         self._wrote_s: float | None = None
@@ -131,9 +132,10 @@ class ReplicaNode:
         """In real time, call this when a round has begun, and before it is decided."""
         self._rounds.append(sightings)
 
-    def set_gateways(self, count: int) -> None:
-        """How many the station is connected to."""
+    def set_gateways(self, count: int, unplayed: int | None = None) -> None:
+        """How many the station is connected to. Rounds from `unplayed` on are not saved before they play."""
         self._gateways.append(count)
+        self._unplayed.append(unplayed)
 
     def set_fit(self, fit: bool) -> None:
         """Whether the station's other parts could do their share of a leader's job."""
@@ -276,7 +278,8 @@ class ReplicaNode:
         queue, election = self._queue, self._election
         theirs = (each.offer or Offer((), each.queued) for each in election.present.values())
         offers = [queue.offer(0), *theirs]
-        verdicts = propose(self._ledger, offers, queue.forecast, election.patience, self._calendar)
+        patience, unplayed = election.patience, self._unplayed[0]
+        verdicts = propose(self._ledger, offers, queue.forecast, patience, self._calendar, unplayed)
         self._replica.propose(self._replica.state.saved.chained(self._notes.around(bounded(verdicts))))
 
     def _take_rounds(self, now_s: float) -> None:

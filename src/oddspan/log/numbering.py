@@ -26,9 +26,17 @@ NOBODY_DECIDED: Final = "no station that could be reached had decided this round
 
 
 def propose(
-    ledger: Ledger, offers: Sequence[Offer], own: Sequence[Numbered], patience: Patience, calendar: Calendar
+    ledger: Ledger,
+    offers: Sequence[Offer],
+    own: Sequence[Numbered],
+    patience: Patience,
+    calendar: Calendar,
+    unplayed: int | None,
 ) -> Iterator[Unchained]:
-    """`own` is the leader's forecast, whose later times help to date the rounds that have none."""
+    """`own` is the leader's forecast, whose later times help to date the rounds that have none.
+
+    The leader's hosts have yet to play the rounds from `unplayed` on, and would skip any that were saved.
+    """
     end = ledger.end
     offers = [Offer(tuple(filter(None, map(ledger.candidate, each.drafts))), each.rest) for each in offers]
     steps = list(ordered(end, offers))
@@ -37,6 +45,7 @@ def propose(
     if rounds:
         horizon = rounds[-1].number + 1 + max(each.rest for each in offers)
         stop = _stop(end, rounds, horizon, patience, calendar.round_ms / 1000)
+        stop = stop if unplayed is None else min(stop, unplayed)
     for number, draft in steps:
         if number is None and draft.is_verdict:
             yield Unchained(late_body(draft.body), late_id(draft.digest))

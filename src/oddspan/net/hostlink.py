@@ -29,6 +29,8 @@ class HostToStation(GatewayToStation):
     """The slot that its wall clock says it should have reached."""
     download: Waiting | Playing | None = None
     """None if it has no readings file."""
+    held: bool = False
+    """It waits for the others, as the station that it obeys has said."""
 
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)

@@ -4,7 +4,8 @@
    gateways, as their readings are those of the moment. Hosts keep one clock for good, and go on from the
    first round that nobody is known to have begun.
 2. A station keeps its clock while a peer runs on it, or else takes the commonest among its peers. Only
-   Answers of that clock reach the conductor. A host that comes back ahead of the running ones waits for them.
+   Answers of that clock reach the conductor. A host that comes back ahead of the running ones waits for them,
+   and so do the verdicts that another station has reached with it.
 3. The clock is as far on as its furthest gateway. A gateway that is two rounds behind is down.
 4. With no gateway left, peers that have none keep the clock, so that rounds are still refused on time. But no
    round is refused while a gateway is out of reach and so is a station, which may be judging it.
@@ -130,6 +131,8 @@ class Clock:
         self.next_tick = 0
         """The first that no station within reach has decided."""
         self._decided = self._start = 0
+        self._outrun = 0
+        """Earlier ticks were judged elsewhere before the running hosts began them, so it judges them too."""
         self._witnessed = 0
         """No Answer to this tick or a later one can have passed it by for want of a connection."""
         self._ticked = False
@@ -164,11 +167,30 @@ class Clock:
 
     def _catch_up(self, next_round: int, era: Era) -> None:
         self.expected = next_round
-        tick = _tick_after(era.names, self.id) if self._live else next_round
+        if not self._keeps_hosts_clock():
+            self._outrun = 0
+        elif next_round > max(self.next_tick, self._unbegun):
+            self._outrun = next_round
+        unjudged = era.saved if next_round <= self._outrun else next_round
+        tick = _tick_after(era.names, self.id) if self._live else unjudged
         self.next_tick = max(self.next_tick, tick)
         self.latest = max(self.latest, (tick - 1) * self.round_slots)
         if not self._live and self._start < tick * self.round_slots:
             self._on(Event.START_TAKEN)
+
+    def _keeps_hosts_clock(self) -> bool:
+        return not self._live and self.state is State.RUNNING and self._any_running_gateway()
+
+    @property
+    def _unbegun(self) -> int:
+        return self.slot // self.round_slots + 1
+
+    @property
+    def unplayed(self) -> int | None:
+        """The first round that the log must leave to the running hosts, whoever else has judged it."""
+        if not self._keeps_hosts_clock():
+            return None
+        return self._unbegun if self.term is None else self.next_tick
 
     # What the peers say
 
@@ -190,7 +212,9 @@ class Clock:
         return possible
 
     def hear(self, peer: int, report: GatewayToStation, era: Era, now_s: float) -> None:
-        if self._has_gone_back(report):
+        if outran := self._is_held(peer) and peer in self._peers.running:
+            self._peers.discount(peer)
+        if outran or self._has_gone_back(report):
             self._change_to(FIRST_CLOCK, era)
         if not report.running:
             self._peers.set_ready(peer, report.slot)
@@ -210,6 +234,10 @@ class Clock:
         behind = report.running and report.slot // self.round_slots < self.slot // self.round_slots - 1
         return behind and self.term is None and not (self._live or self._peers.running)
 
+    def _is_held(self, peer: int) -> bool:
+        """Whether another station makes the host wait for the others, whose clock this one must keep too."""
+        return self.term is None and peer in self._peers.held
+
     def lose(self, peer: int) -> None:
         if self._peers.running.keys() == {peer} and self._conductor.awaited():
             self._return_s = self._ran_s + REPEATED_SLOTS / SLOTS_PER_SECOND
@@ -227,6 +255,8 @@ class Clock:
         """Whether the peer runs on this clock. A host may join at most `lead_slots` ahead of the others."""
         if self._live:
             return report.clock_id == self.id
+        if self._is_held(peer):
+            return False
         joins = self.state is State.RUNNING and peer not in self._peers.running
         return not (joins and report.slot > self.latest + lead_slots and self._any_running_gateway())
 
@@ -255,6 +285,8 @@ class Clock:
         self._reset(clock_id)
         self._muster = _Muster(self._muster.began_s)
         self._conductor.rewind()
+        for peer, report in list(self._peers.running.items()):
+            self._run(peer, Arrival(report, self._muster.began_s))
         self.lead(self.term, self.expected, era)
 
     def _run(self, peer: int, arrival: Arrival) -> None:

@@ -177,8 +177,10 @@ class Desk:
         self._rounds = min(self._cluster.rounds or end, end)
 
     def _hear(self, peer: int, report: GatewayToStation, now_s: float) -> None:
-        if isinstance(report, HostToStation) and peer not in self._met:
-            self._meet(peer, report)
+        if isinstance(report, HostToStation):
+            (self.peers.held.add if report.held else self.peers.held.discard)(peer)
+            if peer not in self._met:
+                self._meet(peer, report)
         informed = self.config.hear(peer, report, self.era, now_s)
         if informed:
             self.clock.hear(peer, report, self.era, now_s)

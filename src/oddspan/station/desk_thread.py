@@ -143,7 +143,7 @@ class DeskThread(Worker):
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
         replies, decisions = desk.drain(steady_s())
-        replica_node.set_gateways(desk.gateways_up)
+        replica_node.set_gateways(desk.gateways_up, desk.clock.unplayed)
         if desk.placer.tend(replica_node.submit, status.term, now_s):
             self._pair.wake()
         for decision in decisions:

@@ -56,6 +56,8 @@ class Peers:
         """Those that run on this station's clock."""
         self.apart: dict[int, deque[Arrival]] = {}
         """Those that run on another clock, or ahead of this one, with the reports that may count later."""
+        self.held: set[int] = set()
+        """The hosts that say that they wait for the others."""
         self.due: set[int] = set()
         """Those that are owed a reply."""
         self.reached: set[int] = set()
@@ -104,5 +106,6 @@ class Peers:
     def drop(self, peer: int) -> None:
         self.discount(peer)
         self.last.pop(peer, None)
+        self.held.discard(peer)
         self.health.pop(peer, None)
         self.reached.difference_update(self.gateways_of[peer])

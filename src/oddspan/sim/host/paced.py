@@ -441,6 +441,7 @@ class PacedHost(Host):
 
     def _dress(self, report: HostToStation) -> HostToStation:
         report.pace, report.dark = self._pace.target, self._medium.dark_gateways()
+        report.held = self._pace.ahead
         if self._cluster.speed == 1:
             report.pace = self._pace.target_at(time.monotonic())
             age_s = time.monotonic() - self._began_s
