@@ -7,6 +7,7 @@ from oddspan.detect.exact import distances, verdict
 from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
 from oddspan.log.values import values_of
+from oddspan.mesh.planned.gateway.shifts import Ledger
 from oddspan.mesh.routing.flash import Flash
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
@@ -19,6 +20,14 @@ def routes_of(site, protocol="detector"):
     installer = Installer(site, settings_for(site, protocol), np.arange(site.sensors + site.gateways))
     flash = installer.commission()
     return {node: msgspec.msgpack.decode(data, type=Flash).route for node, data in flash.items() if data}
+
+
+def schedule_of(site, protocol="planned"):
+    """The first one: the `Route` of each gateway, and of each sensor with a path to one."""
+    installer = Installer(site, settings_for(site, protocol), np.arange(site.sensors + site.gateways))
+    flash, gateways = installer.commission(), range(site.sensors, site.sensors + site.gateways)
+    ledgers = (msgspec.msgpack.decode(flash[gateway], type=Ledger) for gateway in gateways)
+    return {node: route for ledger in ledgers for node, route in ledger.current.routes.items()}
 
 
 def subtree(routes, node):

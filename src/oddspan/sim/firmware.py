@@ -24,7 +24,7 @@ _DENSE_LINKS: Final = 200
 def is_planned(site: Site, protocol: Protocol) -> bool:
     """Only grown trees take over from a far gateway. So with several, they serve wherever they cover."""
     if protocol != "detector":
-        return protocol == "planned"
+        return protocol != "raw"
     site = (site.whole if isinstance(site, Excerpt) else site).lineage()[0]
     large = site.sensors >= _LARGE_SENSORS * site.gateways
     deep = site.sensors >= _DEEP_SENSORS and site.extent.hops >= _DEEP_HOPS

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from oddspan.mesh.install import Kit
+from oddspan.mesh.planned.install import VALUE_BYTES
 from oddspan.mesh.planned.install import Kit as PlannedKit
 from oddspan.mesh.planned.planner.graph import HUB_LINKS
 from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS
@@ -49,7 +50,11 @@ class Installer:
         self._site, first = site, site.lineage()[0]
         self._settings, self.kit = settings, _kit(settings, site)
         self.planned: bool = before.planned if before else is_planned(site, settings.protocol)
-        self._surveys: Surveys = before._surveys if before else Surveys(settings.round_slots)
+        self._surveys: Surveys = (
+            before._surveys
+            if before
+            else Surveys(settings.round_slots, VALUE_BYTES.get(settings.protocol, 0))
+        )
         self._firmware = PlannedKit(settings, site.timed.extent, self._surveys) if self.planned else self.kit
         self._editions: Editions = (
             before._editions if before else Editions(site, partial(_lay_out, settings), not self.planned)

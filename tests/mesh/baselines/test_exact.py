@@ -2,9 +2,8 @@
 
 import pytest
 
-from harness.scenes import played, routes_of
+from harness.scenes import played
 from harness.sites import random_site
-from oddspan.mesh.mac.frames import purpose
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -27,13 +26,3 @@ def test_on_the_built_in_bridge(tmp_path, protocol):
     write_generated(tmp_path / "site", Bridge(spans=1, sensors_per_span=1500, rounds=3, seed=3))
     result = played(load_site(tmp_path / "site"), protocol=protocol)
     assert [decision.status for decision in result.decisions] == ["complete"] * 3
-
-
-def test_under_classic_only_the_gateways_leaves_send_values_even_across_a_change_of_shift(tmp_path):
-    site = random_site(tmp_path, "strip", 150, rounds=34, degree=12)
-    result = played(site, protocol="classic", purpose=purpose)
-    assert {decision.status for decision in result.decisions} == {"complete"}
-    leaves, frame_bytes = len(routes_of(site, "classic")[site.sensors].children), 25
-    assert (
-        max(airtime.purposes.get("values", 0) for airtime in result.meters.airtime) < 2 * leaves * frame_bytes
-    )

@@ -2,6 +2,8 @@
 
 import pytest
 
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.planned.collect.digest import Digest
 from oddspan.mesh.planned.collect.reports import Label, Question, Report, combine
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.notes import Roster
@@ -15,7 +17,7 @@ def label(*clusters, schedule=SCHEDULE, missing=()):
 
 
 def combined(*reports):
-    return [report.label for report in combine(label(0), [], QUESTION, list(reports))]
+    return [report.label for report in combine(label(0), Digest(Kinds(1)), {}, QUESTION, list(reports))]
 
 
 def test_reports_of_other_clusters_merge():

@@ -8,6 +8,8 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values
 from oddspan.mesh.collect.values import Values
+from oddspan.mesh.gateway.files import NOBODY as NOBODY
+from oddspan.mesh.gateway.files import Contributors as Contributors
 from oddspan.mesh.mac.frames import WAVE
 from oddspan.mesh.mac.ports import read_ports, write_ports
 from oddspan.mesh.radio import MAX_PAYLOAD
@@ -18,19 +20,6 @@ PlanId = tuple[int, int]
 FIRST_PLAN: Final = (0, -1)
 """The one that the installer gives the first spine, which needs no knowledge of the readings."""
 _MOST_CONTRIBUTORS: Final = 1 << 20
-
-
-class Contributors(NamedTuple):
-    """The sensors that a summary accounts for."""
-
-    sensors: frozenset[int]
-    blank: frozenset[int]
-    """Those of them that had no reading."""
-    marks: frozenset[int] = frozenset()
-    """The versions of those that a revision has touched, as in values.py."""
-
-
-NOBODY: Final = Contributors(frozenset(), frozenset())
 
 
 class Report(NamedTuple):

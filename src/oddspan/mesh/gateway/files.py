@@ -4,12 +4,24 @@ Summaries are filed under their contributors, and an Answer is always taken from
 different sets of readings are never mixed. A named value is added only to a file that lacks its sensor.
 """
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import Summary, decode_summary, encode_summary, merge, summarize
-from oddspan.mesh.collect.messages import NOBODY, Contributors
 from oddspan.mesh.collect.values import Kinds, Values
+
+
+class Contributors(NamedTuple):
+    """The sensors that a summary accounts for."""
+
+    sensors: frozenset[int]
+    blank: frozenset[int]
+    """Those of them that had no reading."""
+    marks: frozenset[int] = frozenset()
+    """The versions of those that a revision has touched, as in values.py."""
+
+
+NOBODY: Final = Contributors(frozenset(), frozenset())
 
 
 class File(NamedTuple):
@@ -36,6 +48,14 @@ class Files:
         self.outdated: frozenset[int] = frozenset()
         """Those whose readings the revision does not allow. They count as heard, and are in no Answer."""
 
+    def values(self) -> Values:
+        """All that it holds by name."""
+        return self.named
+
+    def on_air(self, queries: list[bytes]) -> list[bytes]:
+        """What the mesh must be asked, for it to answer these."""
+        return queries
+
     def outdate(self, sensors: list[int]) -> None:
         self.excluded, self.outdated = self.excluded.union(sensors), self.outdated.union(sensors)
 
@@ -53,7 +73,9 @@ class Files:
             self._files.append(self.latest)
 
     def heard(self, file: File) -> frozenset[int]:
-        return file.contributors.sensors.union(self._kinds.sensors(self.named) - self.excluded, self.outdated)
+        return file.contributors.sensors.union(
+            self._kinds.sensors(self.values()) - self.excluded, self.outdated
+        )
 
     def heard_in_any(self) -> frozenset[int]:
         return frozenset[int]().union(*map(self.heard, self._files))
@@ -73,7 +95,7 @@ class Files:
         count, counted = self._kinds.count, file.contributors.sensors
         named = {
             key: value
-            for key, value in self.named.items()
+            for key, value in self.values().items()
             if key // count not in counted and key // count not in self.excluded
         }
         readings, summaries = self._kinds.readings(named), []

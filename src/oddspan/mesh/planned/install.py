@@ -1,10 +1,12 @@
 """Putting the firmware on nodes: their first flash, and each boot from flash."""
 
 from collections.abc import Set
+from typing import Final
 
 import msgspec
 import numpy as np
 
+from oddspan.mesh.baselines.packed import firmware as packed
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.install import Unrouted, read_flash
 from oddspan.mesh.planned.gateway.gateway import Gateway
@@ -22,6 +24,9 @@ from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
 from oddspan.site.survey import Extent
 
+VALUE_BYTES: Final = {"packed": packed.VALUE_BYTES, "classic": 1.0}
+"""As in a Graph. `classic` differs from the detector only in what the stations ask. Its pulls are long."""
+
 
 class Kit:
     """All that is the same for every node of a site."""
@@ -29,6 +34,8 @@ class Kit:
     def __init__(self, settings: Settings, extent: Extent, surveys: Surveys) -> None:
         self.settings, self.timetable = settings, Timetable.of(settings.round_slots, extent)
         self._kinds, self._surveys = Kinds(settings.channels), surveys
+        self._sensor: type[Sensor] = packed.PackedSensor if settings.protocol == "packed" else Sensor
+        self._gateway: type[Gateway] = packed.PackedGateway if settings.protocol == "packed" else Gateway
 
     def commission(self, edition: Edition, row: int, only: Set[int] | None = None) -> dict[int, bytes]:
         """What the installer writes to a gateway and its own sensors, or to `only` some of them.
@@ -68,8 +75,10 @@ class Kit:
     def boot_sensor(self, node: int, channel: int, flash: bytes) -> Firmware:
         if not flash:
             return Unrouted()
-        return Sensor(node, channel, read_flash(flash, Flash), self.timetable, self._kinds, self.settings)
+        return self._sensor(
+            node, channel, read_flash(flash, Flash), self.timetable, self._kinds, self.settings
+        )
 
     def boot_gateway(self, editions: Editions, row: int, flash: bytes) -> Firmware:
         ledger = read_flash(flash, Ledger)
-        return Gateway(editions, self._surveys, row, ledger, self._kinds, self.settings.first_plan)
+        return self._gateway(editions, self._surveys, row, ledger, self._kinds, self.settings.first_plan)

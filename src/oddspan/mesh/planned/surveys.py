@@ -22,8 +22,8 @@ class _Places(NamedTuple):
 
 
 class Surveys:
-    def __init__(self, round_slots: int) -> None:
-        self._round_slots = round_slots
+    def __init__(self, round_slots: int, value_bytes: float = 0) -> None:
+        self._round_slots, self._value_bytes = round_slots, value_bytes
         self._places: dict[tuple[int, int], _Places] = {}
         """By a layout's index, and a gateway's row."""
 
@@ -44,7 +44,7 @@ class Surveys:
         return graph
 
     def _plain(self, layout: Layout, survey: Survey) -> Graph:
-        return Graph(survey, Timetable.of(self._round_slots, layout.site.timed.extent))
+        return Graph(survey, Timetable.of(self._round_slots, layout.site.timed.extent), self._value_bytes)
 
     def _place(self, layout: Layout, index: int, row: int) -> None:
         """Unless it is installed afresh, a sensor keeps its depth, and its rank while that is about right."""

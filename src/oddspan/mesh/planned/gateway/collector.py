@@ -6,9 +6,8 @@ from contextlib import suppress
 from typing import Final
 
 from oddspan.errors import DecodeError
-from oddspan.mesh.collect.messages import NOBODY, Contributors
 from oddspan.mesh.collect.values import Kinds
-from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.gateway.files import NOBODY, Contributors, Files
 from oddspan.mesh.planned.collect import cargo as cargoes
 from oddspan.mesh.planned.collect import trunk
 from oddspan.mesh.planned.collect.cargo import Cargo, Topic
@@ -47,10 +46,11 @@ class Collector:
         self._call_stretch = EVEN
         self._sweeps, self._breaks = USUAL_SWEEPS, set[int]()
         self._earlier_breaks = deque[set[int]](maxlen=4)
+        self.new_files: Callable[[Kinds], Files] = Files
         self._open()
 
     def _open(self) -> None:
-        self.cargo, self.files = Cargo({}, {}, []), Files(self._kinds)
+        self.cargo, self.files = Cargo({}, {}, []), self.new_files(self._kinds)
         self.files.named = self.cargo.values
         self.reports: list[Report] = []
         """Of all this round's passes, the latest first."""
@@ -199,7 +199,7 @@ class Collector:
 
         `overrun` is called if the pass is still under way when the downlink is due.
         """
-        link, forks = self._link, self.forks(unheard)
+        link, forks, queries = self._link, self.forks(unheard), self.files.on_air(queries)
         self.calls += 1
         question, only = self._pose(queries, unheard)
         top = link.now + self.pass_slots(sum(map(len, queries)), unheard)

@@ -3,8 +3,8 @@
 from collections.abc import Iterable, Set
 from typing import Final
 
-from oddspan.mesh.collect.messages import Contributors
 from oddspan.mesh.collect.values import SENSOR_MASK
+from oddspan.mesh.gateway.files import Contributors
 from oddspan.mesh.planned.collect.reports import Label, Report
 from oddspan.mesh.planned.collect.trunk import Fork
 from oddspan.mesh.planned.notes import Roster

@@ -40,8 +40,9 @@ _REPORT_BYTES: Final = 3600
 
 
 class Graph:
-    def __init__(self, survey: Survey, timetable: Timetable) -> None:
-        self.row, self.timetable = survey.row, timetable
+    def __init__(self, survey: Survey, timetable: Timetable, value_bytes: float = 0) -> None:
+        self.row, self.timetable, self.value_bytes = survey.row, timetable, value_bytes
+        """What each sensor adds to a report, under a baseline whose reports do not shrink as they merge."""
         kept = survey.own.copy()
         kept[-1] = True
         self.nodes: Ints = survey.nodes[kept]
