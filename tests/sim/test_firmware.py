@@ -28,7 +28,7 @@ def with_losses(*losses):
 
 def test_hubs_or_links_of_very_different_losses_choose_the_planned_mesh(tmp_path):
     site = site_with_hubs(tmp_path / "hubs", 1200, 1)
-    assert is_planned(site, "detector") and not is_planned(site, "classic")
+    assert is_planned(site, "detector") and not is_planned(site, "raw")
     assert is_planned(load_site(edit_site(site.folder, site.folder, links=with_losses(0.05))), "detector")
     site = random_site(tmp_path / "even", "disc", 1200, degree=14)
     assert not is_planned(site, "detector") and is_planned(site, "planned")

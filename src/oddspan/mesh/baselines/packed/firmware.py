@@ -121,9 +121,10 @@ class PackedGateway(Gateway):
 
     def run(self, slot: int | None) -> Steps[None]:
         """The stations are told that every query is free, and none of their plans goes on the air."""
-        steps, result = super().run(slot), None
+        steps = super().run(slot)
+        result: Any = None
         while True:
-            step = steps.send(result)
+            step: Any = steps.send(result)
             if step[0] == TELL:
                 step = *step[:2], replace(step[2], branches=0, pass_slots=0, last=False, room_bytes=0)
             result = yield step

@@ -43,7 +43,7 @@ def spread(
         depths = trunk.depths(parents)
         heads = np.flatnonzero(parents >= 0).tolist()
         nearest = trunk.roots(graph.search(tries**2, [graph.root, *heads])[1])
-        own = np.bincount(nearest, minlength=graph.size) * graph.value_bytes
+        own = np.bincount(nearest, minlength=graph.size).astype(np.float64) * graph.value_bytes
         for node in sorted(heads, key=depths.__getitem__, reverse=True):
             if parents[node] >= 0:
                 _move(graph, tries, risk, excess, parents, own, node)
@@ -73,8 +73,8 @@ def _move(
     # Edges lead from a child to its parent, and an aggregator has only one.
     usable = ~inside[graph.heads] & (~on_trunk[graph.tails] | (parents[graph.tails] == graph.heads))
     sending = np.maximum(costs, _AIR_PRICE * added)[graph.tails] * (tries * risk - 1) / 2
-    distance, way = graph.search(np.where(usable, costs[graph.heads] * tries + sending, np.inf), node)
+    distance, via = graph.search(np.where(usable, costs[graph.heads] * tries + sending, np.inf), node)
     parents[node] = parent
     if np.isfinite(distance[graph.root]):
-        path = graph.path(way, graph.root)
+        path = graph.path(via, graph.root)
         parents[path[1:]] = path[:-1]
