@@ -194,6 +194,7 @@ def test_the_keyboard_keeps_its_place_while_rounds_arrive(cluster, visit):
     cluster.save(outliers=[3], times=ALARM_ROUNDS)
     page = visit(cluster.urls[0])
     expect(alarms(page, "new")).to_have_count(1)
+    expect_round(page, ALARM_ROUNDS - 1)  # Until then the alarm's row has one more link.
     page.get_by_role("tab", name="Alarms").focus()
     for key, tab in [("ArrowRight", "Flagged"), ("ArrowLeft", "Alarms")]:
         page.keyboard.press(key)
