@@ -149,3 +149,20 @@ a one-minute logger with dates and without, on bursts, and on the fast sensor. N
 A title's zone is not applied, as it may be that of the computer that made the download. Refusing every title that differs would stop downloads that only bear their own dates.
 So only the zones in the titles are compared, and only where the times name none. A bare offset after a title's time was at first not seen, since the period `08:00-10:00` looks like one.
 Only that spelling has both meanings, and it is still taken for a period. With a plus, a `T`, seconds or a space before the sign, it is an offset.
+
+## Slow sensors
+
+One sensor in forty that recorded half as often raised `no_reading`, since a fault that shows in over a third of the rounds must alarm. So did a slow wired logger, as `unreached`.
+
+| option | result |
+|---|---|
+| Count only absences in a row | Not built. It hides a gauge that fails in two rounds of three, and a logger that is eleven times slower would still alarm |
+| Let the alarm rules learn each sensor's pace | Not built. A failing gauge would be learned away |
+| Have the gateway repeat the last value | Not built. An old record would stand in for a new one |
+| Make the rounds as slow as the slowest sensor | It works, and throws most records away |
+| State the pace, in `due_seconds` | Chosen. A file shows regular gaps, so it asks. A live logger cannot be asked, so there the site must say |
+
+Records that come at 0 and 100 s of every 300 passed for a logger of 100 s that misses every third. Records are not missed in a fixed cycle, so a cycle of up to four gaps now gets a question.
+
+One entry left the known issues without a fix. Version 0.2.0 saved the interval of undated readings nowhere but in the readings, so no conversion can know where its shelves ended without them.
+Its test asked for just that, and is gone. Another shows that the conversion says so, and the changelog has the step.

@@ -24,6 +24,7 @@ from oddspan.net.revisions import lent
 from oddspan.net.steady import steady_s
 from oddspan.net.transport import Handler, stretch
 from oddspan.net.uplink import Uplink
+from oddspan.site.due import slow_stretches
 from oddspan.site.history import Revision
 from oddspan.site.load import load_site
 from oddspan.site.model import Site, in_range, to_steps
@@ -71,6 +72,9 @@ class Port:
         self._gateway = site.gateway_in(self.row)
         """Its number. None while the site has no gateway for this row."""
         self._own = set() if self._gateway is None else set(site.members(self._gateway).tolist())
+        self._slow = self._own & {
+            each for start, stop, _ in slow_stretches(site) for each in range(start, stop)
+        }
         self._plan = [plan for plan in self._plan if len(Query.decode(plan).lanes) == site.lane_count]
 
     async def __aenter__(self) -> Self:
@@ -112,10 +116,12 @@ class Port:
         """From the round's readings, by sensor name and in their channels' units. NaN is no reading.
 
         So is a value outside its channel's `range`. A name that is not in the roster is passed over: a
-        revision may retire it, or add it later.
+        revision may retire it, or add it later. A sensor that is left out is unreached, unless the site says
+        that it is not due in every round. Then it has no reading.
         """
         site, queries = self.site, ask.queries if ask else self._plan
         values = {self.sensors[name]: value for name, value in readings.items() if name in self.sensors}
+        values = dict.fromkeys(self._slow, np.nan) | values
         heard = np.array(sorted(values.keys() - set(ask.exclude if ask else ())), np.int64)
         valid = in_range(np.array([values[each] for each in heard]), site.channels, site.channels_of(heard))
         steps = to_steps(valid, site.zeros(heard), site.resolutions(heard))

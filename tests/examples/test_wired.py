@@ -17,14 +17,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from harness.known import known_issue
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
-from harness.web.helpers import small_site
 from oddspan import UserError
 from oddspan.detect.query import Lane, Query
 from oddspan.gateway import Ask, Port, steady_s
 from oddspan.launch.ports import Ports
+from oddspan.log.decision import ranges
 from oddspan.mesh.wire import Finish
 from oddspan.net.config import load_cluster
 from oddspan.net.port import GatewayToStation, StationToGateway
@@ -343,29 +342,17 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch, c
     assert "left out 1 of 2 sensors" in capsys.readouterr().err
 
 
-@known_issue("nothing says how often a sensor is due, so it is missing between its records")
-def test_a_logger_that_records_every_third_round_raises_no_alarm(monkeypatch, tmp_path):
-    serve, told, inputs = runpy.run_path(str(EXAMPLE / "gateway.py"))["serve"], [], []
-
-    class Slow(nullcontext):
-        site, answer = SimpleNamespace(round_seconds=0), staticmethod(lambda round, readings: readings)
-        tell, hear = told.append, staticmethod(lambda round: asyncio.sleep(0))
-        sensors = dict.fromkeys(["H1", "H2"])
-
-        async def rounds(self):
-            for round in range(30):
-                names = ["H2"] if round % 3 else ["H1", "H2"]
-                inputs[0].update(dict.fromkeys(names, (steady_s() + 600, 1.0)))
-                yield round
-
-    def arrive(target, args, daemon):
-        inputs.append(args[1])
-        return SimpleNamespace(start=lambda: None)
-
-    monkeypatch.setitem(serve.__globals__, "threading", SimpleNamespace(Thread=arrive))
-    asyncio.run(serve(Slow()))
-    rounds = [{} if "H1" in readings else {"unreached": [(0, 1)]} for readings in told]
-    assert play(small_site(tmp_path), rounds, "unreached") == ([], [])
+def test_a_logger_that_is_due_in_every_third_round_raises_an_alarm_only_once_it_stops(cluster):
+    round_seconds = load_site(EXAMPLE / "site", need_readings=False).round_seconds
+    with (cluster.parent / "site/site.toml").open("a") as settings:
+        settings.write(f"[readings]\ndue_seconds = {{H1 = {3 * round_seconds}}}\n")
+    port, rounds = Port(cluster), []
+    others = dict.fromkeys(port.sensors.keys() - {"H1"}, 600.0)
+    for round in range(90):
+        answer = port.answer(round, others | ({} if round % 3 or round > 30 else {"H1": 600.0}))
+        rounds.append({"unreached": ranges(answer.missing), "no_reading": ranges(answer.no_reading)})
+    assert play(port.site, rounds, "unreached") == ([], [])
+    assert play(port.site, rounds, "no_reading") == ([60], [])
 
 
 def start_reader():

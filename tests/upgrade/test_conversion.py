@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 import oddspan
-from harness.known import known_issue
 from harness.web.fake import START, Cluster, Log, decide, indexed, save_findings
 from harness.web.helpers import answered, eventually, http, small_site
 from oddspan.alarms import findings
@@ -235,9 +234,3 @@ def test_a_conversion_without_the_readings_says_that_the_ends_of_such_actions_ar
     indexed(on_elapsed_hours, history=without_readings(on_elapsed_hours))
     (message,) = caplog.messages
     assert "unknown" in message and "--site" in message
-
-
-@known_issue("version 0.2.0 saved the interval of readings without dates nowhere")
-def test_unconverted_actions_on_elapsed_times_are_the_same_without_the_readings(on_elapsed_hours):
-    events = indexed(log := on_elapsed_hours).events(0, 9)
-    assert indexed(log, history=without_readings(log)).events(0, 9) == events

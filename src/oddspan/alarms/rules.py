@@ -30,6 +30,7 @@ from oddspan.alarms.works import Schedule
 from oddspan.api.models import AlarmKind
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.mesh.battery import LOW_PARTS
+from oddspan.site.due import slow_stretches
 from oddspan.site.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import Site
 
@@ -92,6 +93,8 @@ class Tracker(Struct, omit_defaults=True):
         unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
         excused = self.schedule.take(decision, site)
         unreached, no_reading = (_excusing(evidence[kind], excused) for kind in ("unreached", "no_reading"))
+        self.ended = self.runs.take(decision, site)
+        no_reading = _excusing(no_reading, self._not_due(decision.round, site))
         due = self._readings_due(decision, site)
         rules: list[tuple[AlarmKind, Evidence, Condition, int, int, int]] = [
             ("unreached", unreached, unlisted, delays.unreached_rounds, delays.off_rounds, 1),
@@ -111,8 +114,12 @@ class Tracker(Struct, omit_defaults=True):
                 severity = absence_severity(sum(stop - start for start, stop in sensors))
                 step.raised.append(Rise(new, sensors, None, severity, False, site.revision))
         self._confirm_low_batteries(decision)
-        self.ended = self.runs.take(decision, site)
         return step
+
+    def _not_due(self, round: int, site: Site) -> Ranges:
+        """The slow sensors that lack a reading, but for the rounds in which they miss one that was due."""
+        cut = overlay(slow_stretches(site), self.runs.open.get("no_reading", []))
+        return ranges((), [(a, b) for a, b, pace, run in cut if pace and run and (round + 1 - run[0]) % pace])
 
     def _readings_due(self, decision: Decision, site: Site) -> int:
         """For how many rounds a lacking reading counts in this one.

@@ -116,6 +116,8 @@ class ReadingsSettings(Struct, frozen=True):
     date_order: str | None = None
     time_zone: str | None = None
     interval_seconds: float | None = None
+    due_seconds: dict[str, float] | None = None
+    """By sensor or channel: the time between its readings, where that is longer than a round."""
     encoding: str | None = None
     """Of every table that has no byte-order mark."""
     header_row: int | None = None
@@ -383,7 +385,13 @@ def readings_settings(where: str, table: Any) -> ReadingsSettings:
     missing = section.listed("missing", "numbers, or words in quotes", str, int, Decimal)
     if any(isinstance(each, str) and re.fullmatch(r"[-+\d.,]*\d", each) for each in missing or ()):
         raise UserError(f"{where} missing must list numbers without quotes")
+    due = section.values.get("due_seconds", {})
+    if not isinstance(due, dict) or not all(
+        type(each) in (int, Decimal) and 0 < float(each) <= 10**9 for each in due.values()
+    ):
+        raise UserError(f'{where} due_seconds must give seconds by sensor or channel, such as {{"T1" = 600}}')
     return ReadingsSettings(
+        due_seconds={name: float(each) for name, each in due.items()} or None,
         decimal_mark=mark or None,
         date_order=order or None,
         interval_seconds=section.number("interval_seconds", 0.001, 10**9),
@@ -428,7 +436,7 @@ def how_to_add(stated: ReadingsSettings, **more: Any) -> str:
 
 def _as_toml(value: object) -> str:
     if isinstance(value, dict):
-        return "{" + ", ".join(f"{key} = {_as_toml(each)}" for key, each in value.items()) + "}"
+        return "{" + ", ".join(f"{_as_toml(key)} = {_as_toml(each)}" for key, each in value.items()) + "}"
     return json.dumps(value, ensure_ascii=False).removesuffix(".0")
 
 

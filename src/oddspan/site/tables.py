@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import graph, limits
+from oddspan.site.due import unknown_names
 from oddspan.site.formats.cache import cached
 from oddspan.site.formats.events import event_notices, read_events
 from oddspan.site.formats.roster import Index, read_roster, some
@@ -192,6 +193,10 @@ class TableSite(Site):
         if doubts and not self._lenient:
             raise UserError(doubts[0])
         notices = doubts + self._roster.notices + self._mesh_notices()
+        notices += [
+            f"not used, as no sensor or channel has that name: due_seconds of {name!r}"
+            for name in unknown_names(self)
+        ]
         if self._readings_path:
             notices += [f"{self._readings_path}: {notice}" for notice in self._copy.spool.contents.notices]
         return notices + of_events

@@ -37,6 +37,7 @@ class Bench:
     def read(self, text, **settings):
         """The readings, by sensor and time."""
         toml = {"channels": {"s": {"resolution": 0.1, "k": 1}}, "readings": settings}
+        toml["radio"] = {"range_m": 1, "loss": 0}
         (self.folder / "site.toml").write_text(tomli_w.dumps(toml), "utf-8")
         if text.startswith('"TOA5"'):
             (self.folder / "pier.dat").write_bytes(text.encode())

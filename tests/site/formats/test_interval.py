@@ -1,11 +1,10 @@
 """An interval is taken unasked only if it makes whole rounds, and the one that is advised makes them too."""
 
+import random
 from datetime import timedelta
 
 import pytest
 
-from harness.known import known_issue
-from harness.web.helpers import small_site
 from oddspan.errors import UserError
 from tests.alarms.test_rules import play
 from tests.site.formats.test_damaged_exports import EXPORTS, NAMES, START, Bench, long
@@ -103,17 +102,53 @@ def test_outages_leave_the_interval_as_it_is(tmp_path, seconds):
     )
 
 
-@known_issue("a tenth of the sensors' time may go by at another pace")
-def test_one_slow_sensor_among_many_raises_no_alarm_unasked(tmp_path, tmp_path_factory):
-    bench = Bench(tmp_path, [f"S{n}" for n in range(40)])
-    records = [(600 * n, f"S{k}", n) for k in range(40) for n in range(0, 61, 1 if k else 2)]
-    read, site = bench.advised(long(records)), bench.site
+def with_slow_s0(tmp_path, own_rounds, rounds):
+    records = [(600 * n, f"S{k}", n) for k in range(40) for n in (range(rounds) if k else own_rounds)]
+    return Bench(tmp_path, [f"S{n}" for n in range(40)]), long(records)
+
+
+def alarms_of_s0(site, read):
     rounds = [{} if ("S0", site.time_of(n)) in read else {"no_reading": [(0, 1)]} for n in range(site.rounds)]
-    assert play(small_site(tmp_path_factory.mktemp("alarms")), rounds, "no_reading") == ([], [])
+    return play(site, rounds, "no_reading")
 
 
-@known_issue("they look like records of 100 s of which every third is missed")
-def test_records_that_all_come_again_after_a_third_of_their_interval_leave_no_round_empty(tmp_path):
+@pytest.mark.parametrize("pace", [2, 3, 12])
+def test_one_slow_sensor_among_many_raises_no_alarm_and_costs_no_record(tmp_path, pace):
+    bench, text = with_slow_s0(tmp_path, range(0, 121, pace), 121)
+    read = bench.advised(text)
+    assert (bench.site.rounds, alarms_of_s0(bench.site, read)) == (121, ([], []))
+
+
+def test_a_slow_sensor_alarms_once_it_has_missed_ten_of_its_own_records(tmp_path):
+    bench, text = with_slow_s0(tmp_path, range(0, 31, 3), 90)
+    read = bench.advised(text)
+    assert alarms_of_s0(bench.site, read) == ([60], [])
+
+
+def test_a_site_that_states_its_interval_is_told_of_a_slow_sensor(tmp_path):
+    bench, text = with_slow_s0(tmp_path, range(0, 61, 2), 61)
+    bench.read(text, interval_seconds=600)
+    assert any('due_seconds = {"S0" = 1200}' in notice for notice in bench.site.check())
+
+
+def test_a_sensor_that_loses_most_records_at_random_is_not_taken_for_a_slow_one(tmp_path):
+    for seed in range(20):
+        bench, text = with_slow_s0(tmp_path, sorted(random.Random(seed).sample(range(100), 15)), 100)
+        read = bench.read(text)
+        assert alarms_of_s0(bench.site, read)[0]
+
+
+def test_due_seconds_must_name_sensors_or_channels_and_give_times(tmp_path):
+    bench, text = Bench(tmp_path), together(range(0, 300, 30))
+    bench.read(text, due_seconds={"s": 60, "nobody": 60})
+    assert [each[-8:] for each in bench.site.check() if "due_seconds" in each] == ["'nobody'"]
+    for wrong in (60, {"s": "60"}, {"s": 0}):
+        with pytest.raises(UserError, match="due_seconds must give seconds"):
+            bench.read(text, due_seconds=wrong)
+
+
+@pytest.mark.parametrize("delays_s", [(0, 100), (0, 110), (0, 75, 150), (0, 60, 120, 180)])
+def test_records_that_all_come_again_within_their_interval_leave_no_round_empty(tmp_path, delays_s):
     bench = Bench(tmp_path)
-    read = bench.advised(together(300 * n + delay_s for n in range(30) for delay_s in (0, 100)))
+    read = bench.advised(together(300 * n + delay_s for n in range(30) for delay_s in delays_s))
     assert len(read) == bench.site.rounds * len(NAMES)

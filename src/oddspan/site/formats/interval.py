@@ -105,17 +105,39 @@ def infer_interval(series: Sequence[Series], round_us: int) -> int:
         max(gaps.usual_near(paces.quantile(share)), round_us)
         for share in (min(ODD_SHARE + 1 / len(paces.sizes), 0.5), 1 - ODD_SHARE)
     )
-    has_one_pace = fast_us > (1 - JITTER) * interval_us and slow_us <= (2 + JITTER) * interval_us
+    if (cycle_us := _cycle(series, interval_us)) > (2 - JITTER) * interval_us:
+        fast_us, slow_us = interval_us, cycle_us
+    has_one_pace = (
+        not cycle_us and fast_us > (1 - JITTER) * interval_us and slow_us <= (2 + JITTER) * interval_us
+    )
     is_grid = interval_us == round_us or gaps.are_multiples(interval_us)
     outages = OUTAGES + gaps.most * paces.quantile(0.5) // SHIFT_US
     if (has_one_pace or is_unproved) and is_grid and _filled(series, interval_us, outages) > 0.5:
         return interval_us
-    if _filled(series, slow_us, outages=1) < 1 - ODD_SHARE:
+    if not cycle_us and _filled(series, slow_us, outages=1) < 1 - ODD_SHARE:
         slow_us = max(_between_spells(series, gaps.quantile(0.5)), round_us)
     cure = how_to_set(interval_seconds=slow_us / SECOND_US)
     if fast_us < (1 - JITTER) * slow_us:
         cure += f"; to keep the faster records, in rounds that lack some, set it to {fast_us / SECOND_US:g}"
     raise NoGrid(f"the records fill no one grid of rounds; for a round every {seconds(slow_us)}, {cure}")
+
+
+def _cycle(series: Sequence[Series], interval_us: int) -> int:
+    """The time after which a few unlike gaps repeat, or 0. Records are not missed so regularly."""
+    sensors = sum(each.sensors for each in series)
+    for length in range(2, PACE_GAPS + 1):
+        cycling = [each for each in series if _repeats(np.diff(each.times), length, JITTER * interval_us)]
+        if sum(each.sensors for each in cycling) > sensors / 2:
+            cycles = _Gaps([each._replace(times=each.times[::length]) for each in cycling])
+            return cycles.usual_near(cycles.quantile(0.5))
+    return 0
+
+
+def _repeats(gaps: Times, length: int, slack_us: float) -> bool:
+    if len(gaps) < PACE_GAPS * length:
+        return False
+    varies = np.ptp(sliding_window_view(gaps, length), axis=1)[:-1] > 2 * slack_us
+    return bool(np.mean(varies & (np.abs(gaps[length:] - gaps[:-length]) <= slack_us)) > 1 - ODD_SHARE)
 
 
 def _all_times(series: Sequence[Series]) -> Times:

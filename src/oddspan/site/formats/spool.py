@@ -23,6 +23,7 @@ from oddspan.site.formats.markers import Markers
 from oddspan.site.formats.numerals import SET_MARK
 from oddspan.site.formats.roster import Passed, Roster, some
 from oddspan.site.formats.sealed import SealedFile
+from oddspan.site.formats.slow import slow_sensors, unstated
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
@@ -97,7 +98,7 @@ class SpoolWriter:
     def __init__(
         self, source: Source, roster: Roster, settings: SiteSettings, file: IO[bytes], within: Contents | None
     ) -> None:
-        self._within, self._beyond = within, 0
+        self._within, self._beyond, self._settings = within, 0, settings
         self._source, self._roster, self._channels, self._file = source, roster, settings.channels, file
         self._sensors = len(roster.zero)
         self._resolution = np.array([channel.resolution for channel in self._channels])[roster.channel_of]
@@ -117,7 +118,8 @@ class SpoolWriter:
         self._rounds = 0
         self._out_of_range = 0
         self._first_out_of_range = ""
-        self._sensor_heard = np.zeros(self._sensors, bool)
+        self._counts = np.zeros(self._sensors, np.int64)
+        """Of each sensor's readings."""
         self._round_heard = np.zeros(limits.MAX_ROUNDS, bool)
 
     def _records(self, reopen: Callable[[], Source] | None = None) -> Iterator[NDArray[np.void]]:
@@ -137,7 +139,9 @@ class SpoolWriter:
         for records in by_region(self._records()):
             self._store(records)
         self._doubt_strangers()
-        encoded = msgpack.encode(self._contents())
+        contents = self._contents()
+        self._doubt_slow_sensors(contents)
+        encoded = msgpack.encode(contents)
         self._file.seek(self._rounds * self._sensors * self._cells.dtype.itemsize)
         self._file.write(encoded + len(encoded).to_bytes(8))
 
@@ -158,6 +162,22 @@ class SpoolWriter:
                 refusal = source.error(rows[-1], f"no revision has a sensor {shown(name)}; {cure}")
                 source.sensors.passed[name] = Passed([name], str(refusal))
 
+    def _doubt_slow_sensors(self, contents: Contents) -> None:
+        """A site that has chosen its rounds is told of them. Otherwise they leave the interval in doubt."""
+        interval_s = contents.interval_s or self._settings.round_slots / SLOTS_PER_SECOND
+        paces = slow_sensors(self._cells, self._counts, self._rounds)
+        paces_s = {sensor: round(pace * interval_s, 6) for sensor, pace in paces.items()}
+        if not (lacking := unstated(paces_s, self._roster, self._settings)):
+            return
+        doubt = (
+            "some sensors record less often than the others, and would raise an alarm for the rounds between;"
+            f" if they are meant to, {how_to_add(self._stated, due_seconds=lacking)}"
+        )
+        if contents.inferred and not self._within:
+            otherwise = f"if not, set interval_seconds to {interval_s:g}"
+            raise UserError(f"{self._source.path}: {doubt}; {otherwise}")
+        contents.notices.append(doubt)
+
     def _contents(self) -> Contents:
         if not self._rounds:
             raise UserError("; ".join([f"{self._source.path} has no readings", *self._source.notices]))
@@ -167,7 +187,7 @@ class SpoolWriter:
         if unproved := self._source.numerals.unproved(even_in_csv=bool(against.any())):
             raise UserError(f"{self._source.path}: {unproved}; {SET_MARK}")
         self._markers.refuse_doubted(self._source.error)
-        contents = Contents(self._rounds, self._notices(), heard=bool(self._sensor_heard.any()))
+        contents = Contents(self._rounds, self._notices(), heard=bool(self._counts.any()))
         contents.passed = self._source.sensors.passed
         contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:
@@ -199,8 +219,8 @@ class SpoolWriter:
                 f"{self._out_of_range:,} infinite or beyond 32 bits of steps or their channel's range, "
                 f"and so no reading; the first is {self._first_out_of_range}"
             )
-        if not self._sensor_heard.all():
-            notices.append(f"sensors with no reading in any round: {some(names, ~self._sensor_heard)}")
+        if not self._counts.all():
+            notices.append(f"sensors with no reading in any round: {some(names, self._counts == 0)}")
         return notices
 
     def _count_rounds(self, batch: Batch) -> None:
@@ -229,7 +249,7 @@ class SpoolWriter:
             first = f"{names[sensors[bad.argmax()]]} in row {batch.rows[rows[bad.argmax()]]}"
             self._first_out_of_range = self._first_out_of_range or first
             self._out_of_range += int(np.count_nonzero(bad))
-        self._sensor_heard[sensors[~bad]] = True
+        self._counts += np.bincount(sensors[~bad], minlength=self._sensors)
         self._round_heard[batch.rounds[rows[~bad]]] = True
         finite = np.isfinite(values)
         rows, sensors, values = rows[finite], sensors[finite], values[finite]
