@@ -126,3 +126,22 @@ error here. But `field` with 6,000 sensors had once read 0.64 of its 5.5 years a
 figure is no longer shown. It can only condemn a site, the cautious one can only pass it, and between them the answer is "too early to tell". After
 2,880 rounds the two are the same. A planned mesh on poor links can still be condemned wrongly at first: see `field` and `steel` above.
 With 150 sensors and a wrong survey, the former figure is 2.8 years after 20 rounds, while after 100 even the cautious one is 5.0.
+
+## A warning needs a record
+
+The figure with turns still condemned sound meshes. It carries a margin that errs short, and a planned mesh's first 90 rounds hold a
+census and routes from a survey that may be wrong. In the table above it fell to 0.28 of the true life after 25 rounds, 0.57 after 100,
+0.68 after 400 and 0.83 after 1,600.
+
+| option | outcome |
+|---|---|
+| No warning before 2,880 rounds | Not built. A mesh that lasts a month would be silent for a day |
+| Leave the first 120 rounds out of the record | Not built. A short `run` would have no life at all, and a storm in the third hour condemns as wrongly |
+| Each ring's quiet stretches | Not built. Once every member has had a rest the sum is that of an idle ring, so a true warning would come and go |
+| **Count the radio's charge by the cube root of the part of a day that is recorded** | Chosen. That is 0.21, 0.33, 0.52 and 0.82 at those lengths, under every error in the table. It needs no state, and only grows |
+
+The power was fitted to that table, so it bounds the errors seen and proves nothing of others. The price is a later warning. A site whose
+relays spend twice the allowance is condemned after about 360 rounds, and one that spends 10% too much after about 2,100. Until then it reads
+"too early to tell" beside its cautious life. Sampling and sleep are known, and condemn a site at once.
+
+`check` plays the survey as the truth, so it has no such start to doubt. It only lost the margin, which errs the wrong way for a warning.

@@ -6,7 +6,7 @@ import pytest
 from harness.scenes import played, unreached
 from oddspan.net import health
 from oddspan.net.health import Gauge
-from oddspan.net.life import WHOLE_ROUNDS, Basis, ChargeRecord, cautious_uc, projected_uc
+from oddspan.net.life import WHOLE_ROUNDS, Basis, ChargeRecord, cautious_uc, hopeful_uc, projected_uc
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
@@ -104,3 +104,9 @@ def test_a_life_is_not_overstated_where_turns_are_uneven(rounds):
         return 20 if number // SHIFT % 4 == 0 else 21 + number // SHIFT % 20
 
     assert projection(WHOLE_ROUNDS, on_shift) < 1.1 * projection(rounds, on_shift, rule=cautious_uc)
+
+
+def test_a_warning_grows_surer_with_its_record_and_rests_on_the_plain_mean_after_a_day():
+    least_uc = [projection(rounds, lambda _: 20, rule=hopeful_uc) for rounds in (150, 1000, WHOLE_ROUNDS)]
+    assert least_uc[0] < least_uc[1] < least_uc[2] == pytest.approx(SHIFT_UC + REST_UC)
+    assert projection(10, lambda _: 20, shift_rounds=0, rule=hopeful_uc) == pytest.approx(least_uc[2])

@@ -58,10 +58,10 @@ def test_the_charge_of_a_sensor_that_fell_silent_before_it_was_low_has_its_date(
     expect(page.locator("#batteries")).to_contain_text("unreached")
 
 
-def test_a_life_that_fair_turns_cannot_mend_is_a_warning_at_once(cluster, visit):
+def test_a_life_that_fair_turns_cannot_mend_is_a_warning_once_the_record_supports_it(cluster, visit):
     sensors, radio_uc = np.arange(SENSORS), np.full(SENSORS, 4000.0)
     gauge = Gauge(0, sensors, sensors[:0], np.ones(SENSORS, int), shift_rounds=96)
-    cluster.health = [gauge.report(0, 90, 1000, radio_uc, radio_uc + 100)]
+    cluster.health = [gauge.report(number, 90, 1000, radio_uc, radio_uc + 100) for number in range(500)][-1:]
     cluster.save()
     expect(figure(visit(cluster.urls[0]), "battery life")).to_contain_class("warning")
     assert "oddspan_life_too_short 1.0" in http.get(f"{cluster.urls[0]}/metrics").text

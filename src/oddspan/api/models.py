@@ -755,7 +755,7 @@ class MeshHealth:
     `single_parents` holds the first 100 of the sensors with only one surveyed neighbour nearer the gateway.
     Every charge is a mean over at least `metered_rounds`. Lives assume that no relay is ever relieved.
     `life_too_short` says that one is under three years. While the record is too short to show each relay's
-    lasting share, `assumes_turns` is true, and it says so only if fair turns would not be enough.
+    lasting share, `assumes_turns` is true, and it says so only if the life is far too short even so.
     `empty` counts the batteries that have run out, which have no life here.
 
     `batteries` rests on the sensors' saved reports, not on the meters. It is null until the station has

@@ -27,7 +27,7 @@ from oddspan.net.health import (
     median_radio_uc,
     projected_uc,
 )
-from oddspan.net.life import cautious_uc, is_too_short, years_of
+from oddspan.net.life import cautious_uc, hopeful_uc, is_too_short, years_of
 from oddspan.site import alarming
 from oddspan.site.history import History
 from oddspan.site.load import Site
@@ -209,7 +209,7 @@ class Views:
             (load for report in reports for load in report.busiest), key=lambda load: -load.radio_uc
         )[:BUSIEST]
         rows = [*busiest, *(load for report in reports for load in (*report.worst, *report.worst_unrelieved))]
-        with_turns_uc, basis = projected_uc(rows, reports), basis_of(reports)
+        least_uc, basis = projected_uc(rows, reports, hopeful_uc), basis_of(reports)
         projected = list(zip(rows, projected_uc(rows, reports, cautious_uc), strict=True))
         worst = min(projected, key=lambda each: each[0].left_share / each[1], default=None)
         single_parents = sorted(sensor for report in reports for sensor in report.single_parents)
@@ -217,7 +217,7 @@ class Views:
             round=max((report.round for report in reports), default=None),
             metered_rounds=basis.rounds,
             assumes_turns=basis.own_weight < 1,
-            life_too_short=any(is_too_short(each, self._site) for each in with_turns_uc),
+            life_too_short=any(is_too_short(each, self._site) for each in least_uc),
             empty=sum(report.empty for report in reports),
             hosts=len(reports),
             sensors=sum(report.sensors for report in reports),

@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.log.decision import Decision, members
-from oddspan.net.life import LEAST_YEARS, TOO_EARLY, cautious_uc, is_too_short, life_words, projected_uc
+from oddspan.net.life import LEAST_YEARS, TOO_EARLY, cautious_uc, hopeful_uc, is_too_short, life_words
 from oddspan.sim.outputs import Part, RadioRow
 from oddspan.site.alarming import warning_lines
 from oddspan.site.history import History
@@ -81,7 +81,7 @@ def _batteries(site: Site, meters: Part) -> dict[str, str]:
             f" {life_words(float(np.median(metered_uc)) or drawn_uc[worst], site)} for the median"
         )
     }
-    if is_too_short(projected_uc(loads, basis).max(), site):
+    if is_too_short(hopeful_uc(loads, basis).max(), site):
         lives["Needed"] = f"{LEAST_YEARS} years, which will not be reached"
     elif is_too_short(drawn_uc[worst], site) and basis.own_weight < 1:
         lives["Needed"] = f"{LEAST_YEARS} years: {TOO_EARLY}"

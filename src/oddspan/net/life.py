@@ -3,8 +3,8 @@
 A short record catches a few relays on shift and the rest at leisure. Nobody knows yet whether those will be
 relieved, so the life that users are given assumes that they never are: see `cautious_uc`.
 
-The life if relays do take fair turns can be too long, so it is never shown: see `projected_uc`. It only
-warns early of a site that falls short even so.
+The life if relays do take fair turns can err either way, so it is never shown: see `projected_uc`. A warning
+needs a site that falls short even if that figure is as wrong as its record allows: see `hopeful_uc`.
 The mean of a *ring*, the sensors that are equally many hops from one gateway, is right almost at once.
 So the record is carried on to a whole day, in which each sensor
 
@@ -29,7 +29,7 @@ LEAST_YEARS: Final = 3
 WHOLE_ROUNDS: Final = 2880
 """From so many rounds on, a sensor's own mean is its projection."""
 TOO_EARLY: Final = f"too early to tell, as relays may yet take turns; {WHOLE_ROUNDS:,} rounds will show it"
-"""Of a life that is too short by `cautious_uc`, but not by `projected_uc`."""
+"""Of a life that is too short by `cautious_uc`, but not by `hopeful_uc`."""
 ONE_OFF_ROUNDS: Final = 8
 """A cost that a sensor has met in no more rounds than this is a one-off. A reboot's scan takes one to four.
 More would forgive more reboots, and would hide a relay's shift that is no longer than this."""
@@ -44,6 +44,9 @@ _RESTED_SHIFTS: Final = 3
 """In a record of so many shifts, a relay that can be relieved has been."""
 _MARGIN_DEVIATIONS: Final = 2
 """Of a day's mean within a ring. Less overstates the life on poor links, and more understates it on good."""
+_TRUST_POWER: Final = 1 / 3
+"""A record of a part of a day vouches for that part, to this power, of the radio's charge: a fifth after 25
+rounds, and half after 360. The first rounds hold a census and routes from the survey, which do not last."""
 
 
 class Loads(NamedTuple):
@@ -202,7 +205,9 @@ def joined(parts: Iterable[Mapping[int, Ring]]) -> dict[int, Ring]:
     return whole
 
 
-def projected_uc(loads: Loads, basis: Basis, rings: Mapping[int, Ring] | None = None) -> Floats:
+def projected_uc(
+    loads: Loads, basis: Basis, rings: Mapping[int, Ring] | None = None, margin: float = _MARGIN_DEVIATIONS
+) -> Floats:
     """Each one's lasting charge a round, in all. Pass `rings` if these are not all of the sensors."""
     rings = rings or rings_of(loads)
     numbers, place = np.unique(loads.ring, return_inverse=True)
@@ -214,7 +219,7 @@ def projected_uc(loads: Loads, basis: Basis, rings: Mapping[int, Ring] | None = 
         loads.ring % MOST_HOPS == 1,
         # The gateway picks its least worn neighbour, so they wear alike, but for those dear to sample.
         np.maximum(radio_uc + rest_uc - loads.rest_uc, least_uc),
-        radio_uc + _MARGIN_DEVIATIONS * deviation_uc * narrowing,
+        radio_uc + margin * deviation_uc * narrowing,
     )
     lasting_uc = basis.own_weight * loads.radio_uc + (1 - basis.own_weight) * shared_uc
     if basis.own_weight < 1 and basis.rounds >= _RESTED_SHIFTS * basis.shift_rounds:
@@ -225,6 +230,12 @@ def projected_uc(loads: Loads, basis: Basis, rings: Mapping[int, Ring] | None = 
 def cautious_uc(loads: Loads, basis: Basis, rings: Mapping[int, Ring] | None = None) -> Floats:
     """As `projected_uc`, but no sensor is taken to spend less in future than it has so far."""
     return np.asarray(np.maximum(loads.radio_uc + loads.rest_uc, projected_uc(loads, basis, rings)))
+
+
+def hopeful_uc(loads: Loads, basis: Basis, rings: Mapping[int, Ring] | None = None) -> Floats:
+    """As `projected_uc`, but with no more of the radio's charge than the record vouches for."""
+    radio_uc = projected_uc(loads, basis, rings) - loads.rest_uc
+    return np.asarray(loads.rest_uc + radio_uc * basis.own_weight**_TRUST_POWER)
 
 
 def _means(ring: Ring) -> tuple[float, float, float, float]:

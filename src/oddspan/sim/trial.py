@@ -36,7 +36,7 @@ _DEARER: Final = 1.15
 class Trial:
     mesh: Site
     worst_uc: float
-    """The worst-off sensor's projected charge a round, if relays take fair turns."""
+    """The worst-off sensor's projected charge a round, if relays take exactly even turns."""
     unrelieved_uc: float
     """The same, if no relay is ever relieved."""
     rest_uc: float
@@ -106,7 +106,7 @@ def _trial(mesh: Site) -> Trial:
     emptied_uc = mesh.battery.capacity_uc / mesh.rounds if result.meters.empty else 0
     return Trial(
         mesh,
-        float(projected_uc(loads, result.meters.basis).max(initial=emptied_uc)),
+        float(projected_uc(loads, result.meters.basis, margin=0).max(initial=emptied_uc)),
         float(cautious_uc(loads, result.meters.basis).max(initial=emptied_uc)),
         float(loads.rest_uc.max(initial=0)),
         float(np.mean([each.air_bytes for each in radio]) / raw_bytes),

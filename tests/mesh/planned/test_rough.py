@@ -7,7 +7,7 @@ from harness.log.stations import BrokenPromise
 from harness.scenes import event, played, unreached, wrong_survey
 from harness.sites import random_site, site_with_hubs
 from harness.soak.simulation import simulate
-from oddspan.net.life import cautious_uc, is_too_short, projected_uc
+from oddspan.net.life import cautious_uc, hopeful_uc, is_too_short
 
 
 @known_issue("the firmware is told nothing of fades")
@@ -38,7 +38,6 @@ def test_a_deep_strip_is_whole_again_within_150_rounds_of_heavy_faults():
     simulate(3, protocol="planned", shape="strip", sensors=140, degree=5, process_faults=0, mesh_faults=2)
 
 
-@known_issue("a short record takes the cost of the census and the first schedules for a lasting one")
 def test_a_mesh_that_proves_to_last_three_years_gets_no_battery_warning_at_first(tmp_path):
     site = site_with_hubs(tmp_path, 150, 200)
 
@@ -46,4 +45,5 @@ def test_a_mesh_that_proves_to_last_three_years_gets_no_battery_warning_at_first
         meters = played(site, *wrong_survey(site), protocol="planned", rounds=rounds).meters
         return is_too_short(rule(meters.loads, meters.basis).max(), site)
 
-    assert not falls_short(projected_uc, 20) or falls_short(cautious_uc, 70)
+    assert not falls_short(cautious_uc, 70)
+    assert not any(falls_short(hopeful_uc, rounds) for rounds in (1, 4, 8, 20))
