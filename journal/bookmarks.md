@@ -71,10 +71,9 @@ A bookmark adds about 30 bytes to a round, and the zone's name. Each host, and `
 
 The code is no shorter than the guessing was. The rule itself is ten lines, and the rest is the notes, the question and old logs.
 
-A restart still reboots every sensor. So where a download follows without a gap, its first new record falls in a `refused` round, as in 0.3.0.
-A spare round there would have to share its time with the last record.
+## What a restart's reboot cost
 
-## What a restart's reboot costs
+A restart used to reboot every sensor, which [has been mended](bugs/restart-rebooted-every-sensor.md).
 
 Each site played four records under `up`, was stopped cleanly, and went on with eight more. Every round before the stop was complete. These are single runs.
 

@@ -143,8 +143,8 @@ def hosts_draw_clocks():
 
     def drawing(clock, era, now_s):
         end_waiting(clock, era, now_s)
-        if clock.state is State.STARTING and clock._start:
-            clock.id = clock._start
+        if clock.state is State.STARTING and clock.start:
+            clock.id = clock.start
 
     return patch.object(Clock, "_end_waiting", drawing)
 

@@ -9,7 +9,6 @@ from functools import partial
 import pytest
 
 from harness.deployment import HOST, Deployment
-from harness.known import known_issue
 from harness.processes import assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
@@ -140,22 +139,30 @@ def test_the_next_download_is_played_from_its_first_record(site, up_to):
     ],
 )
 def test_every_record_of_three_downloads_is_played_once_at_its_time(site, up_to, later):
-    """The round in which all sensors reboot is refused. Only before the third is there time to spare one."""
     records = []
     for each in times(DAY, 4), later, times(NEXT_DAY, 3):
         download(site, each)
         records += [time for time in each if not records or time > records[-1]]
         lacks_the_last_record = each == times(DAY, 4, 600)
         rounds = up_to(each[-1], answer=1 if lacks_the_last_record else None)
-    assert [*map(date_of, rounds)] == sorted([*records, NEXT_DAY - timedelta(seconds=30)])
-    assert judged(site, rounds) == records[:4] + records[5:] and rounds[4]["status"] == "refused"
+    assert [*map(date_of, rounds)] == judged(site, rounds) == records
 
 
-@known_issue("the first new record falls in the round in which all sensors reboot")
 def test_the_first_new_record_of_a_download_is_judged(site, up_to):
     for count in 2, 4:
         download(site, records := times(DAY, count))
         rounds = up_to(records[-1])
+    assert judged(site, rounds) == records
+
+
+def test_a_deep_mesh_on_several_hosts_is_whole_in_every_round_of_the_next_download(tmp_path, processes):
+    site = random_site(tmp_path / "site", "strip", 300)
+    for count in 3, 6:
+        download(site, records := times(DAY, count))
+        launcher, cluster = processes.up(site, tmp_path / "data", "--no-spare", "--speed", 60, "--hosts", 3)
+        rounds = processes.rounds(cluster["a"]["url"], at_least=count)
+        launcher.terminate()
+        launcher.wait(60)
     assert judged(site, rounds) == records
 
 
@@ -183,8 +190,8 @@ def test_a_stations_folder_knows_the_interval_of_each_download(tmp_path, site, u
     for each in times(DAY, 4, 600), times(DAY + timedelta(minutes=40), 6):
         download(site, each)
         up_to(each[-1])
-    text = words(tmp_path / "data" / "a", end=DAY + timedelta(minutes=39))
-    assert "Availability 100%" in text and "00:00:00 to 2027-03-01 00:39:30" in text
+    text = words(tmp_path / "data" / "a", end=DAY + timedelta(minutes=40, seconds=10))
+    assert "Availability 100%" in text and "00:00:00 to 2027-03-01 00:40:30" in text
 
 
 def test_a_run_saves_how_its_readings_date_the_rounds(tmp_path, site):
@@ -214,7 +221,7 @@ def test_a_download_of_elapsed_times_may_overlap_the_log(site, up_to):
     for part in records[:4], records[3:]:
         elapsed(site, part, part[0])
         rounds = up_to(part[-1])
-    assert judged(site, rounds) == records[:4] + records[5:]
+    assert judged(site, rounds) == records
 
 
 def test_a_download_that_begins_where_the_first_did_plays_no_record_again(site, up_to):
@@ -223,7 +230,7 @@ def test_a_download_that_begins_where_the_first_did_plays_no_record_again(site, 
         elapsed(site, part, part[0])
         rounds = up_to(part[-1], answer)
     assert judged(site, rounds) == sorted({*judged(site, rounds)})
-    assert judged(site, rounds) == records[:4] + records[6:10] + records[11:]
+    assert judged(site, rounds) == records[:4] + records[6:]
     assert judged(site, rounds) == [date_of(each) for each in rounds if each["status"] == "complete"]
 
 
@@ -311,7 +318,7 @@ def test_a_mended_start_time_plays_no_record_again(site, up_to):
         file = site.folder / "readings.csv"
         file.write_text(file.read_text(), newline="\n" if start == DAY else "\r\n")
         rounds = up_to(records[-1] + (start - DAY), answer=None if start == DAY else 4)
-    assert judged(site, rounds) == records[:4] + records[5:]
+    assert judged(site, rounds) == records
 
 
 def test_a_download_that_begins_as_the_last_did_is_played_whole(site, up_to):
@@ -331,8 +338,8 @@ def test_the_log_knows_where_a_download_began_without_the_cluster_file(site, up_
     (tmp_path / "data" / "cluster.toml").unlink()
     elapsed(site, later, NEXT_DAY)
     (site.folder / "site.toml").write_text(toml)
-    rounds = play(processes, site, tmp_path / "data", lambda last: last["round"] >= 12, answer=4)
-    assert judged(site, rounds) == times(DAY, 4) + later[:4] + later[5:]
+    rounds = play(processes, site, tmp_path / "data", lambda last: last["round"] >= 11, answer=4)
+    assert judged(site, rounds) == times(DAY, 4) + later
 
 
 def test_a_dated_file_that_was_put_there_by_mistake_costs_a_numbered_one_nothing(site, processes, tmp_path):
@@ -352,7 +359,7 @@ def test_a_new_time_zone_skips_no_record_of_a_later_download(site, up_to):
         download(site, records, lambda time: time.replace(tzinfo=None))
         (site.folder / "site.toml").write_text(f'{toml}\n[readings]\ntime_zone = "{hours:+03}:00"\n')
         rounds = up_to(records[-1] - timedelta(hours=hours), answer=2 if hours else None)
-    assert judged(site, rounds) == times(DAY, 2) + records[:2] + records[3:] and len(rounds) == 8
+    assert judged(site, rounds) == times(DAY, 2) + records and len(rounds) == 7
 
 
 @pytest.mark.parametrize("stated_s", [600, 60], ids=["the log's own", "another"])
@@ -385,12 +392,12 @@ def test_the_first_start_on_a_log_without_revisions_plays_another_download_whole
 
 
 @pytest.mark.parametrize(
-    ("records", "first"),
-    [(times(NEXT_DAY, 9), 5), (times(DAY - timedelta(seconds=90), 16), -3)],
+    "records",
+    [times(NEXT_DAY, 9), times(DAY - timedelta(seconds=90), 16)],
     ids=["later", "begins earlier"],
 )
 def test_processes_that_are_started_by_hand_skip_and_repeat_no_record_of_the_next_download(
-    site, tmp_path, processes, records, first
+    site, tmp_path, processes, records
 ):
     download(site, earlier := times(DAY, 4))
     launcher, cluster = processes.up(site, tmp_path / "data", "--no-spare", "--speed", 60)
@@ -405,8 +412,7 @@ def test_processes_that_are_started_by_hand_skip_and_repeat_no_record_of_the_nex
     for process in cluster.values():
         processes.spawn(process["argv"])
     until(lambda: (saved := processes.rounds(url)) and date_of(saved[-1]) >= records[-1])
-    spare = [NEXT_DAY - timedelta(seconds=30)] * (first > 0)
-    assert [*map(date_of, processes.rounds(url))] == earlier + spare + [t for t in records if t > earlier[-1]]
+    assert [*map(date_of, processes.rounds(url))] == earlier + [t for t in records if t > earlier[-1]]
 
 
 def test_hosts_that_are_started_by_hand_ask_about_each_file_without_dates_and_the_answer_works(
@@ -419,8 +425,8 @@ def test_hosts_that_are_started_by_hand_ask_about_each_file_without_dates_and_th
     processes.rounds(cluster.url(), at_least=4)
     text, mended = cluster.file.read_text(), [*second[:3], DAY, *second[4:]]
     for records, case, answer in (
-        (second[:4], "all its records are new", "first_round = 5"),
-        (mended, "with other times or values", "first_round = 5 and answer = 1"),
+        (second[:4], "all its records are new", "first_round = 4"),
+        (mended, "with other times or values", "first_round = 4 and answer = 1"),
     ):
         cluster.stop(HOST)
         download(site, records, records.index, "round")
@@ -429,8 +435,8 @@ def test_hosts_that_are_started_by_hand_ask_about_each_file_without_dates_and_th
         cluster.stop(HOST)
         cluster.file.write_text("\n".join([*answer.split(" and "), text]))
         cluster.start(HOST)
-        rounds = processes.rounds(cluster.url(), at_least=5 + len(records))
-    assert judged(site, rounds) == first + second[:4] + second[5:]
+        rounds = processes.rounds(cluster.url(), at_least=4 + len(records))
+    assert judged(site, rounds) == first + second
 
 
 @pytest.mark.parametrize(

@@ -203,7 +203,7 @@ def test_a_restart_applies_just_the_battery_changes_that_its_checkpoint_lacks(ch
     before.advance(401)
     script, world = scanning_world((change_slot, "battery_change", 0))
     Checkpoint.of(before).restore(world)
-    Medium(world, start=600)
+    Medium(world, start=600, rebooting=True)
     assert script.boots == boots
 
 
@@ -275,7 +275,9 @@ def test_a_gateway_without_power_is_reported_then_and_in_each_round_and_gets_no_
 
 def test_a_medium_started_late_reboots_all_but_what_earlier_events_switched_off():
     nodes = [Script(), Script(), Script()]
-    medium = Medium(world_of(nodes, [], gateways=1, rounds=3, events=[(30, "sensor_off", 0)]), start=250)
+    medium = Medium(
+        world_of(nodes, [], gateways=1, rounds=3, events=[(30, "sensor_off", 0)]), start=250, rebooting=True
+    )
     medium.advance()
     assert [node.boots for node in nodes] == [[], [None], [250]]
     assert [airtime.round for airtime in medium.closed] == [1, 2]

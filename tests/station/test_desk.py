@@ -88,11 +88,11 @@ def test_round_zero_starts_for_all_hosts_at_once(desk):
     assert [replies[host].clock for host in (0, 1)] == [0, 0]
 
 
-@pytest.mark.parametrize(("slot", "patience_s"), [(0, GATHER_S), (ROUND, REGATHER_S)])
-def test_a_host_that_never_comes_is_not_awaited_for_ever(desk, slot, patience_s):
+@pytest.mark.parametrize("slot", [0, ROUND])
+def test_a_host_that_never_comes_is_not_awaited_for_ever(desk, slot):
     tell(desk, 0, 0, slot, running=False)
-    assert tell(desk, 0, patience_s - 0.1, slot, running=False)[0][0].clock is None
-    assert tell(desk, 0, patience_s + 0.1, slot, running=False)[0][0].clock == slot
+    assert tell(desk, 0, GATHER_S - 0.1, slot, running=False)[0][0].clock is None
+    assert tell(desk, 0, GATHER_S + 0.1, slot, running=False)[0][0].clock == slot
 
 
 def test_a_host_that_never_came_does_not_delay_the_first_query(desk):
@@ -320,4 +320,5 @@ def test_hosts_that_restart_again_are_awaited_afresh_once_the_log_has_begun(desk
     tell(desk, 0, 0, ROUND, running=False)
     desk.peer_down(0)
     assert tell(desk, 0, 20, ROUND, running=False)[0][0].clock is None
-    assert tell(desk, 0, 20 + REGATHER_S + 0.1, ROUND, running=False)[0][0].clock == ROUND
+    assert tell(desk, 0, 20 + GATHER_S - 0.1, ROUND, running=False)[0][0].clock is None
+    assert tell(desk, 0, 20 + GATHER_S + 0.1, ROUND, running=False)[0][0].clock == ROUND

@@ -100,6 +100,6 @@ class Firmware(Protocol):
     """One boot of a sensor or gateway. Losing power discards it; only `flash()` survives."""
 
     def run(self, slot: int | None) -> Steps[None]:
-        """Start in `slot`. A sensor that boots without the clock gets None."""
+        """Start in `slot`, which for a sensor begins a round. One that boots without the clock gets None."""
 
     def flash(self) -> bytes: ...

@@ -113,6 +113,8 @@ class Sensor:
         if slot is None:
             self._battery.rebooted()
             yield from self._rejoin((yield from beacons.scan_blindly(link)), _REBOOTED_ROUNDS)
+        else:
+            link.end = link.synced = slot
         while True:
             start = link.end
             self._sampled = self.memory.mailbox.calibration

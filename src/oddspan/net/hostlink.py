@@ -46,6 +46,8 @@ class StationToHost(StationToGateway):
     """A host should report as soon as it reaches this slot, as the station then stops waiting."""
     hold: bool = False
     """The host has come back ahead of the others, and must wait for them."""
+    start: Slot = 0
+    """Where the station last set simulated time going, after it had stood still."""
     end: LogEnd | None = None
     """The host may not start until its file is placed after this."""
 

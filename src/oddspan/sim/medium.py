@@ -69,18 +69,19 @@ class Change(NamedTuple):
 
 
 class Medium:
-    """With `start`, everything boots in that slot as after a power cut; without, as installed, in slot 0."""
+    """Everything boots in the slot `start`: with the clock, as when installed, or as after a power cut."""
 
     def __init__(
         self,
         world: World,
         border: Border | None = None,
         *,
-        start: int | None = None,
+        start: int = 0,
+        rebooting: bool = False,
         trace: Trace | None = None,
         purpose: Callable[[bytes], str] | None = None,
     ) -> None:
-        self.now = start or 0
+        self.now = start
         """Nothing more will happen before this slot."""
         self.finished = False
         self.grant = 0
@@ -108,7 +109,7 @@ class Medium:
         self._started = self._wires_from = self.now
         self._turned = -1
         """The first slot of the last round that it has opened."""
-        self._power_up(installed=start is None)
+        self._power_up(installed=not rebooting)
         self._slots = self._run()
 
     def _populate(self, world: World) -> None:
@@ -223,7 +224,7 @@ class Medium:
 
     def _boot(self, node: Node, slot: int, installed: bool = False) -> None:
         node.has_clock = installed or node.inbox is not None
-        node.booted, node.scan_end = slot, -1
+        node.booted, node.scan_end, node.clock_offset = slot, -1, -node.drift * slot
         node.firmware = self.world.boot(node.number, node.flash)
         node.resume = node.firmware.run(slot if node.has_clock else None).send
         self._radios.resume(node, None, slot)

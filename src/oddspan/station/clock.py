@@ -33,9 +33,9 @@ from oddspan.station.peers import Arrival, Era, Peers
 from oddspan.station.succession import Succession
 
 GATHER_S: Final = 30.0
-"""Round 0 waits this long for each next peer. A peer that misses it starts without the clock."""
+"""A start waits this long for each next peer. A host that misses it starts without the clock."""
 REGATHER_S: Final = 3.0
-"""The same after all peers were down or out of reach, when sensors gain nothing by a longer wait."""
+"""The same for peers whose time has gone on: those that still run, and real gateways after round 0."""
 LEAP_ROUNDS: Final = 100
 """No clock gets so far ahead between two reports."""
 SLACK_ROUNDS: Final = 1000
@@ -130,9 +130,11 @@ class Clock:
         """As `slot`, but the log counts too, and so does any peer while no gateway is up."""
         self.next_tick = 0
         """The first that no station within reach has decided."""
-        self._decided = self._start = 0
         self._outrun = 0
         """Earlier ticks were judged elsewhere before the running hosts began them, so it judges them too."""
+        self._decided = 0
+        self.start = 0
+        """The slot in which it last started the peers."""
         self._witnessed = 0
         """No Answer to this tick or a later one can have passed it by for want of a connection."""
         self._ticked = False
@@ -175,7 +177,7 @@ class Clock:
         tick = _tick_after(era.names, self.id) if self._live else unjudged
         self.next_tick = max(self.next_tick, tick)
         self.latest = max(self.latest, (tick - 1) * self.round_slots)
-        if not self._live and self._start < tick * self.round_slots:
+        if not self._live and self.start < tick * self.round_slots:
             self._on(Event.START_TAKEN)
 
     def _keeps_hosts_clock(self) -> bool:
@@ -202,7 +204,7 @@ class Clock:
         if before and same_clock and slot > max(before.slot, self.latest) + LEAP_ROUNDS * self.round_slots:
             raise DecodeError("a clock that leaps")
         logged = max(era.saved, self.expected, _tick_after(era.names, report.clock_id)) * self.round_slots
-        known = max(logged, self.latest, self._start, *self._peers.ready.values())
+        known = max(logged, self.latest, self.start, *self._peers.ready.values())
         speed = self._cluster.speed if report.running or self._live else MAX_SPEED
         possible = (
             slot <= known + max(era.age_s, 0) * speed * SLOTS_PER_SECOND + SLACK_ROUNDS * self.round_slots
@@ -411,7 +413,7 @@ class Clock:
             return
         peers, start = self._peers, self._first_slot()
         if len(peers.ready) < peers.count and now_s <= self._muster.arrived_s + (
-            REGATHER_S if start else GATHER_S
+            REGATHER_S if start and self._live else GATHER_S
         ):
             return
         if self._live:
@@ -421,7 +423,7 @@ class Clock:
             self._decided = self.next_tick
             self._conductor.lead(self.term, self.next_tick)
         self._on(Event.WAIT_OVER)
-        self._start, self._ticked = start, False
+        self.start, self._ticked = start, False
         peers.due.update(peers.ready)
         for peer, gateways in list(peers.gateways_of.items()):
             if peer not in peers.ready:
@@ -457,7 +459,7 @@ class Clock:
         """None while time stands still."""
         if self.state is not State.STARTING and not self._peers.running:
             return None
-        slot = self.latest if self._peers.running else self._start
+        slot = self.latest if self._peers.running else self.start
         # The last report may have waited through a pause of this station.
         return max(slot, round((now_s - self._zero_s) * SLOTS_PER_SECOND)) if self._live else slot
 

@@ -63,7 +63,7 @@ class Pacer:
         # Working the grant out takes a step for each gateway, and at real time nobody is held up by it.
         if self._hurried or decided or now_s - self._grant[1] > REPORT_S / 4:
             self._grant = self._next_word(), now_s
-        reply = StationToHost(**structs.asdict(common))
+        reply = StationToHost(**structs.asdict(common), start=self._clock.start)
         if self._peers.running:
             reply.grant = 0 if common.term is None else self._grant[0]
             reply.pace = max(self._clock.latest, self._pace_at(now_s))

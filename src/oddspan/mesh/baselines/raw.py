@@ -185,7 +185,7 @@ class _Node:
 
 class _Sensor(_Node):
     def run(self, slot: int | None) -> Steps[None]:
-        round_slots, first = self._round_slots, 0
+        round_slots, first = self._round_slots, (slot or 0) // self._round_slots
         if slot is None:
             first = (yield from self._find_clock()) // round_slots + 1
         for base in count(first * round_slots, round_slots):

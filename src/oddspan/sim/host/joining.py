@@ -97,14 +97,10 @@ class Joining:
         return Place(self.going_on_with(0).first_round if self._end.rounds else 0)
 
     def going_on_with(self, record: int) -> Place:
-        """A restart reboots every sensor. Where there is time, they get a spare round to rejoin in."""
         rounds = self._end.rounds
         if record:
             return Place(rounds - record, f"the readings file's first {record:,} records are passed over")
-        first_round, note = (
-            max(rounds, self._end.unbegun) + 1,
-            "the readings are played from their first record",
-        )
+        first_round, note = max(rounds, self._end.unbegun), "the readings are played from their first record"
         if self._mark and self.dated and (step_ms := self.records.time_ms(0) - self._mark.time_ms) > 0:
             missing = max(int(step_ms // self.records.interval_ms) - 1, 0)
             first_round = min(first_round, rounds + missing)

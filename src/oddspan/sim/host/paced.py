@@ -1,9 +1,10 @@
 """A host that follows the wall clock, and outlives its peers' failures and its own.
 
-It starts in the slot that a station names, as without one it could not know which rounds are past. Only in
-round 0 do its sensors start with the clock; any later start is a reboot of every node. A host that has fallen
-behind catches up by simulating, so that its nodes keep their state. Its neighbours have passed those slots
-and drop its frames. One that is too far behind for that reboots at the cluster's clock.
+It starts in the slot that a station names, as without one it could not know which rounds are past. While no
+host runs, simulated time stands still, and so do the sensors' clocks: they go on from their flash, in step.
+A host that joins running ones has missed some time, so its nodes reboot and must find the clock. A host that
+has fallen behind catches up by simulating, so that its nodes keep their state. Its neighbours have passed
+those slots and drop its frames. One that is too far behind for that reboots at the cluster's clock.
 
 No radio can live a slot twice, and the protocol's exactness rests on that: a parent and its child would each
 remember another report of the same round. So a host says nothing to a neighbour until it knows which frames
@@ -365,14 +366,20 @@ class PacedHost(Host):
             log.warning("the survey or the firmware has changed; commissioning every node afresh")
         self._recommissioned = False
         self._note_unknown_names()
-        if self._running or self._saved_slot or self._lived or slot >= world.round_slots:
-            self._booted = slot = max(slot, self._lived)
+        start = max((reply.start for reply in self._client.replies.values()), default=0)
+        in_step = max(self._saved_slot, self._lived) <= start <= slot < start + world.round_slots
+        rebooting = self._running or not in_step
+        self._booted = slot = max(slot, self._lived) if rebooting else start
+        if rebooting:
             log.info("rebooting every node in round %d", slot // world.round_slots)
             self._gauge.reboot(slot // world.round_slots)
+        if rebooting or slot:
             self._running = False
             self._renew_border()
             slot = min(slot, world.rounds * world.round_slots)
-            self._medium = await asyncio.to_thread(Medium, world, self._border, start=slot)
+            self._medium = await asyncio.to_thread(
+                Medium, world, self._border, start=slot, rebooting=rebooting
+            )
         for change in self._changes:
             self._medium.plan(change)
         for host, neighbour in self._border.neighbours.items():
