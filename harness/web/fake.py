@@ -267,6 +267,10 @@ class FakeBackend:
     def notes(self, first, limit):
         return self.log.notes[first : first + limit]
 
+    def note(self, note_id):
+        saved = self.log.notes[: (self.frozen or self.log.tip).notes]
+        return next((note for note in saved if note.id == note_id), None)
+
     def late(self, first, limit):
         return self.log.late[first : first + limit]
 
@@ -284,6 +288,13 @@ class FakeBackend:
 
     async def submit(self, note):
         await (self.submit_action if decoded(_ACTION, note) else self._save)(note)
+
+    async def submit_as(self, note_id, note):
+        while not self.status().saving:
+            await asyncio.sleep(0.01)
+        with self.log._lock:
+            if self.note(note_id) is None:
+                self.log.save_note(note, note_id)
 
     async def submit_action(self, note):
         """A test may replace this, to hold up operators' notes alone."""

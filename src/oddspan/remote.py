@@ -7,6 +7,7 @@ from typing import Final, TypeVar
 import msgspec
 
 from oddspan.api.models import MOST_RESET, Alarm, AlarmList, Preview, Revision, Works
+from oddspan.api.users import NewUser, Role, User
 from oddspan.client import StationSource
 from oddspan.site.files import SiteFiles
 
@@ -71,6 +72,16 @@ class Remote(StationSource):
                 "alarms/reset", AlarmList, alarms=ids[start : start + MOST_RESET], **request
             ).not_reset
         return left
+
+    def users(self) -> list[User]:
+        with self._reading() as client:
+            return self._page(client, "users", list[User])
+
+    def add_user(self, name: str, role: Role = "viewer") -> NewUser:
+        return self._post("users", NewUser, name=name, role=role)
+
+    def revoke_user(self, name: str) -> User:
+        return self._post("users/revoke", User, name=name)
 
     def _post(self, path: str, kind: type[T], **body: object) -> T:
         headers = {"Content-Type": "application/json", "Idempotency-Key": secrets.token_hex(16)}

@@ -38,8 +38,8 @@ class Wanted(NamedTuple):
 class Backend(Protocol):
     """A station as the web sees it.
 
-    `rounds`, `notes`, `late`, `history`, `time_ms` and `start_time` are called from several threads at once.
-    The rest is called on the event loop, and must not block. Reads may raise `StoreError`.
+    `rounds`, `notes`, `note`, `late`, `history`, `time_ms` and `start_time` are called from several threads
+    at once. The rest is called on the event loop, and must not block. Reads may raise `StoreError`.
     """
 
     @property
@@ -70,6 +70,9 @@ class Backend(Protocol):
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` consecutive notes, counted from 0. Only saved notes are asked for."""
 
+    def note(self, note_id: str) -> Note | None:
+        """The saved note with this id."""
+
     def late(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` of the notes that are late verdicts, counted from 0."""
 
@@ -90,6 +93,9 @@ class Backend(Protocol):
 
         A note that is saved twice does no harm.
         """
+
+    async def submit_as(self, note_id: str, note: bytes) -> None:
+        """As `submit`, but the log saves an id only once. So the note that it has then may be another's."""
 
     async def most_saved(self) -> int:
         """No more rounds than this were saved before the call, at any station. It has their notes by then.
@@ -122,7 +128,9 @@ class WebOptions:
     stations: dict[str, str] = field(default_factory=dict)
     """Every station's name and URL, this one's included."""
     token: str | None = None
-    """Required beyond loopback. All stations of a cluster share it."""
+    """The cluster's own, which is an administrator's. All its stations share it."""
+    local: bool = False
+    """No station can be reached from another machine, so only actions can need a token."""
     certificate: Path | None = None
     key: Path | None = None
     """With `certificate`, PEM files that turn on HTTPS."""
@@ -130,3 +138,7 @@ class WebOptions:
     """The URL to which the leader posts changes of alarms."""
     real_time: bool = False
     """Rounds go by the wall clock."""
+
+    @property
+    def is_local(self) -> bool:
+        return self.local or self.token is None

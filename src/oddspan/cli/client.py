@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from oddspan.api.models import Round
 
 T = TypeVar("T")
-Token = Annotated[str | None, typer.Option(envvar="ODDSPAN_TOKEN", help="The stations' token.")]
+Token = Annotated[str | None, typer.Option(envvar="ODDSPAN_TOKEN", help="Your token, or the cluster's.")]
 Source = Annotated[
     str, typer.Argument(help="A station's URL or folder, a backup, or the folder that `run` wrote.")
 ]

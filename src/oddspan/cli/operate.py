@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 _NAMED = 3
 Station = Annotated[str, typer.Argument(metavar="URL", help="Any station of the cluster.")]
-Operator = Annotated[str | None, typer.Option(metavar="NAME", help="Who you are.")]
+Operator = Annotated[str | None, typer.Option(metavar="NAME", help="Who you are, unless your token says.")]
 Between = Annotated[
     tuple[float, float] | None, typer.Option(metavar="LOW HIGH", help="The region's limits, in metres.")
 ]

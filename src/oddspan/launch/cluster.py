@@ -100,9 +100,7 @@ def launched(folder: Path, site: Site, cluster: Cluster, start_time: datetime) -
     token = token_for(cluster, cluster.stations[0].name)
 
     # These are our own children on this machine, whose certificates need not name its loopback address.
-    client = httpx.Client(
-        headers={"Authorization": f"Bearer {token}"} if token else {}, verify=False, trust_env=False
-    )
+    client = httpx.Client(headers={"Authorization": f"Bearer {token}"}, verify=False, trust_env=False)
 
     def status(station: Station) -> Status | None:
         try:

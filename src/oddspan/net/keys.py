@@ -119,8 +119,6 @@ def tls_context(folder: Path, name: str, *, server: bool) -> ssl.SSLContext:
     return context
 
 
-def token_for(cluster: Cluster, name: str) -> str | None:
-    """The secret that operators must show to this station, if any."""
-    if not cluster.needs_token:
-        return None
+def token_for(cluster: Cluster, name: str) -> str:
+    """The cluster's own token, as this station has it."""
     return Path(cluster.keys, name, "token").read_text(errors="replace").strip()

@@ -41,6 +41,7 @@ def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
         http.port,
         {each.name: each.public_url for each in cluster.stations},
         token_for(cluster, name),
+        not cluster.needs_token,
         Path(station.certificate) if station.certificate else None,
         Path(station.private_key) if station.private_key else None,
         cluster.webhook,
@@ -147,6 +148,9 @@ class StationBackend:
     def notes(self, first: int, limit: int) -> Sequence[Note]:
         return self._replica_node.reader.notes(first, limit)
 
+    def note(self, note_id: str) -> Note | None:
+        return self._replica_node.reader.note(note_id)
+
     def late(self, first: int, limit: int) -> Sequence[Note]:
         return self._replica_node.reader.late(first, limit)
 
@@ -166,7 +170,10 @@ class StationBackend:
         return await asyncio.to_thread(self._replica_node.pending, max(first, status.rounds), limit)
 
     async def submit(self, note: bytes) -> None:
-        saved = self._replica_node.submit(hashlib.sha256(note).hexdigest(), note)
+        await self.submit_as(hashlib.sha256(note).hexdigest(), note)
+
+    async def submit_as(self, note_id: str, note: bytes) -> None:
+        saved = self._replica_node.submit(note_id, note)
         self._pair.wake()
         await asyncio.wrap_future(saved)
 

@@ -5,15 +5,16 @@ import hashlib
 import secrets
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import Annotated, Any, Final
+from typing import Annotated, Any, Final, Self
 
 from fastapi import Header, HTTPException
 from msgspec import structs
-from pydantic import BaseModel, ConfigDict, Field, field_validator
+from pydantic import BaseModel, ConfigDict, Field, field_validator, model_validator
 
 from oddspan.alarms.notes import Action, Pin, Stamp, as_asked, decode_note, encode_note
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
+from oddspan.web.access import admitted
 from oddspan.web.service import Service
 
 SAVE_TIMEOUT_S: Final = 10.0
@@ -31,7 +32,7 @@ _LONGEST_NAME: Final = 200
 class Signed(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
-    operator: str = Field("", max_length=100)
+    operator: str = Field("", max_length=100, description="A user's token overrules it")
     comment: Comment = ""
 
     @field_validator("operator")
@@ -40,6 +41,11 @@ class Signed(BaseModel):
         if not any(char.isprintable() and not char.isspace() for char in operator):
             raise ValueError("a name must not be blank")
         return operator
+
+    @model_validator(mode="after")
+    def _stamped(self) -> Self:
+        self.operator = admitted.get().signature(self.operator)
+        return self
 
 
 def nonce_for(key: str | None) -> bytes:

@@ -24,6 +24,7 @@ from oddspan.web import (
     routes_rounds,
     routes_site,
     routes_trends,
+    routes_users,
     routes_works,
 )
 from oddspan.web.guard import Guard, origins
@@ -59,13 +60,22 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         redoc_url=None,
         generate_unique_id_function=lambda route: route.name,
         responses={
-            401: {"model": Problem, "description": "The station has a token, and the request lacks it"},
+            401: {"model": Problem, "description": "The request needs a token that is valid"},
+            403: {"model": Problem, "description": "The token's role does not allow this"},
             422: {"model": Problem, "description": "A parameter is wrong"},
             503: {"model": Problem, "description": "This station cannot answer now; try another"},
         },
     )
     app.state.service, app.state.held_bytes = service, 0
-    for routes in (routes_rounds, routes_alarms, routes_trends, routes_revisions, routes_works, routes_site):
+    for routes in (
+        routes_rounds,
+        routes_alarms,
+        routes_trends,
+        routes_revisions,
+        routes_works,
+        routes_users,
+        routes_site,
+    ):
         app.include_router(routes.router)
     app.mount("/static", StaticFiles(directory=STATIC))
 
@@ -91,7 +101,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
     stations = origins(options.stations.values())
     app.add_middleware(InPieces)
     app.add_middleware(Stopping)
-    app.add_middleware(Guard, stations=stations, token=options.token)
+    app.add_middleware(Guard, stations=stations, station=service)
     app.add_middleware(
         CORSMiddleware,
         allow_origins=stations,

@@ -8,7 +8,7 @@ rendering that has not begun is dropped when its last reader leaves.
 
 import asyncio
 from collections import Counter, OrderedDict
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
 from typing import Final
 
 from oddspan.api.backend import Backend, Unavailable
@@ -60,7 +60,7 @@ class Feed:
                     size += len(body)
         return page
 
-    async def events(self, first: int) -> AsyncIterator[bytes]:
+    async def events(self, first: int) -> AsyncGenerator[bytes, None]:
         """Server-sent events from round `first`, until the station cannot go on."""
         clock = asyncio.get_running_loop().time
         self.clients += 1

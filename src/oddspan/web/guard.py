@@ -1,24 +1,27 @@
-"""Who may ask, how much they may send, and what a browser may do with the answer.
+"""Admits requests, and says how much they may send and what a browser may do with the answer.
 
-With a token, every request for data must carry it. It is never a cookie, so another site's page has nothing
-to borrow. Without one the station listens on loopback only, and the danger is a page in the operator's own
+Beyond loopback, every request for data carries a token. That is never a cookie, so another site's page has
+nothing to borrow. On loopback the danger is a page in the operator's own
 browser. Such a page can reach loopback in two ways. It can send a cross-site request, which names its
 origin; or it can point its own domain at 127.0.0.1, which shows in the Host header. Both are refused.
 """
 
-import hmac
 from collections import deque
 from collections.abc import Iterable
 from urllib.parse import urlsplit
 
 from starlette.datastructures import MutableHeaders
+from starlette.exceptions import HTTPException
 from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from oddspan.api.backend import Unavailable
+from oddspan.log.store import StoreError
 from oddspan.net.outbound import is_loopback
+from oddspan.web.access import READING, admit, admitted
+from oddspan.web.service import Service, unavailable
 
-READING = ("GET", "HEAD")
 MAX_BODY_BYTES = 64 * 1024
 LARGER_BODIES = {
     "/api/alarms/reset": 2**20,
@@ -45,10 +48,10 @@ def origins(urls: Iterable[str]) -> list[str]:
 
 
 class Guard:
-    def __init__(self, app: ASGIApp, stations: list[str], token: str | None) -> None:
+    def __init__(self, app: ASGIApp, stations: list[str], station: Service) -> None:
         self._app = app
         self._stations = stations
-        self._token = token
+        self._station = station
         self._held_bytes = 0
         self._headers = {
             "Content-Security-Policy": (
@@ -70,7 +73,7 @@ class Guard:
         if scope["type"] != "http":
             return await self._app(scope, receive, send)
         request = Request(scope)
-        if refusal := self._refusal(request):
+        if refusal := await self._turned_away(request) or self._refusal(request):
             return await refusal(scope, receive, send_with_headers)
         if request.method in READING:
             return await self._app(scope, receive, send_with_headers)
@@ -100,14 +103,21 @@ class Guard:
 
         await self._app(scope, again, send)
 
+    async def _turned_away(self, request: Request) -> Response | None:
+        if self._station.options.is_local and not is_loopback(_hostname(request.headers.get("host", ""))):
+            return _refuse(403, "without a token, this station answers only to a loopback address")
+        try:
+            if not _is_public(request.scope["path"]):
+                admitted.set(await admit(self._station, request))
+        except HTTPException as refusal:
+            return _refuse(refusal.status_code, refusal.detail, dict(refusal.headers or {}))
+        except (Unavailable, StoreError) as error:
+            return unavailable(str(error))
+        return None
+
     def _refusal(self, request: Request) -> Response | None:
         headers = request.headers
         host = headers.get("host", "")
-        if self._token is None:
-            if not is_loopback(_hostname(host)):
-                return _refuse(403, "without a token, this station answers only to a loopback address")
-        elif not _is_public(request.scope["path"]) and not self._has_token(request, self._token):
-            return _refuse(401, "this station needs its token", {"WWW-Authenticate": "Bearer"})
         if request.method in READING:
             return None
         if headers.get("origin") not in (None, f"{request.scope['scheme']}://{host}", *self._stations):
@@ -121,14 +131,6 @@ class Guard:
         if int(length) > (most := LARGER_BODIES.get(request.scope["path"], MAX_BODY_BYTES)):
             return _refuse(413, f"the body must be at most {most:,} bytes")
         return None
-
-    @staticmethod
-    def _has_token(request: Request, token: str) -> bool:
-        scheme, _, given = request.headers.get("authorization", "").partition(" ")
-        if scheme.lower() != "bearer":
-            # A browser's EventSource cannot set a header.
-            given = request.query_params.get("token", "")
-        return hmac.compare_digest(given.encode(), token.encode())
 
 
 def _is_public(path: str) -> bool:

@@ -1,7 +1,8 @@
 """Rounds: one at a time, in pages, as a stream, while they are pending, and when they are late."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
+from contextlib import aclosing
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import cache
@@ -12,6 +13,7 @@ from fastapi.responses import StreamingResponse
 
 from oddspan.api.models import PendingRound, Problem, Round, RoundView, Status, Tally
 from oddspan.api.periods import NEVER_MS
+from oddspan.web.access import is_still_admitted
 from oddspan.web.feed import PAGE_BYTES, Feed
 from oddspan.web.pages import Page
 from oddspan.web.service import Service, Station, answer
@@ -124,7 +126,15 @@ async def stream(
         station.require_serving()
     feed = station.round_views if view else station.rounds
     first = (after if last_event_id is None else last_event_id) + 1
-    return EventStream(feed.events(first), headers={"X-Accel-Buffering": "no"})
+
+    async def while_admitted() -> AsyncIterator[bytes]:
+        async with aclosing(feed.events(first)) as events:
+            async for event in events:
+                if not await is_still_admitted(station):
+                    return
+                yield event
+
+    return EventStream(while_admitted(), headers={"X-Accel-Buffering": "no"})
 
 
 @router.get("/pending", response_model=list[PendingRound])

@@ -145,10 +145,9 @@ async def serve(
 
 
 def check_options(options: WebOptions) -> None:
-    if options.token is None:
-        if not is_loopback(options.host):
-            raise UserError(f"serving HTTP on {options.host} needs a token, as that is beyond loopback")
-    elif len(options.token) < MIN_TOKEN or not re.fullmatch(r"[A-Za-z0-9._~+/=-]+", options.token):
+    if options.is_local and not is_loopback(options.host):
+        raise UserError(f"serving HTTP on {options.host} needs a token, as that is beyond loopback")
+    if options.token is not None and not re.fullmatch(rf"[A-Za-z0-9._~+/=-]{{{MIN_TOKEN},}}", options.token):
         raise UserError(f"the token needs at least {MIN_TOKEN} characters: letters, digits and ._~+/=-")
     if options.key and not options.certificate:
         raise UserError(f"the key {options.key} needs its certificate")

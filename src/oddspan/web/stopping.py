@@ -6,7 +6,7 @@ from typing import Final
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from oddspan.web.guard import READING
+from oddspan.web.access import READING
 from oddspan.web.service import unavailable
 
 _SAVE_NOTHING: Final = ("/api/revisions/preview",)

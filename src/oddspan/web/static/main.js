@@ -1,11 +1,12 @@
 // The page is a function of its address and of what the stations have said. Anything that changes either
 // calls `changed`, and `render` then asks for what it lacks and shows what it has.
 
-import "./token.js";
+import { token } from "./token.js";
 
 import { address, amend, go } from "./address.js";
 import { unsavedNews } from "./alarms.js";
 import { showBanners } from "./banners.js";
+import { showCaller } from "./caller.js";
 import { showControls, watchControls } from "./controls.js";
 import { byId, fill, legend } from "./dom.js";
 import { Elevation } from "./elevation.js";
@@ -226,6 +227,7 @@ function render() {
   if (roster && stations.status?.serving) becomeReady();
   showControls(chosen.round, newestRound());
   showStations(stations);
+  if (stations.status) showCaller(want("your role", "/api/me", `${token()} ${stations.status.notes}`).value);
   showBanners({ ...shown, stations, site: roster?.site ?? site, failures, stale, round: chosen.round, newest: stream.newest });
   if (roster) openAtLink(shown.loaded);
 }

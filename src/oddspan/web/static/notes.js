@@ -3,10 +3,12 @@
 // A note that has been sent cannot be called back. If the dialog is closed before the stations confirm it, a
 // banner follows it to its end, and it is sent again when an outage is over.
 
+import { callerName, mayAct } from "./caller.js";
 import { banner, byId, fill, h, refocus } from "./dom.js";
 import { plural, sentence } from "./format.js";
 import { Review } from "./review.js";
 import { isFinal, Refusal } from "./stations.js";
+import { signIn } from "./token.js";
 import { alarmTitle } from "./wording.js";
 import { planning } from "./works.js";
 
@@ -126,6 +128,7 @@ export class Notes {
 
   /** `about` is a sensor's name, the id of works, or some alarms and the list in which they were seen. */
   open(verb, ...about) {
+    if (!mayAct() && callerName() === null) return signIn();
     const { word, effect, of = ofAlarms } = VERBS[verb];
     const [words, fields] = of(...about);
     const title = `${word} ${words}`;
@@ -139,7 +142,8 @@ export class Notes {
     byId("note-effect").textContent = effect;
     byId("note-period").hidden = verb !== "shelve";
     byId("note-works").hidden = byId("note-works").disabled = verb !== "plan";
-    byId("note-operator").value = localStorage.getItem(OPERATOR_KEY) ?? "";
+    byId("note-operator").value = callerName() ?? localStorage.getItem(OPERATOR_KEY) ?? "";
+    byId("note-operator").readOnly = callerName() !== null;
     byId("note-send").textContent = word;
     this.#show();
     byId("note-dialog").showModal();
@@ -162,7 +166,7 @@ export class Notes {
       return;
     }
     const [operator, comment] = [byId("note-operator").value.trim(), byId("note-comment").value.trim()];
-    localStorage.setItem(OPERATOR_KEY, operator);
+    if (callerName() === null) localStorage.setItem(OPERATOR_KEY, operator);
     const body = JSON.stringify({ ...fields, ...typed?.(), ...review?.fields, operator, comment });
     // The same words are the same action. Under the old key, new ones could be taken for a repeat and lost.
     if (sent?.body !== body) {
@@ -219,11 +223,12 @@ export class Notes {
 
   #show() {
     const sent = this.#subject?.sent;
-    byId("note-send").disabled = sent?.state === "saving";
+    byId("note-send").disabled = sent?.state === "saving" || !mayAct();
     byId("note-cancel").textContent = sent ? "Close" : "Cancel";
     byId("note-progress").textContent =
       sent?.state === "saving" ? "Saving. Closing this does not stop it." : "";
     byId("note-error").textContent = FAILURES[sent?.state] ? `${FAILURES[sent.state]}. ${sent.cause}` : "";
+    if (!mayAct()) byId("note-error").textContent = "This needs an operator’s token, and yours is a viewer’s.";
     fill(
       byId("left-notes"),
       [...this.#left].map((note) => this.#banner(note)),

@@ -24,6 +24,17 @@ export function askForToken(tried) {
   dialog.showModal();
 }
 
+export function signIn() {
+  byId("token-error").textContent = "";
+  dialog.showModal();
+}
+
+/** Loading the page again leaves nothing on it that the token had fetched. */
+export function forgetToken() {
+  sessionStorage.removeItem(KEY);
+  location.reload();
+}
+
 /** Encoding changes no real token, and turns a mistyped one into a header that can be sent and refused. */
 export const authorization = () => (token() ? { Authorization: `Bearer ${encodeURI(token())}` } : {});
 

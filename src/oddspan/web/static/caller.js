@@ -1,0 +1,19 @@
+// Who is signed in at this tab, by the stations' word.
+
+import { byId, fill, h } from "./dom.js";
+import { forgetToken, signIn, token } from "./token.js";
+
+let caller;
+
+/** The name that the stations will put on an action. Without one, the operator types a name. */
+export const callerName = () => caller?.name ?? null;
+
+export const mayAct = () => caller?.role !== "viewer";
+
+/** `known` is the stations' answer for this tab's token, if it has come. */
+export function showCaller(known) {
+  caller = known;
+  const button = (words, onclick) => h("button", { type: "button", "data-key": "caller", onclick }, words);
+  const who = known?.name && h("span", null, h("strong", null, known.name), ` ${known.role} `);
+  fill(byId("caller"), who, token() ? button("Sign out", forgetToken) : !mayAct() && button("Sign in", signIn));
+}

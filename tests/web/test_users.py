@@ -1,0 +1,163 @@
+"""Named users: their roles, their names on actions, and revoking them."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from playwright.sync_api import expect
+
+from harness.processes import assert_refused, oddspan
+from harness.web.helpers import eventually, http
+from oddspan import Remote, UserError
+from oddspan.api.users import Accounts
+from tests.web.dashboard import ALARM_ROUNDS, alarms, served, small_site
+
+TOKEN = "the-cluster-own-token"
+
+
+@pytest.fixture
+def cluster(tmp_path, request):
+    with served(
+        small_site(tmp_path), tmp_path, 2, token=TOKEN, local=getattr(request, "param", False)
+    ) as cluster:
+        cluster.save(outliers=[3], times=ALARM_ROUNDS)
+        yield cluster
+
+
+def add(cluster, name, role):
+    return Remote(cluster.urls[0], TOKEN).add_user(name, role).token
+
+
+def ask(url, path, token, body=None, **headers):
+    headers |= {"Authorization": f"Bearer {token}"} if token else {}
+    return http.request("GET" if body is None else "POST", f"{url}/api/{path}", json=body, headers=headers)
+
+
+def acknowledge(url, token, **more):
+    (alarm,) = eventually(lambda: ask(url, "alarms", TOKEN).json().get("alarms"))
+    return ask(url, "alarms/acknowledge", token, {"alarms": [alarm["id"]], **more})
+
+
+def test_each_role_may_do_its_part_and_no_more_at_any_station(cluster):
+    url, revision = cluster.urls[1], {"folder": "site", "files": {}}
+    for role, allowed in ("viewer", 1), ("operator", 2), ("administrator", 5):
+        token = add(cluster, role.title(), role)
+        assert ask(url, "me", token).json() == {"name": role.title(), "role": role}
+        answers = [
+            ask(url, "rounds", token),
+            ask(url, "sensor/pin", token, {"name": "S5"}),
+            ask(url, "revisions/preview", token, revision),
+            ask(url, "users", token),
+            ask(url, "users", token, {"name": f"friend of {role}", "role": "administrator"}),
+        ]
+        assert [each.status_code == 403 for each in answers] == [n >= allowed for n in range(5)]
+
+
+def test_a_viewer_is_refused_at_every_route_that_changes_anything(cluster):
+    token, url = add(cluster, "Wall display", "viewer"), cluster.urls[0]
+    paths = http.get(f"{url}/openapi.json", params={"token": token}).json()["paths"]
+    posts = [path.removeprefix("/api/") for path, methods in paths.items() if "post" in methods]
+    assert len(posts) > 8 and {ask(url, path, token, {}).status_code for path in posts} == {403}
+
+
+def test_the_station_signs_every_action_whatever_name_is_claimed(cluster):
+    token, url, claim = add(cluster, "Night shift", "administrator"), cluster.urls[1], {"operator": "Chief"}
+    acknowledge(url, token, **claim).raise_for_status()
+    ask(url, "sensor/pin", token, {"name": "S5", **claim}).raise_for_status()
+    ask(url, "works", token, {"sensors": ["S1"], "seconds": 600}).raise_for_status()
+    files = cluster.history.revisions[0].files
+    (cluster.site.folder / "site.toml").write_bytes(
+        files.content("site.toml").replace(b"Test site", b"Renamed")
+    )
+    assert oddspan("revise", cluster.site.folder, "--to", url, "--yes", "--token", token).returncode == 0
+    assert [each.operator for each in (*cluster.actions, cluster.history.revisions[1])] == ["Night shift"] * 4
+
+
+def test_the_clusters_token_cannot_pass_for_a_user(cluster):
+    url = cluster.urls[0]
+    ask(url, "sensor/pin", TOKEN, {"name": "S5", "operator": "Night shift"}).raise_for_status()
+    add(cluster, "Night shift", "operator")
+    acknowledge(url, TOKEN, operator="Night shift").raise_for_status()
+    assert [each.operator for each in cluster.actions] == ["Night shift", "Night shift (cluster token)"]
+    for name in " night  SHIFT", "Day shift (Cluster Token)", " ", "a\nb":
+        assert ask(url, "users", TOKEN, {"name": name, "role": "viewer"}).status_code in (409, 422)
+
+
+def test_a_revoked_token_ends_at_every_station_and_so_does_its_stream(cluster):
+    token = add(cluster, "Contractor", "operator")
+    with http.stream("GET", f"{cluster.urls[1]}/api/stream", params={"token": token}) as stream:
+        lines = stream.iter_lines()
+        assert "id: 0" in lines
+        assert Remote(cluster.urls[0], TOKEN).revoke_user("contractor").revoked_by == "(cluster token)"
+        cluster.save()
+        assert "id: 3" not in lines
+    assert {ask(url, "status", token).status_code for url in cluster.urls} == {401}
+    again = add(cluster, "Contractor", "viewer")
+    assert [ask(cluster.urls[1], "status", each).status_code for each in (token, again)] == [401, 200]
+
+
+def test_a_station_that_is_cut_off_takes_no_action_and_denies_no_newer_token(cluster):
+    old, url = add(cluster, "Contractor", "operator"), cluster.urls[1]
+    cluster.backends[1].frozen = cluster.tip
+    new = add(cluster, "Night shift", "operator")
+    Remote(cluster.urls[0], TOKEN).revoke_user("Contractor")
+    assert ask(url, "status", new).status_code == 503
+    assert ask(url, "sensor/pin", old, {"name": "S5"}).status_code == 503
+    cluster.backends[1].frozen = None
+    assert [ask(url, "sensor/pin", each, {"name": "S5"}).status_code for each in (old, new)] == [401, 200]
+
+
+def test_users_who_are_added_at_once_at_two_stations_are_all_saved_once(cluster):
+    def add_at(n):
+        body = {"name": f"Shift {n // 2}", "role": "viewer"}
+        return ask(cluster.urls[n % 2], "users", TOKEN, body, **{"Idempotency-Key": f"{n // 2}"}).json()[
+            "token"
+        ]
+
+    with ThreadPoolExecutor(8) as pool:
+        tokens = list(pool.map(add_at, range(16)))
+    assert tokens[::2] == tokens[1::2] and len(Remote(cluster.urls[1], TOKEN).users()) == 8
+    assert [ask(cluster.urls[0], "me", each).json()["name"] for each in tokens[::2]] == [
+        f"Shift {n}" for n in range(8)
+    ]
+
+
+def test_the_log_holds_no_token_and_a_forged_one_is_refused(cluster):
+    token = add(cluster, "Night shift", "operator")
+    assert cluster.notes_of(Accounts) and not any(token[-48:].encode() in note.body for note in cluster.notes)
+    for forged in token[:-48] + "0" * 48, token.replace("-1-", "-7-"), token[-48:], "":
+        assert ask(cluster.urls[0], "status", forged).status_code == 401
+
+
+@pytest.mark.parametrize("cluster", [True], indirect=True)
+def test_on_loopback_actions_need_a_token_once_there_is_a_user(cluster):
+    url = cluster.urls[1]
+    assert ask(url, "sensor/pin", None, {"name": "S5"}).status_code == 200
+    token = oddspan("add-user", url, "Night shift", "--role", "operator").stdout.strip()
+    assert [ask(url, "rounds", None).status_code, acknowledge(url, None).status_code] == [200, 401]
+    assert acknowledge(url, token).status_code == 200
+    assert_refused(oddspan("users", url, "--token", token), "needs an administrator")
+    assert oddspan("revoke-user", url, "Night shift", "--token", TOKEN).returncode == 0
+    assert "; revoked 20" in oddspan("users", url, "--token", TOKEN).stdout
+    assert acknowledge(url, None).status_code == 401
+    with pytest.raises(UserError, match="no user is called"):
+        Remote(url, TOKEN).revoke_user("Nobody")
+
+
+@pytest.mark.parametrize("cluster", [True], indirect=True)
+def test_the_dashboard_asks_for_a_token_and_acts_under_its_name(cluster, visit):
+    viewer, operator = add(cluster, "Wall display", "viewer"), add(cluster, "Night shift", "operator")
+    page = visit(cluster.urls[0])
+    for token, who in (viewer, "Wall display viewer"), (operator, "Night shift operator"):
+        expect(page.locator("#caller")).to_have_text("Sign in")
+        page.get_by_role("button", name="Acknowledge S3").click()
+        page.fill("#token", token)
+        page.keyboard.press("Enter")
+        expect(page.locator("#caller")).to_contain_text(who)
+        page.get_by_role("button", name="Acknowledge S3").click()
+        if token == viewer:
+            expect(page.locator("#note-send")).to_be_disabled()
+            page.click("#note-cancel")
+            page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("#note-operator")).not_to_be_editable()
+    page.click("#note-send")
+    expect(alarms(page, "standing")).to_contain_text("Acknowledged by Night shift")
