@@ -27,8 +27,9 @@ from oddspan.net.uplink import Uplink
 from oddspan.site.due import slow_stretches
 from oddspan.site.history import Revision
 from oddspan.site.load import load_site
-from oddspan.site.model import Site, in_range, to_steps
+from oddspan.site.model import Site, baselines, in_range, to_steps
 from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.site.temperatures import plausible
 
 __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of", "steady_s"]
 
@@ -112,19 +113,31 @@ class Port:
             self._names.keep(self._client.known)
             yield round
 
-    def answer(self, round: int, readings: Mapping[str, float], ask: Ask | None = None) -> Answer:
+    def answer(
+        self,
+        round: int,
+        readings: Mapping[str, float],
+        ask: Ask | None = None,
+        temperatures: Mapping[str, float] | None = None,
+    ) -> Answer:
         """From the round's readings, by sensor name and in their channels' units. NaN is no reading.
 
         So is a value outside its channel's `range`. A name that is not in the roster is passed over: a
         revision may retire it, or add it later. A sensor that is left out is unreached, unless the site says
         that it is not due in every round. Then it has no reading.
+
+        A sensor that has a `per_kelvin` needs its own of the `temperatures`, in °C, or it has no reading.
         """
         site, queries = self.site, ask.queries if ask else self._plan
         values = {self.sensors[name]: value for name, value in readings.items() if name in self.sensors}
         values = dict.fromkeys(self._slow, np.nan) | values
         heard = np.array(sorted(values.keys() - set(ask.exclude if ask else ())), np.int64)
         valid = in_range(np.array([values[each] for each in heard]), site.channels, site.channels_of(heard))
-        steps = to_steps(valid, site.zeros(heard), site.resolutions(heard))
+        _, zeros, per_kelvin, resolutions = site.gauging(heard)
+        celsius = [temperatures.get(site.names[each]) for each in heard.tolist()] if temperatures else None
+        steps = to_steps(
+            valid, baselines(zeros, per_kelvin, plausible(np.array(celsius, float))), resolutions
+        )
         known = ~np.isnan(steps)
         triples = np.column_stack([heard, site.lanes_of(heard), steps])[known].astype(np.int64).tolist()
         decoded = map(Query.decode, queries)

@@ -325,7 +325,7 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch, c
     example, told = runpy.run_path(str(EXAMPLE / "gateway.py")), []
 
     class Waited(nullcontext):
-        site, answer = SimpleNamespace(round_seconds=2), staticmethod(lambda round, readings: readings)
+        site, answer = SimpleNamespace(round_seconds=2), staticmethod(lambda round, readings, **_: readings)
         tell, hear = told.append, staticmethod(lambda round: asyncio.sleep(0))
         sensors = dict.fromkeys(["H1", "H2"])
 
@@ -333,7 +333,7 @@ def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch, c
             yield 0
 
     def arrive(target, args, daemon):
-        args[1].update(H1=(steady_s() - 30, 1.0), H2=(steady_s() + 30, 2.0))
+        args[1].update(H1=(steady_s() - 30, 1.0, 9), H2=(steady_s() + 30, 2.0, 9))
         return SimpleNamespace(start=lambda: None)
 
     monkeypatch.setitem(example["serve"].__globals__, "threading", SimpleNamespace(Thread=arrive))
@@ -414,7 +414,7 @@ def arrivals(monkeypatch, cluster, lines, settings=""):
     monkeypatch.setitem(read_input.__globals__, "timed_lines", lambda _: ((steady_s(), x) for x in lines))
     edit(cluster.with_name("site") / "site.toml", "top = 1", f"top = 1\n[readings]\n{settings}")
     read_input(SimpleNamespace(site=load_site(cluster.with_name("site"), live=True)), arrived := {})
-    return {name: (steady_s() - time_s, value) for name, (time_s, value) in arrived.items()}
+    return {name: (steady_s() - time_s, value) for name, (time_s, value, _) in arrived.items()}
 
 
 def test_the_example_takes_no_marker_for_a_reading(monkeypatch, cluster):
@@ -448,3 +448,15 @@ def test_markers_values_out_of_range_and_old_lines_are_not_judged_in_saved_round
     saved = await_round(processes, url, covered=4)
     assert (saved["unreached"], saved["no_reading"]) == (["H7"], ["H4", "H6", "H8"])
     assert saved["channels"]["strain"]["threshold"] == []
+
+
+def test_a_line_with_a_temperature_is_compensated_and_one_without_is_no_reading(processes, cluster):
+    site = cluster.parent / "site"
+    edit_site(site, site, sensors=with_cells("per_kelvin", H1=3, H4=-2.5))
+    url = start_stations(processes, cluster)
+    start_gateway(processes, cluster, LINES.replace(b"H4,402.6", b"H4,352.6,,20"))
+    verdict = await_round(processes, url, covered=5)
+    assert verdict["no_reading"] == ["H1", "H6"]
+    assert [(each["sensor"], each["value"]) for each in verdict["channels"]["strain"]["top"]] == [
+        ("H4", 402.6)
+    ]

@@ -3,11 +3,10 @@
 After a large revision the first few to have theirs are alone in their channel, and so look like outliers.
 """
 
-from typing import Any, Final
+from typing import Final
 
 import numpy as np
 from msgspec import Struct, field
-from numpy.typing import NDArray
 
 from oddspan.alarms.stretches import common
 from oddspan.log.decision import Decision, Ranges, ranges
@@ -26,8 +25,7 @@ class Letters(Struct, omit_defaults=True):
     def revise(self, old: Site, new: Site) -> None:
         sensors, changed = np.arange(old.sensors), np.ones(new.sensors, bool)
         changed[sensors] = ~old.in_use(sensors)
-        for before, after in zip(_terms(old, sensors), _terms(new, sensors), strict=True):
-            changed[sensors] |= before != after
+        changed[sensors] |= (old.gauging(sensors) != new.gauging(sensors)).any(axis=0)
         self.waiting, self.waited = common(ranges((), [*self.waiting, *ranges_of(changed)]), new.roster), 0
 
     def take(self, decision: Decision, site: Site) -> set[int]:
@@ -36,8 +34,3 @@ class Letters(Struct, omit_defaults=True):
         self.waited = self.waited + 1 if still and still == self.waiting else 0
         self.waiting = still if self.waited < LETTER_ROUNDS else []
         return {channel for a, b in self.waiting for channel in np.unique(site.channel_of[a:b]).tolist()}
-
-
-def _terms(site: Site, sensors: NDArray[np.int64]) -> list[NDArray[Any]]:
-    """What a sensor must be told of. A channel that is only renamed keeps its lane."""
-    return [site.lanes_of(sensors), site.zeros(sensors), site.resolutions(sensors)]

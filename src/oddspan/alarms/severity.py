@@ -32,12 +32,13 @@ class Terms(NamedTuple):
     resolution: float
     zero: float
     threshold: int
+    per_kelvin: float = 0
 
     @classmethod
     def of(cls, sensor: int, site: Site) -> Self:
         channel = site.channels[site.channels_of([sensor])[0]]
-        zero = site.zeros([sensor]).item()
-        return cls(site.revision, channel.unit, channel.resolution, zero, channel.threshold_steps or 1)
+        _, zero, per_kelvin, resolution = site.gauging([sensor]).ravel().tolist()
+        return cls(site.revision, channel.unit, resolution, zero, channel.threshold_steps or 1, per_kelvin)
 
 
 class Course(Struct, array_like=True):
@@ -96,7 +97,10 @@ class Course(Struct, array_like=True):
         return outlier.distance
 
     def _convert(self, new: Terms, value: int) -> None:
-        """Between two units the thresholds stand for each other, and moves count from the present `value`."""
+        """Between two units the thresholds stand for each other, and moves count from the present `value`.
+
+        So they do after a new `per_kelvin`, as no station knows what that adds.
+        """
         old = self.terms
         is_relabelled = math.isclose(old.threshold * old.resolution, new.threshold * new.resolution)
         if new.unit == old.unit or is_relabelled:
@@ -104,6 +108,8 @@ class Course(Struct, array_like=True):
             self.baseline, self.value = self.baseline * scale + jump, self.value * scale + jump
         else:
             scale = new.threshold / old.threshold
+            self.baseline = self.value = value
+        if new.per_kelvin != old.per_kelvin:
             self.baseline = self.value = value
         self.size, self.distance = round(self.size * scale), self.distance * scale
         self.terms, self.revised = new, True

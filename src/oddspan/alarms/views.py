@@ -172,7 +172,8 @@ class AlarmViews(Views):
     def _sample(self, sensor: int, sample: Sample) -> models.Sample:
         then, time = self.under(sample.revision), self._when(sample.round, sample.time_ms)
         index, zero = int(then._site.channel_of[sensor]), then._site.zeros([sensor]).item()
-        return models.Sample(sample.round, time, then._units(index, sample.value), zero, then.channels[index])
+        value, per_kelvin = then._units(index, sample.value), then._site.per_kelvin([sensor]).item()
+        return models.Sample(sample.round, time, value, zero, then.channels[index], per_kelvin)
 
     def _when(self, round: int, time_ms: int | None) -> str:
         return self.time(max(round, 0)) if time_ms is None else self.moment(time_ms)

@@ -153,7 +153,11 @@ class Place:
 
 @dataclass(frozen=True)
 class ChannelInfo:
-    """`threshold` is d, rounded up to whole steps. The `limits` are rounded inwards."""
+    """`threshold` is d, rounded up to whole steps. The `limits` are rounded inwards.
+
+    Its values, and so its limits, are `raw`, `zeroed` by the sensors' `zero`, or `compensated` by their
+    `zero + per_kelvin * temperature`. The files of an earlier release do not say which.
+    """
 
     name: str
     unit: str
@@ -162,6 +166,7 @@ class ChannelInfo:
     threshold: float | None
     top: int | None
     limits: dict[LimitName, float] = field(default_factory=dict)
+    values_are: Literal["raw", "zeroed", "compensated"] | None = None
 
 
 @dataclass(frozen=True)
@@ -376,13 +381,14 @@ class Escalation:
 
 @dataclass(frozen=True)
 class Sample:
-    """A sensor's value at one time. Its `zero` of that time is already subtracted."""
+    """A sensor's value at one time. Its `zero + per_kelvin * temperature` is already subtracted."""
 
     round: int
     time: str
     value: float
     zero: float
     settings: ChannelInfo
+    per_kelvin: float = 0
 
 
 @dataclass(frozen=True)

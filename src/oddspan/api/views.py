@@ -170,9 +170,8 @@ class Views:
         for index, each in enumerate(self._site.channels):
             threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
             limits = {name: self._units(index, steps) for name, steps in each.limits}
-            channels.append(
-                models.ChannelInfo(each.name, each.unit, each.resolution, each.k, threshold, each.top, limits)
-            )
+            query = each.k, threshold, each.top, limits, self._site.values_are[index]
+            channels.append(models.ChannelInfo(each.name, each.unit, each.resolution, *query))
         return channels
 
     @property

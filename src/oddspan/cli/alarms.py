@@ -70,12 +70,11 @@ def _line(alarm: "Alarm") -> str:
     def words(sample: "Sample | None") -> str:
         if sample is None:
             return "not saved"
-        zero = (
-            ""
-            if sample.zero == values.raised.zero
-            else f" with zero {sample.zero:g}, not {values.raised.zero:g}"
+        terms = (
+            (name, getattr(sample, name), getattr(values.raised, name)) for name in ("zero", "per_kelvin")
         )
-        return f"{sample.value:.12g} {sample.settings.unit}".strip() + f"{zero} ({sample.time})"
+        others = ",".join(f" with {name} {now:g}, not {then:g}" for name, now, then in terms if now != then)
+        return f"{sample.value:.12g} {sample.settings.unit}".strip() + f"{others} ({sample.time})"
 
     shown = {"before": values.before, "raised at": values.raised, "latest": values.latest}
     return f"{title}: " + "; ".join(f"{label} {words(sample)}" for label, sample in shown.items())

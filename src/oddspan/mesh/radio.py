@@ -13,7 +13,8 @@ gateways.
     (TELL, slot, message)                          -> None; gateways only: by wire, to every station
     (WAIT, slot, until)                            -> (slot, message), or (until, None); gateways only
 
-A SAMPLE's calibration has a `zero` and a `resolution`. Without one, the sensor reads as it was installed.
+A SAMPLE subtracts its calibration's `zero + per_kelvin * temperature`, by the sensor's own thermometer, and
+counts steps of its `resolution`. Without one, the sensor reads as it was installed.
 
 A cell is `offset * 16 + frequency` and means slot `base + offset`; the offsets of one LISTEN rise strictly.
 A listener acknowledges a frame that is addressed to it and asks for that; a scan never does. WAIT begins at
@@ -73,6 +74,9 @@ BATTERY_UC: Final = settings.Battery().capacity_uc
 class Calibrated(Protocol):
     @property
     def zero(self) -> float: ...
+
+    @property
+    def per_kelvin(self) -> float: ...
 
     @property
     def resolution(self) -> float: ...

@@ -52,6 +52,7 @@ class World:
     events: Sequence[Event] = ()
     values: Readings | None = None
     """In their channels' units, for calibrated sensors. A letter may outrun its revision."""
+    temperatures: Readings | None = None
     retired: Set[int] = frozenset()
     manner: str = ""
     """The `[readings]` by which its values were read."""
@@ -126,6 +127,7 @@ class Medium:
         self.gateways = list(self._gateways)
         """The rows of this medium's gateways."""
         self._values = world.values and lru_cache(1)(world.values)
+        self._temperatures = world.temperatures and lru_cache(1)(world.temperatures)
         self._switched_off: set[int] = set()
         self._events = deque(world.events)
 
@@ -406,8 +408,11 @@ class Medium:
                 value = readings[node.row] if node.inbox is None else None
                 if len(node.step) > 2 and (calibration := node.step[2]):
                     assert self._values
-                    raw = self._values(asked // round_slots).item(node.row)
-                    value = to_step(raw, calibration.zero, calibration.resolution)
+                    raw, baseline = self._values(asked // round_slots).item(node.row), calibration.zero
+                    if per_kelvin := calibration.per_kelvin:
+                        assert self._temperatures
+                        baseline += per_kelvin * self._temperatures(asked // round_slots).item(node.row)
+                    value = to_step(raw, baseline, calibration.resolution)
                 resume(node, None if value is None or value != value else int(value), slot)
             elif kind == SCAN:
                 self._radios.start_scan(node, slot)

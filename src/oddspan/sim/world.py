@@ -11,7 +11,7 @@ from oddspan.mesh.settings import Settings
 from oddspan.sim.links import Links
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Meters
-from oddspan.site.model import Event, Readings, Site, to_steps
+from oddspan.site.model import Event, Site
 
 Boot = Callable[[int, bytes], Firmware]
 
@@ -39,7 +39,7 @@ def build_world(
     own = (_addressed(site, event) for event in site.events) if site.renumbered else site.events
     timeline = sorted([*own, *events], key=lambda event: event.slot)
     addresses, (a, b, loss) = site.addresses(nodes), site.links(nodes)
-    values = site.values(nodes)
+    values, temperatures = site.values(nodes), site.temperatures(nodes)
     return World(
         nodes=addresses.tolist(),
         gateways={int(node) - site.sensors: int(site.addresses([node])[0]) for node in nodes[len(sensors) :]},
@@ -47,12 +47,15 @@ def build_world(
         round_slots=settings.round_slots,
         rounds=min(rounds or site.rounds, site.rounds),
         meters=Meters(sample_uc[site.channels_of(sensors)], site.round_seconds, site.battery, warmup),
-        readings=_as_installed(site, nodes, values) if site.revision else site.readings(nodes),
+        readings=site.lineage()[0].measured(nodes, values, lambda: temperatures)
+        if site.revision
+        else site.readings(nodes),
         boot=boot,
         flash=flash,
         drift_ppm=lambda node: random.Random(seed << 32 | node).uniform(-drift_ppm, drift_ppm),
         events=[event._replace(slot=stretched(event.slot)) for event in timeline],
         values=values,
+        temperatures=temperatures,
         manner=site.gauges.manner if site.gauges else "",
         retired=frozenset(addresses[~site.in_use(nodes)].tolist()),
     )
@@ -61,14 +64,6 @@ def build_world(
 def _addressed(site: Site, event: Event) -> Event:
     a, b = (node if node < 0 else int(site.addresses([node])[0]) for node in (event.a, event.b))
     return event._replace(a=a, b=b)
-
-
-def _as_installed(site: Site, nodes: NDArray[np.int64], values: Readings) -> Readings:
-    """Under revision 0's zeros and resolutions. A later sensor never reads so."""
-    first = site.lineage()[0]
-    sensors = nodes.clip(max=first.sensors - 1)
-    zeros, resolutions = first.zeros(sensors), first.resolutions(sensors)
-    return lambda number: to_steps(values(number), zeros, resolutions)
 
 
 def hosts_around(site: Site, world: World, hosts: int, cut_across: bool = False) -> dict[int, int]:

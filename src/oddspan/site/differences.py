@@ -20,7 +20,7 @@ def differences(old: Site, new: Site) -> list[str]:
     """`new` must be a revision of `old`. The list is empty if they mean the same."""
     lines = [*_settings(old, new), *_channels(old, new)]
     if not (new.settings.bridge and (new.settings.bridge, new.lanes) == (old.settings.bridge, old.lanes)):
-        lines += [*_nodes(old, new), *_links(old, new), *_by_hand(old, new)]
+        lines += [*_nodes(old, new), *_links(old, new), *_by_hand(old, new), *_kept_limits(old, new)]
     return lines
 
 
@@ -70,6 +70,14 @@ def _channels(old: Site, new: Site) -> Iterator[str]:
         yield "the channels are listed in another order"
 
 
+def _kept_limits(old: Site, new: Site) -> Iterator[str]:
+    before = {each.name: (each.limits, were) for each, were in zip(old.channels, old.values_are, strict=True)}
+    for channel, are in zip(new.channels, new.values_are, strict=True):
+        limits, were = before.get(channel.name, ((), are))
+        if limits and limits == channel.limits and were != are:
+            yield f"channel {channel.name} keeps its limits, which now apply to {are} values, not {were} ones"
+
+
 def _as_written(channel: Channel) -> dict[str, object]:
     fields, steps = _fields(channel), channel.threshold_steps
     del fields["name"], fields["threshold_steps"], fields["limits"]
@@ -101,13 +109,15 @@ def _sensors(old: Site, new: Site, both: Ints) -> Iterator[str]:
     def channels(site: Site, sensors: Ints) -> NDArray[np.str_]:
         return np.array([channel.name for channel in site.channels])[site.channels_of(sensors)]
 
-    def zeros(site: Site, sensors: Ints) -> NDArray[np.float64]:
-        return site.zeros(sensors)
-
     def homes(site: Site, sensors: Ints) -> NDArray[np.str_]:
         return np.array([*site.names[site.sensors :], ""])[site.home_of(sensors)]
 
-    columns = {"with a new zero": zeros, "in another channel": channels, "with another gateway": homes}
+    columns: dict[str, Callable[[Site, Ints], Any]] = {
+        "with a new zero": lambda site, sensors: site.zeros(sensors),
+        "with a new per_kelvin": lambda site, sensors: site.per_kelvin(sensors),
+        "in another channel": channels,
+        "with another gateway": homes,
+    }
     for change, column in columns.items():
 
         def describe(sensor: int, column: Callable[[Site, Ints], Any] = column) -> str:

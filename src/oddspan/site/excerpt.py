@@ -73,6 +73,9 @@ class Excerpt(Site):
     def values(self, nodes: ArrayLike) -> Readings:
         return self.whole.values(self._nodes[np.asarray(nodes)])
 
+    def temperatures(self, nodes: ArrayLike) -> Readings:
+        return self.whole.temperatures(self._nodes[np.asarray(nodes)])
+
     def readings(self, nodes: ArrayLike) -> Readings:
         if not (had := self.whole.rounds):
             return lambda number: np.append(self._made_up(number), np.nan)[np.asarray(nodes)]

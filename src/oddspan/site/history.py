@@ -21,6 +21,7 @@ from oddspan.site.model import Site
 from oddspan.site.recording import ranges
 from oddspan.site.revised import RevisedSite
 from oddspan.site.settings import how_to_add
+from oddspan.site.temperatures import NO_FILE
 
 AT_A_START: Final = "saved by `oddspan up`"
 """The comment of a revision that comes from the folder, before any host has begun to play."""
@@ -130,6 +131,7 @@ class History:
         site = RevisedSite(files, self.site, self.local, open_files(files, saved=False))
         self.require_round(site)
         site.check()
+        _require_temperatures(site, self.site)
         if scripted is None:
             _require_sound_k(site, self.site)
             _require_readings(site, self.site, comment == AT_A_START)
@@ -258,6 +260,12 @@ def _require_readings(site: Site, before: Site, starting: bool) -> None:
     if site.recording and _reads_anew(site, before):
         with suppress(NoScratchError):
             site.recording.check([(before, site)], starting)
+
+
+def _require_temperatures(site: Site, before: Site) -> None:
+    """What was so `before` may stay, as in `_require_sound_k`."""
+    if site.has_file and not site.thermometers and "compensated" in {*site.values_are} - {*before.values_are}:
+        raise UserError(f"{NO_FILE}; a cluster finds that file only as it starts")
 
 
 def _require_sound_k(site: Site, before: Site | None = None) -> None:

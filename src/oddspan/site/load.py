@@ -13,7 +13,8 @@ from oddspan.site.settings import SiteSettings, read_settings, suggest
 
 __all__ = ["Channel", "Event", "Site", "load_site"]
 
-TABLES: Final = ("sensors.csv", "gateways.csv", "links.csv", "readings.csv", "readings.parquet")
+RECORDED: Final = ("readings.csv", "readings.parquet", "temperatures.csv", "temperatures.parquet")
+TABLES: Final = ("sensors.csv", "gateways.csv", "links.csv", *RECORDED)
 FILES: Final = ("site.toml", "events.csv", *TABLES)
 
 
@@ -26,12 +27,12 @@ def load_site(
     """Read the settings and the roster. The rest is read when it is needed, or by `Site.check`.
 
     A site that lacks readings can be checked, and has no rounds. So has a `live` one, whose readings come
-    from real gateways: any readings file is left out. If `lenient`, readings and events may name unknown
+    from real gateways: any such file is left out. If `lenient`, readings and events may name unknown
     nodes, as they do once a revision in the log has retired or added some.
     """
     files = find_files(Path(folder))
     if live:
-        files = {name: path for name, path in files.items() if not name.startswith("readings.")}
+        files = {name: path for name, path in files.items() if name not in RECORDED}
     site = _open(Path(folder), files, need_readings and not live, lenient)
     site.endless |= live and bool(site.settings.bridge)
     return site
@@ -79,8 +80,9 @@ def _open(
     for table in ("sensors.csv", "gateways.csv"):
         if table not in files:
             raise UserError(f"{folder} has no {table}")
-    if "readings.csv" in files and "readings.parquet" in files:
-        raise UserError(f"{folder} has both readings.csv and readings.parquet; keep one")
+    for stem in "readings", "temperatures":
+        if f"{stem}.csv" in files and f"{stem}.parquet" in files:
+            raise UserError(f"{folder} has both {stem}.csv and {stem}.parquet; keep one")
     if need_readings and "readings.csv" not in files and "readings.parquet" not in files:
         raise UserError(f"{folder} has no readings.csv or readings.parquet")
     if not saved:

@@ -28,6 +28,7 @@ from oddspan.site.survey import Extent, Survey
 
 if TYPE_CHECKING:
     from oddspan.site.recording import Gauges, Recording
+    from oddspan.site.temperatures import Thermometers
 
 __all__ = ["Action", "Channel", "Event", "Links", "Readings", "Site", "hop_bytes", "to_steps"]
 
@@ -49,6 +50,8 @@ Action = Literal[
     "gateway_on",
 ]
 Readings = Callable[[int], NDArray[np.float64]]
+ValuesAre = Literal["raw", "zeroed", "compensated"]
+"""What a channel's sensors subtract: nothing, a `zero`, or `zero + per_kelvin * temperature`."""
 
 
 class Event(NamedTuple):
@@ -84,12 +87,21 @@ def hop_bytes(loss: NDArray[np.float64]) -> NDArray[np.float64]:
     return np.asarray(28 / good**2 + 25 / good)
 
 
+def no_readings(count: int) -> Readings:
+    return lambda number: np.full(count, np.nan)
+
+
+def baselines(zeros: ArrayLike, per_kelvin: ArrayLike, temperatures: ArrayLike) -> NDArray[np.float64]:
+    """NaN where a temperature is needed, and there is none."""
+    return np.asarray(zeros + np.where(np.equal(per_kelvin, 0), 0, np.multiply(per_kelvin, temperatures)))
+
+
 def to_steps(
-    values: NDArray[np.float64], zero: NDArray[np.float64] | float, resolution: NDArray[np.float64]
+    values: NDArray[np.float64], baseline: NDArray[np.float64] | float, resolution: NDArray[np.float64]
 ) -> NDArray[np.float64]:
     """Whole steps, halves to even. NaN where there is no value, or it is beyond 32 bits."""
     with np.errstate(over="ignore", invalid="ignore"):
-        steps = np.rint((values - zero) / resolution)
+        steps = np.rint((values - baseline) / resolution)
     return np.where((steps >= -(2**31)) & (steps < 2**31), steps, np.nan)
 
 
@@ -101,9 +113,9 @@ def in_range(values: NDArray[np.float64], channels: Sequence[Channel], of: Array
     return np.where((values >= low) & (values <= high), values, np.nan)
 
 
-def to_step(value: float, zero: float, resolution: float) -> int | None:
+def to_step(value: float, baseline: float, resolution: float) -> int | None:
     """The same for one value, where arrays would be slow."""
-    steps = (value - zero) / resolution
+    steps = (value - baseline) / resolution
     return round(steps) if -(2**31) - 0.5 <= steps < 2**31 - 0.5 else None
 
 
@@ -145,6 +157,8 @@ class Site(ABC):
     """None unless its sensors are listed in a table."""
     recording: "Recording | None" = None
     """The folder's readings file, if it has one."""
+    thermometers: "Thermometers | None" = None
+    """The temperatures file beside it."""
 
     def __init__(self, folder: Path, settings: SiteSettings, paths: dict[str, Path]) -> None:
         self.folder, self.settings, self.paths = folder, settings, paths
@@ -214,7 +228,7 @@ class Site(ABC):
         return site
 
     def regauged(self, sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
-        """Which of them this revision has added, or given another zero, channel or resolution."""
+        """Which of them this revision has added, or given another `gauging`."""
         return np.zeros(len(sensors), bool)
 
     @cached_property
@@ -337,10 +351,21 @@ class Site(ABC):
         counts = np.bincount(in_use, minlength=len(self.channels)).tolist()
         return {channel.name: count for channel, count in zip(self.channels, counts, strict=True)}
 
+    @cached_property
+    def values_are(self) -> list[ValuesAre]:
+        """By channel, the most that any of its sensors subtracts."""
+        sensors = np.arange(self.sensors)
+        zeroed, compensated = (
+            self.channel_of[terms(sensors) != 0] for terms in (self.zeros, self.per_kelvin)
+        )
+        return [
+            "compensated" if channel in compensated else "zeroed" if channel in zeroed else "raw"
+            for channel in range(len(self.channels))
+        ]
+
     @property
     def zero(self) -> NDArray[np.float64]:
-        """What is subtracted from each sensor's values."""
-        return np.zeros(self.sensors)
+        return self.zeros(np.arange(self.sensors))
 
     @cached_property
     @abstractmethod
@@ -374,7 +399,11 @@ class Site(ABC):
 
     @abstractmethod
     def values(self, nodes: ArrayLike) -> Readings:
-        """Like `readings`, but in the channels' units, and before `zero` is subtracted."""
+        """Like `readings`, but in the channels' units, and before the baseline is subtracted."""
+
+    @abstractmethod
+    def temperatures(self, nodes: ArrayLike) -> Readings:
+        """Each sensor's own, in °C."""
 
     def _in_range(self, nodes: ArrayLike, values: Readings) -> Readings:
         channels, of = (
@@ -383,16 +412,35 @@ class Site(ABC):
         )
         return lambda number: in_range(values(number), channels, of)
 
-    def values_by_name(self, names: Sequence[str]) -> Readings:
-        """For sensors of another revision. A name that the readings lack has none."""
+    def _sensor_names(self, nodes: NDArray[np.int64]) -> list[str]:
+        """Empty for a gateway, or a retired sensor."""
+        wanted = self.in_use(nodes) & (nodes < self.sensors)
+        return [self.names[node] if want else "" for node, want in zip(nodes.tolist(), wanted, strict=True)]
+
+    def _recorded_temperatures(self, nodes: NDArray[np.int64]) -> Readings:
+        if not (self.thermometers and self.recording and self.gauges):
+            return no_readings(len(nodes))
+        gauges, rounds = self.gauges.read_by(self.reads_by), self.recording.contents(self.reads_by)
+        return self._in_rounds(self.thermometers.values(gauges, rounds, self._sensor_names(nodes)))
+
+    def named(self, names: Sequence[str]) -> NDArray[np.int64]:
+        """The nodes whose readings another revision's sensors get. An unknown name gets a gateway's: none."""
         nodes = np.full(len(names), self.sensors)
         for row, name in enumerate(names):
             with suppress(KeyError):
                 nodes[row] = self.number(name)
-        return self.values(nodes)
+        return nodes
 
     def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
         return np.zeros(len(np.asarray(sensors)))
+
+    def per_kelvin(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return np.zeros(len(np.asarray(sensors)))
+
+    def gauging(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        """A row for each thing that a sensor must be told of. A renamed channel keeps its lane."""
+        terms = self.lanes_of, self.zeros, self.per_kelvin, self.resolutions
+        return np.array([each(sensors) for each in terms])
 
     def lanes_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
         return np.array(self.lanes, np.int32)[self.channels_of(sensors)]
@@ -402,9 +450,16 @@ class Site(ABC):
 
     def readings(self, nodes: ArrayLike) -> Readings:
         """A function from a round to these nodes' readings in steps. NaN is none, as for any gateway."""
-        values, sensors = self.values(nodes), np.minimum(np.asarray(nodes, np.int64), self.sensors - 1)
-        zeros, resolutions = self.zeros(sensors), self.resolutions(sensors)
-        return lambda number: to_steps(values(number), zeros, resolutions)
+        return self.measured(nodes, self.values(nodes), lambda: self.temperatures(nodes))
+
+    def measured(self, nodes: ArrayLike, values: Readings, thermometers: Callable[[], Readings]) -> Readings:
+        """Those values in steps, under this revision's baselines and resolutions."""
+        sensors = np.minimum(np.asarray(nodes, np.int64), self.sensors - 1)
+        _, zeros, per_kelvin, resolutions = self.gauging(sensors)
+        if not per_kelvin.any():
+            return lambda number: to_steps(values(number), zeros, resolutions)
+        celsius = thermometers()
+        return lambda n: to_steps(values(n), baselines(zeros, per_kelvin, celsius(n)), resolutions)
 
     @abstractmethod
     def members(self, gateway_row: int) -> NDArray[np.int64]:

@@ -23,7 +23,7 @@ from oddspan.site.formats.roster import Index, Roster, some
 from oddspan.site.formats.sources import CsvSource, Source
 from oddspan.site.formats.spool import ANEW, Contents, Spool, SpoolWriter
 from oddspan.site.formats.text import shown
-from oddspan.site.model import Readings, Site
+from oddspan.site.model import Readings, Site, no_readings
 from oddspan.site.settings import USUAL_MARKERS, Channel, ReadingsSettings, SiteSettings
 
 log = logging.getLogger(__name__)
@@ -34,6 +34,14 @@ KEPT_COPIES: Final = 4
 
 def ranges(settings: SiteSettings) -> dict[str, tuple[float, float]]:
     return {channel.name: channel.range for channel in settings.channels if channel.range}
+
+
+def open_source(path: Path, sensors: Index, stated: ReadingsSettings) -> Source:
+    if path.suffix.lower() == ".csv":
+        return CsvSource(path, sensors, stated)
+    from oddspan.site.formats.parquet import ParquetSource
+
+    return ParquetSource(path, sensors, stated)
 
 
 class Gauges(NamedTuple):
@@ -72,12 +80,7 @@ class Copy:
             gauges.names, "sensor", "sensors.csv", lambda name: passed_over is None or name in others, retired
         )
 
-        def source() -> Source:
-            if path.suffix.lower() == ".csv":
-                return CsvSource(path, sensors, settings.readings)
-            from oddspan.site.formats.parquet import ParquetSource
-
-            return ParquetSource(path, sensors, settings.readings)
+        source = partial(open_source, path, sensors, settings.readings)
 
         def writer(file: IO[bytes]) -> "SpoolWriter":
             return SpoolWriter(source(), roster, settings, file, within)
@@ -161,7 +164,7 @@ class Recording:
 
     def values(self, gauges: Gauges, names: Sequence[str]) -> Readings:
         copy = self._played_copy(gauges)
-        return copy.values(names) if copy else lambda number: np.full(len(names), np.nan)
+        return copy.values(names) if copy else no_readings(len(names))
 
     def blocks(self, gauges: Gauges) -> Iterable[NDArray[np.float64]]:
         """Their values in every record, some rows at a time."""
@@ -282,5 +285,5 @@ def _together(revisions: Iterable[Gauges]) -> Gauges:
                 listed[name] = settings.channels[channel].name, zero
     channel_of = np.array([list(channels).index(channel) for channel, _ in listed.values()], np.int32)
     zeros = np.array([zero for _, zero in listed.values()])
-    roster = Roster(list(listed), channel_of, zeros, np.zeros((len(listed), 3)), [])
+    roster = Roster(list(listed), channel_of, zeros, np.zeros_like(zeros), np.zeros((len(listed), 3)), [])
     return Gauges(replace(settings, channels=list(channels.values())), roster, gone)

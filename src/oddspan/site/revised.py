@@ -2,7 +2,7 @@
 
 Channels likewise keep their *lanes* in a query. What a revision changed is worked out once, and kept. Its
 tables are large, so only the few revisions that were last asked for hold them. The others read them again.
-Many more hold their nodes' names, channels, zeros and positions, as one list of alarms spans many revisions.
+Many more hold their nodes' names, channels, baselines and positions, as a list of alarms spans many.
 """
 
 import logging
@@ -24,7 +24,7 @@ from oddspan.site.formats.columns import sensor_and_unit
 from oddspan.site.formats.events import read_events
 from oddspan.site.formats.roster import Index
 from oddspan.site.load import open_files, settings_of
-from oddspan.site.model import SPARE_HOPS, Event, Links, Readings, Site, edges_of, within
+from oddspan.site.model import SPARE_HOPS, Event, Links, Readings, Site, ValuesAre, edges_of, within
 from oddspan.site.numbering import Numbering, Turnover
 from oddspan.site.recording import Gauges
 from oddspan.site.settings import ReadingsSettings
@@ -37,9 +37,9 @@ Ints = NDArray[np.int64]
 OPEN_REVISIONS: Final = 8
 """Beside the last two."""
 LABELLED_SENSORS: Final = 2_000_000
-"""Summed over the revisions that hold their labels, at 44 bytes each."""
+"""Summed over the revisions that hold their labels, at 52 bytes each."""
 _TABLES: Final = ["_listed", "_listing", "_by_name", "_owners", "order", "events", "gauges"]
-_LABELS: Final = ["names", "channel_of", "_zeros", "_positions"]
+_LABELS: Final = ["names", "channel_of", "_zeros", "_per_kelvin", "_positions"]
 
 
 class _Effect(Struct, array_like=True):
@@ -52,6 +52,8 @@ class _Effect(Struct, array_like=True):
     resurveyed: bool
     retimed: bool
     home: bytes | None
+    values_are: list[ValuesAre] | None = None
+    """None if an earlier release saved it."""
 
 
 class _Listing(NamedTuple):
@@ -110,7 +112,9 @@ class RevisedSite(Site):
         """The first of the last revisions that differ in nothing but queries, units, alarms and the like."""
         self._regauged: Ints | None = None
         self._effect: _Effect | None = None
+        self._values_are: list[ValuesAre] | None = None
         self.recording, self.in_log = (previous or local).recording, local.in_log
+        self.thermometers = local.thermometers
         self._restated: frozenset[str] = earlier._restated if earlier else frozenset()
         """The settings of `[readings]` that any revision up to this one has changed."""
         if previous:
@@ -143,6 +147,7 @@ class RevisedSite(Site):
             resurveyed,
             resurveyed and self.extent.hops > previous.timed.extent.hops + SPARE_HOPS,
             self._listed_home().astype("<i4").tobytes() if resurveyed and tabled else None,
+            listed.values_are,
         )
 
     def _follow(self, previous: Site, twin: Site, packed: bytes) -> None:
@@ -160,6 +165,7 @@ class RevisedSite(Site):
         self._count(self._numbering or previous)
         self.tables_digest, self.resurveyed = effect.tables_digest, effect.resurveyed
         self._regauged = None if effect.regauged is None else np.array(effect.regauged, np.int64)
+        self._values_are = effect.values_are
         self.timed = self if effect.retimed else previous.timed
         if not self._vast:
             self.home = previous.home if effect.home is None else np.frombuffer(effect.home, "<i4")
@@ -266,10 +272,7 @@ class RevisedSite(Site):
             (sensors < site.sensors) & site.in_use(sensors.clip(max=site.sensors)) for site in (self, old)
         )
         both = sensors[now & was]
-        after, before = (
-            np.array([s.lanes_of(both), s.zeros(both), s.resolutions(both)]) for s in (self, old)
-        )
-        now[now & was] = (after != before).any(axis=0)
+        now[now & was] = (self.gauging(both) != old.gauging(both)).any(axis=0)
         return np.asarray(now)
 
     def _is_resurveyed(self, old: Site) -> bool:
@@ -344,6 +347,19 @@ class RevisedSite(Site):
 
     def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
         return self._listed.zeros(sensors) if self._vast else self._zeros[np.asarray(sensors, np.int64)]
+
+    @cached_property
+    def _per_kelvin(self) -> NDArray[np.float64]:
+        return np.asarray(self._pick(self._listed.per_kelvin, np.arange(self.sensors), 0))
+
+    def per_kelvin(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        if self._vast:
+            return self._listed.per_kelvin(sensors)
+        return self._per_kelvin[np.asarray(sensors, np.int64)]
+
+    @cached_property
+    def values_are(self) -> list[ValuesAre]:
+        return self._values_are or (self._listed if self._twin is self else self._twin).values_are
 
     @cached_property
     def home(self) -> NDArray[np.int32]:
@@ -427,13 +443,25 @@ class RevisedSite(Site):
         nodes = np.asarray(nodes, np.int64)
         if self._vast:
             return self._listed.values(nodes)
-        wanted = self.in_use(nodes) & (nodes < self.sensors)
-        names = [self.names[node] if want else "" for node, want in zip(nodes.tolist(), wanted, strict=True)]
+        names = self._sensor_names(nodes)
         if self.recording and self.gauges:
             values = self._in_rounds(self.recording.values(self.gauges.read_by(self.reads_by), names))
         else:
-            values = (self._listed if self.settings.bridge else self._local).values_by_name(names)
+            values = self._source.values(self._source.named(names))
         return self._in_range(nodes, values)
+
+    def temperatures(self, nodes: ArrayLike) -> Readings:
+        nodes = np.asarray(nodes, np.int64)
+        if self._vast:
+            return self._listed.temperatures(nodes)
+        if self.recording and self.gauges:
+            return self._recorded_temperatures(nodes)
+        return self._source.temperatures(self._source.named(self._sensor_names(nodes)))
+
+    @property
+    def _source(self) -> Site:
+        """Of readings that no file has."""
+        return self._listed if self.settings.bridge else self._local
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> Ints:
         if not self._numbering:

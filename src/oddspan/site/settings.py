@@ -15,7 +15,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, Final
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.errors import UserError
@@ -35,6 +35,7 @@ _MARKER_SIZES: Final = (999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 3
 _OF_ONE_SIGN: Final = (-999.25, -32_768, 65_535)
 USUAL_MARKERS: Final[list[float]] = [*_MARKER_SIZES, *(-size for size in _MARKER_SIZES), *_OF_ONE_SIGN]
 """The numbers that loggers write where they have no value."""
+_OF_ONE_FILE: Final = "header_row", "first_row", "headings", "time_column", "temperatures"
 STEP_RANGE: Final = 2**32
 """No two readings are this many steps apart."""
 _LONG_KEY: Final = re.compile(
@@ -53,7 +54,7 @@ class Channel:
     sample_uc: float
     limits: Limits = ()
     range: tuple[float, float] | None = None
-    """What its sensors can measure, before `zero` is subtracted. A value outside it is no reading."""
+    """What its sensors can measure, before the baseline is subtracted. A value outside it is no reading."""
 
     @property
     def has_query(self) -> bool:
@@ -99,6 +100,8 @@ class Bridge:
     rounds: int | None = None
     """None: the readings never end."""
     seed: int = 0
+    baselines: bool = False
+    """Whether its strain gauges have thermometers, and subtract what they read when sound."""
 
 
 class AlarmSettings(Struct, frozen=True):
@@ -135,6 +138,13 @@ class ReadingsSettings(Struct, frozen=True):
     """Names in the readings and events that are passed over while no sensor or gateway has them."""
     ignore_units: list[str] | None = None
     """Labels in the readings that are wrong, or only look like units."""
+    temperatures: dict[str, Any] | None = None
+    """The settings that differ for the temperatures file."""
+
+    @property
+    def of_temperatures(self) -> "ReadingsSettings":
+        """Those that point to rows and columns of the readings file say nothing of another."""
+        return structs.replace(self, **dict.fromkeys(_OF_ONE_FILE) | (self.temperatures or {}))
 
     @property
     def doubted(self) -> list[float]:
@@ -240,7 +250,7 @@ def read_settings(path: Path, name: str | None = None) -> SiteSettings:
 def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettings:
     if _LONG_KEY.search(text):
         raise UserError(
-            f"{path} has a key of over {limits.MAX_KEY_PARTS} dotted parts, and no setting has over 3"
+            f"{path} has a key of over {limits.MAX_KEY_PARTS} dotted parts, and no setting has over 4"
         )
     try:
         table = tomllib.loads(text, parse_float=Decimal)
@@ -404,9 +414,18 @@ def readings_settings(where: str, table: Any) -> ReadingsSettings:
         not_missing=section.listed("not_missing", "numbers without quotes", int, Decimal) or None,
         uneven_rows=uneven or None,
         ignore=section.listed("ignore", "names in quotes", str) or None,
+        temperatures=_restated(where.replace("[readings]", "[readings.temperatures]"), section),
         ignore_units=section.listed("ignore_units", "labels in quotes", str) or None,
         **{key: section.text(key, "") or None for key in checks},
     )
+
+
+def _restated(where: str, readings: _Section) -> dict[str, Any] | None:
+    if (table := readings.values.get("temperatures")) is None:
+        return None
+    own = " ".join(key for key in ReadingsSettings.__struct_fields__ if key != "temperatures")
+    keys, settings = _Section(where, table, own).values, readings_settings(where, table)
+    return {key: getattr(settings, key) for key in keys} or None
 
 
 def _time_format(pattern: str) -> None:
@@ -454,11 +473,14 @@ def time_zone(name: str) -> tzinfo:
 
 
 def _bridge(path: Path, table: Any) -> Bridge:
-    section = _Section(f"{path}: [bridge]", table, "spans sensors_per_span rounds seed")
+    section = _Section(f"{path}: [bridge]", table, "spans sensors_per_span rounds seed baselines")
+    if not isinstance(baselines := section.values.get("baselines", False), bool):
+        raise UserError(f"{section.where} baselines must be true or false, without quotes")
     sensors = section.whole("sensors_per_span", limits.MIN_SPAN_SENSORS, limits.MAX_SPAN_SENSORS)
     return Bridge(
         spans=section.whole("spans", 1, limits.MAX_SPANS) or Bridge.spans,
         sensors_per_span=sensors or Bridge.sensors_per_span,
         rounds=section.whole("rounds", 1, limits.MAX_ROUNDS),
         seed=section.whole("seed", 0, 2**63) or Bridge.seed,
+        baselines=baselines,
     )

@@ -19,9 +19,10 @@ from oddspan.site.formats.events import event_notices, read_events
 from oddspan.site.formats.roster import Index, read_roster, some
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.table import Table
-from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
+from oddspan.site.model import Event, Links, Readings, Site, hop_bytes, no_readings
 from oddspan.site.recording import Copy, Gauges, Recording
 from oddspan.site.settings import SiteSettings, how_to_set
+from oddspan.site.temperatures import NO_FILE, Thermometers
 
 _LISTED_IN: Final = "sensors.csv or gateways.csv"
 
@@ -42,6 +43,8 @@ class TableSite(Site):
         self.gauges = Gauges(settings, self._roster)
         if self._readings_path:
             self.recording = Recording(self._readings_path, self.gauges, lambda: self._copy)
+            if path := files.get("temperatures.csv") or files.get("temperatures.parquet"):
+                self.thermometers = Thermometers(path)
 
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
         paths = self.files.held() if "files" in vars(self) else self.paths
@@ -123,10 +126,6 @@ class TableSite(Site):
     def channel_of(self) -> NDArray[np.int32]:
         return self._roster.channel_of
 
-    @property
-    def zero(self) -> NDArray[np.float64]:
-        return self._roster.zero
-
     @cached_property
     def home(self) -> NDArray[np.int32]:
         return self._paths[0]
@@ -140,9 +139,15 @@ class TableSite(Site):
     def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
         return self._roster.zero[np.asarray(sensors, np.int64)]
 
+    def per_kelvin(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return self._roster.per_kelvin[np.asarray(sensors, np.int64)]
+
+    def temperatures(self, nodes: ArrayLike) -> Readings:
+        return self._recorded_temperatures(np.asarray(nodes, np.int64))
+
     def values(self, nodes: ArrayLike) -> Readings:
         if not self._readings_path:
-            return lambda number: np.full(len(np.asarray(nodes)), np.nan)
+            return no_readings(len(np.asarray(nodes)))
         return self._in_range(nodes, self._in_rounds(self._copy.spool.readings(nodes)))
 
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
@@ -182,6 +187,8 @@ class TableSite(Site):
         digest = hashlib.sha256(ascii((self.names[:sensors], sorted(self.names[sensors:]))).encode())
         for column in channels, roster.zero + 0.0, roster.positions[:sensors] + 0.0:
             digest.update(column.tobytes())
+        if roster.per_kelvin.any():  # Without any, it stays the digest that earlier releases saved.
+            digest.update((roster.per_kelvin + 0.0).tobytes())
         return digest.digest()
 
     def _roster_identity(self) -> object:
@@ -199,7 +206,14 @@ class TableSite(Site):
         ]
         if self._readings_path:
             notices += [f"{self._readings_path}: {notice}" for notice in self._copy.spool.contents.notices]
-        return notices + of_events
+        return notices + self._temperature_notices() + of_events
+
+    def _temperature_notices(self) -> list[str]:
+        if self.thermometers and self.gauges:
+            return self.thermometers.check(self.gauges, self._contents, self._copy, self._passes_over)
+        if self.recording and self._roster.per_kelvin.any():
+            raise UserError(f"{self.folder}: {NO_FILE}")
+        return []
 
     def _round_doubts(self) -> list[str]:
         """Where a round could be as long as the records' interval, a round's number has two meanings."""

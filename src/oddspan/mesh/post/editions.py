@@ -24,7 +24,7 @@ from oddspan.site.model import Site
 class Expected(NamedTuple):
     calibration: Calibration
     valid_from: int
-    """A reading that carries an earlier version was taken under an outdated zero, channel or resolution."""
+    """A reading that carries an earlier version was taken under an outdated `Site.gauging`."""
     around_since: dict[str, int]
     """The version that last changed each field of its Neighbourhood, if any has."""
 
@@ -105,9 +105,8 @@ class Edition:
             if masks is not None:
                 since = np.where(masks >> np.arange(len(FIELDS))[:, None] & 1, versions, since)
         gauges = site.lanes_of(sensors), site.zeros(sensors), site.resolutions(sensors)
-        calibrations = map(
-            Calibration, versions.tolist(), *(column.tolist() for column in gauges), repeat(capacity_uc)
-        )
+        columns = [column.tolist() for column in (versions, *gauges)]
+        calibrations = map(Calibration, *columns, repeat(capacity_uc), site.per_kelvin(sensors).tolist())
         fields = ({name: at for name, at in zip(FIELDS, own, strict=True) if at} for own in since.T.tolist())
         return dict(
             zip(sensors.tolist(), map(Expected, calibrations, valid_from.tolist(), fields), strict=True)

@@ -24,6 +24,7 @@ class Calibration(Struct, frozen=True, array_like=True):
     resolution: float
     capacity_uc: float = 0
     """Of its battery, once a revision has changed that."""
+    per_kelvin: float = 0
 
 
 class Letter(NamedTuple):
@@ -37,9 +38,10 @@ class Letter(NamedTuple):
         out.number(calibration.lane)
         for value in calibration.zero, calibration.resolution:
             _write_decimal(out, value)
-        out.flag(bool(calibration.capacity_uc))
-        if calibration.capacity_uc:
-            _write_decimal(out, calibration.capacity_uc)
+        for value in calibration.capacity_uc, calibration.per_kelvin:
+            out.flag(bool(value))
+            if value:
+                _write_decimal(out, value)
         out.flag(bool(self.around))
         for name in _FIELDS if self.around else ():
             out.flag(name in self.around)
@@ -51,7 +53,8 @@ class Letter(NamedTuple):
     def decode(data: bytes) -> "Letter":
         source, around = Reader(data), {}
         gauge = source.number(), source.number(), _read_decimal(source), _read_decimal(source)
-        calibration = Calibration(*gauge, _read_decimal(source) if source.flag() else 0)
+        capacity_uc, per_kelvin = (_read_decimal(source) if source.flag() else 0 for _ in range(2))
+        calibration = Calibration(*gauge, capacity_uc, per_kelvin)
         for name, kind in _FIELDS.items() if source.flag() else ():
             if source.flag():
                 try:

@@ -11,6 +11,7 @@ from oddspan.net.downloads import LogEnd, Placing, Playing, Stated, Waiting
 from oddspan.sim.host.joining import Checksums, Joining, Place, file_of
 from oddspan.site.bookmarks import Records
 from oddspan.site.history import History
+from oddspan.site.load import RECORDED
 from oddspan.site.model import Site
 
 log = logging.getLogger(__name__)
@@ -22,7 +23,7 @@ class Download:
     def __init__(self, local: Site, stated: Stated) -> None:
         self.placing: Placing | None = None
         self._stated, self._checksums = stated, Checksums()
-        self._paths = [path for name, path in local.paths.items() if name.startswith("readings.")]
+        self._paths = [path for name, path in local.paths.items() if name in RECORDED]
         self._on_disk = self._stat()
         self._waiting, self._note = Waiting(), ""
         self._records: dict[int, Records] = {}

@@ -22,6 +22,12 @@ QUIET_VIBRATION_MG: Final = np.array([5.0, 7.0, 3.5, 2.0])
 STRAIN_NOISE: Final = 0.4
 VIBRATION_NOISE: Final = 0.03
 
+MEAN_CELSIUS: Final = 12.0
+SOUTH_WARMER_K: Final = 0.5
+"""A thermometer reads so much more on the south side, and less on the north."""
+USUAL_TRAFFIC: Final = 0.45
+"""In lorries: the median, which a gauge's `zero` takes in."""
+
 DAY_S: Final = 86_400
 LORRY_REACH_M: Final = 70.0
 TRAFFIC_POINTS: Final = np.linspace(0, LENGTH_M, 101)
@@ -67,13 +73,27 @@ class SpanLoads:
         self._dead = DEAD_STRAIN[member] + by_place + GAUGE_SPREAD[member] * fit
         self._per_kelvin = STRAIN_PER_KELVIN[member] * (1 + 0.15 * warmth + 0.05 * np.sign(y))
         self._quiet = QUIET_VIBRATION_MG[member] * (1 + 0.4 * liveliness)
+        self._celsius = np.where(layout.vibration, np.nan, MEAN_CELSIUS - SOUTH_WARMER_K * np.sign(y))
+
+    def baselines(self) -> NDArray[np.float64]:
+        """Rows of `zero` and `per_kelvin`, as calibrated before any crack. Vibration has none."""
+        level = self._dead + STRAIN_PER_LORRY[self._layout.member] * USUAL_TRAFFIC
+        per_kelvin = self._per_kelvin.round(2)
+        zero = (level - per_kelvin * self._celsius).round(1)
+        return np.where(self._layout.vibration, 0, [zero, per_kelvin])
+
+    def temperatures(self, number: int) -> NDArray[np.float64]:
+        return (self._celsius + round(self._kelvin(number), 1)).round(1)
+
+    def _kelvin(self, number: int) -> float:
+        """Round 0 is mid-morning, when the steel warms fastest. Weather adds a slower swing."""
+        days = number * self._round_seconds / DAY_S
+        return 6 * math.sin(math.tau * days) + 3 * math.sin(math.tau * days / 6.3)
 
     def values(self, number: int) -> NDArray[np.float64]:
         """Microstrain to one decimal, and mg to two."""
         layout, rng = self._layout, np.random.default_rng([*self._key, _ROUND, number])
-        days = number * self._round_seconds / DAY_S
-        # Round 0 is mid-morning, when the steel warms fastest. Weather adds a slower swing.
-        kelvin = 6 * math.sin(math.tau * days) + 3 * math.sin(math.tau * days / 6.3)
+        days, kelvin = number * self._round_seconds / DAY_S, self._kelvin(number)
         lorries = rng.uniform(0, LENGTH_M, rng.poisson(9 + 6 * math.cos(math.tau * (days - 0.1))))
         bearing = np.maximum(1 - np.square((TRAFFIC_POINTS[:, None] - lorries) / LORRY_REACH_M), 0)
         traffic = np.interp(layout.positions[:-1, 0], TRAFFIC_POINTS, np.sqrt(np.square(bearing).sum(axis=1)))

@@ -5,7 +5,7 @@ apart from `channel_of` and `home`, which are made only for a process that asks 
 """
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Final, overload
@@ -19,11 +19,12 @@ from oddspan.site.bridge.loads import SpanLoads, draw_cracks
 from oddspan.site.bridge.span import KINDS, LENGTH_M, LOSS, Span
 from oddspan.site.formats.events import event_notices, read_events
 from oddspan.site.graph import slice_ranks
-from oddspan.site.model import Event, Links, Readings, Site, hop_bytes
+from oddspan.site.model import Event, Links, Readings, Site, ValuesAre, hop_bytes
 from oddspan.site.settings import SiteSettings
 
 SPANS_KEPT: Final = 4
 """Spans whose links stay in memory: enough for one gateway's survey."""
+BASELINES_KEPT: Final = 16
 
 
 class BridgeNames(Sequence[str]):
@@ -82,6 +83,7 @@ class BridgeSite(Site):
             self._layout.kind
         ]
         self._span_links = lru_cache(SPANS_KEPT)(self._draw_links)
+        self._span_baselines = lru_cache(BASELINES_KEPT)(lambda span: self._loads(span).baselines())
         self.gateways = self._bridge.spans
         self.sensors = self.gateways * self._size
         self.names = BridgeNames(self._layout.labels(), self.gateways)
@@ -177,20 +179,43 @@ class BridgeSite(Site):
             parts.append(self._span_links(span).touching(near))
         return Links(*map(np.concatenate, zip(*parts, strict=True)))
 
+    def _loads(self, span: int) -> SpanLoads:
+        return SpanLoads(self._layout, self._bridge.seed, span, self.round_seconds, self.cracks)
+
+    def _baselines(self, sensors: ArrayLike, row: int) -> NDArray[np.float64]:
+        found = np.zeros(len(np.asarray(sensors)))
+        for span, indices, places in self._by_span(sensors) if self._bridge.baselines else ():
+            found[indices] = np.append(self._span_baselines(span)[row], 0)[places]
+        return found
+
+    def zeros(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return self._baselines(sensors, 0)
+
+    def per_kelvin(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return self._baselines(sensors, 1)
+
+    @cached_property
+    def values_are(self) -> list[ValuesAre]:
+        strained = self._channel[~self._layout.vibration] if self._bridge.baselines else ()
+        return ["compensated" if channel in strained else "raw" for channel in range(len(self.channels))]
+
     def values(self, nodes: ArrayLike) -> Readings:
-        count, seed = len(np.asarray(nodes)), self._bridge.seed
-        parts = [
-            (SpanLoads(self._layout, seed, span, self.round_seconds, self.cracks), indices, places)
-            for span, indices, places in self._by_span(nodes)
-        ]
+        return self._in_range(nodes, self._generated(nodes, SpanLoads.values))
+
+    def temperatures(self, nodes: ArrayLike) -> Readings:
+        return self._generated(nodes, SpanLoads.temperatures)
+
+    def _generated(self, nodes: ArrayLike, read: Callable[[SpanLoads, int], NDArray[np.float64]]) -> Readings:
+        count = len(np.asarray(nodes))
+        parts = [(self._loads(span), indices, places) for span, indices, places in self._by_span(nodes)]
 
         def in_round(number: int) -> NDArray[np.float64]:
             values = np.full(count, np.nan)
             for loads, indices, places in parts if number < self.rounds else []:
-                values[indices] = np.append(loads.values(number), np.nan)[places]
+                values[indices] = np.append(read(loads, number), np.nan)[places]
             return values
 
-        return self._in_range(nodes, in_round)
+        return in_round
 
     def owner(self, hosts: int, nodes: ArrayLike, cut_across: bool = False) -> NDArray[np.int64]:
         span, place = self._locate(nodes)

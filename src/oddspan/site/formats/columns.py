@@ -23,6 +23,7 @@ _ROLES: Final = {
     "value": re.compile(r"value(\s*[(\[].*)?"),
     "aside": re.compile(r"(comment|note|remark)s?|#|no\.?|index|row|scan|sample|rec(ord|nbr)?( no\.?)?"),
 }
+_TEMPERATURE: Final = re.compile(r"temp(erature)?s?([\W_].*)?")
 _ANNOTATION: Final = re.compile(r"\s*(?:[(\[](?P<unit>.*\D.*)[)\]]|, (?P<after>.+?)(?: \(.*)?|\bCH=\d+)$")
 """As in `S1 (µm/m)`, `S1, °C (serial number)` or `S1 CH=2`; but `S(1)` is a name."""
 
@@ -91,6 +92,8 @@ class Columns:
     ) -> None:
         self._path, self._header, self._sensors, self._stated = path, header, sensors, stated
         self._roles = [role(cell) for cell in header]
+        if path.stem.lower() == "temperatures" and "sensor" in self._roles:
+            self._take_temperatures()
         self.long = "sensor" in self._roles and "value" in self._roles
         self.round = self._only("round")
         named = [None if self.long else sensor_and_unit(cell, sensors)[0] for cell in header]
@@ -122,6 +125,13 @@ class Columns:
         if not (self.values or sensors.passed):
             raise UserError(f"{path} has no column of readings")
         self.notices = [f"not read: the column {shown(header[n])}" for n in unread if not self._passable[n]]
+
+    def _take_temperatures(self) -> None:
+        """A long file may head them with their name. A `value` beside them is then the reading."""
+        if own := [column for column, role in enumerate(self._roles) if _TEMPERATURE.fullmatch(role)]:
+            self._roles = ["aside" if role == "value" else role for role in self._roles]
+            for column in own:
+                self._roles[column] = "value"
 
     def _pass_over(self, column: int, objection: str = "") -> None:
         """An objection waits if the column may be that of another revision's sensor."""

@@ -23,6 +23,7 @@ SUGGEST_AMONG: Final = 100
 TOTALS: Final = ("total", "sum", "grand total")
 JOINERS: Final = re.compile("[\u200c\u200d]")
 """Invisible, but part of ordinary spelling in several scripts."""
+_LIKE_PER_KELVIN: Final = re.compile(r"(per|/)[\W_]*(k|kel\w*|(°|deg\w*)[\W_]*c?)\b", re.IGNORECASE)
 
 
 def _loosely(name: str) -> str:
@@ -99,6 +100,7 @@ class Roster:
     """Sensors, then gateways."""
     channel_of: NDArray[np.int32]
     zero: NDArray[np.float64]
+    per_kelvin: NDArray[np.float64]
     positions: NDArray[np.float64]
     notices: list[str]
     doubts: Sequence[str] = ()
@@ -108,16 +110,18 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
     channels, encoding = settings.channels, settings.readings.encoding
     listed: dict[str, tuple[str, int]] = {}
     channel_index = Index((channel.name for channel in channels), "channel", "site.toml")
-    channel_of, zeros, positions = [], [], []
+    channel_of, baselines, positions = [], [], []
     sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"], encoding)
-    notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"])
+    _find_per_kelvin(sensors)
+    notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"], also=["per_kelvin"])
     for rows in sensors.batches(limits.MAX_SENSORS):
         _list_names(rows, "sensor", listed)
         channel_of.append(rows.look_up("channel", channel_index.find))
-        numbers = rows.floats("x", "y", "z", "zero")
+        numbers = rows.floats("x", "y", "z", "zero", "per_kelvin")
         positions.append(_positions(rows, numbers[:3]))
-        rows.require("zero", ~np.isinf(numbers[3]), "finite or empty")
-        zeros.append(np.nan_to_num(numbers[3]))
+        for column, values in zip(("zero", "per_kelvin"), numbers[3:], strict=True):
+            rows.require(column, ~np.isinf(values), "finite or empty")
+        baselines.append(np.nan_to_num(numbers[3:]))
     if not listed:
         raise UserError(f"{sensors_path} lists no sensor")
     count = len(listed)
@@ -132,14 +136,23 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
         notices += [f"{table.path}: {notice}" for notice in table.notices]
         if unproved := table.numerals.unproved():
             table.doubt(None, f"{unproved}; delete all such marks, or add a 0 to this cell if it is decimal")
+    zero, per_kelvin = np.hstack(baselines)
     return Roster(
         list(listed),
         np.concatenate(channel_of).astype(np.int32),
-        np.concatenate(zeros),
+        zero,
+        per_kelvin,
         np.concatenate(positions),
         notices,
         sensors.doubts + gateways.doubts,
     )
+
+
+def _find_per_kelvin(table: Table) -> None:
+    """A slope that is not read would leave every value wrong. A saved table may have such a heading."""
+    for cell in table.header if not table.has("per_kelvin") else ():
+        if _LIKE_PER_KELVIN.search(cell):
+            table.doubt(table.header_row, f"unknown column {shown(cell)}; did you mean 'per_kelvin'?")
 
 
 def _list_names(rows: Rows, column: str, listed: dict[str, tuple[str, int]]) -> None:

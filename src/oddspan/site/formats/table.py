@@ -60,9 +60,9 @@ class Table(Sheet):
     def doubt(self, row: int | None, cause: str) -> None:
         self.doubts = self.doubts or [str(self.error(row, cause))]
 
-    def unused(self, known: Sequence[str]) -> list[str]:
-        """A notice of the columns that are not read. One that looks like a misspelling is an error."""
-        others = [cell for cell in self.header if cell and heading(cell) not in known]
+    def unused(self, known: Sequence[str], also: Sequence[str] = ()) -> list[str]:
+        """A notice of the columns that are not read. One that looks like a `known` one is an error."""
+        others = [cell for cell in self.header if cell and heading(cell) not in (*known, *also)]
         for cell in others:
             absent = [column for column in known if not self.has(column)]
             for word in re.findall(r"[^\W_]+", cell):

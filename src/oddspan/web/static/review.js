@@ -10,10 +10,11 @@ import { alarmTitle } from "./wording.js";
 const MOST_RESET = 10_000;
 const PAGE_ALARMS = 1000;
 
-/** How far the sensor's own reading has moved since it raised the alarm. A new zero is no move. */
+/** How far the sensor's own reading has moved since it raised the alarm. A new zero is no move, and a new slope hides it. */
 function moved({ values }) {
   const { raised, latest } = values ?? {};
   if (!raised || latest.time === raised.time || latest.settings.unit !== raised.settings.unit) return null;
+  if (latest.per_kelvin !== raised.per_kelvin) return null;
   return latest.value + latest.zero - (raised.value + raised.zero);
 }
 
@@ -22,13 +23,15 @@ function movedWords(alarm) {
   return by === null ? "–" : `${by > 0 ? "+" : ""}${measure(by, alarm.values.latest.settings)}`;
 }
 
-const otherZero = (sample, { raised }) =>
-  sample.zero !== raised.zero && h("strong", null, ` with zero ${number(sample.zero)}, not ${number(raised.zero)}`);
+const otherBaseline = (sample, { raised }) =>
+  ["zero", "per_kelvin"]
+    .filter((term) => sample[term] !== raised[term])
+    .map((term) => h("strong", null, ` with ${term} ${number(sample[term])}, not ${number(raised[term])}`));
 
 /** `which` is "before", "raised" or "latest". */
 export function sampleWords({ values }, which) {
   const sample = values?.[which];
-  return sample && [measure(sample.value, sample.settings), otherZero(sample, values)];
+  return sample && [measure(sample.value, sample.settings), ...otherBaseline(sample, values)];
 }
 
 function sampleCell(alarm, which, round) {
