@@ -19,8 +19,8 @@ class Losses:
             fate = f"value stuck, holder {sensor.standing.state.name.lower()}"
             for each in kinds.sensors(carrier.cargo.values):
                 held.setdefault(each, fate)
-        if carrier._kept:
-            held.update(dict.fromkeys(kinds.sensors(carrier._kept), "report never came"))
+        if carrier.relay.members.kept:
+            held.update(dict.fromkeys(kinds.sensors(carrier.relay.members.kept), "report never came"))
 
     def note_gateway(self, gateway):
         """It is about to answer."""

@@ -364,8 +364,8 @@ class Conductor:
         if self._roster.gateways > FEW_GATEWAYS:
             return True
         arrivals, most = self._arrivals[self._round.number], FIRST_ANSWER * self._round_slots
-        by_radio = ((arrivals[g], answer) for g, answer in evaluation.answers.items() if answer.branches)
-        slow = sum(slot > min(most, self._round_slots - answer.pass_slots) for slot, answer in by_radio)
+        by_radio = ((arrivals[g], self._heard[g]) for g, each in evaluation.answers.items() if each.branches)
+        slow = sum(slot > min(most, self._round_slots - each.first_pass_slots) for slot, each in by_radio)
         return self._round.number > 0 and slow * SLOW_PART >= len(evaluation.answers)
 
     def _next_slot(self) -> int:

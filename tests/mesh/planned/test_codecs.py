@@ -10,7 +10,7 @@ from oddspan.mesh.planned import census, downlink, notes
 from oddspan.mesh.planned.collect import cargo, cells
 from oddspan.mesh.planned.collect.cargo import Cargo, Topic
 from oddspan.mesh.planned.collect.reports import Label, Question, Report
-from oddspan.mesh.planned.collect.trunk import Call, Fork, Pass
+from oddspan.mesh.planned.collect.trunk import Call, Pass
 from oddspan.mesh.planned.downlink import Heading, Parcel
 from oddspan.mesh.planned.mac.detours import Envelope
 from oddspan.mesh.planned.routes import (
@@ -66,12 +66,11 @@ def test_a_ranked_parcel_is_read_alike_in_either_of_its_receivers_cells():
 
 
 def test_a_call():
-    forks = (Fork(Branch(731, 11), (Fork(Branch(5, 9), ()),)), Fork(Branch(690, 23)))
     question, times = Question((1, ROUND, 2), [b"ab", b"c"]), Pass(1800, 2100, 5, 7)
-    call = Call(
-        question, False, times, frozenset({8}), frozenset({731}), False, Notice(9, ROUND + 4), 80, 12, forks
-    )
-    assert Call.decode(call.encode(NODE, ROUND), NODE, ROUND) == call
+    call = Call(3, question, False, times, frozenset({8}), frozenset({731}), lead=80, gap=12, everyone=False)
+    final = Call(0, None, True, Pass(0, 0, 5), notice=Notice(9, ROUND + 4), unread=frozenset({0, 17}))
+    for each in call, final:
+        assert Call.decode(each.encode(NODE, ROUND), NODE, ROUND) == each
 
 
 def test_cargo():
@@ -79,7 +78,7 @@ def test_cargo():
     sent = Cargo(
         {12: -5, 2801: 2**30},
         {(Topic.RECEIPT, 3): b"7", (Topic.CENSUS, 9): b"\0\1"},
-        [Report(label, (0, ROUND - 30, 0), (b"sum",), (690, NODE))],
+        [Report(label, (0, ROUND - 30, 0), (b"sum",), 690, 75)],
     )
     got = cargo.decode(cargo.encode(sent, NODE, KINDS, ROUND), NODE, KINDS, ROUND)
     assert (got.values, got.notes, got.reports) == (sent.values, sent.notes, sent.reports)

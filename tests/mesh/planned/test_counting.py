@@ -31,7 +31,7 @@ def test_reports_of_other_clusters_merge():
         Report(label(0, 1), QUESTION.name, ()),
         Report(label(1, schedule=(0, -1)), QUESTION.name, ()),
         Report(label(1), (0, 29, 0), ()),
-        Report(label(1), QUESTION.name, (), trail=(5,)),
+        Report(label(1), QUESTION.name, (), stray=5),
     ],
     ids=["a shared cluster", "another schedule", "another question", "off the trunk"],
 )
@@ -45,8 +45,8 @@ def test_a_second_copy_is_not_merged():
 
 
 def test_a_label_means_its_members_less_the_missing_and_nothing_if_a_cluster_is_unknown():
-    aggregators = Aggregators(gateway=99, gap=10)
-    aggregators.learn(5, Roster(SCHEDULE, Cluster(0, frozenset({4, 5, 6})), 99))
+    aggregators = Aggregators()
+    aggregators.learn(5, Roster(SCHEDULE, Cluster(0, frozenset({4, 5, 6}))))
     assert aggregators.contributors(label(0, missing=[6])).sensors == {4, 5}
     assert aggregators.contributors(label(0, 1)) is None
     assert aggregators.contributors(label(0, schedule=(0, 21))) is None

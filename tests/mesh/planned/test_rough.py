@@ -17,7 +17,6 @@ def test_fades_of_three_seconds_cost_no_round_one_sensor_in_a_hundred(tmp_path):
     assert max(len(unreached(each)) for each in decisions[4:]) <= site.sensors // 100
 
 
-@known_issue("as many live sensors as dead ones can be out")
 def test_sensors_behind_many_scattered_dead_ones_find_another_way(tmp_path):
     site = random_site(tmp_path, "strip", 1000, rounds=40, degree=20)
     dead = np.random.default_rng(0).choice(site.sensors, 150, replace=False).tolist()

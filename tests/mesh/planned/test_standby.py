@@ -1,15 +1,13 @@
 """A gateway of the planned mesh stands in for a dead one beside it, and costs no sound one its sensors."""
 
-from unittest.mock import Mock, patch
+from unittest.mock import patch
 
 import pytest
 
 from harness.known import known_issue
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
-from oddspan.mesh.planned.gateway.trees import Aggregators
-from oddspan.mesh.planned.notes import Roster
-from oddspan.mesh.planned.routes import Cluster, Neighbour
+from oddspan.mesh.planned.routes import Neighbour
 from oddspan.mesh.wire import Answer
 from oddspan.net.hostlink import Outage
 from oddspan.sim.local import play
@@ -140,15 +138,6 @@ def test_one_of_two_gateways_that_share_a_mesh_serves_all_of_it(tmp_path):
     site = with_a_standby(tmp_path, 60, links=shared)
     assert len(site.members(0)) and len(site.members(1))
     assert not any(missing(site, *away(site, 150, 30))[50:])
-
-
-def test_a_standby_calls_through_the_relays_of_the_dead_gateways_mends():
-    aggregators, schedule = Aggregators(gateway=9, gap=10), (0, 5)
-    aggregators.learn(1, Roster.decode(Roster(schedule, None, 9).encode(1), 1))
-    aggregators.learn(2, Roster(schedule, Cluster(0, frozenset({2})), 1))
-    report = Mock(label=Mock(schedule=schedule, clusters=frozenset({0})), trail=())
-    (relay,) = aggregators.forks([report], everyone=False)
-    assert [relay.branch.node, relay.children[0].branch.node] == [1, 2]
 
 
 def test_a_standby_brings_the_letters_of_a_revision(tmp_path):

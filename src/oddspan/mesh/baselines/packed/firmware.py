@@ -110,7 +110,7 @@ class PackedSensor(Sensor):
 
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
-        self._carrier.digest = Packer(self.link, self._kinds)
+        self._carrier.relay.members.digest = Packer(self.link, self._kinds)
 
 
 class PackedGateway(Gateway):

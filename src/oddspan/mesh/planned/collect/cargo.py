@@ -45,13 +45,17 @@ class Cargo:
     def __init__(self, held: Values, notes: Notes, reports: list[Report]) -> None:
         self.values, self.notes, self.reports = held, notes, reports
         self.more = False
-        """In a message up the trunk: its sender still awaits a child, and will pass on what that brings."""
+        """In a message up the trunk: its sender has more, or awaits a child that may bring more."""
 
     def __bool__(self) -> bool:
         return bool(self.values or self.notes or self.reports)
 
     def clear(self) -> None:
         self.values, self.notes, self.reports = {}, {}, []
+
+    @property
+    def note_bytes(self) -> int:
+        return _note_bytes(self.notes)
 
     def is_heavy(self) -> bool:
         """Whether it might have no room for another load. Its holder then stops listening."""

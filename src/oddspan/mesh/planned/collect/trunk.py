@@ -5,7 +5,7 @@ costs time and some listening, and nothing else. Each node gives up a little bef
 leaves time for what it has to get to the top.
 """
 
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
@@ -13,22 +13,19 @@ from oddspan.mesh.planned.collect.reports import Question, read_question, write_
 from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
-from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice, Role
+from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice
 from oddspan.mesh.radio import Steps
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
 QUICK_BEATS: Final = 24
 """Long enough for the stations to answer."""
-_DOUBTFUL_BEATS: Final = 5
-"""For a child that has lately been absent."""
 _CALL_FIFTHS: Final = 4
 _REPORT_FIFTHS: Final = 2
 """Several children may be late together. With more, three of them would jam each other for seconds."""
 LATE_BEATS: Final = 20
-_LEAST_BEATS: Final = 6
+_LEAST_BEATS: Final = 12
 """However late a report is, it is offered for so many."""
-_MOST_DEPTH: Final = 500
 
 
 class Pass(NamedTuple):
@@ -67,14 +64,9 @@ class Pass(NamedTuple):
         return self.end - lead * self.loose // EVEN
 
 
-class Fork(NamedTuple):
-    """A child in a call's tree. Without `children`, the tree below it is as its role says."""
-
-    branch: Branch
-    children: "tuple[Fork, ...] | None" = None
-
-
 class Call(NamedTuple):
+    number: int
+    """It rises within a round, as a call can reach a node by two ways."""
     question: Question | None
     """Queries to answer now, or in a final call the standing plan, if that has changed."""
     final: bool
@@ -90,9 +82,12 @@ class Call(NamedTuple):
     lead: int = 0
     gap: int = 0
     """These two are the receiver's, as in a role."""
-    forks: tuple[Fork, ...] | None = None
     outdated: frozenset[int] = frozenset()
     """Sensors to leave out, in this round and until they have another version."""
+    everyone: bool = True
+    """It also goes to the planned children that have not reported."""
+    unread: frozenset[int] = frozenset()
+    """In a final call: the clusters whose members the gateway does not know. Their aggregators say."""
 
     def encode(self, receiver: int, number: int) -> bytes:
         out = Writer()
@@ -106,7 +101,11 @@ class Call(NamedTuple):
         out.flag(self.question is not None)
         if self.question:
             write_question(out, self.question, number)
-        if not self.final:
+        if self.final:
+            out.rising(self.unread)
+        else:
+            out.number(self.number)
+            out.flag(self.everyone)
             out.number(self.times.top, 10)
             out.number(self.times.end - self.times.top, 8)
             out.number(self.times.loose, 3)
@@ -114,7 +113,6 @@ class Call(NamedTuple):
             out.rising(self.forget, receiver)
             out.rising(self.only, receiver)
             out.rising(self.outdated, receiver)
-        _write_forks(out, self.forks, receiver)
         return out.to_bytes()
 
     @staticmethod
@@ -128,36 +126,14 @@ class Call(NamedTuple):
         )
         stretch, lead = source.number(2), source.number(6)
         question = read_question(source, number) if source.flag() else None
-        times, gap = Pass(0, 0, stretch), 0
-        forget = only = outdated = frozenset[int]()
-        if not final:
-            times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
-            gap = source.number(4)
-            forget, only, outdated = (frozenset(source.rising(receiver)) for _ in range(3))
-        forks = _read_forks(source, receiver, _MOST_DEPTH)
-        return Call(question, final, times, forget, only, rest, notice, lead, gap, forks, outdated)
-
-
-def _write_forks(out: Writer, forks: tuple[Fork, ...] | None, parent: int) -> None:
-    out.number(0 if forks is None else 1 + len(forks))
-    for (node, gap), children in forks or ():
-        out.signed(node - parent, 9)
-        out.number(gap, 4)
-        _write_forks(out, children, node)
-
-
-def _read_forks(source: Reader, parent: int, depth: int) -> tuple[Fork, ...] | None:
-    if not (count := source.number()) or not depth:
-        return None
-    forks = []
-    for _ in range(count - 1):
-        branch = Branch(parent + source.signed(9), source.number(4))
-        forks.append(Fork(branch, _read_forks(source, branch.node, depth - 1)))
-    return tuple(forks)
-
-
-def forks_of(call: Call, role: Role | None) -> tuple[Fork, ...]:
-    return call.forks if call.forks is not None else tuple(map(Fork, role.children if role else ()))
+        call = Call(0, question, final, Pass(0, 0, stretch), rest=rest, notice=notice, lead=lead)
+        if final:
+            return call._replace(unread=frozenset(source.rising()))
+        serial, everyone = source.number(), source.flag()
+        times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
+        call = call._replace(number=serial, everyone=everyone, times=times, gap=source.number(4))
+        forget, only, outdated = (frozenset(source.rising(receiver)) for _ in range(3))
+        return call._replace(forget=forget, only=only, outdated=outdated)
 
 
 def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
@@ -177,74 +153,48 @@ def call_due(start: int, lead: int) -> int:
     return start + lead * 4 // 5
 
 
-def gather(
-    link: Link,
-    children: Iterable[Branch],
-    lead: int,
-    times: Pass,
-    unpack: Callable[[list[Message]], object],
-    doubtful: Container[int] = (),
-    offers: Sequence[Outgoing] = (),
-) -> Steps[set[int]]:
-    """Returns the children that have not reported. For `doubtful` ones it hardly waits."""
-    awaited, beat = {node: times.due(lead + gap) for node, gap in children}, link.timetable.beat
-    while awaited:
-        patience = (
-            due + _DOUBTFUL_BEATS * beat if node in doubtful else link.end for node, due in awaited.items()
-        )
-        limit = min(link.end, times.limit(lead), max(patience))
-        beats = beats_of(link.node, beat, min(awaited.values()), limit)
-        if not (messages := (yield from await_replies(link, beats, offers))):
-            break
-        for message in messages:
-            awaited.pop(message.sender, None)
-        unpack(messages)
-    return set(awaited)
-
-
-def await_replies(link: Link, slots: range, offers: Sequence[Outgoing]) -> Steps[list[Message]]:
-    """It listens between its offers of a call. A child whose acknowledgement was lost is already replying."""
-    while True:
-        chance = link.next_chance(offers)
-        chance = chance if chance and chance[0] < slots.stop else None
-        if messages := (
-            yield from link.receive(range(slots.start, chance[0], slots.step) if chance else slots)
-        ):
-            for offer in offers:
-                if any(message.sender == offer.to for message in messages):
-                    offer.unacknowledged.clear()
-            return messages
-        if not chance:
-            return []
-        yield from link.run_errands(chance[0])
-        if chance[0] >= link.now:
-            yield from link.start(chance[1], chance[0])
-
-
 def _thinned(link: Link, beats: Iterable[int], fifths: int) -> list[int]:
     """Those that keep sending in the same slots part, as each uses only so many fifths of its later beats."""
     return [each for at, each in enumerate(beats) if at < 2 or draw(5, link.node, link.base + each) < fifths]
 
 
-def deliver(link: Link, parent: int, due: int, until: int, body: bytes) -> Steps[Outgoing]:
+def report(link: Link, to: int, due: int, until: int, body: bytes) -> Outgoing:
     start = max(link.now, due)
     end = min(link.end, max(until, start + _LEAST_BEATS * link.timetable.beat))
-    slots = _thinned(link, beats_of(parent, link.timetable.beat, start, end), _REPORT_FIFTHS)
-    outgoing = detours.prepare(link, parent, frames.CARGO, body, slots)
-    yield from link.send(outgoing, for_time=True)
-    return outgoing
+    slots = _thinned(link, beats_of(to, link.timetable.beat, start, end), _REPORT_FIFTHS)
+    return detours.prepare(link, to, frames.CARGO, body, slots)
 
 
-def offers_of(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until: int) -> list[Outgoing]:
-    """`start` is when the call was due to leave the gateway."""
-    offers = []
-    for (node, gap), children in forks:
-        own = call._replace(lead=call.lead + gap, gap=gap, forks=children)
-        slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until), _CALL_FIFTHS)
-        offers.append(detours.prepare(link, node, frames.CALL, own.encode(node, link.round), slots))
-    return offers
+class Offers:
+    """The errand of passing a call on. A child whose acknowledgement was lost is already replying."""
 
+    __slots__ = ("cells", "outgoing")
 
-def pass_on(link: Link, call: Call, forks: tuple[Fork, ...], start: int, until: int) -> Steps[None]:
-    """For a call that gets no reply."""
-    yield from link.send(*offers_of(link, call, forks, start, until))
+    def __init__(self) -> None:
+        self.cells: Sequence[int] = ()
+        self.outgoing: list[Outgoing] = []
+
+    def make(self, link: Link, call: Call, branches: Iterable[Branch], start: int, until: int) -> None:
+        """In place of the last call's. `start` is when this one was due to leave the gateway."""
+        self.withdraw()
+        for node, gap in branches:
+            own = call._replace(lead=call.lead + gap, gap=gap)
+            slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until), _CALL_FIFTHS)
+            self.outgoing.append(
+                detours.prepare(link, node, frames.CALL, own.encode(node, link.round), slots)
+            )
+
+    def finish(self, link: Link) -> Steps[None]:
+        offers, self.outgoing = self.outgoing, []
+        yield from link.send(*offers)
+
+    def withdraw(self) -> None:
+        for each in self.outgoing:
+            each.unacknowledged.clear()
+        self.outgoing = []
+
+    def take(self, message: Message) -> Message:
+        for each in self.outgoing:
+            if each.to == message.sender and message.kind == frames.CARGO:
+                each.unacknowledged.clear()
+        return message

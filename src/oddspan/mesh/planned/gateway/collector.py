@@ -12,15 +12,16 @@ from oddspan.mesh.planned.collect import cargo as cargoes
 from oddspan.mesh.planned.collect import trunk
 from oddspan.mesh.planned.collect.cargo import Cargo, Topic
 from oddspan.mesh.planned.collect.cells import Parent
+from oddspan.mesh.planned.collect.feeders import Feeders
 from oddspan.mesh.planned.collect.reports import Question, QuestionId, Report
-from oddspan.mesh.planned.collect.trunk import EVEN, Call, Fork, Pass
+from oddspan.mesh.planned.collect.trunk import EVEN, Call, Offers, Pass
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import SLOW_BEAT
-from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message, Outgoing
+from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message
 from oddspan.mesh.planned.notes import Roster
 from oddspan.mesh.planned.planner.trunk import Traffic, usual_bytes
-from oddspan.mesh.planned.routes import Notice, Route
+from oddspan.mesh.planned.routes import Notice, Role, Route
 from oddspan.mesh.planned.timetable import USUAL_SWEEPS
 from oddspan.mesh.radio import Steps
 
@@ -37,7 +38,7 @@ class Collector:
     def __init__(self, link: Link, kinds: Kinds, sensors: int, row: int) -> None:
         self._link, self._kinds, self.sensors, self._row = link, kinds, sensors, row
         self._parent = Parent(link, kinds.count)
-        self.aggregators = Aggregators(link.node, link.timetable.beat + 6)
+        self.aggregators = Aggregators()
         self.questions: dict[QuestionId, list[bytes]] = {}
         """The standing plans that aggregators may hold, and this round's calls."""
         self.traffic = Traffic()
@@ -47,9 +48,16 @@ class Collector:
         self._sweeps, self._breaks = USUAL_SWEEPS, set[int]()
         self._earlier_breaks = deque[set[int]](maxlen=4)
         self.new_files: Callable[[Kinds], Files] = Files
-        self._open()
+        self._open(None)
 
-    def _open(self) -> None:
+    def _open(self, role: Role | None) -> None:
+        self.feeders, self._offers = Feeders(role, self._link.timetable), Offers()
+        self._span = role.span if role else 0
+        """As planned."""
+        self.unfinished: set[int] = set()
+        """The neighbours that have said that more will come."""
+        self._number = 0
+        """Of its last call."""
         self.cargo, self.files = Cargo({}, {}, []), self.new_files(self._kinds)
         self.files.named = self.cargo.values
         self.reports: list[Report] = []
@@ -81,11 +89,12 @@ class Collector:
     def standing_pass(self, route: Route, notice: Notice | None) -> Steps[None]:
         link, timetable = self._link, self._link.timetable
         self._sweeps = route.sweeps
-        self._open()
+        self._open(route.role)
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
         yield from self._parent.collect(route.families, self.cargo, notice)
         detours.open_round(link, route.detours, False)
-        awaited = {child.node for child in self.aggregators.roles[link.node].children}
+        link.errands += (self._offers,)
+        awaited = {child.node for child in self.feeders.branches(True)}
         yield from self.listen(timetable.backups.stop)
         self.direct = frozenset(self.cargo.values)
         while awaited and (messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))):
@@ -101,24 +110,23 @@ class Collector:
         while not enough() and (messages := (yield from link.receive(range(link.now, until)))):
             self._unpack(messages)
 
-    def _unpack(self, messages: list[Message]) -> set[int]:
-        """Returns the senders that say that more may come."""
-        number, unfinished = self._link.round, set[int]()
+    def _unpack(self, messages: list[Message]) -> None:
+        number = self._link.round
         for sender, _, body in (each for each in messages if each.kind == frames.CARGO):
             try:
                 cargo = cargoes.decode(body, sender, self._kinds.count, number)
             except DecodeError:
                 continue
+            if cargo.reports:
+                cargo.reports = self.feeders.note(sender, cargo.reports)
             self.cargo.add(cargo, bounded=False)
-            if cargo.more:
-                unfinished.add(sender)
-            if any(not report.trail for report in cargo.reports):
-                self._bytes, self._longest = self._bytes + len(body), max(self._longest, len(body))
+            self.unfinished = self.unfinished | {sender} if cargo.more else self.unfinished - {sender}
+            if sizes := [sum(map(len, each.summaries)) for each in cargo.reports if each.stray is None]:
+                self._bytes, self._longest = self._bytes + sum(sizes), max(self._longest, len(body))
             for (topic, node), note in cargo.notes.items():
                 with suppress(DecodeError):
                     if topic == Topic.CLUSTER:
                         self.aggregators.learn(node, Roster.decode(note, node))
-        return unfinished
 
     def file(self) -> None:
         """File the last pass's reports, each with those of earlier passes that answer the same question.
@@ -155,24 +163,28 @@ class Collector:
 
     def _pose(self, queries: list[bytes], unheard: bool) -> tuple[Question, frozenset[int]]:
         """A question that has been put before keeps its name, and goes only to those whose answers lack."""
-        aggregators = self.aggregators
+        called = self._called(unheard)
         for name in reversed(() if self.files.excluded - self.withheld else self.questions):
-            called = aggregators.parents(self.reports).keys() | (
-                aggregators.unheard(self.reports) if unheard else ()
-            )
-            lacking = called - aggregators.parents(self._filed.get(name, ())).keys()
+            lacking = called - self.aggregators.of(self._filed.get(name, ()))
             if self.questions[name] == queries and lacking:
                 return Question(name, queries), frozenset(lacking if name in self._filed else ())
-        return Question((self._row, self._link.round, self.calls), queries), frozenset()
+        # The call may reach one whose report got stuck on its way. Its answer would not fit the others.
+        only = called if self.aggregators.unheard(self.reports) - called else ()
+        return Question((self._row, self._link.round, self.calls), queries), frozenset(only)
 
-    def forks(self, unheard: bool) -> tuple[Fork, ...]:
-        return self.aggregators.forks(self.reports, unheard, self.standing)
+    def _called(self, unheard: bool) -> set[int]:
+        aggregators = self.aggregators
+        return aggregators.of(self.reports) | (aggregators.unheard(self.reports) if unheard else set())
+
+    def _height(self, unheard: bool) -> int:
+        """The greatest lead in a call's tree."""
+        return max(self.feeders.height, self._span * unheard)
 
     def pass_slots(self, query_bytes: int, unheard: bool = False) -> int:
         """From now until the replies to a call would be in."""
-        if not (forks := self.forks(unheard)):
+        span, beat = self._height(unheard), self._link.timetable.beat
+        if not span:
             return 0
-        span, beat = self.aggregators.span(forks), self._link.timetable.beat
         late = (
             self._link.now > self.call_due + (trunk.QUICK_BEATS - 4) * beat
         )  # The trunk then listens more rarely.
@@ -199,57 +211,66 @@ class Collector:
 
         `overrun` is called if the pass is still under way when the downlink is due.
         """
-        link, forks, queries = self._link, self.forks(unheard), self.files.on_air(queries)
-        self.calls += 1
+        link, branches, queries = self._link, self.feeders.branches(unheard), self.files.on_air(queries)
+        self.calls, self._number = self.calls + 1, self._number + 1
         question, only = self._pose(queries, unheard)
         top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
-        end, span = min(top + patience, self.deadline), self.aggregators.span(forks)
+        end, span = min(top + patience, self.deadline), self._height(unheard)
         times = Pass.between(min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch)
         self.questions[question.name], self._asked = queries, {question.name}
-        self.cargo.reports, self._longest = [], 0
+        self.cargo.reports, self._longest, self.unfinished = [], 0, set()
         unwanted = self.files.excluded - self.withheld
         outdated = unwanted & self.files.outdated & behind
-        call = Call(question, False, times, unwanted - outdated, only, outdated=outdated)
-        offers = trunk.offers_of(link, call, forks, self.call_due, times.limit(0))
-        awaited, end = {fork.branch.node for fork in forks}, trunk.late_end(link, times)
-        yield from self._await_replies(awaited, offers, min(end, link.timetable.downlink))
+        call = Call(self._number, question, False, times, unwanted - outdated, only)
+        call, end = call._replace(outdated=outdated, everyone=unheard), trunk.late_end(link, times)
+        self._offers.make(link, call, branches, self.call_due, times.limit(0))
+        awaited, wanted = {each.node for each in branches}, only or self._called(unheard)
+        yield from self._await_replies(awaited, wanted, question, min(end, link.timetable.downlink))
         if awaited and end > link.timetable.downlink:
             overrun()
-            yield from self._await_replies(awaited, offers, end)
+            yield from self._await_replies(awaited, wanted, question, end)
         self.call_due, self._call_stretch = times.top, self._stretch(self._call_stretch)
         self.file()
 
-    def _await_replies(self, awaited: set[int], offers: list[Outgoing], until: int) -> Steps[None]:
+    def _await_replies(
+        self, awaited: set[int], wanted: Set[int], question: Question, until: int
+    ) -> Steps[None]:
+        """Until the `awaited` neighbours have no more to bring, or the `wanted` aggregators have answered."""
         link = self._link
-        while awaited and (
-            messages := (yield from trunk.await_replies(link, range(link.now, until), offers))
-        ):
+        while awaited and (messages := (yield from link.receive(range(link.now, until)))):
             awaited -= {message.sender for message in messages}
-            awaited |= self._unpack(messages)
+            self._unpack(messages)
+            awaited |= self.unfinished
+            if wanted <= self.aggregators.of(
+                each for each in self.cargo.reports if each.question == question.name
+            ):
+                awaited.clear()
 
     def hold(self, until: int) -> Steps[None]:
         """Let the trunk sleep until then."""
-        call = Call(None, False, Pass(until, until, EVEN))
-        yield from trunk.pass_on(
-            self._link, call, self.forks(True), self.call_due, (self._link.now + until) // 2
-        )
+        link, self._number = self._link, self._number + 1
+        call = Call(self._number, None, False, Pass(until, until, EVEN))
+        self._offers.make(link, call, self.feeders.branches(True), self.call_due, (link.now + until) // 2)
+        yield from self._offers.finish(link)
         self.call_due = until
 
     def end(self, plan: Question | None, notice: Notice | None) -> Steps[None]:
         """The final call, which may bring a new standing plan."""
         link = self._link
-        call = Call(plan, True, Pass(0, 0, self.stretch), notice=notice)
+        unread = frozenset[int]().union(*(self.aggregators.unread(each.label) for each in self.reports))
+        call = Call(0, plan, True, Pass(0, 0, self.stretch), notice=notice, unread=unread)
         start, timetable = max(link.now, self.call_due), link.timetable
         until = max(timetable.downlink, start + 3 * SLOW_BEAT * timetable.beat)
         until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)
-        yield from trunk.pass_on(link, call, self.forks(True), self.call_due, until)
+        self._offers.make(link, call, self.feeders.branches(True), self.call_due, until)
+        yield from self._offers.finish(link)
         if link.now + detours.slots_needed(link.timetable) < link.timetable.downlink:
             yield from link.send(*detours.dismissals(link))
         usual = 2 * usual_bytes(self.sensors / 2)
         earlier = set[int]().union(*self._earlier_breaks)
         before, self._breaks = (
             self._breaks,
-            {each.trail[0] for each in self.reports if each.trail} | self.detoured,
+            {each.stray for each in self.standing if each.stray is not None} | self.detoured,
         )
         now = Traffic(1 + self.calls, self._bytes / usual, len(self._breaks - before - earlier))
         self._earlier_breaks.append(self._breaks)
@@ -260,7 +281,7 @@ class Collector:
     @property
     def room_bytes(self) -> int:
         """As in an Answer. There is no limit where no call fits the round, as only a plan can then decide."""
-        timetable, span = self._link.timetable, self.aggregators.roles[self._link.node].span
+        timetable, span = self._link.timetable, self._span
         call_slots = self.pass_slots(0) - max(0, self.call_due - self._link.now)
         if not span or timetable.fallback_end(self._sweeps) + call_slots > timetable.deadline:
             return 0

@@ -74,7 +74,7 @@ class Mends:
         if self._superseded:
             return
         roles = self._roles()
-        through = self._aggregators.parents(each for each in reports if not each.trail)
+        through = self._aggregators.of(each for each in reports if each.stray is None)
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
         self._note_detours(detoured & roles.keys())
         dead = self._dead_aggregators(roles, absent)
@@ -92,7 +92,7 @@ class Mends:
         for node in receipts.keys() & self._shifts.ledger.unmended:
             if receipts[node] == receipt_for(self._routes[node]):
                 self._shifts.ledger.unmended.remove(node)
-                self._aggregators.update(node, self._routes[node])
+                self._aggregators.expect(self._routes[node].schedule, {node: self._routes[node]})
 
     def _roles(self) -> dict[int, Role]:
         return {node: route.role for node, route in self._routes.items() if route.role}
@@ -137,12 +137,9 @@ class Mends:
     def _issue(self, node: int, route: Route) -> None:
         if route == self._routes.get(node, route):
             return
-        route = self._routes[node] = replace(route, mended=self._round - route.schedule[1])
-        if node == self._gateway:
-            self._aggregators.update(node, route)
-        elif node in self._shifts.graph.positions:
+        self._routes[node] = replace(route, mended=self._round - route.schedule[1])
+        if node != self._gateway and node in self._shifts.graph.positions:
             self._shifts.ledger.unmended.add(node)
-            self._aggregators.unsure.add(node)
 
     def _recast(self, changed: dict[int, Role]) -> None:
         """Issue these roles, and all that follows for the rest of the trunk."""
@@ -169,7 +166,7 @@ class Mends:
         patience: int,
     ) -> None:
         shifts, roles, positions = self._shifts, self._roles(), self._shifts.graph.positions
-        trailed = {each.trail[0] for each in reports if each.trail} - sound
+        strayed = {each.stray for each in reports if each.stray is not None} - sound
         # Of a branch that has not been heard at all, its top is the likeliest to have no way on.
         unheard = self._aggregators.unheard(reports) & roles.keys()
         silent = {node for node in unheard if self._way_up(node)[-1] not in unheard - self._broken.keys()}
@@ -177,14 +174,13 @@ class Mends:
         if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
             silent -= shifts.ledger.owed
         self._broken = {
-            node: self._broken.get(node, self._round) for node in (trailed | silent) & roles.keys()
+            node: self._broken.get(node, self._round) for node in (strayed | silent) & roles.keys()
         }
-        self._aggregators.broken = self._broken.keys()
         for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
-            hopeful = node in trailed or lasted <= 3 * _SETTLING_ROUNDS
+            hopeful = node in strayed or lasted <= 3 * _SETTLING_ROUNDS
             if role and hopeful and lasted >= patience + (node in silent) and self._is_settled(node):
-                if node in trailed:
+                if node in strayed:
                     self._blame(node, role.parent)
                 self._issued[node] = self._round
                 self._recast(self._reattach(node, role, sound, absent))
