@@ -1,8 +1,13 @@
-# Scrapes the stations of cluster.toml. Copy alerts.yml and the cluster's keys/token to this file's folder.
+# Scrapes the stations of cluster.toml. Put alerts.yml in this file's folder, and a viewer's token in the file `token`.
 global:
   evaluation_interval: 15s
 
 rule_files: [alerts.yml]
+
+alerting:
+  alertmanagers:
+    - static_configs:
+        - targets: ["alertmanager.example.org:9093"]
 
 scrape_configs:
   - job_name: oddspan

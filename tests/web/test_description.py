@@ -19,12 +19,13 @@ TYPES |= {"array": list, "object": dict}
 @pytest.fixture(scope="module")
 def url(tmp_path_factory):
     folder = tmp_path_factory.mktemp("description")
-    with served(small_site(folder), folder) as cluster:
+    with served(small_site(folder), folder, token="t" * 16, local=True) as cluster:
         cluster.health.append(Gauge(0, np.arange(2), np.arange(1)).report(11, 1, 10, np.ones(2), np.ones(2)))
         cluster.save_late(decide(cluster.site, 1))
         cluster.pending += [decide(cluster.site, number, [4]) for number in (12, 13, 14)]
         works = {"sensors": ["S20"], "region": {"x": [30, 31]}, "seconds": 60}
         http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
+        http.post(f"{cluster.urls[0]}/api/users", json={"name": "Wall", "role": "viewer"}).raise_for_status()
         cluster.saving = False
         cluster.save(outliers=[2, 3], unreached=[(5, 9)], times=12)
         yield cluster.urls[0]
@@ -52,13 +53,14 @@ def test_every_answer_fits_its_schema(url):
     for path, methods in description["paths"].items():
         content = methods.get("get", {"responses": {"200": {"content": {}}}})["responses"]["200"]["content"]
         if "application/json" in content:
-            answer = get(url + path.replace("{number}", "3"), **({"name": "S2"} if "sensor" in path else {}))
+            named = {"name": "S2"} if "sensor" in path else {}
+            answer = get(url + path.replace("{number}", "3"), token="t" * 16, **named)
             assert answer
             assert fits(
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 23
+    assert checked == 25
 
 
 def test_the_manual_names_every_route_and_metric(url):

@@ -148,6 +148,9 @@ class Episodes:
         body = self._value(query, name, events)
         return _ALARM.decode(body) if body else None
 
+    def episode(self, alarm: str) -> Episode | None:
+        return next(self._episodes("id = :alarm", alarm=alarm), None)
+
     def open_alarms(self) -> list[Alarm]:
         query = "SELECT body FROM alarms WHERE state < 4 ORDER BY raised, id"
         return [_ALARM.decode(body) for (body,) in self._db.execute(query)]

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.views import AlarmViews
+from oddspan.alerting.alertmanager import Alertmanager
 from oddspan.alerting.indexer import AlarmIndexer
 from oddspan.alerting.stalls import Stalls
 from oddspan.alerting.unsaved import UnsavedAlarms
@@ -26,10 +27,15 @@ class Alerting:
         self.webhook = None
         if options.webhook:
             self.webhook = Webhook(options, backend, self.watch, self.indexer, self.unsaved, self.views)
+        parts = options.stations.get(self.watch.status.name, ""), backend, self.watch, self.indexer
+        self.alertmanagers = [
+            Alertmanager(url, *parts, self.unsaved, self.views) for url in options.alertmanagers
+        ]
         self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook)
 
     async def run(self) -> None:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._tell_wanted()]
+        parts += [each.run() for each in self.alertmanagers]
         await together(*parts, *([self.webhook.run()] if self.webhook else []))
 
     async def _tell_wanted(self) -> None:

@@ -138,6 +138,8 @@ class WebOptions:
     """The URL to which the leader posts changes of alarms."""
     real_time: bool = False
     """Rounds go by the wall clock."""
+    alertmanagers: Sequence[str] = ()
+    """The URLs of those that get each alarm that awaits acknowledgement."""
 
     @property
     def is_local(self) -> bool:

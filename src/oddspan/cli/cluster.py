@@ -145,6 +145,9 @@ def up(
     certificate: Annotated[Path | None, typer.Option(help="A PEM file that turns HTTP into HTTPS.")] = None,
     private_key: Annotated[Path | None, typer.Option(help="The certificate's key, as a PEM file.")] = None,
     webhook: Annotated[str | None, typer.Option(help="A URL that is sent each change of an alarm.")] = None,
+    alertmanager: Annotated[
+        list[str] | None, typer.Option(metavar="URL", help="It gets each new alarm. Repeat this for several.")
+    ] = None,
     from_record: Annotated[
         str | None,
         typer.Option(
@@ -158,7 +161,17 @@ def up(
     from oddspan.launch.up import UpOptions
 
     options = UpOptions(
-        speed, hosts, seed, port, no_spare, listen, certificate, private_key, webhook, from_record
+        speed,
+        hosts,
+        seed,
+        port,
+        no_spare,
+        listen,
+        certificate,
+        private_key,
+        webhook,
+        from_record,
+        tuple(alertmanager or ()),
     )
     with _until_stopped(), _serving(site, data, options):
         while True:

@@ -43,6 +43,7 @@ class UpOptions:
     private_key: Path | None = None
     webhook: str | None = None
     from_record: str | None = None
+    alertmanagers: tuple[str, ...] = ()
 
 
 @contextmanager
@@ -138,7 +139,12 @@ def _plan(site: Site, folder: Path, earlier: Cluster | None, options: UpOptions,
         structs.replace(s, certificate=certificate, private_key=private_key) for s in cluster.stations
     )
     cluster = structs.replace(
-        cluster, stations=tuple(stations), speed=options.speed, seed=seed, webhook=options.webhook
+        cluster,
+        stations=tuple(stations),
+        speed=options.speed,
+        seed=seed,
+        webhook=options.webhook,
+        alertmanagers=options.alertmanagers,
     )
     check_cluster(cluster)
     return cluster

@@ -151,6 +151,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     trace: bool = False
     webhook: str | None = None
     """A URL that is sent each change of an alarm."""
+    alertmanagers: tuple[str, ...] = ()
+    """The URLs of Alertmanagers, each of which gets every alarm that awaits acknowledgement."""
     gateways: Annotated[int, Meta(ge=0, le=MAX_HOSTS)] = 0
     """In place of `hosts`: how many real gateways there are, which dial the stations."""
     site_revision: Annotated[int, Meta(ge=1)] | None = None
@@ -266,3 +268,6 @@ def check_cluster(cluster: Cluster) -> None:
             raise UserError(f"station {station.name} needs both `certificate` and `private_key`, or neither")
     if cluster.webhook is not None and not re.match(r"https?://[^/\s]", cluster.webhook):
         raise UserError(f"the webhook {cluster.webhook!r} is not an http:// or https:// URL")
+    for url in cluster.alertmanagers:
+        if not re.fullmatch(r"https?://([^/\s@]+@)?(\[[0-9a-fA-F:.]+\]|[\w.-]+)(:\d{1,5})?(/[^\s?#]*)?", url):
+            raise UserError(f"{url!r} is not an Alertmanager's URL, such as http://127.0.0.1:9093")

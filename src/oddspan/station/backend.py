@@ -46,6 +46,7 @@ def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
         Path(station.private_key) if station.private_key else None,
         cluster.webhook,
         cluster.speed == 1 and not cluster.lockstep,
+        cluster.alertmanagers,
     )
 
 

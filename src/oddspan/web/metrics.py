@@ -1,17 +1,22 @@
 """Prometheus metrics, read afresh at each scrape. A figure that is not known is left out, never zero."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import Final, get_args
 
 import msgspec
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from oddspan.alarms.events import Alarm
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.rules import LATCHED
+from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
-from oddspan.api.models import Batteries, Part, RoundStatus, RoundView
+from oddspan.api.models import Batteries, Part, RoundStatus, RoundValues, RoundView
 from oddspan.log.store import StoreError
 from oddspan.net.life import YEAR_S
 from oddspan.site.alarming import criteria_of
@@ -32,9 +37,14 @@ class _Scrape:
             self.metrics.append(GaugeMetricFamily(f"oddspan_{name}", meaning, value))
 
     def gauges(self, name: str, meaning: str, label: str, values: Mapping[str, float]) -> None:
-        family = GaugeMetricFamily(f"oddspan_{name}", meaning, labels=[label])
+        self.labelled(name, meaning, [label], {(key,): value for key, value in values.items()})
+
+    def labelled(
+        self, name: str, meaning: str, labels: list[str], values: Mapping[tuple[str, ...], float]
+    ) -> None:
+        family = GaugeMetricFamily(f"oddspan_{name}", meaning, labels=labels)
         for key, value in values.items():
-            family.add_metric([key], value)
+            family.add_metric(key, value)
         self.metrics.append(family)
 
     def counter(self, name: str, meaning: str, value: int) -> None:
@@ -70,6 +80,17 @@ async def exposition(station: Service) -> bytes:
         inexact = await station.ask(lambda index: index.memory.inexact)
         scrape.counter("inexact_rounds", "The log's incomplete and refused rounds", inexact)
         _add_batteries(scrape, await station.ask(station.views.batteries))
+        kinds = await station.ask(partial(_alarm_kinds, station.views))
+        scrape.labelled(
+            "open_alarms",
+            "Alarms that are active or not acknowledged",
+            ["state", "kind", "channel", "severity"],
+            kinds,
+        )
+        with suppress(StoreError):
+            await _add_watched(scrape, station)
+    reached = {each.name: each.is_up for each in station.alerting.alertmanagers if each.is_up is not None}
+    scrape.gauges("alertmanager_up", "1 if it took this station's last alerts", "alertmanager", reached)
     if webhook := station.alerting.webhook:
         scrape.counter("webhook_deliveries", "Deliveries that the webhook accepted", webhook.deliveries)
         scrape.counter("webhook_failures", "Deliveries that failed, and were tried again", webhook.failures)
@@ -84,6 +105,34 @@ async def exposition(station: Service) -> bytes:
             "single_parent_sensors", "Sensors with only one possible parent", health.single_parent_count
         )
     return generate_latest(scrape)
+
+
+def _alarm_kinds(views: AlarmViews, index: AlarmIndex) -> Counter[tuple[str, ...]]:
+    def labels(alarm: Alarm) -> tuple[str, ...]:
+        rise = alarm.origin
+        channel = (
+            views.under(rise.revision).channel_name(rise.sensors[0][0]) if rise.alarm.kind in LATCHED else ""
+        )
+        return alarm.state, rise.alarm.kind, channel, str(alarm.severity)
+
+    return Counter(map(labels, index.open_alarms()))
+
+
+async def _add_watched(scrape: _Scrape, station: Service) -> None:
+    if (last := station.watch.status.last_saved) is None:
+        return
+    watched = {each.place.name for each in await station.ask(station.views.watched)}
+    (body,) = await station.values.page(last, 1)
+    units = {channel.name: channel.unit for channel in station.backend.site.channels}
+    values: dict[tuple[str, ...], float] = {
+        (sensor, name, units.get(name, "")): value
+        for name, channel in msgspec.json.decode(body, type=RoundValues).channels.items()
+        for sensor, value in zip(channel.sensors, channel.values, strict=True)
+        if sensor in watched
+    }
+    scrape.labelled(
+        "watched_value", "A watched sensor's value in the last round", ["sensor", "channel", "unit"], values
+    )
 
 
 def _add_batteries(scrape: _Scrape, batteries: Batteries) -> None:

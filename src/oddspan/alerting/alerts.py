@@ -1,0 +1,86 @@
+"""An alarm as an alert of Prometheus's Alertmanager. Labels identify it, and annotations describe it."""
+
+from typing import Final
+from urllib.parse import quote
+
+from msgspec import Struct
+
+from oddspan.api.models import Alarm, Change
+
+NAME: Final = "OddspanAlarm"
+_NAMED: Final = 5
+_CONDITIONS: Final = {
+    "outlier": "an outlier in {}",
+    "limit": "beyond a limit of {}",
+    "unreached": "unreached",
+    "no_reading": "without a reading",
+    "low_battery": "low on battery",
+}
+
+
+class Alert(Struct, rename="camel", omit_defaults=True):
+    labels: dict[str, str]
+    annotations: dict[str, str]
+    starts_at: str = ""
+    ends_at: str = ""
+
+    @property
+    def identity(self) -> frozenset[tuple[str, str]]:
+        return frozenset(self.labels.items())
+
+
+def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> Alert:
+    """`cluster` has the labels that all its alerts bear. A `Change` is a rise that is not saved yet."""
+    if isinstance(alarm, Change):
+        name, round, time, reading = alarm.alarm, alarm.round, alarm.time, alarm.reading
+    else:
+        name, round, time, reading = alarm.id, alarm.raised_round, alarm.raised, alarm.reading
+        if again := alarm.beyond or alarm.escalated:
+            round, time = again.round, again.time
+        reading = alarm.escalated.reading if alarm.escalated else reading
+    sensors, place, furthest = alarm.sensors, alarm.place, alarm.beyond.furthest if alarm.beyond else None
+    names = ", ".join(sensors.names[:_NAMED])
+    names += f" and {sensors.count - _NAMED:,} more" if sensors.count > _NAMED else ""
+    shown = furthest or reading
+    unit = alarm.settings.unit if alarm.settings else ""
+    value = f"{shown.value:.12g} {unit}".strip() if shown else ""
+    condition = _CONDITIONS[alarm.kind].format(alarm.channel)
+    labels = {
+        "alertname": NAME,
+        **cluster,
+        "alarm": name,
+        "round": str(round),
+        "kind": alarm.kind,
+        "severity": str(alarm.severity),
+        "channel": alarm.channel,
+        "sensor": shown.sensor if shown else None,
+    }
+    annotations = {
+        "summary": f"{names} {'is' if sensors.count == 1 else 'are'} {condition}"
+        if names
+        else f"All are back after being {condition}",
+        "description": f"{shown.sensor} read {value} at {time}" if shown else None,
+        "raised": time,
+        "value": value,
+        "place": "x {:g}, y {:g}, z {:g} m".format(*place.position) if place else None,
+        "dashboard": f"{dashboard}/#sensor={quote(shown.sensor if shown else sensors.names[0], safe='')}"
+        if names
+        else dashboard,
+        "uncertain": "Other sensors are unreached, so it may only lack its twins" * alarm.uncertain,
+        "unsaved": "The stations cannot save, so it cannot be acknowledged yet" * isinstance(alarm, Change),
+    }
+    return Alert(_given(labels), _given(annotations))
+
+
+def outcome_of(alarm: Alarm) -> str:
+    """Why the alert of one of its rises is over."""
+    if alarm.state == "new":
+        return "It was raised again, as another alert"
+    if action := alarm.shelved or alarm.acknowledged:
+        by = f" by {action.operator}" if action.operator else ""
+        return f"{action.change.capitalize()}{by}" + (f": {action.comment}" if action.comment else "")
+    return f"Cleared: {alarm.reason}" if alarm.reason else "Cleared"
+
+
+def _given(texts: dict[str, str | None]) -> dict[str, str]:
+    return {key: text for key, text in texts.items() if text}

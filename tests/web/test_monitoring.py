@@ -1,0 +1,173 @@
+"""Stations with the real Alertmanager and Prometheus."""
+
+import json
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import httpx
+import pytest
+
+from harness.processes import assert_refused, oddspan, until
+from harness.sites import random_site
+from harness.web.fake import decide, served
+from harness.web.helpers import http, small_site
+from oddspan import Remote
+from oddspan.alerting import alertmanager, indexer
+from oddspan.launch.ports import Ports
+from tests.web import dashboard
+from tests.web.receiver import receiving
+
+ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
+DEPLOY = Path(__file__).parents[2] / "deploy"
+pytestmark = pytest.mark.skipif(
+    not (ALERTMANAGER and shutil.which("prometheus")), reason="these need Prometheus and Alertmanager on PATH"
+)
+
+
+class Manager:
+    """It notifies a receiver of each alert by itself, at once."""
+
+    def __init__(self, processes, folder):
+        self._processes, self._folder = processes, folder
+        self._address = processes.enter_context(Ports()).prefer("127.0.0.1")
+        self.url, self._hook = f"http://{self._address}", processes.enter_context(receiving())
+        route = {"receiver": "hook", "group_by": ["..."], "group_wait": "0s", "group_interval": "1s"}
+        hooks = [{"name": "hook", "webhook_configs": [{"url": self._hook.url}]}]
+        (folder / "manager.yml").write_text(json.dumps({"route": route, "receivers": hooks}))
+
+    def start(self):
+        files = f"--config.file={self._folder}/manager.yml", f"--storage.path={self._folder}/manager"
+        alone = f"--web.listen-address={self._address}", "--cluster.listen-address="
+        self.process = self._processes.spawn([ALERTMANAGER, *files, *alone])
+        return self
+
+    def firing(self, name="OddspanAlarm"):
+        with suppress(httpx.TransportError):
+            return [
+                a for a in http.get(f"{self.url}/api/v2/alerts").json() if a["labels"]["alertname"] == name
+            ]
+        return []
+
+    def notified(self, status):
+        alerts = (alert for body in list(self._hook.accepted) for alert in body["alerts"])
+        return [each for each in alerts if each["status"] == status]
+
+
+@pytest.fixture
+def manager(processes, tmp_path, monkeypatch):
+    monkeypatch.setattr(alertmanager, "RETRY_S", 0.1)
+    return Manager(processes, tmp_path).start()
+
+
+def test_a_running_cluster_pages_until_a_named_user_acknowledges(manager, processes, tmp_path):
+    site = random_site(tmp_path / "site", "strip", 30, rounds=40)
+    (site.folder / "events.csv").write_text("round,second,action,a\n1,0,sensor_off,S7\n")
+    _, started = processes.up(site, tmp_path / "data", "--speed", 60, "--alertmanager", manager.url)
+    paged = until(
+        lambda: [each for each in manager.notified("firing") if each["labels"].get("kind") == "unreached"]
+    )[0]
+    assert "S7" in paged["annotations"]["summary"]
+    url = started["b"]["url"]
+    headers = {"Authorization": f"Bearer {Remote(url).add_user('Night shift', 'operator').token}"}
+    body = {"alarms": [paged["labels"]["alarm"]], "comment": "On my way"}
+    http.post(f"{url}/api/alarms/acknowledge", json=body, headers=headers).raise_for_status()
+    over = until(lambda: [each for each in manager.notified("resolved") if each["labels"] == paged["labels"]])
+    assert over[0]["annotations"]["outcome"] == "Acknowledged by Night shift: On my way"
+
+
+def test_an_alert_says_what_and_where_and_a_worse_reading_is_a_new_one(manager, tmp_path):
+    with served(small_site(tmp_path), tmp_path, alertmanagers=[manager.url]) as cluster:
+        cluster.save(outliers={4: (4026, 50)}, times=3)
+        (first,) = until(manager.firing)
+        known = {"sensor": "S4", "channel": "strain", "kind": "outlier", "severity": "1", "site": "Test site"}
+        assert first["labels"].items() >= known.items()
+        told = {"value": "402.6", "place": "x 4, y 0, z 0 m", "dashboard": f"{cluster.urls[0]}/#sensor=S4"}
+        assert first["annotations"].items() >= told.items()
+        cluster.save(outliers={4: (9000, 5000)}, times=3)
+        until(lambda: [each["annotations"]["value"] for each in manager.firing()] == ["900"])
+
+
+def test_another_station_resolves_what_a_dead_leader_sent_and_refills_a_restarted_manager(
+    manager, tmp_path, monkeypatch
+):
+    with served(small_site(tmp_path), tmp_path, 2, alertmanagers=[manager.url]) as cluster:
+        cluster.save(outliers=[4, 6], times=3)
+        one, other = until(lambda: len(found := manager.firing()) == 2 and found)
+        cluster.stop(0)
+        monkeypatch.setattr(alertmanager, "REFRESH_S", 0.2)
+        cluster.leader = "b"
+        body = {"alarms": [one["labels"]["alarm"]], "seconds": 3600}
+        http.post(f"{cluster.urls[1]}/api/alarms/shelve", json=body).raise_for_status()
+        until(lambda: [each["labels"] for each in manager.firing()] == [other["labels"]])
+        manager.process.kill()
+        down = f'oddspan_alertmanager_up{{alertmanager="{manager.url[7:]}"}} 0'
+        until(lambda: down in http.get(f"{cluster.urls[1]}/metrics").text)
+        until(manager.start().firing)
+        assert [each["labels"] for each in manager.firing()] == [other["labels"]]
+
+
+def test_a_station_that_cannot_save_says_so_and_pages_for_its_pending_rounds(manager, tmp_path, monkeypatch):
+    monkeypatch.setattr(indexer, "STALL_S", 0.1)
+    with served(small_site(tmp_path), tmp_path, alertmanagers=[manager.url]) as cluster:
+        cluster.saving, cluster.pending = False, [decide(cluster.site, number, [4]) for number in range(3)]
+        cluster.wake()
+        (unsaved,) = until(manager.firing)
+        assert "unsaved" in unsaved["annotations"] and manager.firing("OddspanNotSaving")
+        cluster.save(outliers=[4], times=3)
+        cluster.saving, cluster.pending = True, []
+        cluster.wake()
+        until(lambda: not manager.firing("OddspanNotSaving"))
+        (saved,) = manager.firing()
+        assert saved["labels"] == unsaved["labels"] and "unsaved" not in saved["annotations"]
+
+
+def test_a_flood_of_alarms_arrives_whole(manager, tmp_path):
+    with served(small_site(tmp_path, 1200), tmp_path, alertmanagers=[manager.url]) as cluster:
+        cluster.save(outliers=range(1100), times=3)
+        until(lambda: len({each["labels"]["sensor"] for each in manager.firing()}) == 1100)
+
+
+def test_a_url_that_is_no_alertmanagers_is_refused(tmp_path):
+    site = random_site(tmp_path / "site", "strip", 30, rounds=4)
+    done = oddspan("up", site.folder, "--data", tmp_path / "data", "--alertmanager", "localhost:9093")
+    assert_refused(done, "is not an Alertmanager's URL")
+
+
+def test_the_example_routes_send_damage_to_the_pager():
+    def receiver_of(*labels):
+        command = ["amtool", "config", "routes", "test", f"--config.file={DEPLOY}/alertmanager.yml", *labels]
+        return subprocess.check_output(command, text=True).strip()
+
+    assert receiver_of("alertname=OddspanAlarm", "kind=outlier") == "pager"
+    assert receiver_of("alertname=OddspanAlarm", "kind=low_battery") == "mail"
+
+
+def test_every_query_of_the_grafana_dashboard_finds_data_in_prometheus(processes, tmp_path):
+    with served(dashboard.small_site(tmp_path), tmp_path, 2) as cluster:
+        dashboard.report_health(cluster)
+        cluster.save(outliers=[3], times=3)
+        job = {"job_name": "bridge", "static_configs": [{"targets": [url[7:] for url in cluster.urls]}]}
+        (tmp_path / "p.yml").write_text(
+            json.dumps({"global": {"scrape_interval": "1s"}, "scrape_configs": [job]})
+        )
+        address = processes.enter_context(Ports()).prefer("127.0.0.1")
+        files = f"--config.file={tmp_path}/p.yml", f"--storage.tsdb.path={tmp_path}/series"
+        processes.spawn(["prometheus", *files, f"--web.listen-address={address}"])
+
+        def series(panel):
+            query = panel["targets"][0]["expr"].replace("$job", "bridge").replace("$channel", "strain")
+            with suppress(httpx.TransportError):
+                answer = http.get(f"http://{address}/api/v1/query", params={"query": query})
+                assert answer.status_code in (200, 503), answer.text
+                return answer.is_success and [
+                    (each["metric"], each["value"][1]) for each in answer.json()["data"]["result"]
+                ]
+
+        panels = json.loads((DEPLOY / "grafana.json").read_text())["panels"]
+        found = {panel["title"]: until(lambda panel=panel: series(panel)) for panel in panels}
+    assert found["Open alarms"] == [
+        ({"state": "new", "kind": "outlier", "channel": "strain", "severity": "6"}, "1")
+    ]
+    assert found["Watched values in $channel"] == [({"sensor": "S3", "unit": "microstrain"}, "402.6")]
