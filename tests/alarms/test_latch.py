@@ -18,7 +18,6 @@ from harness.web.helpers import small_site, with_sensor
 from oddspan.alarms.events import Deed, Shelf
 from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
-from oddspan.alarms.rehearsal import alarmed_sensors
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.watched import wanted
 from oddspan.site.nearest import nearest
@@ -305,18 +304,6 @@ def test_rounds_may_skip_more_revisions_than_python_can_recurse(tmp_path):
     tracker = Tracker()
     tracker.take(decide_exactly(site, 0, np.zeros(40)), site)
     assert tracker.revision == 1199
-
-
-def test_a_rehearsal_has_a_verdict_for_each_channel_of_the_site(tmp_path, monkeypatch):
-    site, take, shapes = small_site(tmp_path), Tracker.take, []
-
-    def spy(tracker, decision, site):
-        shapes.append([[each.sensor for each in channel.threshold] for channel in decision.channels])
-        return take(tracker, decision, site)
-
-    monkeypatch.setattr(Tracker, "take", spy)
-    assert alarmed_sensors(site, np.array([5]), np.full((3, 1), 99, np.float32), 50) == [5]
-    assert shapes == [[[], [5]]] * 3
 
 
 def test_a_new_resolution_needs_letters_and_so_holds_back_a_rise_but_a_channels_new_name_does_not(tmp_path):

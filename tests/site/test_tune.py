@@ -4,19 +4,23 @@ import numpy as np
 import pytest
 
 from harness.sites import random_site
-from oddspan.alarms.rehearsal import alarmed_sensors
-from oddspan.cli import sites
+from oddspan.alarms.rules import Tracker
+from oddspan.cli import sites, tuning
+from oddspan.detect.exact import distances
 from oddspan.errors import UserError
+from oddspan.log.decision import ChannelVerdict, Decision, Outlier, ranges
+from oddspan.site.distances import distance_table
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.tune import heights, least_rise, sample_rounds, tune
+from oddspan.site.timers import alarms, heights
+from oddspan.site.tune import least_rise, sample_rounds, tune
 from oddspan.site.write import write_generated
 
 
 def tuned(folder, readings, **query):
     channels = {"strain": {"k": 4, "threshold": 33, **query}}
     site = random_site(folder, "star", readings.shape[1], readings=readings, channels=channels)
-    return tune(site, list(range(len(readings))), alarmed_sensors)[0]
+    return tune(site, list(range(len(readings)))).tunings[0]
 
 
 def healthy(seed, rounds=6):
@@ -59,7 +63,7 @@ def test_a_healthy_gauge_that_strays_in_a_busy_spell_gets_no_false_alarm(tmp_pat
     site = random_site(
         tmp_path, "star", 400, readings=readings, channels={"strain": {"k": 10, "threshold": 200}}
     )
-    (result,) = tune(site, sample_rounds(site, 20_160), alarmed_sensors)
+    (result,) = tune(site, sample_rounds(site, 20_160)).tunings
     assert result.odd == [] and result.suggestion.threshold_steps > 250
     assert [trial.false_alarms for trial in result.trials if trial.threshold_steps == 200] == [2]
 
@@ -74,13 +78,86 @@ def test_alarms_follow_the_stations_rules(tmp_path):
     assert result.suggestion.threshold_steps < 300
 
 
-def test_a_height_is_the_highest_threshold_that_raises_an_alarm(tmp_path):
-    rng, site = np.random.default_rng(0), random_site(tmp_path, "star", 60)
-    distance = np.where(rng.random((40, 60)) < 0.1, np.nan, rng.integers(1, 30, (40, 60))).astype(np.float32)
-    height = heights(distance, site.alarms.on_rounds)
-    for threshold in range(15, 31):
-        alarmed = set(alarmed_sensors(site, np.arange(60), distance, threshold))
-        assert alarmed == set(np.flatnonzero(height >= threshold))
+def alarmed(site, distance, threshold):
+    """By the stations' rules, how many alarms each sensor has if each is reset as soon as it can be."""
+    tracker, counts = Tracker(), np.zeros(site.sensors, int)
+    for number, row in enumerate(distance):
+        outliers = [Outlier(each, 0, int(row[each])) for each in np.flatnonzero(row >= threshold).tolist()]
+        silent, verdict = ranges(np.flatnonzero(np.isnan(row)).tolist()), ChannelVerdict(False, outliers, [])
+        step = tracker.take(Decision(number, "complete", None, 0, 0, [], silent, [verdict]), site)
+        counts[[rise.alarm.sensor for rise in step.raised if rise.reading and not rise.escalated]] += 1
+        for change, alarm in step.remarked:
+            if change == "hidden":
+                tracker.reset(alarm)
+    return counts
+
+
+@pytest.mark.parametrize(("on_rounds", "off_rounds"), [(3, 10), (1, 1), (4, 2)])
+def test_heights_and_counts_of_alarms_are_those_of_the_stations_rules(tmp_path, on_rounds, off_rounds):
+    with (random_site(tmp_path, "star", 60).folder / "site.toml").open("a") as settings:
+        settings.write(f"[alarms]\non_rounds = {on_rounds}\noff_rounds = {off_rounds}\n")
+    rng, site, thresholds = np.random.default_rng(0), load_site(tmp_path), [*range(15, 31)]
+    distance = np.where(rng.random((90, 60)) < 0.1, np.nan, rng.integers(1, 30, (90, 60))).astype(np.float32)
+    distance[::2] = np.nan_to_num(distance[::2])
+    height, counts = heights(distance, on_rounds), alarms(distance, thresholds, on_rounds, off_rounds)
+    assert counts.max() > 1
+    for threshold, own in zip(thresholds, counts, strict=True):
+        np.testing.assert_equal(own, alarmed(site, distance, threshold))
+        np.testing.assert_equal(own > 0, height >= threshold)
+
+
+@pytest.mark.parametrize("k", [1, 4, 35])
+def test_a_table_of_distances_has_each_rounds_own(k):
+    rng = np.random.default_rng(k)
+    steps = np.where(rng.random((900, 40)) < rng.random((900, 1)), np.nan, rng.integers(-50, 50, (900, 40)))
+    for row, found in zip(steps, distance_table(steps, k), strict=True):
+        present = ~np.isnan(row)
+        np.testing.assert_equal(found[present], distances(row[present], k) if present.sum() > k else np.nan)
+        assert np.isnan(found[~present]).all()
+
+
+def busy_day(folder, toml=""):
+    """Lorries stand on a gauge for up to three rounds, and one gauge fails at noon."""
+    rng, readings = np.random.default_rng(1), np.tile(2.0 * np.arange(-20, 20), (2880, 1))
+    for lorry, start in enumerate(range(0, 2880, 12)):
+        readings[start : start + rng.integers(1, 4), lorry % 40] += 300
+    readings[1440:, 7] -= 5000
+    site = random_site(folder, "star", 40, readings=readings, channels={"strain": {"k": 4, "top": 1}})
+    (folder / "site.toml").write_text((folder / "site.toml").read_text() + toml)
+    return site
+
+
+def test_the_shortest_delay_that_lets_the_lorries_pass_is_written_with_its_threshold_and_limits(tmp_path):
+    busy_day(tmp_path, "High = 7  # from the design\n\n[ALARMS]\n# patience\noff_rounds = 20\n")
+    tuning.tune(tmp_path, out=tmp_path / "site.toml")
+    site, text = load_site(tmp_path), (tmp_path / "site.toml").read_text()
+    (channel,) = site.channels
+    assert (site.alarms.on_rounds, site.alarms.off_rounds, channel.k, channel.top) == (5, 20, 2, 1)
+    assert channel.threshold_steps <= 20 and "# patience" in text
+    low_low, low, high, high_high = (steps for _, steps in channel.limits)
+    assert -300 < low_low < low <= -4 * channel.threshold_steps < high < 300 < 600 <= high_high
+
+
+def test_no_delay_is_tried_that_is_longer_than_allowed(tmp_path):
+    busy_day(tmp_path)
+    tuning.tune(tmp_path, out=tmp_path / "site.toml", delay_minutes=2)
+    site = load_site(tmp_path)
+    assert site.alarms.on_rounds == 3 and site.channels[0].threshold_steps > 300
+
+
+def test_less_than_a_day_leaves_the_limits_as_they_are(tmp_path, capsys):
+    site = random_site(tmp_path, "star", 40, channels={"strain": {"k": 4, "top": 1, "high": 900}})
+    tuning.tune(tmp_path, out=tmp_path / "site.toml")
+    assert load_site(tmp_path).channels[0].limits == site.channels[0].limits
+    assert "no limits are suggested" in capsys.readouterr().out
+
+
+def test_advice_overwrites_no_other_file_of_the_site(tmp_path):
+    random_site(tmp_path, "star", 20)
+    with pytest.raises(UserError, match="is the site's readings"):
+        tuning.tune(tmp_path, out=tmp_path / "readings.csv")
+    with pytest.raises(UserError, match="is a folder"):
+        tuning.calibrate(tmp_path, out=tmp_path)
 
 
 def test_lone_spikes_do_not_raise_the_suggestion(tmp_path):
@@ -117,10 +194,10 @@ def test_slight_damage_from_the_start_is_named_once_the_rounds_after_its_repair_
     readings = healthy(0, rounds=40)
     readings[:20, 7] = -380
     site = random_site(tmp_path, "star", 400, readings=readings, channels={"strain": {"k": 4, "top": 1}})
-    sites.tune(site.folder)
+    tuning.tune(site.folder)
     said = capsys.readouterr().out
     assert "It raises no alarm" in said and "from the start passes for healthy" in said
-    sites.tune(site.folder, sound_from="20")
+    tuning.tune(site.folder, sound_from="20")
     said = capsys.readouterr().out
     assert "It flags S7, and no other" in said and "sound rounds 20 to 39" in said
 
@@ -129,7 +206,7 @@ def test_a_gauge_that_reads_apart_in_sound_rounds_is_healthy_and_its_alarms_are_
     readings = healthy(0, rounds=40)
     readings[:, 7], readings[25:, 9] = -1500, 5000
     site = random_site(tmp_path, "star", 400, readings=readings, channels={"strain": {"k": 4, "top": 1}})
-    (result,) = tune(site, list(range(40)), alarmed_sensors, range(20))
+    (result,) = tune(site, list(range(40)), range(20)).tunings
     assert (result.suggestion.caught, result.suggestion.false_alarms) == ([9], 0)
     assert result.trials[0].false_alarms == 1
 
@@ -137,13 +214,13 @@ def test_a_gauge_that_reads_apart_in_sound_rounds_is_healthy_and_its_alarms_are_
 def test_a_sound_period_may_go_by_the_readings_dates(tmp_path, capsys):
     site = random_site(tmp_path, "star", 20, rounds=60)
     with pytest.raises(UserError, match="have no dates"):
-        sites.tune(site.folder, sound_to="2027-03-02")
+        tuning.tune(site.folder, sound_to="2027-03-02")
     with (site.folder / "site.toml").open("a") as settings:
         settings.write("[readings]\nstart_time = 2027-03-01T12:00:00Z\ninterval_seconds = 3600\n")
-    sites.tune(site.folder, sound_from="2027-03-02", sound_to="2027-03-02")
+    tuning.tune(site.folder, sound_from="2027-03-02", sound_to="2027-03-02")
     assert "sound rounds 12 to 35: 24.0 hours" in capsys.readouterr().out
     with pytest.raises(UserError, match="must hold the 3 rounds"):
-        sites.tune(site.folder, sound_from="2028-01-01")
+        tuning.tune(site.folder, sound_from="2028-01-01")
 
 
 def test_the_twins_that_a_broken_hanger_leaves_behind_are_not_odd(tmp_path):
@@ -184,7 +261,7 @@ def test_hourly_records_are_tuned_in_their_own_time(site_with, clean, capsys):
         sensors_csv=clean["sensors.csv"].replace("vibration", "strain").replace("12.5", ""),
         readings_csv="time (s),H1,Süd 2,007,V4\n" + "".join(rows),
     )
-    sites.tune(site.folder)
+    tuning.tune(site.folder)
     said = capsys.readouterr().out
     assert "200, or 200.0 hours" in said and "It flags V4, and no other" in said
 
@@ -203,7 +280,7 @@ def test_degenerate_channels_get_a_suggestion_if_they_have_two_readings(tmp_path
 
 def test_the_command_names_the_cracked_hangers_and_a_threshold_to_paste(tmp_path, capsys):
     write_generated(tmp_path, Bridge())
-    sites.tune(tmp_path, rounds=8)
+    tuning.tune(tmp_path, rounds=8)
     site, said = load_site(tmp_path), capsys.readouterr().out
     assert all(site.names[crack.sensor] in said for crack in site.cracks)
     assert 15 <= float(re.search(r"Suggested: k = 10, threshold = (\S+)", said)[1]) <= 40
@@ -211,7 +288,7 @@ def test_the_command_names_the_cracked_hangers_and_a_threshold_to_paste(tmp_path
 
 def test_on_a_new_bridge_the_suggestions_flag_the_cracked_hangers_and_nothing_else(tmp_path, capsys):
     sites.new(tmp_path, generated=True)
-    sites.tune(tmp_path, rounds=8)
+    tuning.tune(tmp_path, rounds=8)
     site, said = load_site(tmp_path), capsys.readouterr().out
     assert said.count("Suggested: ") == len(site.channels)
     (flagged,) = re.findall(r"It flags (.*), and no other sensor", said)

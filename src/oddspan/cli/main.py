@@ -9,14 +9,14 @@ from typing import Annotated, Final
 
 import typer
 
-from oddspan.cli import alarms, client, cluster, host, operate, sites, store, users
+from oddspan.cli import alarms, client, cluster, host, operate, sites, store, tuning, users
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
 from oddspan.launch import lifeline
 
 COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Play a site": [cluster.demo, cluster.run, cluster.up],
-    "Prepare a site": [sites.new, sites.check, sites.tune, sites.import_toa5],
+    "Prepare a site": [sites.new, sites.check, sites.import_toa5, tuning.calibrate, tuning.tune],
     "Read results": [client.watch, client.export, client.report],
     "Change a running site": [
         operate.revise,

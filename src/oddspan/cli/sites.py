@@ -1,19 +1,17 @@
 """Commands that prepare a site."""
 
 import math
-from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from oddspan.cli.text import listed
 from oddspan.errors import UserError
 from oddspan.site import limits
 
 if TYPE_CHECKING:
     from oddspan.site.model import Site
-    from oddspan.site.settings import Channel
-    from oddspan.site.tune import Tuning
 
 SiteFolder = Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder.", show_default=False)]
 
@@ -116,7 +114,7 @@ def _predict(site: "Site") -> None:
     from oddspan.site.reach import wired_gateways
 
     if wired := wired_gateways(site):
-        named = _listed([site.sensors + row for row in wired], site.names)
+        named = listed([site.sensors + row for row in wired], site.names)
         print(f"No trial is played for {named}: direct links that lose nothing are wires.")
     with Console(stderr=True).status("Playing a trial"):
         trials = trials_of(site)
@@ -139,134 +137,8 @@ def _predict(site: "Site") -> None:
         for warning in trial.warnings():
             gateways.setdefault(warning, []).append(place)
     for warning, places in gateways.items():
-        at = f"at {_listed(places, [each.mesh.names[-1] for each in trials])}, " * several
+        at = f"at {listed(places, [each.mesh.names[-1] for each in trials])}, " * several
         print(f"Note: {at}{warning}")
-
-
-def tune(
-    folder: SiteFolder,
-    rounds: Annotated[
-        int, typer.Option(min=1, help="The most rounds to play, spread over the site.")
-    ] = 20_160,
-    sound_from: Annotated[
-        str | None,
-        typer.Option(
-            metavar="WHEN", help="The round, date or time from which the structure is known to be sound."
-        ),
-    ] = None,
-    sound_to: Annotated[
-        str | None, typer.Option(metavar="WHEN", help="The last round, date or time at which it is.")
-    ] = None,
-) -> None:
-    """Show the false alarms that each threshold would raise, and the changes that it would catch."""
-    from rich.console import Console
-
-    from oddspan.alarms.rehearsal import alarmed_sensors
-    from oddspan.site import tune as tuning
-    from oddspan.site.load import load_site
-
-    with Console(stderr=True).status("Measuring distances"):
-        site = load_site(folder)
-        notices = site.check()
-        sample = tuning.sample_rounds(site, rounds)
-        if sound := _sound_rounds(site, sound_from, sound_to, sample[-1]):
-            sample = sorted({*sample, *tuning.sample_rounds(site, rounds, sound)})
-        results = tuning.tune(site, sample, alarmed_sensors, sound)
-    for notice in notices:
-        print(f"Note: {notice}")
-    days = len(sample) * site.interval_s / tuning.DAY_S
-    print(f"Rounds played: {len(sample):,}, or {days * 24:,.1f} hours. A * marks the query in site.toml.")
-    if sound:
-        days = sum(number in sound for number in sample) * site.interval_s / tuning.DAY_S
-        print(f"Suggestions go by the sound rounds {sound[0]:,} to {sound[-1]:,}: {days * 24:,.1f} hours.")
-    if days < 1:
-        print("That is less than a day, so the suggestions may be too low for its warmest or busiest hours.")
-    if not sound:
-        print("Slight damage that was there from the start passes for healthy, and lifts the suggestion.")
-        print("If you know when the structure was sound, say so with --sound-from and --sound-to.")
-    for channel, result in zip(site.channels, results, strict=True):
-        print(f"\n{channel.name} ({channel.unit})" if channel.unit else f"\n{channel.name}")
-        if result is None:
-            print("  No round that was played has two readings, so only limits can raise an alarm here.")
-        else:
-            print(*_outlier_lines(result), "", *_alarm_lines(result, site.names, days), sep="\n")
-
-
-def _sound_rounds(site: "Site", start: str | None, end: str | None, last: int) -> range | None:
-    """Both ends are included, and a date stands for its whole day. `last` is the default end."""
-    from datetime import time
-
-    from oddspan.results import moment
-
-    def place(when: str, time_of_day: time) -> float:
-        if when.isdecimal():
-            if int(when) >= site.rounds:
-                raise UserError(f"there is no round {when}; write a date as 2027-03-02")
-            return int(when)
-        wanted = moment(when, time_of_day)
-        if site.start is None:
-            raise UserError("the readings have no dates: name the sound period by its rounds")
-        return (wanted - site.start).total_seconds() / site.interval_s
-
-    if start is None and end is None:
-        return None
-    first = 0 if start is None else max(0, math.ceil(place(start, time.min)))
-    last = last if end is None else min(site.rounds - 1, math.floor(place(end, time.max)))
-    if last - first + 1 < site.alarms.on_rounds:
-        raise UserError(
-            f"the sound period must hold the {site.alarms.on_rounds} rounds that an alarm takes to rise"
-        )
-    return range(first, last + 1)
-
-
-def _mark(channel: "Channel", k: int, threshold_steps: int) -> str:
-    return "*" if (k, threshold_steps) == (channel.k, channel.threshold_steps) else " "
-
-
-def _aligned(rows: list[list[str]]) -> Iterator[str]:
-    widths = [max(map(len, column)) + 2 for column in zip(*rows, strict=True)]
-    for row in rows:
-        yield "".join(map(str.rjust, row, widths)).rstrip()
-
-
-def _outlier_lines(result: "Tuning") -> Iterator[str]:
-    channel, thresholds = result.channel, result.thresholds_steps
-    rows = [["outliers a round at", *(f"{channel.in_units(steps)} " for steps in thresholds)]]
-    for k, counts in result.outliers.items():
-        cells = (
-            f"{count:,.1f}{_mark(channel, k, steps)}" for count, steps in zip(counts, thresholds, strict=True)
-        )
-        rows.append([f"k = {k}", *cells])
-    return _aligned(rows)
-
-
-def _alarm_lines(result: "Tuning", names: Sequence[str], days: float) -> Iterator[str]:
-    channel, suggestion = result.channel, result.suggestion
-    rows = [["k", "threshold ", "false alarms a day", "catches a rise of", "a fall of", "odd sensors caught"]]
-    rows += [
-        [
-            str(trial.k),
-            channel.in_units(trial.threshold_steps) + _mark(channel, trial.k, trial.threshold_steps),
-            "a flood" if trial.false_alarms is None else f"{trial.false_alarms / days:,.{1 + (days > 10)}f}",
-            channel.in_units(trial.rise_steps),
-            channel.in_units(trial.fall_steps),
-            f"{len(trial.caught)} of {len(result.odd)}",
-        ]
-        for trial in result.trials
-    ]
-    yield from _aligned(rows)
-    yield f"  Suggested: k = {suggestion.k}, threshold = {channel.in_units(suggestion.threshold_steps)}"
-    if suggestion.caught:
-        yield f"  It flags {_listed(suggestion.caught, names)}, and no other sensor."
-    else:
-        yield "  It raises no alarm."
-    if missed := [sensor for sensor in result.odd if sensor not in suggestion.caught]:
-        yield f"  Odd, but without an alarm in these rounds: {_listed(missed, names)}."
-
-
-def _listed(sensors: list[int], names: Sequence[str]) -> str:
-    more = f" and {len(sensors) - 6} more" if len(sensors) > 6 else ""
-    return ", ".join(names[sensor] for sensor in sensors[:6]) + more
 
 
 def import_toa5(

@@ -1,4 +1,4 @@
-"""What each threshold would raise on a site's own readings, and a query to start from.
+"""What each threshold would raise on a site's own readings, and settings to start from.
 
 A sensor's *height* is the highest threshold at which it raises an alarm, so lone spikes play no part.
 The height one percent of the way down is the scale of healthy sensors at the edge of a population. Those that
@@ -7,19 +7,24 @@ Any alarm of another is taken as false. The suggested threshold is a round figur
 
 Readings alone cannot tell slight damage that was there from the start from that edge. So the user may name
 rounds that are known to be sound. Then only those set the threshold, and only alarms in them are false.
+
+A longer delay lets lorries pass, and so lowers the heights. The shortest that gains nearly all is suggested.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Final
+from functools import cached_property
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.detect.exact import distances
+from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
+from oddspan.site.distances import Table, distance_table
 from oddspan.site.model import Channel, Site
 from oddspan.site.settings import usual_k
+from oddspan.site.timers import alarms, heights
 
 KS: Final = (1, 2, 3, 5, 10, 20, 50)
 FENCE: Final = 3.5
@@ -43,14 +48,21 @@ PROBES: Final = 200
 """The readings that are moved to find the change that is caught."""
 FLOOD: Final = 200
 """With more outliers a round than this, alarms are not counted."""
-LONGEST_DELAY_ROUNDS: Final = 30
-"""Heights take time in proportion to `on_rounds`. Beyond this they are a shorter delay's, so higher."""
+DELAYS: Final = (3, 5, 10, 20, 30)
+DELAY_SPELLS: Final = 20
+"""A delay is tried only if the rounds hold it so many times."""
+DELAY_GAIN: Final = 1.5
+"""A longer delay must lower some channel's healthy heights by this factor."""
+THERMOMETER_K: Final = 1
+"""Baselines fit the readings that gave them better than any later ones. So a healthy sensor is taken to be
+off by at least what so much heat would add: see journal/baselines.md."""
+LIMIT_ROOM: Final = 2
+"""A limit is so many times as far from the channel's median as sound readings would need to pass it."""
+LIMIT_THRESHOLDS: Final = 4
+"""And at least so many thresholds, as the query finds a single fault sooner, and also in a jam."""
+LIMIT_DAYS: Final = 0.95
+"""Less may lack the busiest hours."""
 DAY_S: Final = 86_400
-
-Distances = NDArray[np.float32]
-"""A row a round and a column a sensor; NaN where there is none."""
-Alarmed = Callable[[Site, NDArray[np.int64], Distances, int], list[int]]
-"""The stations' alarm rules: the sensor of each alarm that a threshold raises."""
 
 
 @dataclass(frozen=True)
@@ -78,6 +90,25 @@ class Tuning:
     """The sensors that stand apart."""
 
 
+@dataclass(frozen=True)
+class Advice:
+    on_rounds: int
+    thresholds_steps: dict[int, list[int | None]]
+    """For each delay that was tried, the threshold that it would need in each channel."""
+    tunings: list[Tuning | None]
+    """By channel. None if it has no round with two readings, or none among the sound ones."""
+    limits: list[Limits]
+    """By channel. Empty if it has readings for less than a day."""
+
+
+class _Suggestion(NamedTuple):
+    odd: NDArray[np.int64]
+    """The columns that stand apart, the furthest first."""
+    healthy: float
+    """The greatest height of the others."""
+    threshold: int
+
+
 def sample_rounds(site: Site, wanted: int, within: range | None = None) -> list[int]:
     """All the readings, or a day of endless ones; or else stretches spread evenly up to their end."""
     within = within or range(int(DAY_S / site.round_seconds) if site.endless else site.rounds)
@@ -86,96 +117,142 @@ def sample_rounds(site: Site, wanted: int, within: range | None = None) -> list[
     return [within[at] for at in np.arange(count) + (len(within) - count) * stretch // stretch[-1]]
 
 
-def tune(site: Site, rounds: list[int], alarmed: Alarmed, sound: range | None = None) -> list[Tuning | None]:
-    """By channel. None if it has no round with two readings, or none among the `sound` ones."""
-    return [_Tuner(site, index, rounds, alarmed, sound).tuning() for index in range(len(site.channels))]
+def delays_within(site: Site, rounds: int, longest_s: float) -> list[int]:
+    """The site's own, and the usual ones that take no longer than that and that so many rounds can judge."""
+    most = min(longest_s / site.interval_s, rounds / DELAY_SPELLS)
+    return sorted({site.alarms.on_rounds, *(each for each in DELAYS if each <= most)})
+
+
+def tune(site: Site, rounds: list[int], sound: range | None = None, delays: Sequence[int] = ()) -> Advice:
+    """The `delays` rise. Without any it keeps the site's."""
+    delays = delays or [site.alarms.on_rounds]
+    is_sound = np.array([number in sound for number in rounds]) if sound else None
+    tuners = [_Tuner(site, index, steps, is_sound) for index, steps in enumerate(_steps(site, rounds))]
+    tried = {delay: [tuner.suggestion(delay) for tuner in tuners] for delay in delays}
+    healthy = np.array([[each.healthy for each in tried[delay] if each] for delay in delays])
+    delay = delays[int((healthy < DELAY_GAIN * healthy[-1]).all(axis=1).argmax())]
+    chosen = list(zip(tuners, tried[delay], strict=True))
+    return Advice(
+        delay,
+        {each: [own.threshold if own else None for own in found] for each, found in tried.items()},
+        [tuner.tuning(delay, own) if own else None for tuner, own in chosen],
+        [tuner.limits(delay, own) for tuner, own in chosen],
+    )
+
+
+def _steps(site: Site, rounds: list[int]) -> list[Table]:
+    """By channel. Single precision halves the time, and is exact for all but the widest converters."""
+    read, order = site.readings(np.arange(site.sensors)), np.argsort(site.channel_of, kind="stable")
+    table: Table = np.empty((len(rounds), site.sensors), np.float32)
+    for row, steps in enumerate(map(read, rounds)):
+        if table.dtype == np.float32 and (np.abs(steps) > 2**23).any():
+            table = table.astype(np.float64)
+        table[row] = steps[order]
+    return np.split(table, np.cumsum(list(site.channel_sizes.values()))[:-1], axis=1)
 
 
 class _Tuner:
-    def __init__(
-        self, site: Site, channel: int, rounds: list[int], alarmed: Alarmed, sound: range | None
-    ) -> None:
-        self._site, self._channel, self._alarmed = site, site.channels[channel], alarmed
-        self._sensors = np.flatnonzero(site.channel_of == channel)
-        self._read = site.readings(self._sensors)
-        # A round with no distance says nothing of any alarm.
-        counts = {number: int(np.count_nonzero(~np.isnan(self._read(number)))) for number in rounds}
-        self._rounds = [number for number in rounds if counts[number] > 1]
-        self._sound = np.array([number in sound for number in self._rounds], bool) if sound else None
-        """Which of those rounds are known to be sound."""
-        self._most = max(
-            (count for number, count in counts.items() if not sound or number in sound), default=0
-        )
-        glance = min(GLANCE_ROUNDS, len(self._rounds), max(GLANCE_READINGS // site.sensors, 1))
-        self._glance = {
-            self._rounds[place] for place in np.linspace(0, len(self._rounds) - 1, glance, dtype=int)
-        }
-        self._glance.add(max(rounds, key=counts.__getitem__))
+    """One channel. `sound` says which rows of `steps` are known to be so."""
 
-    def tuning(self) -> Tuning | None:
+    def __init__(self, site: Site, channel: int, steps: Table, sound: NDArray[np.bool_] | None) -> None:
+        self._site, self._channel = site, site.channels[channel]
+        self._sensors = np.flatnonzero(site.channel_of == channel)
+        self._days = (len(steps) if sound is None else sound.sum()) * site.interval_s / DAY_S
+        counts = np.count_nonzero(~np.isnan(steps), axis=1)
+        self._most = int(counts.max(initial=0, where=True if sound is None else sound))
+        # A round with no distance says nothing of any outlier.
+        rows = slice(None) if (judged := counts >= min(self._most, 2)).all() else judged
+        self._steps, self._sound = steps[rows], None if sound is None else sound[rows]
+        glance = min(GLANCE_ROUNDS, len(self._steps), max(GLANCE_READINGS // site.sensors, 1))
+        places = {*np.linspace(0, len(self._steps) - 1, glance, dtype=int), counts[rows].argmax()}
+        self._glance = self._steps[sorted(places)]
+        self._k = max(each for each in KS if each <= usual_k(self._most))
+
+    @cached_property
+    def _distance(self) -> Table:
+        return distance_table(self._steps, self._k)
+
+    @cached_property
+    def _ends(self) -> NDArray[np.float64]:
+        return _quartiles_at_ends(self._distance, self._site.alarms.on_rounds)
+
+    @cached_property
+    def _grain(self) -> float:
+        """Multiples of a step or two say nothing. Nor do those of the gaps between values that many share."""
+        steps = self._steps[0]
+        values, counts = np.unique(steps[~np.isnan(steps)], return_counts=True)
+        gaps = np.diff(values[counts > 1])
+        coarse = len(gaps) > max(2, len(values) / 2)
+        return max(float(np.quantile(gaps, 0.5, method="lower")), 2) if coarse else 2
+
+    @cached_property
+    def _heat_error(self) -> float:
+        per_kelvin = np.median(np.abs(self._site.per_kelvin(self._sensors)))
+        return float(THERMOMETER_K * per_kelvin / self._channel.resolution)
+
+    def _known_sound(self, table: Table) -> Table:
+        return table if self._sound is None or self._sound.all() else table[self._sound]
+
+    def suggestion(self, delay: int) -> _Suggestion | None:
         if self._most < 2:
             return None
-        channel = self._channel
-        k = max(each for each in KS if each <= usual_k(self._most))
-        distance = self._distances(self._rounds, k)
-        terms = self._site.alarms.on_rounds, channel.resolution, self._grain()
+        distance, resolution = self._distance, self._channel.resolution
+        height, least = heights(distance, delay), max(self._grain, self._heat_error)
         if self._sound is None:
-            odd, middle = _suggest(distance, *terms)
-        else:
-            odd, middle = _suggest_above_sound(distance, self._sound, *terms)
+            return _suggest(distance, height, self._ends, resolution, self._grain, least)
+        sound = self._known_sound(distance)
+        healthy = max((height if sound is distance else heights(sound, delay)).max(), least)
+        threshold = _round_figure(HEADROOM * healthy, 1.6 * HEADROOM * healthy, resolution)
+        order = np.argsort(-height, kind="stable")
+        return _Suggestion(order[height[order] >= threshold], healthy, threshold)
+
+    def tuning(self, delay: int, suggestion: _Suggestion) -> Tuning:
+        channel, k, (odd, _, middle) = self._channel, self._k, suggestion
         scales = (0.25, 0.5, 0.7, 2)
         choices = {
             middle,
             *(_round_figure(middle * x / 1.15, middle * x * 1.15, channel.resolution) for x in scales),
         }
         own = set() if channel.threshold_steps is None else {channel.threshold_steps}
-        trials = [
-            self._trial(k, limit, distance, odd)
-            for limit in sorted(choices | own if channel.k == k else choices)
-        ]
-        suggestion = next(trial for trial in trials if trial.threshold_steps == middle)
+        trials = self._trials(k, sorted(choices | own if channel.k == k else choices), delay, odd)
+        suggested = next(trial for trial in trials if trial.threshold_steps == middle)
         if own and k != channel.k < self._most:
-            trials.append(self._trial(channel.k, min(own), self._distances(self._rounds, channel.k), odd))
+            trials += self._trials(channel.k, [*own], delay, odd)
         thresholds, outliers = sorted(choices | own), {}
         for each in sorted({*KS, channel.k}):
             if each < self._most:
-                distance = self._distances(sorted(self._glance), each)
+                distance = distance_table(self._glance, each)
                 outliers[each] = [_mean_outliers(distance, limit) for limit in thresholds]
-        return Tuning(channel, thresholds, outliers, trials, suggestion, self._sensors[odd].tolist())
+        return Tuning(channel, thresholds, outliers, trials, suggested, self._sensors[odd].tolist())
 
-    def _grain(self) -> float:
-        """Multiples of a step or two say nothing. Nor do those of the gaps between values that many share."""
-        steps = self._read(self._rounds[0])
-        values, counts = np.unique(steps[~np.isnan(steps)], return_counts=True)
-        gaps = np.diff(values[counts > 1])
-        coarse = len(gaps) > max(2, len(values) / 2)
-        return max(float(np.quantile(gaps, 0.5, method="lower")), 2) if coarse else 2
-
-    def _distances(self, rounds: list[int], k: int) -> Distances:
-        table = np.full((len(rounds), len(self._sensors)), np.nan, np.float32)
-        for row, steps in zip(table, map(self._read, rounds), strict=True):
-            if (present := ~np.isnan(steps)).sum() > k:
-                row[present] = distances(steps[present], k)
-        return table
-
-    def _trial(self, k: int, limit: int, distance: Distances, odd: NDArray[np.int64]) -> Trial:
-        flood, apart = _mean_outliers(distance, limit) > FLOOD, self._sensors[odd]
-        followed = np.sort(odd) if flood else slice(None)
-        alarms = np.array(self._alarmed(self._site, self._sensors[followed], distance[:, followed], limit))
-        if flood:
-            false_alarms = None
-        elif self._sound is None:
-            false_alarms = int(np.count_nonzero(~np.isin(alarms, apart)))
-        else:
-            false_alarms = len(self._alarmed(self._site, self._sensors, distance[self._sound], limit))
-        return Trial(
-            k, limit, false_alarms, apart[np.isin(apart, alarms)].tolist(), *self._changes(k, limit, odd)
+    def _trials(self, k: int, limits: list[int], delay: int, odd: NDArray[np.int64]) -> list[Trial]:
+        distance = self._distance if k == self._k else distance_table(self._steps, k)
+        floods = [_mean_outliers(distance, limit) > FLOOD for limit in limits]
+        lowest = min(
+            (limit for limit, flood in zip(limits, floods, strict=True) if not flood), default=np.inf
         )
+        followed = np.union1d(odd, np.flatnonzero(np.count_nonzero(distance >= lowest, axis=0) >= delay))
+        table, is_odd = distance[:, followed], np.isin(followed, odd)
+        raised = alarms(table, limits, delay, self._site.alarms.off_rounds)
+        if self._sound is None:
+            false = raised[:, ~is_odd]
+        else:
+            false = alarms(table[self._sound], limits, delay, self._site.alarms.off_rounds)
+        return [
+            Trial(
+                k,
+                limit,
+                None if flood else int(wrong.sum()),
+                self._sensors[odd[np.isin(odd, followed[own > 0])]].tolist(),
+                *self._changes(k, limit, odd),
+            )
+            for limit, flood, wrong, own in zip(limits, floods, false, raised, strict=True)
+        ]
 
     def _changes(self, k: int, limit: int, odd: NDArray[np.int64]) -> tuple[int, int]:
         rng, changes = np.random.default_rng(0), []
         probes = min(PROBES, GLANCE_READINGS // len(self._sensors)) // len(self._glance) + 1
-        for steps in map(self._read, sorted(self._glance)):
+        for steps in self._glance.astype(np.float64):
             ordered, usual = np.sort(steps[~np.isnan(steps)]), np.delete(steps, odd)
             if len(ordered) > k:
                 for value in rng.permutation(usual[~np.isnan(usual)])[:probes]:
@@ -185,6 +262,23 @@ class _Tuner:
                     )
         rise, fall = np.quantile(changes or [[0, 0]], 0.5, axis=0, method="higher")
         return int(rise), int(fall)
+
+    def limits(self, delay: int, suggestion: _Suggestion | None) -> Limits:
+        steps = self._known_sound(self._steps)
+        if suggestion and self._sound is None:
+            steps = np.delete(steps, suggestion.odd, axis=1)
+        some = steps[:: len(steps) // GLANCE_ROUNDS + 1]
+        if self._days < LIMIT_DAYS or np.isnan(some).all():
+            return ()
+        centre, resolution, found = round(float(np.nanmedian(some))), self._channel.resolution, {}
+        least = LIMIT_THRESHOLDS * (suggestion.threshold if suggestion else self._grain)
+        for sign, narrow, wide in (-1, "low", "low_low"), (1, "high", "high_high"):
+            off = sign * (steps - centre)
+            lasting = max(LIMIT_ROOM * heights(off, delay).max(), least)
+            for name, reach in (narrow, lasting), (wide, LIMIT_ROOM * max(float(np.nanmax(off)), lasting)):
+                grain = max(10.0 ** math.floor(math.log10(reach * resolution / 4)) / resolution, 1)
+                found[name] = sign * round(math.ceil((sign * centre + reach) / grain) * grain)
+        return tuple(Limit(name, found[name]) for name in LIMIT_NAMES)
 
 
 def least_rise(value: float, others: NDArray[np.float64], k: int, threshold: int) -> int:
@@ -196,50 +290,45 @@ def least_rise(value: float, others: NDArray[np.float64], k: int, threshold: int
     return int(free[(free < np.append(low[ahead], np.inf)).argmax()] - value)
 
 
-def _mean_outliers(distance: Distances, limit: int) -> float:
+def _mean_outliers(distance: Table, limit: int) -> float:
     return int(np.count_nonzero(distance >= limit)) / int(np.count_nonzero(~np.isnan(distance).all(axis=1)))
 
 
-def heights(distance: Distances, on_rounds: int) -> NDArray[np.float64]:
-    """By column; 0 where no threshold raises an alarm.
-
-    An alarm's timer gains two for a round over the threshold, and loses one for a round under it. Row c of
-    `reached` is the highest threshold at which the timer now stands at c or more.
-    """
-    full = 2 * min(on_rounds, LONGEST_DELAY_ROUNDS, len(distance))
-    reached, height = np.zeros((full + 2, distance.shape[1]), np.float32), np.zeros(distance.shape[1])
-    reached[0] = np.inf
-    two_less = np.maximum(np.arange(full) - 1, 0)
-    for row in distance:
-        stepped = np.maximum(np.minimum(reached[two_less], row), reached[2:])
-        np.copyto(reached[1:-1], stepped, where=~np.isnan(row))
-        np.maximum(height, reached[full], out=height)
-    return height
-
-
-def _quartiles_at_ends(
-    distance: Distances, on_rounds: int
-) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+def _quartiles_at_ends(distance: Table, on_rounds: int) -> NDArray[np.float64]:
     """Each column's upper quartile in its first rounds with a reading, and lower quartile in its last."""
     stretch = max(min(STRETCH_ROUNDS, len(distance) // 20), on_rounds)
-    ends = np.zeros((2, distance.shape[1]))
-    for column, own in enumerate(distance.T):
-        if len(own := own[~np.isnan(own)]) >= 2 * stretch:
-            ends[:, column] = np.sort(own[:stretch])[-1 - stretch // 4], np.sort(own[-stretch:])[stretch // 4]
-    return ends[0], ends[1]
+    ends, whole = np.zeros((2, distance.shape[1])), np.count_nonzero(np.isnan(distance), axis=0) == 0
+
+    def note(columns: NDArray[np.bool_] | int, first: Table, last: Table) -> None:
+        ends[:, columns] = np.sort(first, axis=0)[-1 - stretch // 4], np.sort(last, axis=0)[stretch // 4]
+
+    if len(distance) >= 2 * stretch:
+        note(whole, distance[:stretch, whole], distance[-stretch:, whole])
+        for column in np.flatnonzero(~whole).tolist():
+            if len(own := distance[~np.isnan(distance[:, column]), column]) >= 2 * stretch:
+                note(column, own[:stretch], own[-stretch:])
+    return ends
+
+
+def edge_depth(sensors: int) -> int:
+    """How far down their ranking the healthy edge lies."""
+    return min(max(10, int(ODD_SHARE * sensors)), max(sensors // 5, 1), sensors - 1)
 
 
 def _suggest(
-    distance: Distances, on_rounds: int, resolution: float, grain: float
-) -> tuple[NDArray[np.int64], int]:
-    """The columns that stand apart, the furthest first, and a threshold."""
-    height = heights(distance, on_rounds)
+    distance: Table,
+    height: NDArray[np.float64],
+    ends: NDArray[np.float64],
+    resolution: float,
+    grain: float,
+    least: float,
+) -> _Suggestion:
     order = np.argsort(-height, kind="stable")[: max(np.count_nonzero(~np.isnan(distance).all(axis=0)), 1)]
-    first, last = _quartiles_at_ends(distance, on_rounds)
+    first, last = ends
     moved = last >= FENCE * np.maximum(first, grain)
     # However many have moved, they are not the healthy edge, unless they are most of the channel.
     steady = order[~moved[order]] if 2 * np.count_nonzero(moved) < len(order) else order
-    depth = min(max(10, int(ODD_SHARE * len(steady))), max(len(steady) // 5, 1), len(steady) - 1)
+    depth = edge_depth(len(steady))
     # A healthy tail falls by about half from any rank to twice that rank. A steeper fall ends the damage.
     ranked, counts = np.maximum(height[steady], grain), np.arange(depth, len(steady) // 5 + 1)
     counts = counts[(counts > 0) & (counts + depth < len(steady))]
@@ -252,23 +341,13 @@ def _suggest(
     is_odd = moved & (last >= LEFT_FENCE * edge)
     is_odd[[c for c in order if height[c] >= FENCE * edge and stands_apart(c)]] = True
     odd = order[is_odd[order]]
-    others = max(np.delete(height, odd).max(initial=0), grain)
+    others = max(np.delete(height, odd).max(initial=0), least)
     low = HEADROOM * others
     high = 1.6 * low
     if len(above := height[odd][height[odd] > others + 1]):
         middle = max(math.sqrt(others * above.min()), others + 1)
         low, high = min(low, middle), min(high, max(above.min() / HEADROOM, middle))
-    return odd, _round_figure(low, high, resolution)
-
-
-def _suggest_above_sound(
-    distance: Distances, sound: NDArray[np.bool_], on_rounds: int, resolution: float, grain: float
-) -> tuple[NDArray[np.int64], int]:
-    """The same, with a threshold that raises no alarm in the sound rounds. All that reach it stand apart."""
-    low = HEADROOM * max(heights(distance[sound], on_rounds).max(), grain)
-    threshold, height = _round_figure(low, 1.6 * low, resolution), heights(distance, on_rounds)
-    order = np.argsort(-height, kind="stable")
-    return order[height[order] >= threshold], threshold
+    return _Suggestion(odd, others, _round_figure(low, high, resolution))
 
 
 def _round_figure(low_steps: float, high_steps: float, resolution: float) -> int:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Final
+from typing import TYPE_CHECKING, Any, Final
 
 import numpy as np
 
@@ -14,7 +14,11 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.bridge.span import KINDS, Span
+from oddspan.site.model import Site
 from oddspan.site.settings import USUAL_K, Bridge, parse_settings, usual_k
+
+if TYPE_CHECKING:
+    from oddspan.site.tune import Advice
 
 SPREADSHEET_COLUMNS: Final = 16_384
 CSV_READINGS: Final = 2_000_000
@@ -83,6 +87,28 @@ def write_csv(
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(header)
         writer.writerows(rows)
+
+
+def write_advice(site: Site, advice: "Advice", path: Path) -> None:
+    """The site's site.toml with these settings. Its comments and its other settings stay."""
+    import tomlkit
+
+    def own_key(table: Any, key: str) -> str:
+        return next((each for each in table if each.lower() == key), key)
+
+    document = tomlkit.parse(site.files.content("site.toml").decode("utf-8-sig"))
+    for channel, tuning, fixed in zip(site.channels, advice.tunings, advice.limits, strict=True):
+        values: dict[str, str] = {name: channel.in_units(steps) for name, steps in fixed}
+        if best := tuning and tuning.suggestion:
+            values = {"k": str(best.k), "threshold": channel.in_units(best.threshold_steps)} | values
+        table: Any = document[own_key(document, "channels")]
+        for key, value in values.items():
+            table[channel.name][own_key(table[channel.name], key)] = tomlkit.value(value)
+    if advice.on_rounds != site.alarms.on_rounds:
+        alarms = document.setdefault(own_key(document, "alarms"), {})
+        alarms[own_key(alarms, "on_rounds")] = advice.on_rounds
+    with written_whole(path) as scratch:
+        scratch.write_bytes(tomlkit.dumps(document).encode())
 
 
 def write_tables(folder: Path, bridge: Bridge, by_member: bool = False) -> None:

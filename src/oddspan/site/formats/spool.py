@@ -8,6 +8,7 @@ any zero or resolution.
 from collections import deque
 from collections.abc import Callable, Iterator
 from datetime import datetime
+from functools import lru_cache
 from hashlib import sha256
 from typing import IO, Final
 
@@ -22,7 +23,7 @@ from oddspan.site.formats.clock import start_of
 from oddspan.site.formats.markers import Markers
 from oddspan.site.formats.numerals import SET_MARK
 from oddspan.site.formats.roster import Passed, Roster, some
-from oddspan.site.formats.sealed import SealedFile
+from oddspan.site.formats.sealed import BLOCK_BYTES, SealedFile
 from oddspan.site.formats.slow import slow_sensors, unstated
 from oddspan.site.formats.sources import Batch, Source
 from oddspan.site.formats.text import shown
@@ -71,13 +72,26 @@ class Spool:
         is_sensor = numbers < self._sensors
         sensors = numbers[is_sensor]
         first, last = (int(sensors.min()), int(sensors.max())) if len(sensors) else (0, 0)
+        rounds, size = self.contents.rounds, self._cell.itemsize
+        rows = max(1, BLOCK_BYTES // (self._sensors * size))
+
+        @lru_cache(1)
+        def part(row: int) -> NDArray[np.float64]:
+            """A small site has many rounds in each block, which is checked whenever it is read."""
+            start, stop = (
+                row * self._sensors + first,
+                (min(row + rows, rounds) - 1) * self._sensors + last + 1,
+            )
+            return values_of(
+                np.frombuffer(self._file.read_at(start * size, (stop - start) * size), self._cell)
+            )
 
         def in_round(number: int) -> NDArray[np.float64]:
             steps = np.full(len(numbers), np.nan)
-            if 0 <= number < self.contents.rounds:
-                start, size = number * self._sensors + first, self._cell.itemsize
-                cells = np.frombuffer(self._file.read_at(start * size, (last + 1 - first) * size), self._cell)
-                steps[is_sensor] = values_of(cells)[sensors - first]
+            if 0 <= number < rounds:
+                steps[is_sensor] = part(number - number % rows)[
+                    number % rows * self._sensors - first + sensors
+                ]
             return steps
 
         return in_round

@@ -1,0 +1,289 @@
+"""Commands that choose a site's baselines and settings from its readings."""
+
+import math
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Final
+
+import typer
+
+from oddspan.cli.sites import SiteFolder
+from oddspan.cli.text import listed
+from oddspan.errors import UserError
+
+if TYPE_CHECKING:
+    from oddspan.detect.limits import Limits
+    from oddspan.site.calibrate import Fit
+    from oddspan.site.model import Site
+    from oddspan.site.settings import Channel
+    from oddspan.site.tune import Advice, Tuning
+
+NAMED: Final = 20
+LACKING_SHARE: Final = 0.05
+
+SoundFrom = Annotated[
+    str | None,
+    typer.Option(
+        metavar="WHEN", help="The round, date or time from which the structure is known to be sound."
+    ),
+]
+SoundTo = Annotated[
+    str | None, typer.Option(metavar="WHEN", help="The last round, date or time at which it is.")
+]
+
+
+def calibrate(
+    folder: SiteFolder,
+    out: Annotated[Path, typer.Option(help="The sensors.csv to write.", show_default=False)],
+    sound_from: SoundFrom = None,
+    sound_to: SoundTo = None,
+    channel: Annotated[
+        list[str] | None, typer.Option(help="Only this channel; it may be repeated. Default: all.")
+    ] = None,
+) -> None:
+    """Fit each sensor's zero and per_kelvin to sound readings, and name the gauges to look at first."""
+    from rich.console import Console
+
+    from oddspan.site import calibrate as calibration
+    from oddspan.site.formats.roster import Index
+    from oddspan.site.load import load_site
+
+    with Console(stderr=True).status("Fitting baselines"):
+        site = load_site(folder)
+        if site.settings.bridge:
+            raise UserError(
+                f"{folder} is generated, and has no sensors.csv; set baselines = true in [bridge]"
+            )
+        _require_fit_for(out, site, "sensors.csv")
+        names = Index((each.name for each in site.channels), "channel", "site.toml")
+        try:
+            channels = sorted(set(map(names.find, channel or names.numbers)))
+        except LookupError as error:
+            raise UserError(str(error)) from None
+        notices = site.check()
+        rounds = _sound_rounds(site, sound_from, sound_to, site.rounds - 1) or range(site.rounds)
+        fits = calibration.calibrate(site, rounds, channels)
+        if not any(len(fit.sensors) for fit in fits):
+            raise UserError(f"rounds {rounds[0]:,} to {rounds[-1]:,} have no readings to fit")
+        calibration.write_roster(site, fits, out)
+    hours = len(rounds) * site.interval_s / 3600
+    for notice in notices:
+        print(f"Note: {notice}")
+    print(f"Fitted to rounds {rounds[0]:,} to {rounds[-1]:,}: {hours:,.1f} hours.")
+    print("Whatever a gauge read then now counts as sound, so first look at any that is named below.")
+    for fit in fits:
+        print(_heading(fit.channel), *(f"  {line}" for line in _fit_lines(fit, site)), sep="\n")
+    print(f"\nWrote {out}. With it as the site's sensors.csv, `oddspan tune` suggests thresholds and limits.")
+
+
+def _require_fit_for(out: Path, site: "Site", name: str) -> None:
+    if out.is_dir():
+        raise UserError(f"{out} is a folder; name a file, such as {out / name}")
+    for own, path in site.paths.items():
+        if own != name and out.exists() and out.samefile(path):
+            raise UserError(f"{out} is the site's {own}, and this writes a {name}")
+
+
+def _heading(channel: "Channel", values_are: str = "") -> str:
+    aside = ", ".join(filter(None, (channel.unit, values_are)))
+    return f"\n{channel.name} ({aside})" if aside else f"\n{channel.name}"
+
+
+def _fit_lines(fit: "Fit", site: "Site") -> Iterator[str]:
+    import numpy as np
+
+    def named(words: str, places: np.ndarray, figures: np.ndarray, form: str) -> list[str]:
+        labels = {at: f"{site.names[fit.sensors[at]]} ({figures[at]:{form}})" for at in places.tolist()}
+        return [f"{words}: {listed(list(labels), labels, NAMED)}."] if labels else []
+
+    if unread := listed(fit.unread.tolist(), site.names, NAMED):
+        yield f"Warning: these have no readings, and keep the baselines that they had: {unread}."
+    if not len(fit.sensors):
+        return
+    if fit.celsius is None:
+        yield f"{len(fit.sensors):,} with a zero only, as they have no temperatures."
+    else:
+        yield from _heat_lines(fit, *fit.celsius)
+        cold = np.isnan(fit.span_k)
+        narrow = np.flatnonzero(~cold & ~fit.sloped & fit.sloped.any())
+        yield from named("Given the median per_kelvin, as they spanned too few K", narrow, fit.span_k, ".1f")
+        if names := listed(fit.sensors[cold].tolist(), site.names, NAMED):
+            yield f"Warning: these have no temperatures, and will stand out as the heat changes: {names}."
+        lacking = np.flatnonzero((fit.per_kelvin != 0) & (fit.lacking > LACKING_SHARE))
+        yield from named("Warning: readings without a temperature will be lost", lacking, fit.lacking, ".0%")
+    yield from named("Fit badly, with their scatter", fit.misfits, fit.scatter, ".3g")
+    level = fit.level - np.median(fit.level)
+    yield from named("Already stand out among their twins, by so much", fit.odd_levels, level, "+.4g")
+    yield from named("Unlike their twins in per_kelvin", fit.odd_slopes, fit.per_kelvin, ".3g")
+    if fit.channel.limits:
+        yield "Its limits will apply to values with these baselines subtracted, so check them."
+
+
+def _heat_lines(fit: "Fit", low: float, high: float) -> Iterator[str]:
+    import numpy as np
+
+    from oddspan.site.calibrate import GOOD_SPAN_K, LEAST_SPAN_K
+
+    warm, scatter, raw_scatter = ~np.isnan(fit.span_k), np.median(fit.scatter), np.median(fit.raw_scatter)
+    slope = f"The median per_kelvin is {np.median(fit.per_kelvin[warm]):.3g}."
+    yield f"{warm.sum():,} with temperatures, from {low:.1f} to {high:.1f} °C. {slope}"
+    yield f"Hourly medians scatter by {scatter:.2g} about the baselines, and by {raw_scatter:.3g} without."
+    too_little = f"Warning: the temperatures spanned too little, {high - low:.1f} K,"
+    again = f"Calibrate again once they span {GOOD_SPAN_K} K."
+    if not fit.sloped.any():
+        yield f"{too_little} so only the zeros were fitted: a slope needs {LEAST_SPAN_K} K. {again}"
+    elif high - low < GOOD_SPAN_K:
+        yield f"{too_little} to trust the slopes in another season. {again}"
+    elif scatter > max(raw_scatter / 2, fit.channel.resolution):
+        yield "Warning: the temperatures explain little. Are they these gauges' own, and on the same clock?"
+
+
+def tune(
+    folder: SiteFolder,
+    out: Annotated[Path | None, typer.Option(help="Write site.toml here, with the suggestions.")] = None,
+    rounds: Annotated[
+        int, typer.Option(min=1, help="The most rounds to play, spread over the site.")
+    ] = 20_160,
+    sound_from: SoundFrom = None,
+    sound_to: SoundTo = None,
+    delay_minutes: Annotated[
+        float, typer.Option(min=0, help="The longest delay to try, beside the site's own.")
+    ] = 5,
+) -> None:
+    """Suggest thresholds, a delay and limits, and show the false alarms and the changes that are caught."""
+    from rich.console import Console
+
+    from oddspan.site import tune as tuning
+    from oddspan.site.load import load_site
+    from oddspan.site.write import write_advice
+
+    with Console(stderr=True).status("Measuring distances"):
+        site = load_site(folder)
+        if out:
+            _require_fit_for(out, site, "site.toml")
+        notices = site.check()
+        sample = judged = tuning.sample_rounds(site, rounds)
+        if sound := _sound_rounds(site, sound_from, sound_to, sample[-1]):
+            sample = sorted({*sample, *tuning.sample_rounds(site, rounds, sound)})
+            judged = [number for number in sample if number in sound]
+        advice = tuning.tune(site, sample, sound, tuning.delays_within(site, len(judged), 60 * delay_minutes))
+    for notice in notices:
+        print(f"Note: {notice}")
+    hours, days = len(sample) * site.interval_s / 3600, len(judged) * site.interval_s / tuning.DAY_S
+    print(f"Rounds played: {len(sample):,}, or {hours:,.1f} hours. A * marks the query in site.toml.")
+    if sound:
+        print(f"Suggestions go by the sound rounds {sound[0]:,} to {sound[-1]:,}: {days * 24:,.1f} hours.")
+    if days < tuning.LIMIT_DAYS:
+        print("That is less than a day, so the suggestions may be too low for its warmest or busiest hours.")
+        print("For the same reason no limits are suggested.")
+    if not sound:
+        print("Slight damage that was there from the start passes for healthy, and lifts the suggestion.")
+        print("If you know when the structure was sound, say so with --sound-from and --sound-to.")
+    if site.thermometers and "compensated" not in site.values_are:
+        print(
+            "The site has temperatures and no per_kelvin. After `oddspan calibrate` it finds smaller damage."
+        )
+    if len(advice.thresholds_steps) > 1:
+        print("", *_delay_lines(advice, site), sep="\n")
+    for channel, are, result, limits in zip(
+        site.channels, site.values_are, advice.tunings, advice.limits, strict=True
+    ):
+        print(_heading(channel, are))
+        if result is None:
+            print("  No round that was played has two readings, so only limits can raise an alarm here.")
+        else:
+            print(*_outlier_lines(result), "", *_alarm_lines(result, site.names, days), sep="\n")
+        if limits:
+            print(f"  Suggested limits, for {are} values: {_limit_words(channel, limits)}")
+            if are != "compensated":
+                print("  If the seasons move these values, widen the limits by as much.")
+            if channel.limits not in ((), limits):
+                print(f"  site.toml has {_limit_words(channel, channel.limits)}. Keep any from the design.")
+    if out:
+        write_advice(site, advice, out)
+        print(f"\nWrote {out}")
+
+
+def _sound_rounds(site: "Site", start: str | None, end: str | None, last: int) -> range | None:
+    """Both ends are included, and a date stands for its whole day. `last` is the default end."""
+    from datetime import time
+
+    from oddspan.results import moment
+
+    def place(when: str, time_of_day: time) -> float:
+        if when.isdecimal():
+            if int(when) >= site.rounds:
+                raise UserError(f"there is no round {when}; write a date as 2027-03-02")
+            return int(when)
+        wanted = moment(when, time_of_day)
+        if site.start is None:
+            raise UserError("the readings have no dates: name the sound period by its rounds")
+        return (wanted - site.start).total_seconds() / site.interval_s
+
+    if start is None and end is None:
+        return None
+    first = 0 if start is None else max(0, math.ceil(place(start, time.min)))
+    last = last if end is None else min(site.rounds - 1, math.floor(place(end, time.max)))
+    if last - first + 1 < site.alarms.on_rounds:
+        raise UserError(
+            f"the sound period must hold the {site.alarms.on_rounds} rounds that an alarm takes to rise"
+        )
+    return range(first, last + 1)
+
+
+def _limit_words(channel: "Channel", limits: "Limits") -> str:
+    return ", ".join(f"{name} = {channel.in_units(steps)}" for name, steps in limits)
+
+
+def _delay_lines(advice: "Advice", site: "Site") -> Iterator[str]:
+    rows = [["the threshold needed with on_rounds", *map(str, advice.thresholds_steps)]]
+    for channel, *own in zip(site.channels, *advice.thresholds_steps.values(), strict=True):
+        rows.append([channel.name, *(channel.in_units(steps) if steps else "-" for steps in own)])
+    yield from _aligned(rows)
+    minutes = advice.on_rounds * site.interval_s / 60
+    yield f"  Suggested: on_rounds = {advice.on_rounds}, or {minutes:,.3g} minutes. The rest goes by that."
+
+
+def _mark(channel: "Channel", k: int, threshold_steps: int) -> str:
+    return "*" if (k, threshold_steps) == (channel.k, channel.threshold_steps) else " "
+
+
+def _aligned(rows: list[list[str]]) -> Iterator[str]:
+    widths = [max(map(len, column)) + 2 for column in zip(*rows, strict=True)]
+    for row in rows:
+        yield "".join(map(str.rjust, row, widths)).rstrip()
+
+
+def _outlier_lines(result: "Tuning") -> Iterator[str]:
+    channel, thresholds = result.channel, result.thresholds_steps
+    rows = [["outliers a round at", *(f"{channel.in_units(steps)} " for steps in thresholds)]]
+    for k, counts in result.outliers.items():
+        cells = (
+            f"{count:,.1f}{_mark(channel, k, steps)}" for count, steps in zip(counts, thresholds, strict=True)
+        )
+        rows.append([f"k = {k}", *cells])
+    return _aligned(rows)
+
+
+def _alarm_lines(result: "Tuning", names: Sequence[str], days: float) -> Iterator[str]:
+    channel, suggestion = result.channel, result.suggestion
+    rows = [["k", "threshold ", "false alarms a day", "catches a rise of", "a fall of", "odd sensors caught"]]
+    rows += [
+        [
+            str(trial.k),
+            channel.in_units(trial.threshold_steps) + _mark(channel, trial.k, trial.threshold_steps),
+            "a flood" if trial.false_alarms is None else f"{trial.false_alarms / days:,.{1 + (days > 10)}f}",
+            channel.in_units(trial.rise_steps),
+            channel.in_units(trial.fall_steps),
+            f"{len(trial.caught)} of {len(result.odd)}",
+        ]
+        for trial in result.trials
+    ]
+    yield from _aligned(rows)
+    yield f"  Suggested: k = {suggestion.k}, threshold = {channel.in_units(suggestion.threshold_steps)}"
+    if suggestion.caught:
+        yield f"  It flags {listed(suggestion.caught, names)}, and no other sensor."
+    else:
+        yield "  It raises no alarm."
+    if missed := [sensor for sensor in result.odd if sensor not in suggestion.caught]:
+        yield f"  Odd, but without an alarm in these rounds: {listed(missed, names)}."
