@@ -210,12 +210,14 @@ def run(
     protocol: Literal["detector", "planned", "classic", "packed", "raw"] | None = None,
     warmup: int | None = None,
     trace: bool = False,
+    no_radio: bool = False,
 ) -> Results:
     """Does what `oddspan run` does, quietly."""
     options = {"rounds": rounds, "seed": seed, "hosts": hosts, "protocol": protocol, "warmup": warmup}
     command = [sys.executable, "-m", "oddspan", "run", str(Path(site).absolute()), f"--out={os.fspath(out)}"]
     command += [f"--{name}={value}" for name, value in options.items() if value is not None]
-    done = subprocess.run(command + ["--trace"] * trace, capture_output=True, text=True, errors="replace")
+    command += ["--trace"] * trace + ["--no-radio"] * no_radio
+    done = subprocess.run(command, capture_output=True, text=True, errors="replace")
     if done.returncode:
         raise (UserError if done.returncode == 2 else RuntimeError)(done.stderr.strip())
     return Results(Path(out))

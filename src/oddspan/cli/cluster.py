@@ -100,13 +100,23 @@ def run(
         typer.Option(min=0, help="The first round in meters.csv. Default: 20, or 0 in a shorter run."),
     ] = None,
     trace: Annotated[bool, typer.Option("--trace", help="Also write every use of a radio.")] = False,
+    no_radio: Annotated[
+        bool, typer.Option("--no-radio", help="A quick backtest: as if every sensor were heard.")
+    ] = False,
 ) -> None:
     """Play a site on a local cluster as fast as it goes, and write the rounds and the meters."""
+    from oddspan.launch.backtest import backtest
     from oddspan.launch.run import run_site
     from oddspan.sim.firmware import firmware_note
 
+    if no_radio and (trace or seed or hosts > 1 or warmup is not None or protocol != ProtocolName.detector):
+        raise UserError(
+            "--no-radio plays no mesh, so it takes no --seed, --hosts, --protocol, --warmup or --trace"
+        )
     _stop_on_signals()
     loaded = _checked_site(site)
+    if no_radio and loaded.events:
+        _tell("Note: events.csv is left out, as no mesh is played")
     for note in firmware_note(loaded, protocol.value):
         _tell(f"Note: {note}")
     if rounds is None and loaded.endless:
@@ -115,17 +125,20 @@ def run(
         _tell(f"Note: the readings end after {loaded.rounds:,} rounds")
     rounds = min(rounds or loaded.rounds, loaded.rounds)
     with _progress(rounds) as progress:
-        summary = run_site(
-            loaded,
-            out,
-            rounds=rounds,
-            seed=seed,
-            hosts=hosts,
-            protocol=protocol.value,
-            warmup=warmup,
-            trace=trace,
-            progress=progress,
-        )
+        if no_radio:
+            summary = backtest(loaded, out, rounds, progress)
+        else:
+            summary = run_site(
+                loaded,
+                out,
+                rounds=rounds,
+                seed=seed,
+                hosts=hosts,
+                protocol=protocol.value,
+                warmup=warmup,
+                trace=trace,
+                progress=progress,
+            )
     for line in (*summary.split("\n"), f"The results are in {out}"):
         print(printable(line))
 

@@ -19,7 +19,7 @@ from oddspan.log.store import Reader
 from oddspan.mesh.settings import Protocol
 from oddspan.net.config import Cluster, role_of
 from oddspan.net.files import exclusive
-from oddspan.sim.outputs import TRACE_FILE, Part, merge, radio_rows, write_outputs
+from oddspan.sim.outputs import OUTPUT_FILES, Part, merge, radio_rows, write_outputs
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
@@ -75,7 +75,7 @@ def run_site(
                 parts = _await_end(running, rounds, progress)
                 write_run(StationSource(running.cluster.stations[0].local_url, patience_s=STALLED_S), results)
             summary = _write_figures(history, running.cluster, merge(parts), results)
-            _publish(results, out)
+            publish(results, out)
         except KeyboardInterrupt:
             shutil.rmtree(folder)
             raise
@@ -84,7 +84,7 @@ def run_site(
         return summary
 
 
-def _publish(results: Path, out: Path) -> None:
+def publish(results: Path, out: Path) -> None:
     """At no moment does `out` hold files of two runs. Ctrl-C takes effect once all are replaced.
 
     The earlier run's files go first, but for its rounds: a program may poll those, so they are swapped.
@@ -92,7 +92,7 @@ def _publish(results: Path, out: Path) -> None:
 
     def move() -> None:
         if (rounds := results / RUN_FILES["rounds"]).exists():
-            for name in {TRACE_FILE, *(path.name for path in results.iterdir())} - {rounds.name}:
+            for name in {*OUTPUT_FILES, *(path.name for path in results.iterdir())} - {rounds.name}:
                 (out / name).unlink(missing_ok=True)
             rounds.replace(out / rounds.name)
         for path in list(results.iterdir()):

@@ -17,9 +17,12 @@ NAMED: Final = 3
 
 
 def summarize(
-    history: History, decisions: Iterable[Decision], radio: Sequence[RadioRow], meters: Part
+    history: History,
+    decisions: Iterable[Decision],
+    radio: Sequence[RadioRow] = (),
+    meters: Part | None = None,
 ) -> str:
-    """`radio` and `meters` leave out the warm-up."""
+    """`radio` and `meters` leave out the warm-up. A backtest has neither."""
     site = history.site
     statuses: Counter[str] = Counter()
     flagged: Counter[int] = Counter()
@@ -55,12 +58,16 @@ def summarize(
             rows["Limits"] += f", from {len(beyond):,} of the sensors; most often {most_often(beyond)}"
     if ranked:
         rows["Ranked first"] = most_often(ranked)
-    air_bytes, raw_bytes = sum(row.air_bytes for row in radio), sum(row.raw_bytes for row in radio)
-    share = f"{air_bytes / raw_bytes:.1%} of raw collection, " if raw_bytes else ""
-    rows["Radio"] = f"{share}{air_bytes / len(radio):,.0f} bytes a round from round {radio[0].round} on"
-    rows |= _batteries(site, meters)
+    rows["Radio"] = _radio(radio) if radio else "not simulated: every sensor is taken to be heard"
+    rows |= _batteries(site, meters) if meters else {}
     lines = (f"  {label:<13}{text}" for label, text in rows.items())
     return "\n".join([site.name, *lines, *warning_lines(history.sites[number] for number in sorted(played))])
+
+
+def _radio(radio: Sequence[RadioRow]) -> str:
+    air_bytes, raw_bytes = sum(row.air_bytes for row in radio), sum(row.raw_bytes for row in radio)
+    share = f"{air_bytes / raw_bytes:.1%} of raw collection, " if raw_bytes else ""
+    return f"{share}{air_bytes / len(radio):,.0f} bytes a round from round {radio[0].round} on"
 
 
 def _batteries(site: Site, meters: Part) -> dict[str, str]:

@@ -21,6 +21,7 @@ from oddspan.site.history import History
 from oddspan.site.model import Site
 
 TRACE_FILE: Final = "trace.parquet"
+OUTPUT_FILES: Final = "radio.csv", "meters.csv", TRACE_FILE
 _PART: Final = "part.npz"
 _TRACE: Final = "trace"
 
