@@ -5,8 +5,8 @@ import shutil
 import numpy as np
 import pytest
 
-from harness.hangers import Hangers
 from harness.sites import edit_site, with_cells
+from harness.warm_hangers import Hangers
 from oddspan import Results
 from oddspan.cli import tuning
 from oddspan.errors import UserError
