@@ -181,6 +181,7 @@ def test_a_restarted_cluster_plays_no_round_again_and_a_host_far_behind_jumps(tm
         async with desk_of(cluster, site) as after, serving(cluster, site, 0):
             await until(lambda: after.answers)
             assert after.answers[0].round > before.answers[-1].round
+            after.desk.era = after.desk.era._replace(saved=2000)
             after.desk.lead(3, 2000)
             await until(lambda: after.answers[-1].round >= 2000)
             assert len({answer.round for answer in after.answers}) < 900
