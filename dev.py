@@ -38,10 +38,10 @@ def call(*command):
 def install(target):
     """Install `target` at the locked versions, unless that was done since the lock last changed.
 
-    An install also compiles the simulator, so a change to those sources calls for one too.
+    An install also compiles the hot modules, so a change to those sources calls for one too.
     """
     wanted = hashlib.sha256((ROOT / LOCK).read_bytes() + (ROOT / "pyproject.toml").read_bytes()).hexdigest()
-    wanted += runpy.run_path(str(ROOT / "src/oddspan/sim/compiled.py"))["folder"]().name
+    wanted += runpy.run_path(str(ROOT / "src/oddspan/compiled.py"))["folder"]().name
     if not WRITABLE:  # then the install is a copy
         wanted += str(max(path.stat().st_mtime for path in (ROOT / "src").rglob("*")))
     done = f"{ROOT} {wanted} {target}\n"

@@ -1,4 +1,4 @@
-"""Compiles the simulator's hot modules whenever oddspan is installed. See src/oddspan/sim/compiled.py."""
+"""Compiles the hot modules whenever oddspan is installed. See src/oddspan/compiled.py."""
 
 import runpy
 import shutil
@@ -17,7 +17,7 @@ FLAGS = ["-O2", "-g0", "-ffp-contract=off"]
 class Compile(BuildHookInterface):
     def initialize(self, version, build_data):
         root = Path(self.root, "src").resolve()
-        compiled = runpy.run_path(str(root / "oddspan/sim/compiled.py"))
+        compiled = runpy.run_path(str(root / "oddspan/compiled.py"))
         folder = compiled["folder"]()
         built = folder
         try:
@@ -28,7 +28,7 @@ class Compile(BuildHookInterface):
             if not built.exists():
                 build(root, compiled["sources"](), built)
         except (CCompilerError, ExecError, PlatformError, OSError) as error:
-            self.app.display_warning(f"The simulator will run as plain Python, more slowly: {error}")
+            self.app.display_warning(f"Oddspan will run as plain Python, more slowly: {error}")
             return
         if version != "editable":
             build_data.update(pure_python=False, infer_tag=True)
@@ -46,9 +46,9 @@ def build(root, sources, folder):
             compiler_directives={"annotation_typing": False},
         )
         command = Distribution({"ext_modules": modules}).get_command_obj("build_ext")
-        command.build_lib = command.build_temp = scratch
+        command.build_lib, command.build_temp = f"{scratch}/lib", scratch
         command.parallel = True
         command.ensure_finalized()
         command.run()
         folder.parent.mkdir()
-        shutil.move(Path(scratch, sources[0].parent.relative_to(root)), folder)
+        shutil.move(Path(scratch, "lib", "oddspan"), folder)

@@ -141,7 +141,7 @@ def test_a_summary_counts_each_reading_in_its_own_cell():
                 for sensor, _, value in readings
                 if zone.low <= value <= zone.high
             ]
-            assert tally.counts == Counter(cell for cell, _ in names)
+            assert dict(tally.counts) == Counter(cell for cell, _ in names)
             assert sorted(tally.names or ()) == (sorted(names) if kind == NAMES else [])
 
 

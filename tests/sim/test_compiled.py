@@ -10,7 +10,7 @@ import pytest
 
 import oddspan
 from harness.sites import random_site
-from oddspan.sim import compiled
+from oddspan import compiled
 
 PLAY = """
 import hashlib, pathlib, sys
@@ -48,7 +48,7 @@ def test_a_wheel_is_built_without_writing_to_the_checkout(tmp_path):
     """Of the real build's files, around one small module."""
     checkout, root = tmp_path / "checkout", Path(__file__).parents[2]
     (sim := checkout / "src/oddspan/sim").mkdir(parents=True)
-    for name in ("pyproject.toml", "hatch_build.py", "README.md", "LICENSE", "src/oddspan/sim/compiled.py"):
+    for name in ("pyproject.toml", "hatch_build.py", "README.md", "LICENSE", "src/oddspan/compiled.py"):
         shutil.copy(root / name, checkout / name)
     for path in (sim.parent / "__init__.py", sim / "__init__.py", sim / "small.py", sim / "small.pxd"):
         path.touch()
@@ -57,4 +57,4 @@ def test_a_wheel_is_built_without_writing_to_the_checkout(tmp_path):
     subprocess.run(build, cwd=checkout, check=True)
     assert sorted(checkout.rglob("*")) == before
     with zipfile.ZipFile(next((tmp_path / "out").iterdir())) as wheel:
-        assert any(re.fullmatch(r"oddspan/sim/_compiled/\w+/small\..*so", name) for name in wheel.namelist())
+        assert any(re.fullmatch(r"oddspan/_compiled/\w+/sim/small\..*so", name) for name in wheel.namelist())

@@ -13,6 +13,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.detect.bounds import Finding, judge
+from oddspan.detect.cells import CellCounts
 from oddspan.detect.exact import Ints, distances
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import ChannelQuery, Lane, Query
@@ -113,7 +114,8 @@ class Scene:
         """The likely scene once `lane` is answered on top of `known`."""
         query = Query((lane,))
         (link,) = decode_summary(query, self.sent(lane))
-        losses = {kind: Tally({}, shift, names and []) for kind, (_, shift, names) in link.tallies.items()}
+        none = CellCounts(0)
+        losses = {kind: Tally(none, shift, names and []) for kind, (_, shift, names) in link.tallies.items()}
         whole = summarize_lane(lane, list(enumerate(self.sample.tolist())))
         (summary,) = merge(query, [[whole], [LaneSummary(losses, [], {})]])
         finding = judge(self.query, known.overlay(lane, summary), len(self.sample))

@@ -65,8 +65,8 @@ class Picture:
         named, horizons = dict(self.named), list(self.horizons)
         for kind, (counts, shift, names) in summary.tallies.items():
             scale = lane.scale(kind, shift)
-            low, high = _edges(scale, np.fromiter(counts, np.int64, len(counts)))
-            count = np.fromiter(counts.values(), np.int64, len(counts))
+            cells, count = counts.columns()
+            low, high = _edges(scale, cells)
             more = (count >= lane.cap) & (names is None)
             parts.append((low, high, count, more, np.full(len(low), self.queries)))
             if kind == NAMES and names is not None:

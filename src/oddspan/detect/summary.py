@@ -3,18 +3,20 @@
 Merging loses nothing. Encoding applies the query's caps, so they hold for each radio link: a count may be
 cut to its cap, names may be dropped and buckets may be widened. What is left is still true, and a count at
 or above its cap means "at least".
+
+It is compiled with the C types of summary.pxd.
 """
 
 from bisect import bisect_left, bisect_right
-from collections import Counter
-from collections.abc import Iterable, Sequence
-from itertools import accumulate, chain, repeat
-from operator import itemgetter, sub
+from collections.abc import Iterable
+from itertools import accumulate, chain
+from operator import itemgetter
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.cells import CellCounts, total_of
 from oddspan.detect.limits import Excess, excess_of, merge_excesses, read_excesses, write_excesses
-from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_SHIFT, NAMES, Lane, Query
+from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_SHIFT, NAMES, Lane, Query, Scale
 from oddspan.detect.watch import read_watched, write_watched
 from oddspan.errors import DecodeError
 
@@ -22,16 +24,18 @@ WIRED_FACTOR: Final = 8
 """A gateway's wire carries this many times a link's caps, which bounds the station's work."""
 _MAX_NUMBER: Final = 2**31
 """No count or sensor number reaches this."""
+_NO_CAP: Final = 2**62
 _RUNS_ABOVE: Final = 2.5
 """Above this many readings for each occupied cell, counts are shorter than one gap for each reading."""
 _VALUE: Final = itemgetter(1)
+_OUTSIDE: Final = "a summary counts readings outside its query"
 
 
 class Tally(NamedTuple):
     """The readings in a lane's zones of one kind."""
 
-    counts: dict[int, int]
-    """For each occupied cell of the scale at `shift`."""
+    counts: CellCounts
+    """On the scale at `shift`."""
     shift: int = 0
     names: list[tuple[int, int]] | None = None
     """Cell and sensor of every reading, if this is a NAMES tally that has kept them."""
@@ -61,26 +65,44 @@ def summarize(query: Query, readings: Iterable[tuple[int, int, int]]) -> Summary
 
 
 def summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
+    wanted = lane.watched
+    watched = {sensor: value for sensor, value in readings if sensor in wanted} if wanted else {}
+    excesses = tuple([excess_of(limit, readings) for limit in lane.limits])
+    return LaneSummary(
+        _tally(lane, readings) if lane.zones else {}, _first(lane, readings), watched, excesses
+    )
+
+
+def _tally(lane: Lane, readings: list[tuple[int, int]]) -> dict[int, Tally]:
     lows, zones = lane.lookup
-    counts: list[dict[int, int]] = [{}, {}, {}]
+    found: list[list[tuple[int, int]]] = [[], [], []]
     names = []
     # Readings crowd into few cells, so the walk goes from cell to cell.
-    ordered = sorted(readings, key=_VALUE) if zones else []
-    values, start = list(map(_VALUE, ordered)), 0
+    ordered = sorted(readings, key=_VALUE)
+    values, start = [reading[1] for reading in ordered], 0
     while start < len(values):
         value = values[start]
         row = bisect_right(lows, value)
         low, high, kind, width, base = zones[row - 1]
         if low <= value <= high:
             place = (value - low) // width
-            last = low + place * width + width - 1
-            stop = bisect_right(values, last if last < high else high, start)
-            counts[kind][base + place] = stop - start
+            stop = bisect_right(values, min(low + place * width + width - 1, high), start)
+            found[kind].append((base + place, stop - start))
             if kind == NAMES:
-                names += [(base + place, sensor) for sensor, _ in ordered[start:stop]]
+                names += [(base + place, reading[0]) for reading in ordered[start:stop]]
             start = stop
         else:
             start = bisect_left(values, lows[row], start) if row < len(lows) else len(values)
+    tallies = {}
+    for kind in lane.kinds:
+        counts = CellCounts(len(found[kind]))
+        for cell, count in found[kind]:
+            counts.add(cell, count)
+        tallies[kind] = Tally(counts, 0, names if kind == NAMES else None)
+    return tallies
+
+
+def _first(lane: Lane, readings: list[tuple[int, int]]) -> list[tuple[int, int]]:
     first = []
     if lane.first and lane.among:
         starts = [low for low, _ in lane.among]
@@ -88,21 +110,18 @@ def summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
             low, high = lane.among[bisect_right(starts, value) - 1]
             if low <= value <= high:
                 first.append((sensor, value))
-    tallies = {kind: Tally(counts[kind], 0, names if kind == NAMES else None) for kind in lane.kinds}
-    wanted = lane.watched
-    watched = {sensor: value for sensor, value in readings if sensor in wanted} if wanted else {}
-    excesses = tuple(excess_of(limit, readings) for limit in lane.limits)
-    return LaneSummary(tallies, sorted(first)[: lane.first], watched, excesses)
+    return sorted(first)[: lane.first]
 
 
-def sensors_in(summary: Summary) -> set[int]:
-    """Every sensor that it gives by number."""
-    sensors: set[int] = set()
+def sensors_in(summary: Summary) -> list[int]:
+    """Every sensor that it gives by number, some of them twice."""
+    sensors: list[int] = []
     for tallies, first, watched, excesses in summary:
         for excess in excesses:
-            sensors.update(excess.sensors or (), dict(excess.furthest))
-        sensors.update(watched, (sensor for sensor, _ in first))
-        sensors.update(sensor for tally in tallies.values() for _, sensor in tally.names or ())
+            sensors += [*(excess.sensors or ()), *dict(excess.furthest)]
+        sensors += [*watched, *dict(first)]
+        if NAMES in tallies:
+            sensors += [name[1] for name in tallies[NAMES].names or ()]
     return sensors
 
 
@@ -111,49 +130,49 @@ def merge(query: Query, summaries: Iterable[Summary]) -> Summary:
     parts = list(summaries)
     if len(parts) <= 1:
         return parts[0] if parts else summarize(query, ())
-    return [
-        LaneSummary(
-            {kind: _add(lane, kind, [part[row].tallies[kind] for part in parts]) for kind in lane.kinds},
-            sorted(chain.from_iterable(part[row].first for part in parts))[: lane.first],
-            dict(chain.from_iterable(part[row].watched.items() for part in parts)),
-            tuple(
-                merge_excesses(limit, [part[row].excesses[place] for part in parts])
-                for place, limit in enumerate(lane.limits)
-            ),
-        )
-        for row, lane in enumerate(query.lanes)
+    return [_merge_lane(lane, [part[row] for part in parts]) for row, lane in enumerate(query.lanes)]
+
+
+def _merge_lane(lane: Lane, parts: list[LaneSummary]) -> LaneSummary:
+    tallies = {kind: _add(lane, kind, [part.tallies[kind] for part in parts]) for kind in lane.kinds}
+    first = sorted([each for part in parts for each in part.first])[: lane.first]
+    watched = {sensor: value for part in parts for sensor, value in part.watched.items()}
+    excesses = [
+        merge_excesses(limit, [part.excesses[place] for part in parts])
+        for place, limit in enumerate(lane.limits)
     ]
+    return LaneSummary(tallies, first, watched, tuple(excesses))
+
+
+def counts_by_shift(tallies: list[Tally]) -> dict[int, CellCounts]:
+    """The sums of those that are on the same scale."""
+    groups: dict[int, list[CellCounts]] = {}
+    for tally in tallies:
+        groups.setdefault(tally.shift, []).append(tally.counts)
+    return {shift: total_of(group) for shift, group in groups.items()}
 
 
 def _add(lane: Lane, kind: int, tallies: list[Tally]) -> Tally:
-    shift = max(tally.shift for tally in tallies)
-    by_shift: dict[int, dict[int, int]] = {}
-    for tally in sorted(tallies, key=lambda tally: -len(tally.counts)):
-        if tally.shift in by_shift:
-            _add_into(by_shift[tally.shift], tally.counts)
-        else:
-            by_shift[tally.shift] = dict(tally.counts)
-    total = by_shift.pop(shift)
-    for finer, counts in by_shift.items():
-        _add_into(total, _widen(lane, kind, counts, finer, shift))
-    if any(tally.names is None for tally in tallies):
+    by_shift = counts_by_shift(tallies)
+    shift = max(by_shift)
+    total = total_of([_widen(lane, kind, counts, finer, shift) for finer, counts in by_shift.items()])
+    if None in [tally.names for tally in tallies]:
         return Tally(total, shift)
     return Tally(total, shift, [name for tally in tallies for name in tally.names or ()])
 
 
-def _add_into(total: dict[int, int], counts: dict[int, int]) -> None:
-    get = total.get
-    for cell, count in counts.items():
-        total[cell] = get(cell, 0) + count
-
-
-def _widen(lane: Lane, kind: int, counts: dict[int, int], shift: int, wider: int) -> dict[int, int]:
-    locate, bases = lane.scale(kind, shift).locate, lane.scale(kind, wider).bases
-    total: dict[int, int] = {}
-    for cell, count in counts.items():
-        zone, place = locate(cell)
-        cell = bases[zone] + (place >> wider - shift)
-        total[cell] = total.get(cell, 0) + count
+def _widen(lane: Lane, kind: int, counts: CellCounts, shift: int, wider: int) -> CellCounts:
+    if shift == wider:
+        return counts
+    scale, bases = lane.scale(kind, shift), lane.scale(kind, wider).bases
+    stops, total = [*scale.bases[1:], scale.size], CellCounts(counts.size)
+    start, stop, base = 0, 0, 0
+    for row in range(counts.size):
+        cell = counts.cell(row)
+        if cell >= stop:
+            zone = bisect_right(stops, cell)
+            start, stop, base = scale.bases[zone], stops[zone], bases[zone]
+        total.add(base + (cell - start >> wider - shift), counts.count(row))
     return total
 
 
@@ -170,26 +189,19 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
                 out.flag(keep)
                 if keep:
                     ordered = sorted(names or ())
-                    _write_cells(out, [cell for cell, _ in ordered], lane.scale(kind).origin, even=False)
+                    _write_named_cells(out, [cell for cell, _ in ordered], lane.scale(kind).origin)
                     named[-1] = [sensor for _, sensor in ordered]
                     continue
             if kind != COUNT:
-                while len(counts) > lane.cells * factor and shift < MAX_SHIFT:
+                while counts.size > lane.cells * factor and shift < MAX_SHIFT:
                     # Halving the cells takes at least one shift, so none of these overshoots.
-                    step = max(1, (len(counts) // (lane.cells * factor)).bit_length() - 1)
+                    step = max(1, (counts.size // (lane.cells * factor)).bit_length() - 1)
                     wider = min(shift + step, MAX_SHIFT)
                     counts, shift = _widen(lane, kind, counts, shift, wider), wider
                 out.number(shift)
-            cap = lane.cap
-            if not wired and counts and max(counts.values()) > cap:
-                counts = {cell: count if count < cap else cap for cell, count in counts.items()}
-            _write_counts(out, counts, lane.scale(kind, shift).origin)
+            _write_counts(out, counts, lane.scale(kind, shift).origin, _NO_CAP if wired else lane.cap)
         if lane.first:
-            out.number(len(first), 2)
-            lowest = min((value for _, value in first), default=0)
-            out.signed(lowest, 8)
-            out.numbers([value - lowest for _, value in first])
-            out.rising(sensor for sensor, _ in first)
+            _write_first(out, dict(first))
     if sensors := list(chain.from_iterable(named)):
         # A subtree's sensors usually lie close together in the roster. The base is rounded to be short.
         base = min(sensors) >> 8
@@ -214,28 +226,31 @@ def decode_summary(query: Query, data: bytes) -> Summary:
         tallies = {}
         for kind in lane.kinds:
             if kind == NAMES and source.flag():
-                cells = _read_cells(source, lane.scale(kind).origin, even=False)
+                cells = _read_named_cells(source, lane.scale(kind))
                 names: list[tuple[int, int]] = []
-                unnamed.append((cells, names))
-                tally = Tally(Counter(cells), 0, names)
-            else:
-                shift = 0 if kind == COUNT else source.number()
-                if shift > MAX_SHIFT:
-                    raise DecodeError("a summary's buckets are too wide")
-                scale = lane.scale(kind, shift)
+                if cells:
+                    unnamed.append((cells, names))
+                counts = CellCounts(len(cells))
+                for cell in cells:
+                    counts.add(cell, 1)
+                tallies[kind] = Tally(counts, 0, names)
+                continue
+            shift = 0 if kind == COUNT else source.number()
+            if shift > MAX_SHIFT:
+                raise DecodeError("a summary's buckets are too wide")
+            scale = lane.scale(kind, shift)
+            if source.flag():
                 most = scale.size if kind == COUNT else max(lane.cells * WIRED_FACTOR, len(scale.zones))
-                tally = Tally(_read_counts(source, scale.origin, most), shift)
-            size = lane.scale(kind, tally.shift).size
-            if tally.counts and not 0 <= min(tally.counts) <= max(tally.counts) < size:
-                raise DecodeError("a summary counts readings outside its query")
-            tallies[kind] = tally
+                tallies[kind] = Tally(_read_crowded(source, scale, most), shift)
+            else:
+                tallies[kind] = Tally(_read_gaps(source, scale), shift)
         summary.append(LaneSummary(tallies, _read_first(source, lane) if lane.first else [], {}))
-    if any(cells for cells, _ in unnamed):
-        base, width = source.number(3) << 8, source.fixed(5)
-        if base >= _MAX_NUMBER:
+    if unnamed:
+        base, width = source.number(3), source.fixed(5)
+        if base >= _MAX_NUMBER >> 8:
             raise DecodeError("a summary names a sensor beyond any roster")
         for cells, names in unnamed:
-            names += [(cell, base + source.fixed(width)) for cell in cells]
+            names += [(cell, (base << 8) + source.fixed(width)) for cell in cells]
     for row, (lane, own) in enumerate(zip(query.lanes, summary, strict=True)):
         if lane.watch:
             own.watched.update(read_watched(source, lane.watch, _watched_by_name(lane, own)))
@@ -246,9 +261,21 @@ def decode_summary(query: Query, data: bytes) -> Summary:
 
 def _watched_by_name(lane: Lane, summary: LaneSummary) -> dict[int, int]:
     names = summary.tallies[NAMES].names if NAMES in summary.tallies else None
-    scale, watched = lane.scale(NAMES), lane.watched
-    places = ((sensor, *scale.locate(cell)) for cell, sensor in names or () if sensor in watched)
-    return {sensor: scale.zones[zone].low + place for sensor, zone, place in places}
+    scale, watched, readings = lane.scale(NAMES), lane.watched, {}
+    for cell, sensor in names or ():
+        if sensor in watched:
+            zone, place = scale.locate(cell)
+            readings[sensor] = scale.zones[zone].low + place
+    return readings
+
+
+def _write_first(out: Writer, first: dict[int, int]) -> None:
+    """By sensor, as a rehearsal's drawn sensors can repeat, and a set has no code for that."""
+    out.number(len(first), 2)
+    lowest = min(first.values(), default=0)
+    out.signed(lowest, 8)
+    out.numbers([value - lowest for value in first.values()])
+    out.rising(first)
 
 
 def _read_first(source: Reader, lane: Lane) -> list[tuple[int, int]]:
@@ -263,49 +290,84 @@ def _read_first(source: Reader, lane: Lane) -> list[tuple[int, int]]:
     return list(zip(sensors, values, strict=True))
 
 
-def _write_cells(out: Writer, cells: Sequence[int], origin: int, *, even: bool) -> None:
-    """A sorted list, repeats allowed. `even` says that its gaps are of about one size."""
+def _write_named_cells(out: Writer, cells: list[int], origin: int) -> None:
+    """A sorted list, repeats allowed."""
     out.number(len(cells), 2)
     if cells:
         out.signed(cells[0] - origin, 6)
-        (out.rice if even else out.numbers)(list(map(sub, cells[1:], cells)))
+        out.numbers([cells[place] - cells[place - 1] for place in range(1, len(cells))])
 
 
-def _read_cells(source: Reader, origin: int, *, even: bool) -> list[int]:
+def _read_named_cells(source: Reader, scale: Scale) -> list[int]:
     count = source.number(2)
     if not count:
         return []
-    start = origin + source.signed(6)
-    return list(accumulate((source.rice if even else source.numbers)(count - 1), initial=start))
+    start = scale.origin + source.signed(6)
+    cells = list(accumulate(source.numbers(count - 1), initial=start))
+    if start < 0 or cells[-1] >= scale.size:
+        raise DecodeError(_OUTSIDE)
+    return cells
 
 
-def _write_counts(out: Writer, counts: dict[int, int], origin: int) -> None:
-    crowded = sum(counts.values()) > _RUNS_ABOVE * len(counts)
+def _write_counts(out: Writer, counts: CellCounts, origin: int, cap: int) -> None:
+    readings, ceiling = 0, 0
+    for row in range(counts.size):
+        count = min(counts.count(row), cap)
+        readings, ceiling = readings + count, max(ceiling, count)
+    crowded = readings > _RUNS_ABOVE * counts.size
     out.flag(crowded)
-    if not crowded:
-        _write_cells(
-            out, sorted(chain.from_iterable(map(repeat, counts, counts.values()))), origin, even=True
-        )
+    if crowded:
+        out.runs([counts.cell(row) for row in range(counts.size)], origin)
+        out.number(ceiling, 2)
+        out.runs([row for row in range(counts.size) if counts.count(row) >= ceiling], 0)
+        out.rice([counts.count(row) - 1 for row in range(counts.size) if counts.count(row) < ceiling])
         return
-    cells = sorted(counts)
-    ordered = [counts[cell] for cell in cells]
-    ceiling = max(ordered)
-    out.runs(cells, origin)
-    out.number(ceiling, 2)
-    out.runs([place for place, count in enumerate(ordered) if count == ceiling], 0)
-    out.rice([count - 1 for count in ordered if count != ceiling])
+    out.number(readings, 2)
+    if readings:
+        gaps = []
+        for row in range(counts.size):
+            if row:
+                gaps.append(counts.cell(row) - counts.cell(row - 1))
+            for _ in range(1, min(counts.count(row), cap)):
+                gaps.append(0)
+        out.signed(counts.cell(0) - origin, 6)
+        out.rice(gaps)
 
 
-def _read_counts(source: Reader, origin: int, most: int) -> dict[int, int]:
-    if not source.flag():
-        return Counter(_read_cells(source, origin, even=True))
-    cells = source.runs(origin, most)
-    ceiling = source.number(2)
-    full = set(source.runs(0, len(cells)))
-    if not 0 <= min(full) <= max(full) < len(cells):
+def _read_gaps(source: Reader, scale: Scale) -> CellCounts:
+    """One for each reading."""
+    readings = source.number(2)
+    if not readings:
+        return CellCounts(0)
+    start, size = scale.origin + source.signed(6), scale.size
+    shift = source.rice_shift(readings - 1)
+    if not 0 <= start < size:
+        raise DecodeError(_OUTSIDE)
+    counts, cell = CellCounts(readings), start
+    counts.add(cell, 1)
+    for _ in range(1, readings):
+        cell += source.rice_code(shift)
+        if cell >= size:
+            raise DecodeError(_OUTSIDE)
+        counts.add(cell, 1)
+    return counts
+
+
+def _read_crowded(source: Reader, scale: Scale, most: int) -> CellCounts:
+    cells = source.runs(scale.origin, most)
+    ceiling = min(source.number(2), _MAX_NUMBER)
+    full = source.runs(0, len(cells))
+    if cells[0] < 0 or cells[-1] >= scale.size:
+        raise DecodeError(_OUTSIDE)
+    if full[0] < 0 or full[-1] >= len(cells):
         raise DecodeError("a summary's full buckets are not among its buckets")
-    rest = source.rice(len(cells) - len(full))
-    if not max(rest, default=0) < ceiling < _MAX_NUMBER:
+    if not 0 < ceiling < _MAX_NUMBER:
         raise DecodeError("a summary's counts are out of range")
-    others = iter(rest)
-    return {cell: ceiling if place in full else next(others) + 1 for place, cell in enumerate(cells)}
+    counts, shift, passed = CellCounts(len(cells)), source.rice_shift(len(cells) - len(full)), 0
+    for row in range(len(cells)):
+        if passed < len(full) and full[passed] == row:
+            count, passed = ceiling, passed + 1
+        elif (count := source.rice_code(shift) + 1) > ceiling:
+            raise DecodeError("a summary's counts are out of range")
+        counts.add(cells[row], count)
+    return counts

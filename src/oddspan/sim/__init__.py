@@ -1,5 +1,5 @@
 """The simulated medium, its meters and its faults."""
 
-from oddspan.sim import compiled
+from oddspan import compiled
 
-__path__.insert(0, str(compiled.folder()))
+__path__.insert(0, compiled.path_of(__name__))

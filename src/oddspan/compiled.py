@@ -1,4 +1,4 @@
-"""Where the compiled forms of the simulator's hot modules lie.
+"""Where the compiled forms of the hot modules lie.
 
 Each module that has a .pxd file beside it is plain Python, which an install also compiles with Cython, using
 the C types in that file. A build lies in a folder that is named for the sources it was made from. So after an
@@ -7,16 +7,25 @@ edit, or without a C compiler, no build is found and the source runs: more slowl
 
 import hashlib
 import sysconfig
+from functools import cache
 from pathlib import Path
+
+_PACKAGE = Path(__file__).parent
 
 
 def sources() -> list[Path]:
-    return [types.with_suffix(".py") for types in sorted(Path(__file__).parent.glob("*.pxd"))]
+    return [types.with_suffix(".py") for types in sorted(_PACKAGE.rglob("*.pxd"))]
 
 
+@cache
 def folder() -> Path:
     """Of the build that matches the present sources, whether or not it has been made."""
     digest = hashlib.sha256(sysconfig.get_config_var("EXT_SUFFIX").encode())
     for source in sources():
         digest.update(source.read_bytes() + source.with_suffix(".pxd").read_bytes())
-    return Path(__file__).parent / "_compiled" / digest.hexdigest()[:16]
+    return _PACKAGE / "_compiled" / digest.hexdigest()[:16]
+
+
+def path_of(package: str) -> str:
+    """A package with compiled modules puts this first in its `__path__`."""
+    return str(folder().joinpath(*package.split(".")[1:]))
