@@ -30,6 +30,9 @@ def channel_fault(channel, claim, sensors, values, absent, finished):
     if claim.too_few:
         return "lists without a distance" if claim.threshold or claim.top else None
     ordered = np.sort(values)
+    # More than k + 1 equal readings, or than a whole top list, change no distance and no rank.
+    enough = max(channel.k + 1, channel.top or 0)
+    ordered = ordered[np.append(np.ones(enough, bool), ordered[enough:] != ordered[:-enough])[: len(ordered)]]
     gaps = distances(ordered, channel.k)
     threshold = np.inf if channel.threshold_steps is None else channel.threshold_steps
     top = min(channel.top or 0, len(values))

@@ -171,6 +171,7 @@ def serve(plan, name, data, out):
         if report.slot >= kill_slot:
             kill_slot = float("inf")
             if desk.clock.term is not None:
+                answers.flush()
                 signal.raise_signal(signal.SIGKILL)
         arrived_s = time.time() - (time.monotonic() - now_s)
         start_s = arrived_s - report.pace / SLOTS_PER_SECOND
@@ -180,10 +181,10 @@ def serve(plan, name, data, out):
             if isinstance(a, Answer):
                 row = a.round, a.gateway, a.slot, len(a.queries), len(a.missing), a.mending, a.last
                 print(*row, f"{arrived_s:.2f}", sep=",", file=answers)
-        receive(desk, host, report, now_s)
+        return receive(desk, host, report, now_s)
 
     Desk.receive = timed
-    with (out / f"{name}.answers.csv").open("a", buffering=1) as answers:
+    with (out / f"{name}.answers.csv").open("a") as answers:
         print("round,gateway,slot,queries,missing,mending,last,arrived_s", file=answers)
         run_station(load_cluster(plan / "cluster.toml"), name, data, None)
 

@@ -1,4 +1,4 @@
-"""Whether stations keep up with 1,000 gateways, found on one machine. Linux only.
+"""Whether stations keep up with up to 10,000 gateways, found on one machine. Linux only.
 
     python -m benchmarks.scale_rehearsal [--spans 1000] [--real 8] [--workers 4] [--pin]
 
@@ -8,19 +8,26 @@ stand-ins with a model gateway. The faults, the timing and the check are those o
 
 import argparse
 import asyncio
+import gc
 import logging
 import multiprocessing
 import os
+import random
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
+
+import numpy as np
+from msgspec import structs
 
 from benchmarks import scale
 from benchmarks.model_gateway import ModelGateway
+from oddspan.mesh.wire import Finish
 from oddspan.net.config import host_name, load_cluster
+from oddspan.net.health import Gauge
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.process import raise_open_file_limit
 from oddspan.net.transport import Endpoint, Handler
@@ -31,41 +38,50 @@ from oddspan.station.setup import settings_for
 
 
 class StandIn:
-    def __init__(self, cluster, site, row, computing):
-        self._site, self._row, self._stations = site, row, cluster.station_names
-        self._cluster = cluster
+    """It says all that a real host says, as a station spends time on each part."""
+
+    def __init__(self, cluster, site, row, health, computing):
+        self._cluster, self._site, self._row, self._computing = cluster, site, row, computing
         self._gateway = ModelGateway(site, row, settings_for(site, "detector").first_plan, cluster.seed)
-        self._computing = computing
+        self._health, self._reply = structs.replace(health, host=row), StationToHost()
+        self._first = self._gateway.begin(0)
         self._started = asyncio.get_running_loop().create_future()
         self._words = asyncio.Queue()
-        handler = Handler(StationToHost, self._hear)
-        self._endpoint = Endpoint(cluster, host_name(row), site.round_slots, {"station": handler})
 
     async def live(self, seconds):
-        for station in self._stations:
+        handler = Handler(StationToHost, self._hear, lambda station: self._report(to=[station]))
+        name = host_name(self._row)
+        self._endpoint = Endpoint(self._cluster, name, self._site.round_slots, {"station": handler})
+        for station in self._cluster.station_names:
             self._endpoint.dial(station)
         beating = asyncio.create_task(self._beat())
         await self._started
         playing = asyncio.create_task(self._play())
-        await asyncio.sleep(seconds)
+        await asyncio.sleep(seconds - self._slot() / SLOTS_PER_SECOND)
         beating.cancel()
         playing.cancel()
         await self._endpoint.close()
 
     def _hear(self, station, reply):
+        self._reply = self._reply if self._reply.digest else reply
         if reply.clock is not None and not self._started.done():
             self._started.set_result(time.monotonic() - reply.clock / SLOTS_PER_SECOND)
+            self._report()
         for _, _, word in reply.words:
             self._words.put_nowait(word)
 
     def _slot(self):
         return int((time.monotonic() - self._started.result()) * SLOTS_PER_SECOND)
 
-    def _report(self, *told):
-        slot = self._slot() if self._started.done() else 0
-        self._endpoint.send_all(
-            self._stations, HostToStation(slot, self._started.done(), list(told), pace=slot)
-        )
+    def _report(self, *told, health=None, to=None):
+        running, reply = self._started.done(), self._reply
+        slot, told = self._slot() if running else 0, [structs.replace(a, digest=reply.digest) for a in told]
+        report = HostToStation(slot, running, told, health=health, pace=slot, last_loss=reply.last_loss)
+        report.log, report.digest = reply.log, reply.digest
+        if running:
+            age_ms = slot % self._site.round_slots * 1000 // SLOTS_PER_SECOND
+            report.began = age_ms, round(1000 * time.time()) - age_ms
+        self._endpoint.send_all(to or self._cluster.station_names, report)
 
     async def _beat(self):
         while True:
@@ -73,25 +89,40 @@ class StandIn:
             self._report()
 
     async def _play(self):
-        slots = self._site.round_slots
+        """A round's first Answers are worked out ahead, as a thousand meshes would work side by side."""
+        slots, answers = self._site.round_slots, self._first
         for number in range(self._site.rounds):
-            start, end = number * slots, (number + 1) * slots
-            await self._tell(start, self._gateway.begin, number)
-            while self._slot() < end:
-                try:
-                    word = await asyncio.wait_for(self._words.get(), (end - self._slot()) / SLOTS_PER_SECOND)
-                except TimeoutError:
-                    break
-                await self._tell(start, self._gateway.hear, word, self._slot() - start)
+            start, end, word = number * slots, (number + 1) * slots, None
+            await self._tell(start, answers)
+            while self._slot() < end and not (isinstance(word, Finish) and word.round == number):
+                with suppress(TimeoutError):
+                    async with asyncio.timeout((end - self._slot()) / SLOTS_PER_SECOND):
+                        word = await self._words.get()
+                    await self._tell(start, await self._work(self._gateway.hear, word, self._slot() - start))
+            await asyncio.sleep(random.uniform(0.2, 0.8) * (end - self._slot()) / SLOTS_PER_SECOND)
+            answers = await self._work(self._gateway.begin, number + 1) if end < self._end else []
+            await asyncio.sleep((end - self._slot()) / SLOTS_PER_SECOND)
+            self._report(health=structs.replace(self._health, round=number))
 
-    async def _tell(self, start, make, *arguments):
-        # One at a time, with a turn for the sockets after each.
+    @property
+    def _end(self):
+        return self._site.rounds * self._site.round_slots
+
+    async def _work(self, make, *arguments):
+        """One at a time, with a turn for the sockets after each."""
         async with self._computing:
-            answers = make(*arguments)
             await asyncio.sleep(0)
+            return make(*arguments)
+
+    async def _tell(self, start, answers):
         for answer in answers:
             await asyncio.sleep((start + answer.slot - self._slot()) / SLOTS_PER_SECOND)
             self._report(answer)
+
+
+def usual_health(sensors):
+    radio_uc = np.random.default_rng(0).lognormal(5, 0.7, len(sensors))
+    return Gauge(0, sensors, sensors[:100], sensors % 12, 100).report(0, 1, 6.0, radio_uc, radio_uc + 100)
 
 
 def stand_ins(plan, rows):
@@ -99,7 +130,9 @@ def stand_ins(plan, rows):
         computing, kills, run_s = asyncio.Lock(), scale.Kills.of(plan), site.rounds * site.round_seconds
         killed_s = min(run_s, kills.hosts_round * site.round_seconds + scale.KILL_S)
         lives_s = [killed_s if row in kills.hosts else run_s for row in rows]
-        hosts = [StandIn(cluster, site, row, computing) for row in rows]
+        health = usual_health(site.members(0))
+        hosts = [StandIn(cluster, site, row, health, computing) for row in rows]
+        gc.disable()  # A collection would hold up thousands of hosts at once.
         await asyncio.gather(*map(StandIn.live, hosts, lives_s))
 
     logging.basicConfig(filename=plan.parent / "hosts.log", format="%(asctime)s %(message)s")
@@ -112,7 +145,8 @@ def stand_ins(plan, rows):
 def rehearse(folder, options):
     plan, out, port, spans = folder / "plan", folder / "out", options.port, options.spans
     stations = [f"127.0.0.1:{port + row}" for row in range(3)]
-    hosts = [f"127.0.0.1:{{{port + 6}..{port + 5 + spans}}}"]
+    # Only the real hosts, which are the first, listen at their addresses.
+    hosts = [f"127.0.0.{1 + row // 100}:{port + 6 + row % 100}" for row in range(spans)]
     scale.prepare(
         plan, spans, stations, hosts, options.rounds, options.seed, options.kill_rounds, http_port=port + 3
     )
@@ -146,7 +180,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=20)
     parser.add_argument("--kill-rounds", type=int, nargs=2, default=scale.KILL_ROUNDS)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--workers", type=int, default=4, help="processes for the stand-ins")
+    parser.add_argument("--workers", type=int, default=4, help="processes for the stand-ins, of 4 files each")
     parser.add_argument("--pin", action="store_true", help="hold each station to one core")
     parser.add_argument("--port", type=int, default=14000, help="the first of six on loopback")
     parser.add_argument("--keep", type=Path, help="a new folder in which to keep the logs and records")
