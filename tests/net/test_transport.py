@@ -5,6 +5,7 @@ import shutil
 import stat
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from cryptography import x509
@@ -156,6 +157,10 @@ def test_messages_arrive_whole_and_in_order_even_if_the_dialler_starts_first(clu
     play(scenario)
 
 
+def deaf(connection):
+    return SimpleNamespace(data_received=lambda data: None, connection_lost=connection.connection_lost)
+
+
 def test_a_silent_connection_is_dropped_on_both_sides_and_dialled_again(cluster, monkeypatch):
     monkeypatch.setattr(transport, "BEAT_S", 0.05)
 
@@ -167,7 +172,7 @@ def test_a_silent_connection_is_dropped_on_both_sides_and_dialled_again(cluster,
         assert (a.events, b.events) == ([("b", "up")], [("a", "up")])
         for process in (a, b):
             (connection,) = process.endpoint._connections
-            connection.transport.pause_reading()
+            monkeypatch.setattr(connection.transport, "_receiver", deaf(connection))
         await until(lambda: len(a.events) == len(b.events) == 3)
         for process in (a, b):
             assert [event for _, event in process.events] == ["up", "down", "up"]

@@ -190,6 +190,10 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         """Of every process."""
         return [*self.station_names, *self.peer_names]
 
+    @cached_property
+    def members(self) -> frozenset[str]:
+        return frozenset(self.names)
+
     @property
     def station_names(self) -> list[str]:
         return [station.name for station in self.stations]

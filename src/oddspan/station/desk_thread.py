@@ -14,7 +14,7 @@ from oddspan.net.config import Cluster, peer_index
 from oddspan.net.names import FIRST_CLOCK, RoundName
 from oddspan.net.port import GatewayToStation, StationToGateway, stage
 from oddspan.net.steady import steady_s
-from oddspan.net.transport import Endpoint, Handler, stretch
+from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.station.dating import AGREEMENT_MS
@@ -34,7 +34,7 @@ FRESH_S: Final = 1.0
 
 class DeskThread(Worker):
     def __init__(self, cluster: Cluster, site: Site, pair: ReplicaThread) -> None:
-        self._batched = stretch(cluster) > 1 and cluster.speed == 1 and not cluster.lockstep
+        self._batched = is_crowded(cluster)
         super().__init__("desk", BATCH_S if self._batched else TICK_S)
         self.desk = Desk(cluster, site)
         self.handler = Handler(self.desk.report_type, self._receive, down=partial(self._receive, report=None))
