@@ -124,9 +124,18 @@ def test_a_gateway_that_turns_slow_keeps_its_mesh_in_every_round():
     assert [decision.status for decision in rounds] == ["complete"] * 3
 
 
-def mend(mesh, lost, done_slot, **more):
-    """A round in which gateway 2 answers without some sensors, then with them once it has mended."""
+def mend(mesh, lost, done_slot, breaks_off=False, answers=lambda gateway, ask: True, **more):
+    """A round in which gateway 2 answers without some sensors, then with them once it has mended.
+
+    An Ask waits for the end of the repair, unless the gateway `breaks_off` and gives those sensors up.
+    """
     gateway, early = mesh.gateways[2], []
+
+    def when_free(asked, ask):
+        if ask and asked is gateway and gateway.slot < done_slot:
+            gateway.heard -= set(lost) if breaks_off else set()
+            gateway.slot = gateway.slot if breaks_off else done_slot
+        return answers(asked, ask)
 
     def before():
         gateway.heard -= set(lost)
@@ -134,7 +143,7 @@ def mend(mesh, lost, done_slot, **more):
         gateway.heard |= set(lost)
         gateway.slot = done_slot
 
-    return paced(mesh, before=before, early=early, **more)[0]
+    return paced(mesh, when_free, before, early=early, **more)[0]
 
 
 def test_a_late_repair_is_waited_for_while_the_answers_in_hand_decide():
@@ -179,6 +188,25 @@ def test_a_repair_that_ends_during_the_others_pass_is_asked_at_once():
     conductor.receive(late.answer())
     ((gateway, _, ask),), _ = conductor.drain()
     assert (gateway, ask.queries) == (2, words[0][2].queries)
+
+
+@pytest.mark.parametrize("breaks_off", [False, True])
+def test_a_long_repair_is_asked_with_the_others_and_only_once(breaks_off):
+    mesh = warm()
+    for gateway in mesh.gateways:
+        gateway.plan = next(iter(gateway.known))
+    conductor, late = mesh.conductor, mesh.gateways[2]
+    mesh.begin(STEPS)
+    for gateway in mesh.gateways:
+        conductor.receive(replace(gateway.answer(), mending=gateway is late))
+    conductor.tick(ROUND_SLOTS + FIRST_SLOT + PASS_SLOTS)
+    words, _ = conductor.drain()
+    assert {gateway: ask for gateway, _, ask in words} == dict.fromkeys(range(3), words[0][2])
+    assert conductor.awaited() == {0, 1}
+    late.slot += PASS_SLOTS + 10
+    conductor.receive(late.answer(words[0][2] if breaks_off else None))
+    assert conductor.drain() == ([], [])
+    assert conductor.awaited() == ({0, 1} if breaks_off else {0, 1, 2})
 
 
 def test_a_repair_that_ends_just_before_the_others_pass_gets_their_next_query_in_the_same_ask():

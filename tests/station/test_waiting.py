@@ -3,10 +3,12 @@
 from functools import partial
 from unittest.mock import patch
 
-from harness.known import known_issue
+import numpy as np
+import pytest
+
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS
 from oddspan.detect.plan import Planner
-from tests.station.test_conductor import mend, paced, warm
+from tests.station.test_conductor import STEPS, cold, mend, paced, warm
 
 
 def test_a_silent_gateway_leaves_over_15_percent_of_the_round_for_saving():
@@ -54,12 +56,45 @@ def test_a_verdict_near_the_deadline_does_not_wait_for_the_next_plan(monkeypatch
     assert order == ["verdict", "review"]
 
 
-@known_issue("a gateway does not break off its repair for a query, so its doubts leave the round incomplete")
 def test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact():
     mesh = warm()
     for gateway in mesh.gateways:
         gateway.plan = next(iter(gateway.known))
-    assert mend(mesh, [1500], 2 * ROUND_SLOTS).status == "partial"
+    decision = mend(mesh, [1500], 2 * ROUND_SLOTS, breaks_off=True)
+    assert (decision.status, decision.unreached) == ("partial", [(1500, 1501)])
+    assert decision.decided_slot < 0.8 * ROUND_SLOTS
+
+
+def large(gateways=100):
+    mesh = cold(np.arange(len(STEPS)) % gateways, STEPS)
+    for _ in range(2):
+        paced(mesh)
+    return mesh
+
+
+@pytest.mark.parametrize(("silent", "waits"), [(1, False), (2, True)])
+def test_one_gateway_in_a_hundred_that_falls_silent_holds_the_verdict_for_under_half_a_round(silent, waits):
+    decision = paced(large(), lambda gateway, ask: gateway.row >= silent)[0]
+    assert (decision.status, decision.decided_slot > ROUND_SLOTS / 2) == ("partial", waits)
+
+
+def test_a_straggler_that_is_slow_again_is_waited_for():
+    mesh = large()
+    slow = partial(setattr, mesh.gateways[2], "slot", 2000)
+    assert [paced(mesh, before=slow)[0].status for _ in range(3)] == ["partial", "complete", "complete"]
+
+
+def test_the_plan_of_a_round_that_overran_goes_out_with_the_next_rounds_first_ask():
+    mesh = cold(np.arange(len(STEPS)) % 3, STEPS)
+    mesh.begin(STEPS)
+    for gateway in mesh.gateways:
+        mesh.conductor.receive(gateway.answer())
+    mesh.conductor.tick(ROUND_SLOTS)
+    words, (overrun,) = mesh.conductor.drain()
+    assert (words, overrun.status) == ([], "incomplete")
+    plan = mesh.conductor._plan()
+    decision, said = paced(mesh)
+    assert (decision.status, said[0][2].queries[1:]) == ("complete", [plan])
 
 
 def test_a_verdict_at_the_last_call_does_not_wait_for_the_plan_s_review():

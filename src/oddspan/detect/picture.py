@@ -66,12 +66,12 @@ class Picture:
         for kind, (counts, shift, names) in summary.tallies.items():
             scale = lane.scale(kind, shift)
             cells, count = counts.columns()
-            low, high = _edges(scale, cells)
+            low, high = edges(scale, cells)
             more = (count >= lane.cap) & (names is None)
             parts.append((low, high, count, more, np.full(len(low), self.queries)))
             if kind == NAMES and names is not None:
                 cells, sensors = np.array(names, np.int64).reshape(-1, 2).T
-                named.update(zip(sensors.tolist(), _edges(scale, cells)[0].tolist(), strict=True))
+                named.update(zip(sensors.tolist(), edges(scale, cells)[0].tolist(), strict=True))
                 horizons.append((spans.of((zone.low, zone.high) for zone in scale.zones), EVERYONE))
         if lane.first:
             named.update(summary.first)
@@ -120,7 +120,7 @@ def _in_order(parts: Sequence[tuple[Any, ...]]) -> tuple[Ints, Ints, Ints, Mask,
     return low[order], high[order], count[order], more[order], age[order]
 
 
-def _edges(scale: Scale, cells: Ints) -> tuple[Ints, Ints]:
+def edges(scale: Scale, cells: Ints) -> tuple[Ints, Ints]:
     zone = np.searchsorted(scale.bases, cells, "right") - 1
     lows, highs = np.array([(each.low, each.high) for each in scale.zones]).T
     width = np.array(scale.widths)[zone]

@@ -10,6 +10,8 @@ from oddspan.mesh.wire import Answer
 class Audience(NamedTuple):
     able: set[int]
     """Those with time for another pass."""
+    mending: set[int]
+    """Those that would have, if they broke off their repairs."""
     pass_slots: int
     """What the slowest of them needs for it."""
     passes_left: int
@@ -18,6 +20,7 @@ class Audience(NamedTuple):
     def of(cls, answers: Mapping[int, Answer], expected: Container[int], slots_left: int) -> Self:
         present = {gateway: answer for gateway, answer in answers.items() if gateway in expected}
         # A pass often takes less than a gateway expects, and its last Answer stands if it fails.
-        able = {g for g, a in present.items() if not (a.last or a.mending) and a.pass_slots // 2 < slots_left}
+        able = {g for g, a in present.items() if not a.last and a.pass_slots // 2 < slots_left}
+        able -= (mending := {gateway for gateway in able if present[gateway].mending})
         pass_slots = max((answers[gateway].pass_slots for gateway in able), default=0) + EXCHANGE_SLOTS
-        return cls(able, pass_slots, max(1, slots_left * 3 // 4 // max(1, pass_slots)))
+        return cls(able, mending, pass_slots, max(1, slots_left * 3 // 4 // max(1, pass_slots)))

@@ -17,6 +17,7 @@ import math
 import secrets
 from collections import Counter
 from enum import Enum, auto
+from itertools import chain
 from typing import Final
 
 from msgspec import structs
@@ -204,11 +205,10 @@ class Clock:
         if before and same_clock and slot > max(before.slot, self.latest) + LEAP_ROUNDS * self.round_slots:
             raise DecodeError("a clock that leaps")
         logged = max(era.saved, self.expected, _tick_after(era.names, report.clock_id)) * self.round_slots
-        known = max(logged, self.latest, self.start, *self._peers.ready.values())
         speed = self._cluster.speed if report.running or self._live else MAX_SPEED
-        possible = (
-            slot <= known + max(era.age_s, 0) * speed * SLOTS_PER_SECOND + SLACK_ROUNDS * self.round_slots
-        )
+        least = slot - max(era.age_s, 0) * speed * SLOTS_PER_SECOND - SLACK_ROUNDS * self.round_slots
+        known = chain((logged, self.latest, self.start), self._peers.ready.values())
+        possible = any(each >= least for each in known)
         if not (possible or self._live):
             raise DecodeError("a clock that is further on than the log is old")
         return possible
@@ -359,7 +359,7 @@ class Clock:
 
     def _any_running_gateway(self) -> bool:
         peers = self._peers
-        return any(peers.peer_of[gateway] in peers.running for gateway in self.up & peers.used)
+        return any(gateway in peers.used and peers.peer_of[gateway] in peers.running for gateway in self.up)
 
     def _gateways_lost(self) -> bool:
         """Until then other peers keep no clock: nothing need hold them back while a gateway's peer lags."""

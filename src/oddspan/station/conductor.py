@@ -11,11 +11,13 @@ A step depends on the latest Answers alone, so a new leader carries on from thos
 
 In lockstep it waits for as long as it takes. When paced, no step waits for a gateway that is mending its
 mesh, or that is past its cut-off on the slot clock. Only the verdict may, and only if that gateway matters to
-it: its mesh would be left out, or it holds readings in doubt, or its repair is worth the wait.
+it: its mesh would be left out, or it holds readings in doubt, or its repair is worth the wait. A repair that
+takes longer than a pass is sent the queries all the same, and may be broken off for them.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
+from functools import cache
 from typing import Any, Final
 
 from msgspec import structs
@@ -48,6 +50,11 @@ From then on no verdict waits for a review of the plan either, which can take ov
 """
 SILENT_CALL: Final = 0.84
 """The verdict is held so long for the first Answer of a gateway that has not been slow before."""
+STRAGGLER_PART: Final = 100
+"""Unheard gateways are stragglers if they are one in so many at most. A large site always has some."""
+STRAGGLERS_ANSWER: Final = 0.3
+STRAGGLERS_CALL: Final = 0.46
+"""For them, these two take the place of FIRST_ANSWER and SILENT_CALL."""
 JUDGING_SLOTS: Final = 0.4
 """For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""
 MOST_JUDGING: Final = 0.2
@@ -74,11 +81,13 @@ class _Round:
         self.queries: list[bytes] = []
         self.asked: dict[int, int] = {}
         """The gateways that owe an Answer to an Ask, and their cut-offs."""
+        self.sent: dict[int, Ask] = {}
+        """The Asks that mending gateways have yet to answer."""
         self.late: set[int] = set()
         self.held: set[int] = set()
         """The gateways that the verdict waits for, but that could not be asked at the last step."""
         self.news = False
-        """One of those has answered since."""
+        """One of those, or one that was asked, has answered since."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
         self.fetched = False
         """It has asked for watched values that the plan lacked."""
@@ -117,13 +126,15 @@ class Conductor:
         self._inherit = True
         self._standing = b""
         """The plan of the last Finish. A late gateway gets it too, even if a review has made another."""
-        self._deferred = False
+        self._deferred = self._overran = False
         self._term: int | None = None
         self._now = 0
         self._up = set(range(gateways))
         self._reports: dict[int, dict[int, ParsedAnswer]] = defaultdict(dict)
         self._arrivals: dict[int, dict[int, int]] = defaultdict(dict)
         """For each round, how far into it each gateway's first Answer came."""
+        self._judged: list[ParsedAnswer] = []
+        """Those of the rounds that it has left, until their verdicts are on their way."""
         self._round = self._open(0)
         self._words: list[Word] = []
 
@@ -133,17 +144,16 @@ class Conductor:
             self._words.clear()
             self._inherit = True
         if term != self._term or next_round > self._round.number:
-            self._round = self._open(next_round)
+            self._go_to(next_round)
         self._term = term
 
     def gateway_up(self, gateway: int) -> None:
         self._up.add(gateway)
 
     def gateway_down(self, gateway: int, slot: int) -> None:
-        if gateway in self.awaited():
+        if gateway in self._up and self._is_awaited(gateway):
             self._round.slot = max(self._round.slot, slot)
-        self._round.asked.pop(gateway, None)
-        self._round.news |= gateway in self._round.held
+        self._round.news |= self._round.asked.pop(gateway, None) is not None or gateway in self._round.held
         self._up.discard(gateway)
 
     def tick(self, slot: int) -> None:
@@ -174,9 +184,10 @@ class Conductor:
     def _note(self, report: ParsedAnswer) -> None:
         """A leader decodes it now, while it waits for others. One that was held for is asked at once."""
         this, gateway = self._round, report.answer.gateway
-        this.asked.pop(gateway, None)
+        this.news |= this.asked.pop(gateway, None) is not None or gateway in this.held
         this.late.discard(gateway)
-        this.news |= gateway in this.held
+        if not report.answer.mending and gateway in this.sent and not self._behind(report):
+            del this.sent[gateway]
         if self._term is None or report.summaries is None or gateway not in this.held:
             return
         slot = max(this.slot, self._now) + EXCHANGE_SLOTS
@@ -197,11 +208,16 @@ class Conductor:
         grace, pass_slots = round(GRACE * self._round_slots), audience.pass_slots
         return max(slot + 2 * pass_slots + grace, self._due - pass_slots - 2 * grace)
 
-    def _send_ask(self, term: int, gateway: int, slot: int, cut_off: int) -> None:
+    def _send_ask(self, term: int, gateway: int, slot: int, cut_off: int | None) -> None:
+        """With no `cut_off`, no step waits for the Answer."""
         this = self._round
-        this.asked[gateway] = cut_off
         ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())))
-        self._words.append((gateway, slot, ask))
+        if this.sent.pop(gateway, None) != ask:
+            self._words.append((gateway, slot, ask))
+        if cut_off is None:
+            this.sent[gateway] = ask
+        else:
+            this.asked[gateway] = cut_off
 
     def awaited(self) -> set[int]:
         """The gateways whose Answers it needs before it next speaks."""
@@ -213,6 +229,13 @@ class Conductor:
             owing.update(gateway for gateway, report in heard.items() if report.answer.mending)
         return (owing if owing or this.news else this.held) & self._up
 
+    def _is_awaited(self, gateway: int) -> bool:
+        """As `in awaited()`, but at once for most: ten thousand gateways may go down together."""
+        this, report = self._round, self._heard.get(gateway)
+        if self._term is not None and gateway not in this.late and (report is None or gateway in this.asked):
+            return True
+        return (gateway in this.held or self._lockstep) and gateway in self.awaited()
+
     @property
     def round(self) -> int:
         """The one that it will decide next."""
@@ -221,15 +244,21 @@ class Conductor:
     def drain(self, until: int | None = None) -> tuple[list[Word], list[Decision]]:
         """It takes no step in round `until`, or later."""
         decisions = []
+        while self._judged:
+            self._judged.pop().forget()
         if self._term is not None:
             self._planner.idle()
         while self._term is not None and (until is None or self.round < until) and self._ready():
             if not (decision := self._step(self._term)):
                 break
             decisions.append(decision)
-            self._round = self._open(decision.round + 1)
+            self._go_to(decision.round + 1)
         words, self._words = self._words, []
         return words, decisions
+
+    def _go_to(self, number: int) -> None:
+        self._judged += self._heard.values()
+        self._round = self._open(number)
 
     def _open(self, number: int) -> _Round:
         return _Round(
@@ -269,33 +298,55 @@ class Conductor:
         if self._lockstep or not awaited:
             return not awaited
         if awaited <= this.held:
-            return self._now >= max(map(self._held_until, awaited))
-        if self._now < self.last_call and not all(map(self._overdue, awaited)):
+            return not self._still_held(awaited)
+        if self._now < self.last_call and not all(map(self._overdue(), awaited)):
             return False
         this.late |= awaited
         return True
 
-    def _overdue(self, gateway: int) -> bool:
-        slots, number = self._round_slots, self._round.number
-        start, grace = number * slots, round(GRACE * slots)
-        if gateway in self._round.asked:
-            return self._now >= self._round.asked[gateway]
-        if (took := self._took(gateway)) >= slots:
-            return self._now >= start + max(self._arrivals[number].values()) + grace
+    def _overdue(self) -> Callable[[int], bool]:
+        """A test of gateways that owe an Answer."""
+        this, slots = self._round, self._round_slots
+        start, grace = this.number * slots, round(GRACE * slots)
+        latest = cache(lambda: max(self._arrivals[this.number].values()))
         # A pass costs wired gateways nothing, so theirs is not put off for one that is known to be slow.
-        by_radio = any(report.answer.branches for report in self._heard.values())
-        return self._now >= start + max(round(FIRST_ANSWER * slots), by_radio * took + 2 * grace)
+        by_radio = cache(lambda: any(report.answer.branches for report in self._heard.values()))
+        usual = round((STRAGGLERS_ANSWER if self._straggling else FIRST_ANSWER) * slots)
+
+        def is_overdue(gateway: int) -> bool:
+            if gateway in this.asked:
+                return self._now >= this.asked[gateway]
+            if (took := self._took(gateway)) >= slots:
+                return self._now >= start + latest() + grace
+            return self._now >= start + max(usual, by_radio() * took + 2 * grace)
+
+        return is_overdue
+
+    @property
+    def _straggling(self) -> bool:
+        """Whether all but a few gateways have answered. Those that are down are not missed."""
+        if len(self._up) < STRAGGLER_PART or (len(self._up) - len(self._heard)) * STRAGGLER_PART > len(
+            self._up
+        ):
+            return False
+        return len(self._up - self._heard.keys()) * STRAGGLER_PART <= len(self._up)
 
     def _took(self, gateway: int) -> int:
         """For its first Answer in the last round: all of that round, if it was silent throughout."""
         before = self._arrivals.get(self._round.number - 1)
         return before.get(gateway, self._round_slots) if before else 0
 
-    def _held_until(self, gateway: int) -> int:
+    def _still_held(self, gateways: set[int]) -> set[int]:
+        straggling = self._straggling
+        return {gateway for gateway in gateways if self._now < self._held_until(gateway, straggling)}
+
+    def _held_until(self, gateway: int, straggling: bool) -> int:
         if gateway not in self._round.late:
             return self.last_call
-        prompt = gateway not in self._heard and 0 < self._took(gateway) <= self._round_slots // 2
-        return self._due - round((1 - SILENT_CALL) * self._round_slots) if prompt else self.refusal_call
+        slots, took = self._round_slots, 0 if gateway in self._heard else self._took(gateway)
+        if straggling and 0 < took <= (STRAGGLERS_CALL - 2 * GRACE) * slots:
+            return self._end - round((1 - STRAGGLERS_CALL) * slots)
+        return self._due - round((1 - SILENT_CALL) * slots) if 0 < took <= slots // 2 else self.refusal_call
 
     def _sound(self) -> dict[int, ParsedAnswer]:
         return {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}
@@ -312,7 +363,8 @@ class Conductor:
             if asked or this.held:
                 return None
         this.slot = self._next_slot()
-        alive = self._up - {gateway for gateway in this.late if self._overdue(gateway)}
+        is_overdue = self._overdue()
+        alive = self._up - {gateway for gateway in this.late if is_overdue(gateway)}
         evaluation = this.evaluator.best(this.queries, reports, alive)
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if evaluation and not evaluation.reached:
@@ -335,6 +387,7 @@ class Conductor:
         else:
             reason = self._why_not(reports)
             decision = refused(this.number, reason, self._roster.sensors, len(self._channels), slot)
+        self._overran = passed and (self._overran or evaluation is not None)
         if not passed:
             self._finish(term, evaluation)
         return decision
@@ -344,7 +397,7 @@ class Conductor:
         mending = {g for g, report in reports.items() if report.answer.mending}
         # One that was silent throughout the last round is most likely broken.
         silent = {g for g in this.late if g in self._heard or self._took(g) < self._round_slots}
-        if not (busy := {g for g in (mending | silent) & self._up if self._now < self._held_until(g)}):
+        if not (busy := self._still_held((mending | silent) & self._up)):
             return busy
         evaluation = this.evaluator.evaluate(this.queries, reports)
         if not evaluation or not (evaluation.decided or evaluation.owing):
@@ -385,6 +438,8 @@ class Conductor:
         asked = self._out_of_step(answers, audience)
         if len(asked) * SLOW_PART <= len(answers):
             asked |= self._in_doubt(reports, audience)
+        if asked or not ((known := this.evaluator.evaluate(this.queries, reports)) and known.decided):
+            self._interrupt(term, slot, [reports[gateway] for gateway in sorted(audience.mending)])
         if not asked:
             return False
         this.slot, this.steps = slot, this.steps + 1
@@ -392,6 +447,15 @@ class Conductor:
         for gateway in sorted(asked):
             self._send_ask(term, gateway, slot, cut_off)
         return True
+
+    def _interrupt(self, term: int, slot: int, mending: list[ParsedAnswer]) -> None:
+        """A shorter repair may end with the others' pass, and then one Ask brings their next query too."""
+        for report in mending:
+            answer = report.answer
+            if slot - answer.round * self._round_slots > answer.slot + answer.pass_slots and self._behind(
+                report
+            ):
+                self._send_ask(term, answer.gateway, slot, None)
 
     def _out_of_step(self, answers: dict[int, Answer], audience: Audience) -> set[int]:
         """The gateways that lack the round's first query, or must now leave out a sensor."""
@@ -417,8 +481,10 @@ class Conductor:
             evaluation = this.evaluator.evaluate(this.queries, others)
         if not evaluation or evaluation.decided or not evaluation.consistent:
             return owing
-        refinement = self._strategy.next_query(evaluation.scenes, audience.passes_left)
-        query = evaluation.beyond.settled_by(refinement).encode()
+        # The Finish of a round that has overrun would have come too late, so its plan goes out now.
+        if not self._overran or (query := self._plan()) in this.queries:
+            refinement = self._strategy.next_query(evaluation.scenes, audience.passes_left)
+            query = evaluation.beyond.settled_by(refinement).encode()
         this.queries = [*this.queries, query]
         return owing | able & ({g for g in {*evaluation.answers, *owing} if reports[g].owes(query)} or able)
 

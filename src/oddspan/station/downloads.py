@@ -165,8 +165,10 @@ class Placer:
             self._held.pop(peer, None)
             (self._logged.add if logged else self._logged.discard)(peer)
             if self._playing.get(peer) != said.placing:
+                changes = peer in self._playing or not self._playing or said.placing != self.placing
                 self._playing[peer] = said.placing
-                self._choose()
+                if changes:  # Thousands of hosts may come with the same.
+                    self._choose()
             for number, bookmark in said.bookmarks.items():
                 self._bookmarks[number] = said.placing.number, bookmark
             while len(self._bookmarks) > KEPT_BOOKMARKS:

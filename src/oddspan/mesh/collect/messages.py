@@ -132,7 +132,7 @@ def errands_for(errands: list[Errand], sensors: Container[int]) -> list[Errand]:
 
 
 def _write_errands(out: Writer, errands: list[Errand]) -> None:
-    errands = sorted(errands)
+    errands = [*{errand.helper: errand for errand in sorted(errands)}.values()]  # The code is that of a set.
     out.rising(errand.helper for errand in errands)
     for _, means, place, named in errands:
         out.number(means)
