@@ -14,7 +14,9 @@ _PACKAGE = Path(__file__).parent
 
 
 def sources() -> list[Path]:
-    return [types.with_suffix(".py") for types in sorted(_PACKAGE.rglob("*.pxd"))]
+    """A .pyx file does what Python cannot, and is compiled in place of the module of its name."""
+    native = (types.with_suffix(".pyx") for types in sorted(_PACKAGE.rglob("*.pxd")))
+    return [source if source.exists() else source.with_suffix(".py") for source in native]
 
 
 @cache

@@ -227,8 +227,12 @@ class Medium:
     def _boot(self, node: Node, slot: int, installed: bool = False) -> None:
         node.has_clock = installed or node.inbox is not None
         node.booted, node.scan_end, node.clock_offset = slot, -1, -node.drift * slot
-        node.firmware = self.world.boot(node.number, node.flash)
-        node.resume = node.firmware.run(slot if node.has_clock else None).send
+        self._radios.arenas.enter(node.row)
+        try:
+            node.firmware = self.world.boot(node.number, node.flash)
+            node.resume = node.firmware.run(slot if node.has_clock else None).send
+        finally:
+            self._radios.arenas.leave()
         self._radios.resume(node, None, slot)
 
     def _cut_power(self, node: Node, slot: int) -> None:
@@ -394,9 +398,10 @@ class Medium:
     def _wake_up(self, slot: int, wakes: dict[Node, None]) -> None:
         resume, round_slots = self._radios.resume, self.world.round_slots
         opening = slot - slot % round_slots
-        nodes = tuple(wakes)
+        nodes = list(wakes)
         wakes.clear()
-        for node in nodes:
+        for index in range(len(nodes)):
+            node = self._radios.begin_turn(nodes, index)
             kind = node.step[0]
             if kind == SAMPLE:
                 if (asked := node.step[1]) == opening:

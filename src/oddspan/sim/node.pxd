@@ -9,5 +9,3 @@ cdef class Node:
     cdef public tuple step, following
     cdef public dict queue
     cdef public object number, resume, sides, inbox, firmware, flash
-
-    cdef tuple take_step(self, result)

@@ -54,13 +54,6 @@ class Node:
         self.tuned = 0
         """How many cells of its LISTEN senders can find it in, or the slot after its SCAN's last."""
 
-    def take_step(self, result: object) -> tuple[Any, ...]:
-        assert self.resume is not None
-        try:
-            return self.resume(result)
-        except StopIteration:
-            return (NO_STEP,)
-
     def refuse(self, fault: str) -> FirmwareError:
         return FirmwareError(f"node {self.number} {fault}: {self.step!r:.300}")
 

@@ -1,5 +1,6 @@
 cimport cython
 
+from oddspan.sim.arenas cimport Arenas
 from oddspan.sim.links cimport Links
 from oddspan.sim.node cimport Node
 
@@ -13,6 +14,7 @@ cdef double GUARD_SLOTS
 @cython.final
 cdef class Radios:
     cdef readonly object agenda, airtime
+    cdef readonly Arenas arenas
     cdef public number_t steady_until
     cdef dict _nodes
     cdef list _by_row
@@ -24,6 +26,9 @@ cdef class Radios:
     @cython.locals(cell=number_t)
     cpdef resume(self, Node node, result, number_t earliest, heard_error=*)
     cdef _step(self, Node node, result, number_t earliest, heard_error)
+    cdef tuple _take_step(self, Node node, result)
+    @cython.locals(node=Node, following=Node)
+    cpdef Node begin_turn(self, list nodes, number_t index)
     cdef _enter(self, Node node, slot, int queue)
     cdef _at_once(self, Node node, int kind, number_t earliest, heard_error)
     cdef _skip_overrun(self, Node node, earliest)
@@ -38,13 +43,13 @@ cdef class Radios:
     @cython.locals(node=Node, payload_bytes=number_t)
     cpdef transmit(self, slot, dict senders)
     @cython.locals(node=Node, frame=tuple, cell=number_t, first=number_t, way=number_t)
-    @cython.locals(error=double, sender_error=double)
+    @cython.locals(error=double, sender_error=double, index=number_t, alone=tuple)
     cpdef hear(self, number_t slot, list frames)
     @cython.locals(own=number_t, start=number_t)
     cdef bint _is_tuned(self, Node node, number_t cell) except -1
     cdef bint _receive(self, Node node, tuple frame) except -1
     cdef _scan_hears(self, Node node, tuple frame)
-    @cython.locals(node=Node)
+    @cython.locals(node=Node, index=number_t)
     cpdef end_listens(self, number_t slot, dict ends)
     @cython.locals(node=Node)
     cpdef end_sends(self, number_t slot, dict senders, dict acknowledged)

@@ -33,6 +33,7 @@ from oddspan.mesh.radio import (
 )
 from oddspan.net.port import NEVER
 from oddspan.sim import meter, trace
+from oddspan.sim.arenas import Arenas
 from oddspan.sim.border import Border, Neighbour, Transmission
 from oddspan.sim.links import Links
 from oddspan.sim.node import ENDS, NO_STEP, SENDS, WAKES, Agenda, Node
@@ -71,6 +72,7 @@ class Radios:
         self._purpose = purpose
         self.steady_until = 0
         """No node loses power before this slot."""
+        self.arenas = Arenas(len(meters.radio))
         self.rewire(nodes, links, meters)
 
     def rewire(self, nodes: dict[int, Node], links: Links, meters: meter.Meters) -> None:
@@ -145,16 +147,31 @@ class Radios:
             Border.watch(node.sides, 2 * slot)
         # Its result is certain, and the firmware's state is in the processor's cache now, but not then.
         if kind == SEND and not step[5] and slot < self.steady_until:
-            node.following = node.take_step(False)
+            node.following = self._take_step(node, False)
 
     def _step(self, node: Node, result: object, earliest: int, heard_error: float | None) -> None:
         """Run the firmware up to its next step that needs a slot."""
         while True:
-            node.step = node.following or node.take_step(result)
+            node.step = node.following or self._take_step(node, result)
             node.kind, node.following = node.step[0], None
             if node.kind <= WAIT:
                 return
             result = self._at_once(node, node.kind, earliest, heard_error)
+
+    def _take_step(self, node: Node, result: object) -> tuple[Any, ...]:
+        assert node.resume is not None
+        self.arenas.enter(node.row)
+        try:
+            return node.resume(result)
+        except StopIteration:
+            return (NO_STEP,)
+        finally:
+            self.arenas.leave()
+
+    def begin_turn(self, nodes: list[Node], index: int) -> Node:
+        node, following = nodes[index], nodes[min(index + 1, len(nodes) - 1)]
+        self.arenas.fetch(node.row, following.row)
+        return node
 
     def _enter(self, node: Node, slot: int, queue: int) -> None:
         node.queue = self.agenda[slot][queue]
@@ -317,15 +334,16 @@ class Radios:
             for way in range(first, first + len(links.peers.get(frame[2], ()))):
                 if next_cells[rows[way]] <= cell and self._is_tuned(node := self._by_row[rows[way]], cell):
                     offered[node] = None if node in offered else (frame, way)
-        acknowledged = {}
+        hearers = []
         for node, alone in offered.items():
-            if alone is None:
-                continue
-            frame, way = alone
+            if alone is not None and links.spares_way(alone[1], alone[0][2], slot, alone[0][1]):
+                hearers.append(node)
+        acknowledged = {}
+        for index in range(len(hearers)):
+            node = self.begin_turn(hearers, index)
+            frame = offered[node][0]  # type: ignore[index]
             _, frequency, sender, _, _, _, sender_error = frame
             error = node.clock_offset + node.drift * slot
-            if not links.spares_way(way, sender, slot, frequency):
-                continue
             if node.kind == SCAN:
                 self._scan_hears(node, frame)
             elif (
@@ -382,7 +400,9 @@ class Radios:
         )
 
     def end_listens(self, slot: int, ends: dict[Node, None]) -> None:
-        for node in tuple(ends):
+        nodes = list(ends)
+        for index in range(len(nodes)):
+            node = self.begin_turn(nodes, index)
             if node.kind == SCAN:
                 self.cancel(node, slot + 1)
                 self._end_scan(node, slot)
