@@ -243,7 +243,7 @@ def test_a_peer_with_another_clusters_key_is_refused(cluster, tmp_path, trusts_u
 
     async def scenario(start):
         station = await start(cluster, "a")
-        greeting = transport._framed(station.endpoint._greeting + station.endpoint._start)
+        greeting = transport._framed(station.endpoint._admission.greeting("b") + station.endpoint._start)
         stranger = tls_context(tmp_path / "other", "host-0", server=False)
         assert await hung_up_after(greeting, cluster.addresses["a"], ssl=stranger) == b""
         assert station.events == []
@@ -287,7 +287,7 @@ def test_damaged_messages_from_a_peer_with_the_key_end_only_that_connection(clus
         station = await start(cluster, "a")
         other = await start(cluster, "b", dial="a")
         await until(lambda: other.events)
-        greeting = transport._framed(station.endpoint._greeting + station.endpoint._start)
+        greeting = transport._framed(station.endpoint._admission.greeting("b") + station.endpoint._start)
         tls = tls_context(Path(cluster.keys), "host-0", server=False)
         for data in damaged:
             await hung_up_after(greeting + data, cluster.addresses["a"], ssl=tls)

@@ -121,11 +121,6 @@ def test_a_gateway_that_is_renamed_to_a_retired_name_keeps_its_own_row(site):
     assert [history.site.gateway_in(row) for row in range(2)] == [None, 0]
 
 
-def test_a_gateway_that_has_no_process_is_a_warning(site):
-    assert "G1 cannot connect" in tended(site, Cluster("", STATIONS, gateways=1)).warning
-    assert tended(site, Cluster("", STATIONS, gateways=3)).warning is None
-
-
 def test_real_gateways_outlast_a_generated_sites_readings(tmp_path):
     write_generated(tmp_path / "site", Bridge(sensors_per_span=100, rounds=2))
     assert isinstance(site := load_site(tmp_path / "site", live=True), BridgeSite)

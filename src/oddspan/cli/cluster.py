@@ -191,12 +191,24 @@ def up(
             signal.pause()
 
 
-def keys(cluster_file: ClusterFile, keys: KeysOverride = None) -> None:
+def keys(
+    cluster_file: ClusterFile,
+    keys: KeysOverride = None,
+    replace: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Revoke this process's key, and make it a new one.")
+    ] = None,
+) -> None:
     """Make a cluster's keys, in a folder for each process. Keys that exist are kept."""
     from oddspan.net.config import load_cluster
-    from oddspan.net.keys import make_keys
+    from oddspan.net.keys import REVOKED, make_keys, revoke_key
 
     cluster = load_cluster(cluster_file, keys=keys)
+    if replace is not None:
+        make_keys(Path(cluster.keys), ())  # Without the authority's key, nothing is revoked.
+        told = revoke_key(Path(cluster.keys), replace, cluster.names)
+        whom = "station" if set(told) == set(cluster.station_names) else "process"
+        print(f"Revoked the key of {replace}. Copy {Path(cluster.keys, REVOKED)} to every {whom}'s folder.")
+        print(f"They need no restart. Only {replace} does, with its new key, if it is to go on.")
     made = make_keys(Path(cluster.keys), cluster.names)
     print(f"Made keys for {len(made):,} of {len(cluster.names):,} processes in {cluster.keys}")
     print("Give each process only the folder that has its name, and keep authority.key to yourself.")

@@ -181,9 +181,10 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
 
     @cached_property
     def peer_names(self) -> list[str]:
-        if self.gateways:
-            return [f"{_GATEWAY_PREFIX}{row}" for row in range(self.gateways)]
-        return [host_name(index) for index in range(len(self.host_addresses))]
+        return [self.peer_name(index) for index in range(self.gateways or len(self.host_addresses))]
+
+    def peer_name(self, index: int) -> str:
+        return f"{_GATEWAY_PREFIX}{index}" if self.gateways else host_name(index)
 
     @cached_property
     def names(self) -> list[str]:

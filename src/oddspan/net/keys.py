@@ -3,6 +3,7 @@
     keys/authority.key    signs new certificates; no process needs it
     keys/authority.crt    the one certificate that processes trust
     keys/NAME/            all that one process needs: authority.crt, identity.pem, and a station's token
+    keys/revoked          revoked certificates' serial numbers; a process heeds the copy in its own folder
 
 Certificates are valid from 1970 to 9999, so that a machine with a wrong clock stays in its cluster.
 """
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 _AUTHORITY: Final = "oddspan cluster authority"
+REVOKED: Final = "revoked"
 _PRIVATE: Final = 0o600
 
 
@@ -54,9 +56,43 @@ def make_keys(folder: Path, names: Iterable[str]) -> list[str]:
         write_whole(own / "authority.crt", (folder / "authority.crt").read_bytes())
         if role_of(name) == "station":
             write_whole(own / "token", (folder / "token").read_bytes(), _PRIVATE)
+        if (folder / REVOKED).exists():
+            write_whole(own / REVOKED, (folder / REVOKED).read_bytes())
         key = Ed25519PrivateKey.generate()
         write_whole(own / "identity.pem", _pem(key) + _certificate(name, key, authority), _PRIVATE)
     return made
+
+
+def revoke_key(folder: Path, name: str, names: Iterable[str]) -> list[str]:
+    """Lists a key as revoked, and deletes it. Returns those of `names` that must get the new list."""
+    from cryptography import x509
+
+    identity = folder / name / "identity.pem"
+    if Path(name).name != name or not identity.exists():
+        raise UserError(f"{folder} has no key of {name!r}; revoke keys where they were made")
+    try:
+        serial = x509.load_pem_x509_certificate(identity.read_bytes()).serial_number
+    except ValueError:
+        raise UserError(f"{identity} is damaged; put back a copy of it, to say which key is meant") from None
+    listed = "".join(f"{each:x}\n" for each in sorted(revoked_keys(folder) | {serial})).encode()
+    # A gateway's only peers are the stations.
+    told = [each for each in names if role_of(name) != "gateway" or role_of(each) == "station"]
+    for place in folder, *(folder / each for each in told):
+        if place.exists():
+            write_whole(place / REVOKED, listed)
+    identity.unlink()
+    return told
+
+
+def revoked_keys(folder: Path) -> set[int]:
+    try:
+        return {int(line, 16) for line in (folder / REVOKED).read_bytes().split()}
+    except FileNotFoundError:
+        return set()
+    except (OSError, ValueError):
+        raise UserError(
+            f"cannot read {folder / REVOKED}; copy it again from where the keys were made"
+        ) from None
 
 
 def _pem(key: "Ed25519PrivateKey") -> bytes:

@@ -38,7 +38,7 @@ class DeskThread(Worker):
         super().__init__("desk", BATCH_S if self._batched else TICK_S)
         self.desk = Desk(cluster, site)
         self.handler = Handler(self.desk.report_type, self._receive, down=partial(self._receive, report=None))
-        self._pair, self._names, self._cluster = pair, cluster.peer_names, cluster
+        self._pair, self._cluster = pair, cluster
         self._site = site
         """The revision 0 that the desk was made for."""
         self._followed = 0, 0
@@ -155,6 +155,6 @@ class DeskThread(Worker):
         self, replies: list[tuple[int, StationToGateway]], faults: list[tuple[int, str]], endpoint: Endpoint
     ) -> None:
         for peer, reply in replies:
-            endpoint.send(self._names[peer], reply)
+            endpoint.send(self._cluster.peer_name(peer), reply)
         for peer, fault in faults:
-            endpoint.refuse(self._names[peer], fault)
+            endpoint.refuse(self._cluster.peer_name(peer), fault)

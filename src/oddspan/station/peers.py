@@ -47,7 +47,6 @@ class Peers:
     """Peers go by index. Each is in at most one of `ready`, `running` and `apart`."""
 
     def __init__(self, cluster: Cluster, site: Site) -> None:
-        self.count = len(cluster.peer_names)
         self.last: dict[int, GatewayToStation] = {}
         """The last report on each open connection, whether it counted or not."""
         self.ready: dict[int, int] = {}
@@ -69,6 +68,7 @@ class Peers:
     def assign(self, site: Site) -> None:
         """Share out the gateways of this revision."""
         self.peer_of = peer_of(self._cluster, site)
+        self.count = max(len(self._cluster.peer_names), max(self.peer_of) + 1)
         self.gateways_of: dict[int, list[int]] = defaultdict(list)
         for gateway, peer in enumerate(self.peer_of):
             self.gateways_of[peer].append(gateway)

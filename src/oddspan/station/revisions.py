@@ -115,13 +115,6 @@ class Revisions:
         self.warning = None
         if not self._matched:
             self.warning = f"{history.local.folder} has edits that are not in force; see `oddspan revise`"
-        site, processes = history.site, self._cluster.gateways if self._cluster else 0
-        for gateway, row in enumerate(site.rows):
-            if 0 < processes <= row and site.in_use([site.sensors + gateway])[0]:
-                self.warning = (
-                    f"gateway {site.names[site.sensors + gateway]} cannot connect, as it runs as row {row}:"
-                    f" set gateways = {row + 1} in the cluster file, make its keys, and restart"
-                )
 
     def _require_playable(self) -> None:
         if (cluster := self._cluster) and not (cluster.gateways or follows_revisions(cluster.protocol)):
