@@ -225,7 +225,7 @@ class StationSource:
     def late(self) -> Iterator[bytes]:
         return self._pages("late", -1, self.status().late)
 
-    def events(self, first_round: int = 0) -> Iterator[bytes]:
+    def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         with self._reading() as client:
 
             def is_wanted(after: int) -> bool:
@@ -233,7 +233,8 @@ class StationSource:
 
             newest = self._page(client, "events", list[Event], before=2**62, limit=1) if first_round else []
             after = bisect_left(range(newest[0].number if newest else 0), True, key=is_wanted)
-            while page := self._page(client, "events", list[msgspec.Raw], after=after, limit=_PAGE):
+            only = {"open_in": open_in} if open_in else {}
+            while page := self._page(client, "events", list[msgspec.Raw], after=after, limit=_PAGE, **only):
                 yield from map(bytes, page)
                 after = decode(bytes(page[-1]), Event).number
 

@@ -122,10 +122,10 @@ class Results:
             return (each for each in found if each.round in wanted)
         return filter(None, (each.of(sensor) for each in self.round_values(rounds)))
 
-    def events(self, rounds: Rounds | None = None) -> Iterator[Event]:
-        """Every change of every alarm, in order."""
+    def events(self, rounds: Rounds | None = None, open_in: int = 0) -> Iterator[Event]:
+        """Every change of every alarm, in order. It may omit alarms that were over by the round `open_in`."""
         rounds = self._within(rounds)
-        events = (decode(body, Event) for body in self._source.events(rounds.start))
+        events = (decode(body, Event) for body in self._source.events(rounds.start, open_in))
         return (each for each in takewhile(lambda e: e.round < rounds.stop, events) if each.round in rounds)
 
     def alarms(self, rounds: Rounds | None = None) -> Iterator[Alarm]:

@@ -27,6 +27,11 @@ FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
 SHOWN_ACTIONS: Final = 20
 _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
+_OPEN_IN: Final = """(SELECT number FROM events INDEXED BY by_alarm WHERE alarm IN (
+        SELECT id FROM alarms WHERE state < 4 AND cleared IS NULL
+        UNION SELECT id FROM alarms WHERE ended_by NOT NULL
+        UNION SELECT alarm FROM events WHERE number >= :first
+    ) UNION SELECT number FROM events INDEXED BY by_alarm WHERE alarm > 'works-' AND alarm < 'works.')"""
 _ALARM: Final = msgspec.msgpack.Decoder(Alarm)
 _EVENT: Final = msgspec.msgpack.Decoder(Event)
 _WORKS: Final = msgspec.msgpack.Decoder(WorksEvent)
@@ -224,8 +229,12 @@ class Episodes:
         window: Window | None = None,
         sensor: int | None = None,
         alarm: str | None = None,
+        open_in: int = 0,
     ) -> list[Happening | WorksHappening]:
-        """The first `limit` that match or, with `before`, the last. Either way they are in order."""
+        """The first `limit` that match or, with `before`, the last. Either way they are in order.
+
+        `open_in` leaves out the alarms that had ended by themselves, and had their last event, before it.
+        """
         stop = self.progress.filed.mark.events + 1
         bindings: dict[str, Any] = {"alarm": alarm, "limit": limit, "after": after}
         bindings["before"] = stop if before is None else min(before, stop)
@@ -250,6 +259,9 @@ class Episodes:
         if sensor is not None:
             clauses += f" AND alarm IN {_OF_SENSOR}"
             bindings["blocks"] = self._blocks(sensor)
+        if open_in:
+            bindings["first"] = self.first_event(open_in)
+            clauses += f" AND number IN {_OPEN_IN}" if bindings["after"] + 1 < bindings["first"] else ""
         clauses += f" ORDER BY number {'' if before is None else 'DESC'} LIMIT :limit"
         return sorted(self._happenings(clauses, **bindings), key=lambda event: event.number)
 

@@ -1,4 +1,4 @@
-"""Sensors' histories: their runs of rounds in each list, and the rounds that hold their values.
+"""Sensors' histories: their runs of rounds in each list, the rounds that hold their values, and their times.
 
 They come from the rounds. Without a snapshot they are filed again from round 0, and no alarm waits.
 """
@@ -8,6 +8,7 @@ from typing import Final, get_args
 
 from oddspan.alarms.runs import Run, RunKind, Runs, blocks_holding, blocks_tiling
 from oddspan.api.backend import Unavailable
+from oddspan.api.periods import BLOCK_ROUNDS, Block
 from oddspan.log.decision import Decision
 from oddspan.log.values import sensors_with_values
 from oddspan.site.model import Site
@@ -19,6 +20,13 @@ CREATE TABLE runs (
     block INTEGER, first INTEGER, kind INTEGER, more INTEGER, PRIMARY KEY (block, first, kind)
 ) WITHOUT ROWID;
 CREATE TABLE valued (sensor INTEGER, block INTEGER, PRIMARY KEY (sensor, block)) WITHOUT ROWID;
+CREATE TABLE times (block INTEGER PRIMARY KEY, earliest_ms INTEGER, latest_ms INTEGER, undated INTEGER);
+"""
+_TIMED: Final = """
+INSERT INTO times VALUES (?1, ?2, ?2, ?2 IS NULL) ON CONFLICT (block) DO UPDATE SET
+    earliest_ms = coalesce(min(earliest_ms, ?2), earliest_ms, ?2),
+    latest_ms = coalesce(max(latest_ms, ?2), latest_ms, ?2),
+    undated = undated OR ?2 IS NULL
 """
 _KINDS: Final[tuple[RunKind, ...]] = get_args(RunKind)
 
@@ -54,6 +62,12 @@ class Histories:
         new = sensors_with_values(decision) - self._valued
         self._db.executemany("INSERT OR IGNORE INTO valued VALUES (?, ?)", ((each, block) for each in new))
         self._valued |= new
+        self._db.execute(_TIMED, (decision.round // BLOCK_ROUNDS, decision.time_ms))
+
+    def blocks(self) -> list[Block]:
+        """Those that are filed whole."""
+        rows = self._db.execute("SELECT * FROM times WHERE block < ?", (self.rounds // BLOCK_ROUNDS,))
+        return list(map(Block._make, rows))
 
     def runs_of(self, sensor: int, sensors: int, before: int, limit: int) -> tuple[list[Run], bool]:
         """About `limit` runs that began before that round, the newest first, and whether more remain."""

@@ -27,7 +27,7 @@ from oddspan.site.history import History
 CHECKPOINT_ROUNDS: Final = 2880
 """A start without a snapshot judges up to so many rounds. Fewer make the log grow faster."""
 
-_VERSION: Final = 36
+_VERSION: Final = 37
 _NOTES_AT_ONCE: Final = 2048
 _FILED_AT_ONCE: Final = 64
 """Rounds of the histories. A question about alarms waits for one such batch."""
@@ -132,8 +132,13 @@ class AlarmIndex(Episodes):
         """For a log that cannot be written. It files what a station would save."""
         while self.taken != (rounds, notes):
             self.advance(log, rounds, notes)
-            if self.progress.unsaved and not self.progress.filed.blocked:
-                self._file(self._findings(checkpoint=False))
+            if self.progress.filed.notes == notes:
+                self._file_unsaved()
+        self._file_unsaved()
+
+    def _file_unsaved(self) -> None:
+        if self.progress.unsaved and not self.progress.filed.blocked:
+            self._file(self._findings(checkpoint=False))
 
     @property
     def _owes_checkpoint(self) -> bool:

@@ -5,6 +5,7 @@ believed only if it has a digest that was stored beside it: a search in a damage
 """
 
 import hashlib
+import shutil
 import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
@@ -62,6 +63,15 @@ def save(db: sqlite3.Connection, path: Path) -> None:
     finally:
         draft.unlink(missing_ok=True)
         digest.unlink(missing_ok=True)
+
+
+def copy(folder: Path, target: Path) -> None:
+    """Into a backup, if it can be. The digests come last, so that they include that of the copy."""
+    with suppress(OSError):
+        shutil.copyfile(folder / FILE, target / FILE)
+        shutil.copyfile(_digest_path(folder / FILE), _digest_path(target / FILE))
+        return
+    (target / FILE).unlink(missing_ok=True)
 
 
 def _digest(path: Path) -> bytes:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain
-from typing import Final, overload
+from typing import Final, NamedTuple, overload
 
 from oddspan.log.decision import ranges
 from oddspan.log.store import BrokenStoreError, DamagedRecordError
@@ -13,6 +13,16 @@ BLOCK_ROUNDS: Final = 1024
 NEVER_MS: Final = 2**62
 _Times = Callable[[range], Sequence[int]]
 _DAMAGE: Final = DamagedRecordError, BrokenStoreError
+
+
+class Block(NamedTuple):
+    """The stored times of `BLOCK_ROUNDS` rounds."""
+
+    number: int
+    earliest_ms: int | None
+    latest_ms: int | None
+    undated: bool
+    """Some have none."""
 
 
 def stretches_in(times_ms: Iterable[int], since_ms: int, until_ms: int, first: int = 0) -> list[range]:
@@ -29,6 +39,14 @@ class Periods:
         self._unchecked_ms = unchecked_ms
         self._times_ms = times_ms
         self._bounds: dict[range, tuple[int, int]] = {}
+
+    def learn(self, blocks: Iterable[Block], ms: Callable[[int, int | None], int]) -> None:
+        """It need not read these to pass over them. `ms` gives a round's time from what is stored."""
+        for number, earliest, latest, undated in blocks:
+            rounds = range(number * BLOCK_ROUNDS, (number + 1) * BLOCK_ROUNDS)
+            ends = [(0, earliest), (0, latest)] if earliest is not None else []
+            times_ms = [ms(*each) for each in ends + [(rounds[0], None), (rounds[-1], None)] * undated]
+            self._bounds.setdefault(rounds, (min(times_ms), max(times_ms)))
 
     def find(self, saved: int, since_ms: int, until_ms: int) -> list[range]:
         """As `stretches_in`, among the first `saved` rounds."""

@@ -15,6 +15,8 @@ from oddspan.report.losses import Roster
 
 _GRAVER_KINDS: Final = {"limit": 2, "outlier": 1}
 """An engineer has set a limit as a danger, while an outlier is only unusual."""
+ACTING_ROUNDS: Final = 2
+"""An action bears one of the last so many rounds before the next that is saved."""
 
 
 class Group(NamedTuple):
@@ -121,7 +123,7 @@ class Case:
 def cases(
     events: Iterable[Event], rounds: range, selected: Sequence[int], start_s: float, listings: Listings
 ) -> list[Case]:
-    """The gravest first. `events` must run from the log's start to the period's end.
+    """The gravest first. `events` must have the period's alarms from their first rise to the period's end.
 
     `selected` are the period's own among `rounds`. The others lie outside it, where the log's times go back.
     """
@@ -157,7 +159,7 @@ def acted_s(event: Event, stop: int) -> float:
     Only these go by their times, as one in a standstill comes long after its round. All other events go by
     their rounds, since the log's times may have gone back.
     """
-    return seconds(event.time) if event.action and event.round >= stop - 2 else -inf
+    return seconds(event.time) if event.action and event.round >= stop - ACTING_ROUNDS else -inf
 
 
 def _lies_in(event: Event, rounds: range, start_s: float) -> bool:

@@ -12,7 +12,7 @@ from oddspan.api.intervals import Beat, after_standstills, intervals_s, seconds
 from oddspan.api.models import ChannelInfo, Overview, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
-from oddspan.report.cases import Case, acted_s, cases, wanting, works_in
+from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, cases, wanting, works_in
 from oddspan.report.late import late_runs
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
@@ -84,7 +84,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     criteria = losses.criteria or {last.revision: losses.roster(last.revision).criteria}
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
-    earlier = results.events(range(rounds.stop))
+    earlier = results.events(range(rounds.stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
     events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
     found = cases(events, rounds, selected, service.start_s, listings)
     if shared := [case for case in found if not (case.cleared or case.about_readings)]:

@@ -92,6 +92,9 @@ async def events(
     until: Annotated[Moment | None, Query(description="Not included")] = None,
     sensor: str | None = None,
     alarm: str | None = None,
+    open_in: Annotated[
+        int, Query(ge=0, le=2**62, description="Leaves out alarms that were over by then")
+    ] = 0,
 ) -> Response:
     """Every change of every alarm and of works, in order. Only an empty page means that there are no more."""
     span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
@@ -104,7 +107,7 @@ async def events(
     def page(index: AlarmIndex) -> list[Event]:
         window = Window(station.periods.find(index.rounds, *span_ms), *span_ms) if since or until else None
         number = None if sensor is None else sensor_number(station, sensor)
-        found = index.events(after, min(limit, MAX_PAGE), before, window, number, alarm)
+        found = index.events(after, min(limit, MAX_PAGE), before, window, number, alarm, open_in)
         return [station.views.event(each) for each in found]
 
     return answer(await station.up_to_date(lambda: station.ask(page)))

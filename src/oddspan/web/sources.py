@@ -43,8 +43,8 @@ class Source(Protocol):
     def late(self) -> Iterator[bytes]:
         """The late verdicts, in the order in which they were saved."""
 
-    def events(self, first_round: int = 0) -> Iterator[bytes]:
-        """It may leave out those before that round."""
+    def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
+        """It may leave out those before the first round, and as `/api/events` does with `open_in`."""
 
     def alarms(self) -> Iterator[bytes]:
         """Those that are listed after the last round."""
@@ -84,7 +84,7 @@ class RunSource:
         """In a run one station judges every round, and in order."""
         return iter(())
 
-    def events(self, first_round: int = 0) -> Iterator[bytes]:
+    def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         return self._lines("events")
 
     def alarms(self) -> Iterator[bytes]:

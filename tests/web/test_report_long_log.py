@@ -1,0 +1,86 @@
+"""A report on a short period reads little of a long log, and says the same as one that reads it all."""
+
+import shutil
+from contextlib import closing
+from datetime import timedelta
+from unittest.mock import patch
+
+import pytest
+from msgspec import structs
+
+import oddspan
+from harness.processes import oddspan as command
+from harness.web.fake import START, Log, decide, indexed, save_findings
+from harness.web.helpers import small_site
+from oddspan.alarms import snapshot
+from oddspan.alarms.notes import Act, encode_note
+from oddspan.log.record import Identity, Tip
+from oddspan.log.replica import State
+from oddspan.log.store import Reader, Store, Write
+from oddspan.report.page import report
+from oddspan.web.stored import StoreSource
+
+ROUNDS = 4200
+PERIOD = START + timedelta(seconds=30 * 4100), START + timedelta(seconds=30 * 4150)
+
+
+def write_store(folder, site, outlier, dated=True):
+    """One alarm stands throughout, one is long over, one is acted on in the period, and one rises in it."""
+    log, identity = Log(site), Identity("log", int(START.timestamp()), site.fingerprint, ("a", "b"))
+    log.tip = Tip.origin(identity)
+    log.note_start()
+    acts = {50: [("outlier-9-12", True)], 60: [("outlier-5-12", False)], 4120: [("outlier-5-12", True)]}
+    for number in range(ROUNDS):
+        outliers = [outlier] + [5, 9] * (10 <= number < 20) + [11] * (number >= 4110)
+        time_ms = 1000 * (identity.start_s + 30 * number) if dated else None
+        log.save(structs.replace(decide(site, number, outliers), time_ms=time_ms))
+        for alarm, reset in acts.get(number, ()):
+            log.save_note(encode_note(Act(b"%d" % number, (alarm,), "day shift", "Seen", reset=reset)))
+        if number == 4130:
+            folder.mkdir()
+            indexed(log).save(folder / snapshot.FILE)
+    save_findings(log)
+    with closing(Store(folder)) as store:
+        store.open()
+        store.write(Write(identity, State(saved=log.tip), [*log.entries, *log.notes]))
+    return folder
+
+
+def page(folder, site):
+    return report(oddspan.Results(folder, site=site.folder), *PERIOD)
+
+
+def in_full(folder, site, scratch):
+    bare = shutil.copytree(folder, scratch / "bare", ignore=shutil.ignore_patterns("derived.*"))
+    events = StoreSource.events
+    with patch.object(StoreSource, "events", lambda source, first_round, open_in: events(source)):
+        return page(bare, site)
+
+
+@pytest.mark.parametrize("dated", [True, False])
+def test_a_backup_gives_the_same_report_without_reading_its_early_rounds_or_closed_alarms(tmp_path, dated):
+    site = small_site(tmp_path)
+    folder = write_store(tmp_path / "a", site, 7, dated)
+    backup = tmp_path / "backup"
+    assert command("backup", folder, backup).returncode == 0
+    with (
+        patch.object(Reader, "rounds", autospec=True, side_effect=Reader.rounds) as rounds,
+        patch.object(Reader, "unchecked_times", autospec=True, side_effect=Reader.unchecked_times) as times,
+    ):
+        quick = page(backup, site)
+    assert sum(call.args[2] for call in rounds.call_args_list) < 1000
+    assert min(call.args[1].start for call in times.call_args_list) >= 4095
+    assert quick == in_full(folder, site, tmp_path) and all(f"S{n}" in quick for n in (5, 7, 11))
+    events = oddspan.Results(backup, site=site.folder).events(open_in=4100)
+    assert {each.alarm for each in events} == {"outlier-7-2", "outlier-5-12", "outlier-11-4112"}
+
+
+@pytest.mark.parametrize("fault", ["damaged", "of another log"])
+def test_a_report_passes_over_a_derived_file_that_is(tmp_path, fault):
+    site = small_site(tmp_path)
+    folder = write_store(tmp_path / "a", site, 7)
+    if fault == "damaged":
+        (folder / snapshot.FILE).write_bytes((folder / snapshot.FILE).read_bytes().replace(b"-7-", b"-8-"))
+    else:
+        snapshot.copy(write_store(tmp_path / "b", site, 8), folder)
+    assert page(folder, site) == in_full(folder, site, tmp_path)
