@@ -25,7 +25,7 @@ from oddspan.mesh.planned.routes import (
     Route,
     Seat,
 )
-from oddspan.mesh.planned.updates import Hail, Update
+from oddspan.mesh.planned.updates import Hail, Nestling, Update
 
 NODE, KINDS, ROUND = 700, 4, 5000
 HEADING = Heading((1, 4900), 5003)
@@ -52,6 +52,40 @@ def test_an_update():
     assert Update.decode(update.encode(NODE), HEADING, NODE) == update
 
 
+def test_a_child_s_route_takes_half_the_bytes_inside_its_parent_s_update():
+    def route(seat, *families):
+        return Route(HEADING.schedule, HEADING.start, seat, families, (Backup(), Backup()), 8)
+
+    first, second, low = Family(30, 12, 5), Family(95, 3, 6), Family(4, 1, 6)
+    below = Nestling(650, 40, Update(route(Seat(690, low, 0, 1))))
+    brood = (
+        Nestling(690, -8, Update(route(Seat(NODE, first, 0, 2), low), letter=b"x", brood=(below,))),
+        Nestling(720, 30, Update(route(Seat(NODE, first, 5, 1)))),
+        Nestling(730, 31, leaf := Update(route(Seat(NODE, second, 0, 1)))),
+    )
+    update = Update(route(None, first, second), brood=brood)
+    assert Update.decode(update.encode(NODE), HEADING, NODE) == update
+    parcels = update.parcels(100)
+    assert [each.to for each in parcels] == [(690, 92), (720, 130), (730, 131)]
+    assert Update.decode(parcels[0].update, HEADING, 690) == brood[0].update
+    added = len(update.encode(NODE)) - len(update._replace(brood=brood[:2]).encode(NODE))
+    alone = Parcel(Neighbour(NODE, 100), b"", parcels[2:])
+    assert leaf.route and 2 * added <= len(downlink.encode(HEADING, alone, ROUND)) - 4
+
+
+def test_a_parcel_holds_an_update_once_that_many_are_to_get():
+    onward = [Parcel(Neighbour(node, 70), bytes(range(200)), []) for node in range(710, 730)]
+    parcel = Parcel(Neighbour(NODE, 40), b"own", onward)
+    assert len(body := downlink.encode(HEADING, parcel, ROUND)) < 300
+    assert downlink.decode(body, parcel.to, ROUND) == (HEADING, parcel)
+
+
+def test_receipts_for_one_schedule_take_under_a_byte_each():
+    sent = Cargo({}, {(Topic.RECEIPT, node): b"7" for node in range(600, 900, 3)}, [])
+    assert len(body := cargo.encode(sent, NODE, KINDS, ROUND)) < 50
+    assert cargo.decode(body, NODE, KINDS, ROUND).notes == sent.notes
+
+
 def test_a_parcel():
     below = [Parcel(Neighbour(2, 90), b"\0ab", []), Parcel(Neighbour(900, 30), b"c", [])]
     parcel = Parcel(Neighbour(NODE, 40), b"", [Parcel(Neighbour(720, 70), b"d" * 300, below)])
@@ -63,6 +97,11 @@ def test_a_ranked_parcel_is_read_alike_in_either_of_its_receivers_cells():
     parcel = Parcel(Neighbour(NODE, 40), b"a", [Parcel(Neighbour(720, 70), b"d", [])])
     body = downlink.encode(heading, parcel, ROUND)
     assert downlink.decode(body, Neighbour(NODE, 300), ROUND) == (heading, parcel)
+
+
+def test_a_late_parcel_s_routes_give_way_only_to_a_schedule_that_is_newer_and_fresh():
+    assert HEADING.is_overtaken((1, 4903), 4910)
+    assert not any(HEADING.is_overtaken(*each) for each in [((1, 4900), 4910), ((2, 4903), 4950)])
 
 
 def test_a_call():

@@ -98,7 +98,7 @@ def test_outdated_readings_cost_a_further_pass_only_in_the_first_round(tmp_path)
     with watched(
         Collector, "ask", lambda collector, *_: bool(collector.files.outdated - collector.withheld)
     ) as asks:
-        _, decisions = revised(tmp_path, "new_resolution", 2, sensors=500)
+        _, decisions = revised(tmp_path, "new_resolution", 2, sensors=700)
     assert sum(each.status == "partial" for each in decisions) > 5
     assert sum(asks) == 1
 

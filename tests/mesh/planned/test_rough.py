@@ -10,10 +10,9 @@ from harness.soak.simulation import simulate
 from oddspan.net.life import cautious_uc, hopeful_uc, is_too_short
 
 
-@known_issue("the firmware is told nothing of fades")
 def test_fades_of_three_seconds_cost_no_round_one_sensor_in_a_hundred(tmp_path):
     site = random_site(tmp_path, "strip", 1000, rounds=40, degree=14, burst_slots=300)
-    decisions = played(site, protocol="planned", rounds=20).decisions
+    decisions = played(site, protocol="planned").decisions
     assert max(len(unreached(each)) for each in decisions[4:]) <= site.sensors // 100
 
 

@@ -2,7 +2,7 @@
 
 Every sensor listens in one cell of each round, at the time of its depth, and in a second if a revision has
 given it another rank. A *parcel* is a tree of updates, which names the way to each of them. A sensor takes
-its own update, and hands each branch to the next sensor. It tries in five rounds and then gives up: the
+its own update, and hands each branch to the next sensor. It tries in six rounds and then gives up: the
 gateway sends again whatever shows no effect.
 
 The downlink is an errand, so it goes on beside a pass that runs late, and neither is given up for the other.
@@ -19,21 +19,24 @@ from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.hopping import draw
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, UNDECIDED, Neighbour, Notice, ScheduleId
-from oddspan.mesh.planned.timetable import TRAIN_LANES
+from oddspan.mesh.planned.timetable import RING_RANKS, TRAIN_LANES, Timetable
 from oddspan.mesh.radio import BROADCAST, Steps
 
-_TRIES: Final = 4
+_TRIES: Final = 5
 """In so many further rounds. By then the gateway sends a parcel again."""
 _BLAMING_AGES: Final = (1, _TRIES)
 """In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
-_RESTING_PART: Final = 3
-"""A parcel that has failed twice may be colliding, and leaves out its first cell in one round of so many."""
+_LATEST_ROUNDS: Final = 24
+"""Hardly any parcel takes longer."""
 _CELL_TRIES: Final = 2
 LONG_BYTES: Final = 200
+PARCEL_SLOTS: Final = 14
+"""To hand on the longest parcel."""
 BUSY_ROUNDS: Final = 5
 _BUSY_BEATS: Final = 9
 """For some rounds after a long parcel, a sensor listens so many times more. The next may be late, or
 lost at first."""
+_SPREAD_RANKS: Final = RING_RANKS // 3
 MOST_HELD_BYTES: Final = 4500
 _NOTICE: Final = frames.BEACON | frames.DETAIL
 _MOST_DEPTH: Final = 900
@@ -48,6 +51,10 @@ class Heading(NamedTuple):
     """Some sensors are sought at the time of their ranks, so each is told at which time it was."""
     rousing: bool = False
     """Strays are being taken in: whoever does not take its update is hailed, and relays stay busy."""
+
+    def is_overtaken(self, schedule: ScheduleId, number: int) -> bool:
+        """Whether that schedule has replaced this one while the parcel was on its way."""
+        return self.schedule[1] < schedule[1] > number - _LATEST_ROUNDS
 
 
 @dataclass(slots=True)
@@ -66,7 +73,7 @@ def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
         out.signed(heading.start - number, 6)
     if heading.ranked:
         out.number(parcel.to.rank, 8)
-    pending = [(parcel.to, parcel)]
+    pending, written = [(parcel.to, parcel)], dict[bytes, int]()
     while pending:
         before, this = pending.pop()
         to, update, onward = this.to, this.update, this.onward
@@ -74,9 +81,14 @@ def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
             out.signed(to.node - before.node, 8)
             out.signed(to.rank - before.rank - 24, 4)
         out.flag(bool(update))
-        if update:
-            out.number(len(update), 3)
-            out.fixed(int.from_bytes(update), 8 * len(update))
+        if update:  # A plan or an order is the same for many.
+            out.flag(update in written)
+            if update in written:
+                out.number(written[update])
+            else:
+                out.number(len(update), 3)
+                out.fixed(int.from_bytes(update), 8 * len(update))
+                written[update] = len(written)
         out.number(len(onward))
         pending += [(to, each) for each in reversed(onward)]
     return out.to_bytes()
@@ -89,17 +101,27 @@ def decode(body: bytes, receiver: Neighbour, number: int) -> tuple[Heading, Parc
     start = number + source.signed(6) if source.flag() else UNDECIDED
     heading = Heading(schedule, start, bool(flags & 1), bool(flags & 2))
     to = Neighbour(receiver.node, source.number(8)) if heading.ranked else receiver
-    return heading, _read(source, to, _MOST_DEPTH)
+    return heading, _read(source, to, [], _MOST_DEPTH)
 
 
-def _read(source: Reader, to: Neighbour, depth: int) -> Parcel:
-    size = source.number(3) if source.flag() else 0
-    parcel = Parcel(to, source.fixed(8 * size).to_bytes(size), [])
+def _read_update(source: Reader, earlier: list[bytes]) -> bytes:
+    if not source.flag():
+        earlier.append(source.fixed(8 * (size := source.number(3))).to_bytes(size))
+        return earlier[-1]
+    if (row := source.number()) >= len(earlier):
+        raise DecodeError("a parcel repeats an update that it lacks")
+    return earlier[row]
+
+
+def _read(source: Reader, to: Neighbour, earlier: list[bytes], depth: int) -> Parcel:
+    parcel = Parcel(to, _read_update(source, earlier) if source.flag() else b"", [])
     for _ in range(source.number()):
         if not depth:
             raise DecodeError("a parcel goes too far")
         node = to.node + source.signed(8)
-        parcel.onward.append(_read(source, Neighbour(node, to.rank + source.signed(4) + 24), depth - 1))
+        parcel.onward.append(
+            _read(source, Neighbour(node, to.rank + source.signed(4) + 24), earlier, depth - 1)
+        )
     return parcel
 
 
@@ -108,6 +130,21 @@ class _Held(NamedTuple):
     to: Neighbour
     heading: Heading
     parcel: Parcel
+    yields: bool = False
+    """It is of a brood, so the gateway has not kept its receiver's cell free for it."""
+    failures: int = 0
+
+    def after(self, outgoing: Outgoing) -> "_Held":
+        return self._replace(failures=self.failures + bool(outgoing.starts))
+
+    def rests(self, link: Link) -> bool:
+        """Whether it leaves out its receiver's first cell, in which it may be colliding with another.
+
+        Even rounds are left to the gateway's ways, and odd ones to broods and to chance.
+        """
+        if self.yields:
+            return bool(self.failures) and not link.round % 2
+        return self.failures > 1 and link.round % 2 == 1 and not draw(2, link.node, link.round)
 
 
 class Porter:
@@ -115,8 +152,8 @@ class Porter:
 
     __slots__ = ("_apply", "_busy", "_depth", "_held", "_link", "asleep", "blocked", "cells", "outgoing")
 
-    def __init__(self, link: Link, depth: int, apply: Callable[[bytes, Heading], None]) -> None:
-        """`apply` is given this node's own updates."""
+    def __init__(self, link: Link, depth: int, apply: Callable[[bytes, Heading], list[Parcel]]) -> None:
+        """`apply` is given this node's own updates, and returns the parcels of their broods."""
         self._link, self._depth, self._apply, self._held = link, depth, apply, list[_Held]()
         self.cells: Sequence[int] = ()
         self.outgoing: list[Outgoing] = []
@@ -145,19 +182,29 @@ class Porter:
             return
         busy = link.round <= self._busy
         self.cells = sorted(
-            {slot for each in {self._depth, rank} if each for slot in _slots(link, each, busy)}
+            {
+                slot
+                for each in {self._depth, rank}
+                if each
+                for slot in _slots(link, Neighbour(link.node, each), busy)
+            }
         )
         link.errands += (self,)
         waiting, self._held, self.outgoing = self._held, [], []
         if waiting:
             self._prepare(waiting)
+        if waiting and busy:  # Else each new parcel would keep it from handing the last one on.
+            due = [cell_of(link.timetable, each.to) for each in self._held]
+            self.cells = [
+                own for own in self.cells if not any(0 <= cell - own <= PARCEL_SLOTS for cell in due)
+            ]
 
     def finish(self) -> Steps[None]:
         link = self._link
         yield from link.run_errands(link.timetable.busy_slots)
         due = list(zip(self._held, self.outgoing, strict=True))
         if due or self.blocked or self.asleep:
-            self._held = [held for held, outgoing in due if outgoing.unacknowledged]
+            self._held = [held.after(each) for held, each in due if each.unacknowledged]
             silent = [held.parcel for held, outgoing in due if held.heading.rousing and not outgoing.answered]
             silent.sort(key=lambda parcel: (not parcel.onward, -len(parcel.update)))
             self.asleep = list({parcel.to.node: None for parcel in silent if parcel.update})[:TRAIN_LANES]
@@ -172,35 +219,54 @@ class Porter:
             heading, parcel = decode(message.body, Neighbour(link.node, self._depth), link.round)
             if heading.rousing or len(message.body) > LONG_BYTES:
                 self._busy = link.round + BUSY_ROUNDS
-            if parcel.update:
-                self._apply(parcel.update, heading)
-            self._prepare([_Held(link.round, each.to, heading, each) for each in parcel.onward])
+            brood = self._apply(parcel.update, heading) if parcel.update else []
+            onward = [_Held(link.round, each.to, heading, each) for each in parcel.onward]
+            self._prepare(onward + [_Held(link.round, each.to, heading, each, yields=True) for each in brood])
         return None
+
+    def _joined(self, held: _Held) -> _Held:
+        """With an earlier parcel for the same neighbour, as only one is sure of a cell."""
+        for row, (other, outgoing) in enumerate(zip(self._held, self.outgoing, strict=True)):
+            fits = len(outgoing.unacknowledged) < PARCEL_SLOTS and not (
+                held.parcel.update and other.parcel.update
+            )
+            if fits and not outgoing.starts and (held.to, held.heading) == (other.to, other.heading):
+                del self._held[row], self.outgoing[row]
+                first, second = other.parcel, held.parcel
+                parcel = Parcel(held.to, first.update or second.update, first.onward + second.onward)
+                return other._replace(came=held.came, parcel=parcel, yields=held.yields and other.yields)
+        return held
 
     def _prepare(self, waiting: list[_Held]) -> None:
         """Two senders that have collided part by leaving out cells at random."""
         link = self._link
-        size = sum(len(payload) for each in self.outgoing for payload in each.unacknowledged)
-        for held in waiting:
+        for held in map(self._joined, waiting):
+            size = sum(len(payload) for each in self.outgoing for payload in each.unacknowledged)
             body, age = encode(held.heading, held.parcel, link.round), link.round - held.came
             if age <= _TRIES and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
-                size, rousing = size + len(body), held.heading.rousing
-                cells = _slots(link, held.to.rank, rousing or len(body) > LONG_BYTES)
-                first = [] if age > 1 and not draw(_RESTING_PART, link.node, link.round) else cells[:1]
-                slots = [*first, *(each for each in cells[1:] if draw(2, link.node, link.base + each))]
+                rousing = held.heading.rousing
+                rests, cells = held.rests(link), _slots(link, held.to, rousing or len(body) > LONG_BYTES)
+                later = (each for each in cells[1:] if draw(2, link.node, link.base + each))
+                slots = [] if rests and held.yields else [*cells[: not rests], *later]
                 self._held.append(held)
                 self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, slots, _CELL_TRIES))
         # Only a receiver's first cell is certain, so no try in a later one may run into such a cell.
-        certain = [*self.cells[:1], *(link.timetable.downlink_cell(each.to.rank) for each in self._held)]
+        certain = [*self.cells[:1], *(cell_of(link.timetable, each.to) for each in self._held)]
         barred = {cell - before for cell in certain for before in range(_CELL_TRIES)}
         for held, each in zip(self._held, self.outgoing, strict=True):
-            own = link.timetable.downlink_cell(held.to.rank)
+            own = cell_of(link.timetable, held.to)
             each.slots = [slot for slot in each.slots if slot == own or slot not in barred]
 
 
-def _slots(link: Link, rank: int, busy: bool) -> range:
+def cell_of(timetable: Timetable, receiver: Neighbour) -> int:
+    """A parent's children have much the same rank, and it can hand on only one parcel in a slot."""
+    spread = min(timetable.downlink_cell(_SPREAD_RANKS) - timetable.downlink, timetable.train_slots)
+    return timetable.downlink_cell(receiver.rank) + receiver.node % max(1, spread)
+
+
+def _slots(link: Link, receiver: Neighbour, busy: bool) -> range:
     timetable = link.timetable
-    cell, step = timetable.downlink_cell(rank), timetable.beat + 1
+    cell, step = cell_of(timetable, receiver), timetable.beat + 1
     return range(cell, min(cell + 1 + _BUSY_BEATS * step * busy, timetable.busy_slots), step)
 
 

@@ -1,7 +1,7 @@
 """All that a node has to pass on towards the gateway. Each thing in it is named, so a copy does no harm."""
 
 from enum import IntEnum
-from itertools import islice
+from itertools import cycle, islice
 from typing import Final
 
 from oddspan.detect.bits import Reader, Writer
@@ -119,8 +119,10 @@ def write_cargo(out: Writer, cargo: Cargo, sender: int, kinds: int, number: int)
         sensors = sorted(sensor for each, sensor in cargo.notes if each == topic)
         out.rising(sensors, sender)
         bodies = [cargo.notes[topic, sensor] for sensor in sensors]
-        if topic != Topic.RECEIPT:
-            out.rice(list(map(len, bodies)))
+        if len(bodies) > 1:
+            out.flag(alike := len(set(bodies)) == 1)
+            bodies = bodies[:1] if alike else bodies
+        out.rice(list(map(len, bodies)))
         if joined := b"".join(bodies):
             out.fixed(int.from_bytes(joined), 8 * len(joined))
     out.number(len(cargo.reports))
@@ -132,9 +134,9 @@ def read_cargo(source: Reader, sender: int, kinds: int, number: int) -> Cargo:
     held, notes = values.decode(source.blob(), sender * kinds) if source.flag() else {}, Notes()
     for topic in source.rising() if source.flag() else ():
         sensors = source.rising(sender)
-        sizes = [1] * len(sensors) if topic == Topic.RECEIPT else source.rice(len(sensors))
-        for sensor, size in zip(sensors, sizes, strict=True):
-            notes[topic, sensor] = source.fixed(8 * size).to_bytes(size)
+        sizes = source.rice(1 if len(sensors) > 1 and source.flag() else len(sensors))
+        bodies = cycle([source.fixed(8 * size).to_bytes(size) for size in sizes])
+        notes |= {(topic, sensor): next(bodies) for sensor in sensors}
     return Cargo(held, notes, [read_report(source, sender, number) for _ in range(source.number())])
 
 

@@ -1,13 +1,13 @@
 """Making up a round's parcels: a cheap way to each sensor, and as many updates as the downlink can carry."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from typing import Final
 
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import depth_first_order
 
-from oddspan.mesh.planned.downlink import LONG_BYTES, Parcel
+from oddspan.mesh.planned.downlink import LONG_BYTES, PARCEL_SLOTS, Parcel, cell_of
 from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES
 from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planned.planner.trunk import roots
@@ -16,8 +16,6 @@ from oddspan.mesh.planned.routes import Neighbour
 
 _PARCEL_BYTES: Final = 1250
 """A longer parcel would not be handed on within the round."""
-_PARCEL_SLOTS: Final = 12
-"""To hand on such a parcel."""
 _TURNS: Final = 2
 """So many parcels may be due in one slot. Each but the first loses a round."""
 _NAME_BYTES: Final = 3
@@ -30,6 +28,9 @@ time."""
 _BUSY_COST: Final = 0.4
 """A hop to a sensor that is busy anyway counts for so much of another, which keeps long parcels to the
 same ways."""
+_RIVAL_HOPS: Final = 10
+"""For a hop to a sensor that may be about to get a parcel from another neighbour. The two would jam each
+other for rounds."""
 _STEADY_ROUNDS: Final = 6
 """The length of a spell."""
 _DETOUR_HOPS: Final = 8
@@ -50,39 +51,47 @@ class Dispatch:
         wear: Wear,
         tolls: dict[int, float],
         busy: Collection[int],
+        senders: Mapping[int, int],
         number: int,
     ) -> None:
         """`blocked` and `tolls` are in hops: by edge, and for sensors that may not be there.
 
-        `busy` have lately had long parcels, so they listen more often. `ranked` are sought at the time of
-        their ranks, and others at that of their depths.
+        `busy` have lately had long parcels, so they listen more often. `senders` says from whom a sensor may
+        be about to get one. `ranked` are sought at the time of their ranks, and others by their depths.
         """
-        self._graph, self._wear, self._rng = graph, wear, np.random.default_rng(number)
+        self._graph, self._wear = graph, wear
         self._ranks: list[int] = np.where(
             np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths
         ).tolist()
-        self._cells = np.array([graph.timetable.downlink_cell(rank) for rank in self._ranks])
+        self._cells = np.array(
+            [cell_of(graph.timetable, each) for each in map(Neighbour, graph.addresses, self._ranks)]
+        )
         gaps = self._cells[graph.heads] - self._cells[graph.tails]
-        early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * _PARCEL_SLOTS))
+        early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * PARCEL_SLOTS))
         early[graph.tails == graph.root] = 0
         noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
         toll = np.logaddexp(0, wear.excess()).clip(0, 6) + noise
         toll[[graph.positions[node] for node in tolls]] += list(tolls.values())
-        self._costs = np.minimum(tries, 30) ** 3 + _ROUND_HOPS * early + toll[graph.tails]
+        self._costs = np.minimum(tries, 30) ** 3 + toll[graph.tails]
         self._costs[np.isin(graph.nodes, list(busy))[graph.heads]] *= _BUSY_COST
-        self._costs += blocked
+        awaited = np.full(graph.size, -1)
+        awaited[[graph.positions[node] for node in senders]] = list(senders.values())
+        rival = (awaited[graph.heads] >= 0) & (awaited[graph.heads] != graph.nodes[graph.tails])
+        self._costs += blocked + _ROUND_HOPS * early + _RIVAL_HOPS * rival
         self._carried: dict[int, int] = {}
+        self.senders: dict[int, int] = {}
+        """From whom each sensor on the ways gets its parcel."""
         self._parcels: dict[int, Parcel] = {}
+        self._bodies: set[tuple[int, bytes]] = set()
         self.sizes: dict[int, int] = {}
         """By the gateway's neighbour."""
         self.packed: set[int] = set()
-        self._least: Floats | None = None
+        self._least = graph.search(self._costs, graph.root)[0]
         self._search()
 
     def _search(self) -> None:
         graph = self._graph
         costs, parents = graph.search(self._costs, graph.root)
-        self._least = costs if self._least is None else self._least
         self._parents = np.where(costs <= self._least + _DETOUR_HOPS, parents, -1).clip(-1)
         self._firsts = roots(np.where(self._parents == graph.root, -1, self._parents))
         reached = np.flatnonzero(self._parents >= 0)
@@ -97,7 +106,10 @@ class Dispatch:
     def pack(
         self, urgent: set[int], others: list[set[int]], most: int, update: Callable[[int], bytes]
     ) -> None:
-        """Up to `most` long parcels are filled with the others, the earlier sets first."""
+        """Up to `most` long parcels are filled with the others, the earlier sets first.
+
+        Each begins with the furthest. Few ways lead there, so those should be in use from the first round.
+        """
         graph, filled = self._graph, set[int]()
         for at in self._queue(urgent).tolist():
             if self.sizes.get(int(self._firsts[at]), 0) < _PARCEL_BYTES:
@@ -110,7 +122,7 @@ class Dispatch:
             own = queue[self._firsts[queue] == (first := int(firsts[counts.argmax()]))]
             rest = self._queue(others[-1] - self.packed)
             for at in [
-                *np.roll(own, self._rng.integers(len(own))).tolist(),
+                *np.roll(own, -self._least[own].argmax()).tolist(),
                 *rest[self._firsts[rest] == first].tolist(),
             ]:
                 if self.sizes.get(first, 0) >= _PARCEL_BYTES:
@@ -127,8 +139,8 @@ class Dispatch:
         while (parent := int(self._parents[at])) not in self._parcels and parent != self._graph.root:
             at = parent
         others = self._parcels[parent].onward if parent in self._parcels else self.parcels()
-        cell = self._graph.timetable.downlink_cell
-        clashes = [each for each in others if abs(self._cells[at] - cell(each.to.rank)) <= bool(each.onward)]
+        cells = ((cell_of(self._graph.timetable, each.to), bool(each.onward)) for each in others)
+        clashes = [cell for cell, long in cells if abs(self._cells[at] - cell) <= long]
         return len(clashes) < _TURNS
 
     def _add(self, at: int, update: Callable[[int], bytes]) -> None:
@@ -137,10 +149,12 @@ class Dispatch:
         graph, parcels, first, child = self._graph, self._parcels, int(self._firsts[at]), None
         self.packed.add(graph.addresses[at])
         body = update(graph.addresses[at])
-        size = len(body)
+        size = 1 if (first, body) in self._bodies else len(body)
+        self._bodies.add((first, body))
         while at != graph.root:
             if fresh := at not in parcels:
                 parcels[at] = Parcel(Neighbour(graph.addresses[at], self._ranks[at]), b"", [])
+                self.senders[graph.addresses[at]] = graph.addresses[self._parents[at]]
                 size += _NAME_BYTES
             parcels[at].update, body = parcels[at].update or body, b""
             if child:
@@ -150,17 +164,16 @@ class Dispatch:
             child, at = parcels[at] if fresh else None, int(self._parents[at])
         self.sizes[first] = self.sizes.get(first, 0) + size
 
-    def relays(self) -> list[int]:
+    def relays(self) -> set[int]:
         """The sensors that get long parcels."""
-        return [self._graph.addresses[at] for at, size in self._carried.items() if size > LONG_BYTES]
+        return {self._graph.addresses[at] for at, size in self._carried.items() if size > LONG_BYTES}
 
     def avoid(self, receivers: list[Neighbour]) -> None:
         """The gateway has one radio, so a long parcel must be over before another neighbour listens."""
         graph, first_hops = self._graph, self._graph.edges(self._graph.root)
-        for _, rank in receivers:
+        for receiver in receivers:
             near = (
-                abs(self._cells[graph.heads[first_hops]] - graph.timetable.downlink_cell(rank))
-                < _PARCEL_SLOTS
+                abs(self._cells[graph.heads[first_hops]] - cell_of(graph.timetable, receiver)) < PARCEL_SLOTS
             )
             self._costs[first_hops][near] = np.inf
         self._search()

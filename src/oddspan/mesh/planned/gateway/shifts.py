@@ -36,7 +36,7 @@ from oddspan.mesh.post.editions import Edition
 
 _PLANNING_STEPS: Final = 24
 """In one round: about half a second, for 6,000 sensors."""
-UPDATES_A_ROUND: Final = 200
+UPDATES_A_ROUND: Final = 350
 """What the downlink can be relied on to deliver. A schedule is made so long before it is due."""
 _TAIL_ROUNDS: Final = 8
 """More for the last few, which are sent twice."""
@@ -295,17 +295,29 @@ class Shifts:
             bearable = min(self._ailing) / _BEARABLE_PART + overdue * size / _OVERDUE_PART
             ripe = most_heard or (resurveyed and overdue > 0)
             ripe &= guests * _STRAINED_PART <= size or not resurveyed or overdue > _HOSTING_ROUNDS
+            ripe &= len(self._gone(number - AWAY_ROUNDS, missing)) * _STRAINED_PART <= size
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start = number + _NOTICE_ROUNDS
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
 
     def _is_overtaken(self, number: int, missing: dict[int, int]) -> bool:
-        """Whether the schedule that is being sent has lost an aggregator since it was made."""
+        """Whether the schedule that is being sent has since lost an aggregator, or many sensors."""
         coming = self.ledger.coming
         if not coming or coming.start != UNDECIDED or self.resurveyed:
             return False
-        dead = (node for node, since in missing.items() if coming.name[1] <= since <= number - _DEAD_ROUNDS)
+        dead = self._gone(number - _DEAD_ROUNDS, missing)
+        dying = len(self._gone(number, missing)) - len(dead)
+        if len(dead) * _STRAINED_PART > self.graph.size >= dying * _STRAINED_PART:
+            return True  # While more are dying, another would be as stale.
         return any(coming.routes[node].cluster for node in dead)
+
+    def _gone(self, by: int, missing: dict[int, int]) -> list[int]:
+        """Those that went missing after the latest schedule was made, and by that round."""
+        return [
+            node
+            for node, since in missing.items()
+            if self.latest.name[1] <= since <= by and not self.resurveyed
+        ]
 
     @property
     def _lacks_a_census(self) -> bool:
