@@ -16,6 +16,7 @@ import signal
 import statistics
 import time
 from contextlib import suppress
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -51,7 +52,7 @@ async def _station(cluster, name, pipe, silence_s, batch, backlog):
         if before.duty and before.leader == name and now_s - decided_s >= ROUND_S:
             decided_s = now_s
             replica_node.decide(refused(before.duty.next_round, "x" * 1500))
-        sends, _ = replica_node.step(now_s)
+        sends, _ = replica_node.step(now_s, partial(loop.call_soon_threadsafe, endpoint.send))
         if replica_node.status != before:
             pipe.send((time.monotonic(), replica_node.status))
         return sends
@@ -60,7 +61,7 @@ async def _station(cluster, name, pipe, silence_s, batch, backlog):
         replica_node.receive(peer, message)
         woken.set()
 
-    woken = asyncio.Event()
+    woken, loop = asyncio.Event(), asyncio.get_running_loop()
     endpoint = Endpoint(cluster, name, "site", {"station": Handler(Message, receive)})
     await endpoint.listen()
     for peer in NAMES[NAMES.index(name) + 1 :]:

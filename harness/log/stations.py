@@ -220,15 +220,16 @@ class Stations:
         return self.random.getrandbits(62)
 
     def _step(self, name, machine):
-        syncs = machine.disk.syncs
+        syncs, early = machine.disk.syncs, []
         try:
-            sends, _ = machine.replica_node.step(machine.clock_offset_s + self.now_s * machine.clock_rate)
+            now_s = machine.clock_offset_s + self.now_s * machine.clock_rate
+            sends, _ = machine.replica_node.step(now_s, lambda *send: early.append(send))
         except PowerCut:
             self.kill(name)
             return
         machine.busy_until_s = self.now_s + (machine.disk.syncs - syncs) * machine.sync_s
         weather, chance = self.weather, self.random.random
-        for receiver, message in sends:
+        for receiver, message in *early, *sends:
             data = msgspec.msgpack.encode(message)
             self.sent_bytes += len(data)
             if (name, receiver) in self.cuts or chance() < weather.loss:

@@ -572,6 +572,28 @@ def test_an_empty_station_catches_up_in_chunks_while_the_others_save():
     assert len(stations.rounds) > rounds
 
 
+def test_a_station_that_catches_up_asks_for_the_next_chunk_before_it_writes_the_last():
+    stations, stored = idle(), {}
+    for number in range(CHUNK_RECORDS + 10):
+        stations.decide("a", exact(number))
+    assert settles(stations)
+    stations.restore("c")
+    stations.start("c")
+    node = stations.machines["c"].replica_node
+    step = node.step
+
+    def spied(now_s, early):
+        def send(peer, fetch):
+            stored[fetch.after.size] = node.reader.head()[1].saved.size
+            early(peer, fetch)
+
+        return step(now_s, send)
+
+    node.step = spied
+    assert stations.run_until(lambda: stations.status("c").serving, 5)
+    assert stored[CHUNK_RECORDS] == 0
+
+
 def test_large_rounds_go_in_bounded_messages():
     stations = idle("ab")
     stations.kill("a")

@@ -4,7 +4,7 @@ A late verdict is found by its note's id, and a round by its name. A round's num
 *offset*. That is usually 0, and a note records each other offset that a clock has had.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import cache
 from itertools import count, takewhile
@@ -51,14 +51,14 @@ class Ledger:
             self.late = store.late_count()
             self._count_placings()
 
-    def take(self, records: Iterable[LogRecord]) -> None:
+    def take(self, records: Sequence[LogRecord]) -> None:
         """Call this at each step, with those that were just saved, and `stored` once the store has them."""
         if not self._end_is_read:
             self._read_end(steps=1)
+        for answers in (self._has_note, self._holds, self._opened, self.offsets) if records else ():
+            answers.cache_clear()
         last = None
         for record in records:
-            for answers in self._has_note, self._holds, self._opened, self.offsets:
-                answers.cache_clear()
             if isinstance(record, Note):
                 self._notes[record.id] = record
                 self.late += is_late(record)

@@ -156,8 +156,11 @@ class ReplicaNode:
         """The first `limit` pending rounds from the forecast number `first` on. For any thread."""
         return foreseen(self._queue.end, self._queue.forecast, first, limit, self._calendar)
 
-    def step(self, now_s: float) -> Ready:
-        """`now_s` is from a monotonic clock. Raises UserError if the store is not this cluster's."""
+    def step(self, now_s: float, early: Callable[[str, Message], None] | None = None) -> Ready:
+        """`now_s` is from a monotonic clock. Raises UserError if the store is not this cluster's.
+
+        `early` sends at once. A peer then reads the next records to catch up with while the last are written.
+        """
         if self._wrote_s is not None:
             self._lags_s.append(min(now_s - self._wrote_s, MAX_LAG_S))
             self._wrote_s = None
@@ -167,7 +170,7 @@ class ReplicaNode:
         try:
             if not self._open and now_s >= self._retry_s:
                 self._start(now_s)
-            sends = self._work(now_s) if self._open and not self._stuck else self._wait_for_disk(now_s)
+            sends = self._work(now_s, early) if self._open and not self._stuck else self._wait_for_disk(now_s)
         except StoreError as error:
             self._give_up(error, now_s)
         return Ready([(self._names[peer], message) for peer, message in sends], self.status)
@@ -238,13 +241,16 @@ class ReplicaNode:
         except StoreError as further:
             self._stall.report(failed_write(self._store.path, further), _STALLING)
 
-    def _work(self, now_s: float) -> _Sends:
+    def _work(self, now_s: float, early: Callable[[str, Message], None] | None) -> _Sends:
         replica, election, members, repair = self._replica, self._election, self._members, self._repair
         sends: _Sends = []
         for _ in range(len(self._messages)):
             peer, message = self._messages.popleft()
             if (reply := self._take(peer, message, now_s)) is not None:
                 sends.append((peer, reply))
+        if early and replica.unstored:
+            for peer, request in repair.transfer.requests(replica.state.saved, election.beats, now_s):
+                early(self._names[peer], request)
         self._notes.follow(readable=self.status.notes == self._synced.state.saved.notes)
         self._notes.saved(replica.unstored)
         self._ledger.take(replica.unstored)

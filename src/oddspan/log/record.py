@@ -125,7 +125,7 @@ def placeholder(record: LogRecord, digest: bytes) -> LogRecord:
 
 def is_placeholder(record: LogRecord) -> bool:
     # A damaged row may hold anything.
-    if not (isinstance(record.body, bytes) and record.body[-_SEAL_BYTES:].startswith(_SEAL)):
+    if not (isinstance(record.body, bytes) and record.body.startswith(_SEAL, -_SEAL_BYTES)):
         return False
     return record == placeholder(structs.replace(record, body=record.body[:-_SEAL_BYTES]), record.digest)
 
@@ -183,10 +183,10 @@ class Tip(Struct, frozen=True, array_like=True):
         return fits and record.intact
 
     def after(self, records: Iterable[LogRecord]) -> "Tip":
-        tip = self
+        rounds, round_digest, notes, note_digest = structs.astuple(self)
         for record in records:
             if isinstance(record, Entry):
-                tip = Tip(record.round + 1, record.digest, tip.notes, tip.note_digest)
+                rounds, round_digest = record.round + 1, record.digest
             else:
-                tip = Tip(tip.rounds, tip.round_digest, record.number + 1, record.digest)
-        return tip
+                notes, note_digest = record.number + 1, record.digest
+        return Tip(rounds, round_digest, notes, note_digest)

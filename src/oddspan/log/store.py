@@ -5,14 +5,14 @@ read-only for each call, so any number of threads and processes may read. Every 
 checked each time it is read: that keeps start-up independent of the store's size, and damage is never served.
 """
 
+import itertools
 import logging
 import os
 import sqlite3
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from dataclasses import dataclass
-from itertools import count
 from pathlib import Path
 from typing import Final, NamedTuple, TypeVar, cast
 
@@ -59,6 +59,7 @@ _TABLES: Final[dict[Chain, tuple[str, Callable[..., LogRecord]]]] = {
     "round": ("rounds", Entry),
     "note": ("notes", Note),
 }
+_ROWS_AT_ONCE: Final = 128
 _MIXED_ROWS: Final = 2000
 """Only the write-ahead log outlasts an overwritten main file, and it holds the last rows, not the first."""
 _OVERWRITTEN: Final = "something else has written to it"
@@ -460,7 +461,7 @@ class Store(Reader):
         """Moves the files into a new subfolder, where they stay until an operator deletes them."""
         self.close()
         with translated():
-            names = (self.path.parent / f"damaged-{number}" for number in count(1))
+            names = (self.path.parent / f"damaged-{number}" for number in itertools.count(1))
             aside = next(name for name in names if not name.exists())
             aside.mkdir()
             for path in self._files():
@@ -688,11 +689,14 @@ def _drop_damaged_drafts(db: sqlite3.Connection) -> None:
             raise BrokenStoreError("the table 'pending' is damaged")
 
 
-def _insert(db: sqlite3.Connection, records: Iterable[LogRecord]) -> None:
-    for record in records:
-        row = msgspec.structs.astuple(record)
-        table, _ = _TABLES[chain_of(record)]
-        db.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
+def _insert(db: sqlite3.Connection, records: Sequence[LogRecord]) -> None:
+    """Many to a statement, as SQLite's work for each is more than a row's."""
+    for table, kind in _TABLES.values():
+        rows = [structs.astuple(record) for record in records if type(record) is kind]
+        for first in range(0, len(rows), _ROWS_AT_ONCE):
+            batch = rows[first : first + _ROWS_AT_ONCE]
+            places = ", ".join([f"({', '.join('?' * len(batch[0]))})"] * len(batch))
+            db.execute(f"INSERT INTO {table} VALUES {places}", list(itertools.chain.from_iterable(batch)))
 
 
 def _mend(db: sqlite3.Connection, record: LogRecord, saved: Tip) -> bool:

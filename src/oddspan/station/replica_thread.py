@@ -60,13 +60,16 @@ class ReplicaThread(Worker):
 
     def _step(self) -> Callable[[Endpoint], None] | None:
         before, store = self.replica_node.status, self._store
-        sends, status = self.replica_node.step(time.monotonic())
+        sends, status = self.replica_node.step(time.monotonic(), self._send_early)
         rewritten = store.rewritten and status.serving and not status.damage
         if rewritten or (store.exchanged and status.identity and not status.stalled):
             raise LogExchanged(store.rewritten)
         self.caught_up |= status.serving
         changed = status != before
         return partial(self._announce, sends, changed) if sends or changed else None
+
+    def _send_early(self, peer: str, message: Message) -> None:
+        self._soon(lambda endpoint: endpoint.send(peer, message))
 
     def _announce(self, sends: list[tuple[str, Message]], changed: bool, endpoint: Endpoint) -> None:
         for peer, message in sends:

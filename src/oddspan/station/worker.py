@@ -18,6 +18,8 @@ class Worker(ABC):
         self._woken = threading.Event()
         self._stopping = False
         self._stepping_s: float | None = None
+        self._soon: Callable[[Callable[[Endpoint], None]], object] = lambda work: None
+        """Has the event loop do something, without waiting for the step's end."""
 
     @property
     def busy_s(self) -> float:
@@ -36,13 +38,14 @@ class Worker(ABC):
         """Until it is cancelled, or a step raises. No step is running once this has ended."""
         loop = asyncio.get_running_loop()
         ended: asyncio.Future[None] = loop.create_future()
+        self._soon = lambda work: loop.call_soon_threadsafe(work, endpoint)
 
         def work() -> None:
             try:
                 while not self._stopping:
                     self._stepping_s = time.monotonic()
                     if rest := self._step():
-                        loop.call_soon_threadsafe(rest, endpoint)
+                        self._soon(rest)
                     self._stepping_s = None
                     self._woken.wait(self._tick_s)
                     self._woken.clear()
