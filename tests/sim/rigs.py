@@ -77,6 +77,12 @@ class Chatter:
                 cells = rng.choice(self.habits)
                 result = yield LISTEN, now, cells
                 now = 1 + (result[0] if result else now + (cells[-1] >> 4))
+            elif kind < 0.7 and 50 <= -slot % ROUND_SLOTS < 60:
+                cells = tuple(16 * offset + rng.randrange(2) for offset in sorted(rng.sample(range(50), 20)))
+                until = slot + 50 + -(slot + 50) % ROUND_SLOTS
+                result = yield LISTEN, slot, cells, until
+                now = 1 + result[0] if result else until
+                state = state if result else (yield SAMPLE, until)
             elif kind < 0.9:
                 offsets = sorted(rng.sample(range(50), rng.choice([1, 1, 3, 8, 40])))
                 result = yield LISTEN, slot, tuple(16 * offset + rng.randrange(2) for offset in offsets)

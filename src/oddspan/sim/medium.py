@@ -398,10 +398,7 @@ class Medium:
     def _wake_up(self, slot: int, wakes: dict[Node, None]) -> None:
         resume, round_slots = self._radios.resume, self.world.round_slots
         opening = slot - slot % round_slots
-        nodes = list(wakes)
-        wakes.clear()
-        for index in range(len(nodes)):
-            node = self._radios.begin_turn(nodes, index)
+        for node in self._radios.wake(slot, wakes, self._readings if slot == opening else None):
             kind = node.step[0]
             if kind == SAMPLE:
                 if (asked := node.step[1]) == opening:

@@ -4,7 +4,7 @@ cimport cython
 cdef class Node:
     cdef public int kind, row
     cdef public bint has_clock
-    cdef public long long base, passed, tuned, charged, charge, scan_end, own_now, booted, depth
+    cdef public long long base, passed, last, rests, tuned, charged, charge, scan_end, own_now, booted, depth
     cdef public double drift, clock_offset
     cdef public tuple step, following
     cdef public dict queue

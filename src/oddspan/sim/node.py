@@ -45,6 +45,8 @@ class Node:
         """The step after a SEND, if its firmware has been asked for that ahead of time."""
         self.base = self.passed = 0
         """Of its LISTEN: the slot that the cells count from, and how many of them are known to be over."""
+        self.last = self.rests = 0
+        """Of its LISTEN: the slot of the last tuned cell, and the slot until which nothing follows."""
         self.queue: dict[Node, None] = {}
         """The list in the agenda on which it stands."""
         self.charge = 0

@@ -93,7 +93,8 @@ class Radios:
         for slot, (wakes, senders, ends) in list(self.agenda.items()):
             for node in (*wakes, *senders):
                 Border.watch(node.sides, 2 * slot)
-            for node in [each for each in ends if each.sides]:
+            resting = [each for each in wakes if each.kind == LISTEN]
+            for node in [each for each in (*ends, *resting) if each.sides]:
                 if node.kind == SCAN:
                     self._border.restless.update(node.sides)
                 listens = (
@@ -127,6 +128,7 @@ class Radios:
                 raise node.refuse(f"listens before slot {earliest}")
             self._next_cells[node.row] = node.base * FREQUENCIES + cell
             node.charged = node.tuned = node.passed = 0
+            node.rests = step[3] if len(step) > 3 else 0
             self._tune(node)
             return
         slot = step[1]
@@ -168,7 +170,7 @@ class Radios:
         finally:
             self.arenas.leave()
 
-    def begin_turn(self, nodes: list[Node], index: int) -> Node:
+    def _begin_turn(self, nodes: list[Node], index: int) -> Node:
         node, following = nodes[index], nodes[min(index + 1, len(nodes) - 1)]
         self.arenas.fetch(node.row, following.row)
         return node
@@ -198,7 +200,7 @@ class Radios:
             if step[0] == SEND and node.own_now <= step[1] < earliest:
                 node.own_now, result = step[1] + 1, False
             elif step[0] == LISTEN and step[2] and node.own_now <= step[1] + (step[2][0] >> 4) < earliest:
-                _, base, cells = step
+                base, cells = step[1:3]
                 if left := cells[bisect_left(cells, earliest - base << 4) :]:
                     node.step = LISTEN, base, left
                     return
@@ -247,7 +249,13 @@ class Radios:
             if node.sides:
                 self.watch(node, 2 * slot + 1)
             last = slot
-        self._enter(node, last, ENDS)
+        node.last = last
+        if node.rests > last and node.tuned == len(cells):
+            self._enter(node, node.rests, WAKES)
+            if node.sides:
+                Border.watch(node.sides, 2 * node.rests)
+        else:
+            self._enter(node, last, ENDS)
 
     def watch(self, node: Node, half: int) -> None:
         self.agenda[half >> 1]
@@ -273,9 +281,11 @@ class Radios:
     def settle(self, node: Node, before: int) -> None:
         """Charge for the idle listening or scanning that the pending step has done before this slot."""
         step = node.step
-        if step[0] == LISTEN:
+        if node.kind == LISTEN and before > node.last:
+            self._charge_cells(node, node.tuned)
+        elif node.kind == LISTEN:
             self._charge_cells(node, bisect_left(step[2], before - step[1] << 4, node.charged, node.tuned))
-        elif step[0] == SCAN and node.tuned and before > node.charged:
+        elif node.kind == SCAN and node.tuned and before > node.charged:
             node.charge += meter.SCAN * (before - node.charged)
             if self._trace:
                 self._trace.idle_scan(node.number, node.charged, before - node.charged, step[3])
@@ -340,7 +350,7 @@ class Radios:
                 hearers.append(node)
         acknowledged = {}
         for index in range(len(hearers)):
-            node = self.begin_turn(hearers, index)
+            node = self._begin_turn(hearers, index)
             frame = offered[node][0]  # type: ignore[index]
             _, frequency, sender, _, _, _, sender_error = frame
             error = node.clock_offset + node.drift * slot
@@ -361,6 +371,9 @@ class Radios:
         """Whether it listens or scans in this cell, which is in the present slot."""
         if node.kind == SCAN:
             return bool(node.step[3] == cell & 15)
+        if node.last < cell >> 4:
+            self._next_cells[node.row] = NEVER
+            return False
         if self._next_cells[node.row] >> 4 == cell >> 4:
             return self._next_cells[node.row] == cell
         cells, start = node.step[2], node.base * FREQUENCIES
@@ -402,7 +415,7 @@ class Radios:
     def end_listens(self, slot: int, ends: dict[Node, None]) -> None:
         nodes = list(ends)
         for index in range(len(nodes)):
-            node = self.begin_turn(nodes, index)
+            node = self._begin_turn(nodes, index)
             if node.kind == SCAN:
                 self.cancel(node, slot + 1)
                 self._end_scan(node, slot)
@@ -412,6 +425,27 @@ class Radios:
             else:
                 self._charge_cells(node, node.tuned)
             self.resume(node, None, slot + 1)
+
+    def wake(self, slot: int, wakes: dict[Node, None], readings: list[float] | None) -> list[Node]:
+        """Ends rests, and gives the sensors as installed these readings. Returns the other nodes that wake."""
+        nodes, others = list(wakes), []
+        wakes.clear()
+        for index in range(len(nodes)):
+            node = self._begin_turn(nodes, index)
+            if node.kind == LISTEN:
+                self._charge_cells(node, node.tuned)
+                self.resume(node, None, slot)
+                if node not in wakes:
+                    continue
+                del wakes[node]
+            step = node.step
+            as_installed = node.inbox is None and (len(step) < 3 or not step[2])
+            if node.kind == SAMPLE and readings and step[1] == slot and as_installed:
+                value = readings[node.row]
+                self.resume(node, None if value != value else int(value), slot)
+            else:
+                others.append(node)
+        return others
 
     def end_sends(self, slot: int, senders: dict[Node, None], acknowledged: dict[int, float]) -> None:
         from_afar = self._border.acks
