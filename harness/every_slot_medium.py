@@ -6,7 +6,19 @@ Too slow for the product (journal/simulator-speed.md), but short enough to check
 real medium against it.
 """
 
-from oddspan.mesh.radio import CHARGE, GUARD_SLOTS, LISTEN, SAMPLE, SCAN, SEND, TAKE_TIME
+from oddspan.mesh.radio import CHARGE, GUARD_SLOTS, LISTEN, LISTEN_ALL, SAMPLE, SCAN, SEND, TAKE_TIME
+
+
+def _spelt_out(steps):
+    result = None
+    while True:
+        step = steps.send(result)
+        if step[0] == LISTEN_ALL:
+            result = []
+            for cell in step[2]:
+                result += filter(None, [(yield LISTEN, step[1], (cell,))])
+        else:
+            result = yield step
 
 
 def simulate(world):
@@ -26,7 +38,7 @@ def simulate(world):
         steps[node] = (SCAN, earliest + step[1], *step[2:]) if step[0] == SCAN else step
 
     def boot(node, slot, clock):
-        running[node] = world.boot(node, b"").run(clock)
+        running[node] = _spelt_out(world.boot(node, b"").run(clock))
         resume(node, None, slot)
 
     for node in world.nodes:

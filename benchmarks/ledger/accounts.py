@@ -8,7 +8,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 
 from oddspan.mesh import radio
-from oddspan.mesh.radio import SAMPLE, SCAN, SEND, TELL
+from oddspan.mesh.radio import LISTEN_ALL, SAMPLE, SCAN, SEND, TELL
 
 PURPOSES = (
     ("Child.", "own cell"),
@@ -68,7 +68,7 @@ class Accounts:
         while True:
             step = steps.send(result)
             kind = step[0]
-            if not SEND <= kind <= SCAN:
+            if not (SEND <= kind <= SCAN or kind == LISTEN_ALL):
                 if kind in (SAMPLE, TELL):
                     on_pause()
                 result = yield step
@@ -87,13 +87,15 @@ class Accounts:
                 air_bytes[purpose.busy] += radio.FRAME_BYTES + size
             elif kind == SCAN:
                 spent[purpose.busy] += radio.SCAN_UC * (result[0] + 1 if result else step[2])
-            elif not result:
-                spent[purpose.idle] += radio.IDLE_LISTEN_UC * len(step[2])
             else:
-                slot, sender, to, payload = result
-                spent[purpose.idle] += radio.IDLE_LISTEN_UC * bisect_left(step[2], slot - step[1] << 4)
-                spent[purpose.busy] += radio.RECEIVE_UC + radio.RECEIVE_BYTE_UC * len(payload)
-                if to == node and asking.get(sender) == slot:
-                    spent[purpose.busy] += radio.SEND_ACK_UC
-                    air_bytes[purpose.busy] += radio.ACK_BYTES
-                    self.heard_bytes[purpose.busy] += len(payload) * is_gateway
+                if kind == LISTEN_ALL or not result:
+                    heard, idle = result or (), len(step[2]) - len(result or ())
+                else:
+                    heard, idle = [result], bisect_left(step[2], result[0] - step[1] << 4)
+                spent[purpose.idle] += radio.IDLE_LISTEN_UC * idle
+                for slot, sender, to, payload in heard:
+                    spent[purpose.busy] += radio.RECEIVE_UC + radio.RECEIVE_BYTE_UC * len(payload)
+                    if to == node and asking.get(sender) == slot:
+                        spent[purpose.busy] += radio.SEND_ACK_UC
+                        air_bytes[purpose.busy] += radio.ACK_BYTES
+                        self.heard_bytes[purpose.busy] += len(payload) * is_gateway

@@ -5,7 +5,7 @@ from functools import partial
 
 import numpy as np
 
-from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, LISTEN, SAMPLE, SCAN, SEND, TAKE_TIME
+from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, LISTEN, LISTEN_ALL, SAMPLE, SCAN, SEND, TAKE_TIME
 from oddspan.net.port import NEVER
 from oddspan.sim import trace
 from oddspan.sim.border import Border
@@ -83,6 +83,10 @@ class Chatter:
                 result = yield LISTEN, slot, cells, until
                 now = 1 + result[0] if result else until
                 state = state if result else (yield SAMPLE, until)
+            elif kind < 0.45:
+                cells = tuple(16 * offset + rng.randrange(2) for offset in sorted(rng.sample(range(25), 20)))
+                state, now = (rng.random(), (yield LISTEN_ALL, slot, cells)), slot + (cells[-1] >> 4) + 1
+                continue
             elif kind < 0.9:
                 offsets = sorted(rng.sample(range(50), rng.choice([1, 1, 3, 8, 40])))
                 result = yield LISTEN, slot, tuple(16 * offset + rng.randrange(2) for offset in offsets)

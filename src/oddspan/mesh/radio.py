@@ -7,6 +7,7 @@ gateways.
     (SAMPLE, slot[, calibration])                  -> the reading in steps, or None; `slot` starts a round
     (SEND, slot, frequency, to, payload, ask_ack)  -> whether an acknowledgement came
     (LISTEN, base, cells[, until])                 -> the first Frame heard, or None after the last cell
+    (LISTEN_ALL, base, cells)                      -> every Frame heard, after the last cell
     (SCAN, delay, slots, frequency)                -> the first Scanned heard, or None after the last slot
     (TAKE_TIME,)                                   -> None; sensors only: copy the clock that was just heard
     (CHARGE,)                                      -> the whole µC spent from this battery; sensors only
@@ -21,6 +22,7 @@ A listener acknowledges a frame that is addressed to it and asks for that; a sca
 `slot` and returns the oldest station message that has arrived, at the later of `slot` and its arrival. After
 SEND, LISTEN or SCAN the next step must fall in a later slot. The others use neither the radio nor a slot.
 A LISTEN's `until` is the slot of the SAMPLE that follows if it hears nothing. It may be left asleep so long.
+LISTEN_ALL is, and costs, a LISTEN in each of its cells, and gives no time.
 
 Clocks drift, and a LISTEN hears only a sender whose clock is within `GUARD_SLOTS` of its own. TAKE_TIME may
 follow a LISTEN that heard a frame, a SEND that was acknowledged, or a SCAN that heard a beacon: a frame whose
@@ -46,6 +48,7 @@ TELL: Final = 4
 WAIT: Final = 5
 TAKE_TIME: Final = 6
 CHARGE: Final = 7
+LISTEN_ALL: Final = 8
 
 SLOTS_PER_SECOND: Final = settings.SLOTS_PER_SECOND
 FREQUENCIES: Final = settings.FREQUENCIES
@@ -90,7 +93,7 @@ Scanned = tuple[int, int, int, bytes]
 """How many slots were scanned before the frame's own; then sender, destination and payload."""
 Sample = tuple[Literal[0], int] | tuple[Literal[0], int, Calibrated | None]
 Send = tuple[Literal[1], int, int, int, bytes, bool]
-Listen = tuple[Literal[2], int, Sequence[int]] | tuple[Literal[2], int, Sequence[int], int]
+Listen = tuple[Literal[2, 8], int, Sequence[int]] | tuple[Literal[2], int, Sequence[int], int]
 Scan = tuple[Literal[3], int, int, int]
 Tell = tuple[Literal[4], int, object]
 Wait = tuple[Literal[5], int, int]

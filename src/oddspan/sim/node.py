@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from heapq import heappush
 from typing import Any, Final
 
-from oddspan.mesh.radio import Firmware
+from oddspan.mesh.radio import Firmware, Frame
 from oddspan.net.port import NEVER
 from oddspan.sim.border import Neighbour
 
@@ -47,6 +47,8 @@ class Node:
         """Of its LISTEN: the slot that the cells count from, and how many of them are known to be over."""
         self.last = self.rests = 0
         """Of its LISTEN: the slot of the last tuned cell, and the slot until which nothing follows."""
+        self.heard: list[Frame] | None = None
+        """So far, if its LISTEN is a LISTEN_ALL."""
         self.queue: dict[Node, None] = {}
         """The list in the agenda on which it stands."""
         self.charge = 0

@@ -23,6 +23,7 @@ from oddspan.mesh.radio import (
     FREQUENCIES,
     GUARD_SLOTS,
     LISTEN,
+    LISTEN_ALL,
     MAX_PAYLOAD,
     SAMPLE,
     SCAN,
@@ -155,7 +156,9 @@ class Radios:
         """Run the firmware up to its next step that needs a slot."""
         while True:
             node.step = node.following or self._take_step(node, result)
-            node.kind, node.following = node.step[0], None
+            node.kind, node.following, node.heard = node.step[0], None, None
+            if node.kind == LISTEN_ALL:
+                node.kind, node.heard = LISTEN, []
             if node.kind <= WAIT:
                 return
             result = self._at_once(node, node.kind, earliest, heard_error)
@@ -172,7 +175,8 @@ class Radios:
 
     def _begin_turn(self, nodes: list[Node], index: int) -> Node:
         node, following = nodes[index], nodes[min(index + 1, len(nodes) - 1)]
-        self.arenas.fetch(node.row, following.row)
+        if node.heard is None:  # Otherwise its firmware will most likely sleep on.
+            self.arenas.fetch(node.row, following.row)
         return node
 
     def _enter(self, node: Node, slot: int, queue: int) -> None:
@@ -196,10 +200,11 @@ class Radios:
     def _skip_overrun(self, node: Node, earliest: int) -> None:
         """Drop the sends and cells that a late scan has overrun."""
         while True:
-            step, result = node.step, None
+            step = node.step
+            result: object = node.heard
             if step[0] == SEND and node.own_now <= step[1] < earliest:
                 node.own_now, result = step[1] + 1, False
-            elif step[0] == LISTEN and step[2] and node.own_now <= step[1] + (step[2][0] >> 4) < earliest:
+            elif node.kind == LISTEN and step[2] and node.own_now <= step[1] + (step[2][0] >> 4) < earliest:
                 base, cells = step[1:3]
                 if left := cells[bisect_left(cells, earliest - base << 4) :]:
                     node.step = LISTEN, base, left
@@ -387,7 +392,6 @@ class Radios:
     def _receive(self, node: Node, frame: Transmission) -> bool:
         """A LISTEN hears. Returns whether it sent an acknowledgement."""
         slot, frequency, sender, to, payload, ask_ack, error = frame
-        del node.queue[node]
         self._charge_cells(node, node.passed)
         node.charge += _RECEIVE_CHARGE + _RECEIVE_BYTE_CHARGE * len(payload)
         if acknowledges := ask_ack and to == node.number:
@@ -398,7 +402,12 @@ class Radios:
         if self._trace:
             ack = trace.ACK_SENT if acknowledges else trace.NONE
             self._trace.frame(slot, node.number, trace.LISTEN, frequency, sender, len(payload), ack)
-        self.resume(node, (slot, sender, to, payload), slot + 1, error)
+        if node.heard is None:
+            del node.queue[node]
+            self.resume(node, (slot, sender, to, payload), slot + 1, error)
+        else:
+            node.heard.append((slot, sender, to, payload))
+            node.charged += 1
         return acknowledges
 
     def _scan_hears(self, node: Node, frame: Transmission) -> None:
@@ -424,10 +433,10 @@ class Radios:
                 continue
             else:
                 self._charge_cells(node, node.tuned)
-            self.resume(node, None, slot + 1)
+            self.resume(node, node.heard, slot + 1)
 
     def wake(self, slot: int, wakes: dict[Node, None], readings: list[float] | None) -> list[Node]:
-        """Ends rests, and gives the sensors as installed these readings. Returns the other nodes that wake."""
+        """Ends rests, and gives uncalibrated sensors these readings. Returns the other nodes that wake."""
         nodes, others = list(wakes), []
         wakes.clear()
         for index in range(len(nodes)):

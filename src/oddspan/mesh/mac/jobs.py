@@ -75,7 +75,7 @@ class Jobs:
                     continue
             result = None
             if step[0] == LISTEN:
-                _, base, cells = step
+                base, cells = step[1], step[2]
                 taken = 1
                 if slot >= now:
                     # One step takes all the cells that come before any other job's turn.

@@ -5,13 +5,14 @@ neighbours'. It takes the place of the downlink in four rounds: the first, and t
 import zlib
 from bisect import bisect_left
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Final
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.planned.mac.hopping import draw, frequency
 from oddspan.mesh.planned.mac.link import Link
 from oddspan.mesh.planned.timetable import CENSUS_ROUNDS
-from oddspan.mesh.radio import BROADCAST, FREQUENCIES, LISTEN, Steps
+from oddspan.mesh.radio import BROADCAST, FREQUENCIES, LISTEN_ALL, Steps
 
 _PROBES: Final = FREQUENCIES // CENSUS_ROUNDS
 GRADES: Final = (0, 1, 2, 3.5, 6.5, 11.5, 15.7)
@@ -31,25 +32,31 @@ class Census:
         self._tried, self._heard = bytearray(len(neighbours)), bytearray(len(neighbours))
 
     def take_part(self, link: Link) -> Steps[None]:
-        timetable = link.timetable
+        timetable, tried = link.timetable, self._tried
         first, length = timetable.census, (timetable.trains - timetable.census) // _PROBES
-        for probe in range(_PROBES if length > 1 else 0):
-            number, start = link.round % CENSUS_ROUNDS * _PROBES + probe, first + probe * length
-            own, senders = start + draw(length, link.node, link.round, probe), dict[int, int]()
-            for row, node in enumerate(self._neighbours):
-                slot = start + draw(length, node, link.round, probe)
-                if slot not in senders or self._tried[row] < self._tried[senders[slot]]:
-                    senders[slot] = row
-            senders[own] = -1
-            for slot, row in sorted(senders.items()):
-                node = self._neighbours[row] if row >= 0 else link.node
-                on = (frequency(node, 0) + 5 * number) % FREQUENCIES
-                if row < 0:
-                    yield from link.broadcast(slot, b"", on)
-                elif slot >= link.now:
-                    frame, link.now = (yield LISTEN, link.base, (slot << 4 | on,)), slot + 1
-                    self._tried[row] += 1
-                    self._heard[row] += bool(frame and frame[1] == node and frame[2] == BROADCAST)
+        probes = [_probes(node, link.round, first, length) for node in self._neighbours]
+        for probe, own in enumerate(_probes(link.node, link.round, first, length)):
+            rows: dict[int, int] = {}
+            for row, cells in enumerate(probes):
+                slot = cells[probe] >> 4
+                if slot >= link.now and (slot not in rows or tried[row] < tried[rows[slot]]):
+                    rows[slot] = row
+            rows.pop(own >> 4, None)
+            due = sorted([probes[row][probe] for row in rows.values()])
+            yield from self._count(link, due[: bisect_left(due, own)], rows)
+            yield from link.broadcast(own >> 4, b"", own & 15)
+            yield from self._count(link, due[bisect_left(due, own) :], rows)
+
+    def _count(self, link: Link, cells: list[int], rows: dict[int, int]) -> Steps[None]:
+        """`rows` are the senders', by slot."""
+        if not cells:
+            return
+        for slot, sender, to, _ in (yield LISTEN_ALL, link.base, cells):
+            row = rows[slot - link.base]
+            self._heard[row] += sender == self._neighbours[row] and to == BROADCAST
+        for cell in cells:
+            self._tried[rows[cell >> 4]] += 1
+        link.now = (cells[-1] >> 4) + 1
 
     def unheard(self) -> frozenset[int]:
         counts = zip(self._neighbours, self._tried, self._heard, strict=True)
@@ -65,6 +72,16 @@ class Census:
             lost = FREQUENCIES * (tried - heard) / max(1, tried)
             out.number(bisect_left(_EDGES, lost) if tried >= _LEAST_PROBES else len(GRADES))
         return out.to_bytes()
+
+
+@lru_cache(8192)  # Every neighbour asks.
+def _probes(node: int, number: int, first: int, length: int) -> tuple[int, ...]:
+    """The cells of a node's in this round: one in each stretch of this length, from the slot `first` on."""
+    return tuple(
+        first + probe * length + draw(length, node, number, probe) << 4
+        | (frequency(node, 0) + 5 * (number % CENSUS_ROUNDS * _PROBES + probe)) % FREQUENCIES
+        for probe in range(_PROBES if length > 1 else 0)
+    )
 
 
 def fingerprint(neighbours: Sequence[int]) -> int:
