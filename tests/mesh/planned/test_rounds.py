@@ -122,12 +122,16 @@ def test_a_short_round_loses_under_one_reading_in_a_thousand(tmp_path, round_sec
 
 
 def test_one_schedule_after_another_reaches_every_sensor_and_costs_no_reading(tmp_path, firmware):
-    seen = set()
+    def note(_):
+        seen.add(name := schedule_of(firmware).name)
+        held.append({firmware[node].held.route.schedule for node in range(SENSORS)} == {name})
+
+    seen, held = set(), []
     with patch.object(shifts, "SHIFT_ROUNDS", 25):
-        result = played(long_strip(tmp_path, 100), on_decision=lambda _: seen.add(schedule_of(firmware).name))
+        result = played(long_strip(tmp_path, 100), on_decision=note)
     assert len(seen) >= 4
     assert {decision.status for decision in result.decisions} == {"complete"}
-    assert {firmware[node].held.route.schedule for node in range(SENSORS)} == {schedule_of(firmware).name}
+    assert held[-1]
 
 
 def test_links_that_the_survey_got_wrong_are_left_out_after_the_census(tmp_path, firmware):

@@ -6,6 +6,7 @@ leaves time for what it has to get to the top.
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import chain, repeat
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
@@ -23,6 +24,9 @@ QUICK_BEATS: Final = 24
 _CALL_FIFTHS: Final = 4
 _REPORT_FIFTHS: Final = 2
 """Several children may be late together. With more, three of them would jam each other for seconds."""
+_EARLY_FIFTHS: Final = 4
+_EARLY_BEATS: Final = 6
+"""Where every second frame is lost, these meet the receiver 19 times in 20."""
 LATE_BEATS: Final = 20
 _LEAST_BEATS: Final = 12
 """However late a report is, it is offered for so many."""
@@ -155,7 +159,12 @@ def call_due(start: int, lead: int) -> int:
 
 def _thinned(link: Link, beats: Iterable[int], fifths: int) -> list[int]:
     """Those that keep sending in the same slots part, as each uses only so many fifths of its later beats."""
-    return [each for at, each in enumerate(beats) if at < 2 or draw(5, link.node, link.base + each) < fifths]
+    shares = chain([5] * 2, [_EARLY_FIFTHS] * _EARLY_BEATS, repeat(fifths))
+    return [
+        each
+        for each, share in zip(beats, shares, strict=False)
+        if draw(5, link.node, link.base + each) < share
+    ]
 
 
 def report(link: Link, to: int, due: int, until: int, body: bytes) -> Outgoing:

@@ -83,7 +83,7 @@ def prepare(link: Link, to: int, kind: int, body: bytes, slots: Sequence[int]) -
         # Nothing tells it whether a copy has arrived, so it does not give up the direct link.
         beat = link.timetable.beat
         later = _turns(link, kind, DETOURS, beats_of(to, beat, start + ESCORT_BEAT * beat, slots[-1] + 1))
-        link.backlog.append(again := Outgoing(to, [], later, tries=1))
+        link.backlog.append(again := Outgoing(to, direct.payloads, later, tries=1))
         again.unacknowledged = direct.unacknowledged
     return direct
 

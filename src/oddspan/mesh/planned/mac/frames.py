@@ -11,6 +11,7 @@ CHANGES: Final = 0 << 5
 VALUES: Final = 1 << 5
 """In a cell: any values and notes."""
 CONFIRMATION: Final = 2 << 5
+"""With a destination it is a tally: the message's number, and a bit for each fragment that is lacking."""
 BEACON: Final = 3 << 5
 DETOUR: Final = 3 << 5
 """Unlike a beacon, this and the kinds below are acknowledged, and their five bits number the message."""
@@ -18,6 +19,6 @@ CARGO: Final = 4 << 5
 CALL: Final = 5 << 5
 PARCEL: Final = 6 << 5
 FRAGMENT: Final = 7 << 5
-"""Of a longer message. Its index and the number of fragments follow."""
+"""Of a longer message. Its index and the number of fragments follow, and its place in a run ends it."""
 KIND: Final = 7 << 5
 DETAIL: Final = 31
