@@ -17,6 +17,7 @@ from oddspan.mesh.planned.routes import (
     Backup,
     Branch,
     Cluster,
+    Detour,
     Fallback,
     Family,
     Neighbour,
@@ -46,7 +47,12 @@ def test_an_update():
     )
     fallback = Fallback(200, True, (Neighbour(6000, 0), Neighbour(702, 230)))
     mend = Route(
-        (0, -1), backups=route.backups, role=ROLE, mended=300, detours=((5, 9, 650), (8, 731)), escorts=True
+        (0, -1),
+        backups=route.backups,
+        role=ROLE,
+        mended=300,
+        detours=(Detour(650, (5, 9, 650)), Detour(731, (8, 4))),
+        escorts=24,
     )
     update = Update(route, fallback, Hail(12, 3, 17, 8, True), mend, Question((0, 4800, 0), [b"ab"]))
     assert Update.decode(update.encode(NODE), HEADING, NODE) == update

@@ -78,6 +78,7 @@ class Relay:
 
     def open(self, route: Route, cargo: Cargo) -> None:
         self._route, self._cargo = route, cargo
+        self._offers.outgoing = []
         self._feeders: Feeders | None = None
         """Most sensors never see a report."""
         self._call: tuple[int, Call] | None = None
@@ -113,7 +114,7 @@ class Relay:
         for sender, kind, body in messages:
             with suppress(DecodeError):
                 if kind == frames.CALL:
-                    call = Call.decode(body, link.node, link.round)
+                    call = Call.decode(body, sender, link.round)
                     if self._taker in (None, sender) if call.final else call.number > self._served:
                         self._call, self._served = (sender, call), call.number
                 elif kind == frames.CARGO:
@@ -140,7 +141,7 @@ class Relay:
         doubtful = {node for node, rounds in self._absent.items() if rounds >= _DOUBTFUL_ROUNDS}
         absent = yield from self._gather(turn, turn.dues(role.children), doubtful)
         self._absent = {node: self._absent.get(node, 0) + 1 for node in absent}
-        self._late |= dict.fromkeys(absent - doubtful, link.now)
+        self._late |= {node: link.now for node in absent if node not in doubtful or detours.skips(link, node)}
         detours.send_receipts(link, {each.node for each in role.children})
         self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
         sent, taken = yield from self._send_up(turn)
@@ -172,8 +173,8 @@ class Relay:
                 self.stretch = last.times.stretch
                 patience = link.now + timetable.busy_slots // _FINAL_PATIENCE_PART
                 self._offers.make(link, last, branches, start, min(patience, max(free, link.now + soon)))
-                yield from self._offers.finish(link)
-                break
+                yield from link.send(*self._offers.outgoing)
+                return last
             # A call that a fade has held up is still passed on, as late replies are carried.
             end = trunk.late_end(link, last.times) - lead if last.question else 0
             self._offers.make(link, last, branches, start, max(end, last.times.limit(lead)))
@@ -187,7 +188,7 @@ class Relay:
         link, call = self._link, Call(0, None, True, Pass(0, 0, EVEN), rest=True, lead=role.lead)
         patience = link.timetable.busy_slots // _FINAL_PATIENCE_PART
         self._offers.make(link, call, self.feeders.branches(True), link.now, link.now + patience)
-        return self._offers.finish(link)
+        yield from link.send(*self._offers.outgoing)
 
     def _await_call(self, due: int, until: int) -> Steps[tuple[int, Call] | None]:
         link = self._link
@@ -266,10 +267,15 @@ class Relay:
         sent = trunk.report(link, turn.to, due, until, self._encode(load))
         yield from link.send(sent, for_time=True)
         taken, others = sent.detoured, list[Message]()
+        if taken:
+            link.backlog.append(sent)
         if taken and not self._served:
             taken, others = yield from detours.await_receipt(link)
         if taken := taken or not sent.unacknowledged:
             cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
+        elif load.reports and not self._served:
+            copy = Cargo({}, {}, strayed(load.reports, link.node))
+            link.backlog += detours.past(link, turn.to, frames.CARGO, self._encode(copy), link.now)
         self.unpack(others)
         return sent, taken
 

@@ -15,7 +15,6 @@ from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice
-from oddspan.mesh.radio import Steps
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
@@ -93,7 +92,7 @@ class Call(NamedTuple):
     unread: frozenset[int] = frozenset()
     """In a final call: the clusters whose members the gateway does not know. Their aggregators say."""
 
-    def encode(self, receiver: int, number: int) -> bytes:
+    def encode(self, sender: int, number: int) -> bytes:
         out = Writer()
         out.flag(self.final)
         out.flag(self.rest)
@@ -114,13 +113,13 @@ class Call(NamedTuple):
             out.number(self.times.end - self.times.top, 8)
             out.number(self.times.loose, 3)
             out.number(self.gap, 4)
-            out.rising(self.forget, receiver)
-            out.rising(self.only, receiver)
-            out.rising(self.outdated, receiver)
+            out.rising(self.forget, sender)
+            out.rising(self.only, sender)
+            out.rising(self.outdated, sender)
         return out.to_bytes()
 
     @staticmethod
-    def decode(body: bytes, receiver: int, number: int) -> "Call":
+    def decode(body: bytes, sender: int, number: int) -> "Call":
         source = Reader(body)
         final, rest = source.flag(), source.flag()
         notice = (
@@ -136,7 +135,7 @@ class Call(NamedTuple):
         serial, everyone = source.number(), source.flag()
         times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
         call = call._replace(number=serial, everyone=everyone, times=times, gap=source.number(4))
-        forget, only, outdated = (frozenset(source.rising(receiver)) for _ in range(3))
+        forget, only, outdated = (frozenset(source.rising(sender)) for _ in range(3))
         return call._replace(forget=forget, only=only, outdated=outdated)
 
 
@@ -189,13 +188,11 @@ class Offers:
         for node, gap in branches:
             own = call._replace(lead=call.lead + gap, gap=gap)
             slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until), _CALL_FIFTHS)
-            self.outgoing.append(
-                detours.prepare(link, node, frames.CALL, own.encode(node, link.round), slots)
-            )
-
-    def finish(self, link: Link) -> Steps[None]:
-        offers, self.outgoing = self.outgoing, []
-        yield from link.send(*offers)
+            body = own.encode(link.node, link.round)
+            self.outgoing.append(offer := detours.prepare(link, node, frames.CALL, body, slots))
+            if slots:
+                overdue = slots[0] + detours.slots_needed(link.timetable)
+                offer.copies = [*offer.copies, *detours.past(link, node, frames.CALL, body, overdue)]
 
     def withdraw(self) -> None:
         for each in self.outgoing:

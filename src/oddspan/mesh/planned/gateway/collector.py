@@ -45,8 +45,9 @@ class Collector:
         self.stretch = EVEN
         """Of the standing pass."""
         self._call_stretch = EVEN
-        self._sweeps, self._breaks = USUAL_SWEEPS, set[int]()
-        self._earlier_breaks = deque[set[int]](maxlen=4)
+        self._sweeps = USUAL_SWEEPS
+        self._breaks = deque[set[int]](maxlen=4)
+        """Where the trunk was broken in each of the last rounds."""
         self.new_files: Callable[[Kinds], Files] = Files
         self._open(None)
 
@@ -92,7 +93,7 @@ class Collector:
         self._open(route.role)
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
         yield from self._parent.collect(route.families, self.cargo, notice)
-        detours.open_round(link, route.detours, False)
+        detours.open_round(link, route.detours, 0)
         link.errands += (self._offers,)
         awaited = {child.node for child in self.feeders.branches(True)}
         yield from self.listen(timetable.backups.stop)
@@ -251,7 +252,7 @@ class Collector:
         link, self._number = self._link, self._number + 1
         call = Call(self._number, None, False, Pass(until, until, EVEN))
         self._offers.make(link, call, self.feeders.branches(True), self.call_due, (link.now + until) // 2)
-        yield from self._offers.finish(link)
+        yield from link.send(*self._offers.outgoing)
         self.call_due = until
 
     def end(self, plan: Question | None, notice: Notice | None) -> Steps[None]:
@@ -263,17 +264,17 @@ class Collector:
         until = max(timetable.downlink, start + 3 * SLOW_BEAT * timetable.beat)
         until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)
         self._offers.make(link, call, self.feeders.branches(True), self.call_due, until)
-        yield from self._offers.finish(link)
-        if link.now + detours.slots_needed(link.timetable) < link.timetable.downlink:
-            yield from link.send(*detours.dismissals(link))
+        yield from link.send(*self._offers.outgoing)
+        detours.dismiss(link)
+        self._note_traffic()
+
+    def _note_traffic(self) -> None:
+        """A lost branch is one break, however many aggregators it has."""
+        broken = {each.stray for each in self.standing if each.stray is not None} | self.detoured
+        unheard, known = self.aggregators.unheard(self.standing), set[int]().union(*self._breaks)
+        self._breaks.append(broken | unheard)
         usual = 2 * usual_bytes(self.sensors / 2)
-        earlier = set[int]().union(*self._earlier_breaks)
-        before, self._breaks = (
-            self._breaks,
-            {each.stray for each in self.standing if each.stray is not None} | self.detoured,
-        )
-        now = Traffic(1 + self.calls, self._bytes / usual, len(self._breaks - before - earlier))
-        self._earlier_breaks.append(self._breaks)
+        now = Traffic(1 + self.calls, self._bytes / usual, max(len(broken - known), bool(unheard - known)))
         self.traffic = Traffic(
             *(_TRAFFIC_MEMORY * (a - b) + b for a, b in zip(self.traffic, now, strict=True))
         )

@@ -54,10 +54,10 @@ class Mends:
         self._superseded = False
         """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
         self.count = 0
-        self.guarded = any(route.escorts for route in self._routes.values())
-        """Whether the trunk has detours."""
+        self.guarded = max(route.escorts for route in self._routes.values())
+        """How the trunk's escorts listen, as in a route."""
         self._guarded_for: object = None
-        """The roles, the escorts that were gone, and the latest schedule, when they were last chosen."""
+        """All that the detours depend on, as it was when they were last chosen."""
 
     def review(
         self,
@@ -85,8 +85,9 @@ class Mends:
             self._replace(node, sound, absent)
         if not dead:
             self._mend_seats(absent)
-        if self.guarded or traffic.needs_detours(calm=self._routes[self._gateway].sweeps == USUAL_SWEEPS):
-            self._guard(absent)
+        beats = traffic.escorts(self._routes[self._gateway].sweeps == USUAL_SWEEPS, self.guarded)
+        if beats or self.guarded:
+            self._guard(absent, beats)
 
     def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
         for node in receipts.keys() & self._shifts.ledger.unmended:
@@ -185,27 +186,30 @@ class Mends:
                 self._issued[node] = self._round
                 self._recast(self._reattach(node, role, sound, absent))
 
-    def _guard(self, absent: Mapping[int, int]) -> None:
+    def _guard(self, absent: Mapping[int, int], beats: int) -> None:
         shifts, routes = self._shifts, self._routes
         gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
         state = (
             self._roles(),
             {node for node in gone & routes.keys() if routes[node].escorts},
             shifts.latest.name,
+            beats,
         )
         if state != self._guarded_for and 2 * len(absent) < len(routes):
-            changed = finish(escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone))
+            changed = finish(
+                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, beats)
+            )
             for node, route in changed.items():
                 self._issue(node, route)
-            self._guard_coming(gone)
-            self._guarded_for, self.guarded = state, any(route.escorts for route in routes.values())
+            self._guard_coming(gone, beats)
+            self._guarded_for, self.guarded = state, beats
 
-    def _guard_coming(self, gone: Set[int]) -> None:
+    def _guard_coming(self, gone: Set[int], beats: int) -> None:
         """A schedule may have been made before detours were needed. Its changed routes are sent again."""
         shifts, coming = self._shifts, self._shifts.ledger.coming
         if coming and not any(route.escorts for route in coming.routes.values()):
             changed = finish(
-                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), coming.routes, gone)
+                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), coming.routes, gone, beats)
             )
             coming.routes |= {node: replace(route, mended=1) for node, route in changed.items()}
             shifts.ledger.owed |= changed.keys() - {self._gateway}

@@ -1,11 +1,12 @@
-"""Further ways for each hop of the trunk, where links fade or verdicts depend on calls.
+"""Further ways for each hop of the trunk, where it often breaks or verdicts depend on calls.
 
 A *detour* leads from one trunk node to the next through a few *escorts*, which listen on a slow beat while
 passes may be under way. A report or a call that is not acknowledged at once is also sent along each detour,
 in an envelope that names the rest of its way. Its receiver takes the first copy as if it had come directly.
 
 An escort cannot tell whether that receiver is alive. So the standing pass sends *receipts* back along the
-detours, and a report that gets none goes by the fallback.
+detours, and some detours *skip* the receiver and end at the node beyond it. A report takes those if it gets
+no receipt, and a call if it is still not acknowledged when its first copies should have arrived.
 """
 
 from collections.abc import Container, Sequence
@@ -16,18 +17,21 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
+from oddspan.mesh.planned.routes import Detour
 from oddspan.mesh.planned.timetable import Timetable
 from oddspan.mesh.radio import Steps
 
 DETOURS: Final = 3
 """For each hop. With two, about one pass in twenty would lose a branch to fades of 5%."""
 ESCORT_BEAT: Final = 6
-"""An escort listens once in so many beats of the trunk. With fewer, detours are quicker and dearer."""
+"""An escort listens once in so many beats of the trunk where links fade, and once it has been used."""
+IDLE_BEAT: Final = 4 * ESCORT_BEAT
+"""Elsewhere. A detour then takes two seconds more, and its escorts pay a quarter."""
 _DIRECT_STARTS: Final = 2
 """So many come before the first copy."""
-_ESCORT_STARTS: Final = 3
+_ESCORT_STARTS: Final = 3 * IDLE_BEAT // ESCORT_BEAT
 _LAST_HOP_BEATS: Final = 24
-"""For so many a copy is offered to its receiver."""
+"""For so many a copy is offered to its receiver, and a call for twice as many."""
 
 
 class Envelope(NamedTuple):
@@ -62,38 +66,54 @@ def slots_needed(timetable: Timetable) -> int:
     return 3 * ESCORT_BEAT * timetable.beat
 
 
-def dismissals(link: Link) -> list[Outgoing]:
+def dismiss(link: Link) -> None:
     """An empty envelope ends an escort's round. Only a gateway sends them, as its neighbours wear fastest."""
-    escorts = dict.fromkeys(way[0] for way in link.detours)
-    return [_forward(link, Envelope(link.node, (node, link.node), 0, b""), link.now) for node in escorts]
+    for node in dict.fromkeys(way.nodes[0] for way in link.detours if len(way.nodes) > 1):
+        link.backlog.append(_forward(link, Envelope(link.node, (node, link.node), 0, b""), link.now))
 
 
 def prepare(link: Link, to: int, kind: int, body: bytes, slots: Sequence[int]) -> Outgoing:
-    """As `Link.prepare`, with a copy for each detour."""
-    direct = link.prepare(to, kind, body, slots)
+    """As `Link.prepare`, with a copy for each detour that ends at this node."""
+    direct, beat = link.prepare(to, kind, body, slots), link.timetable.beat
     if len(direct.slots) >= _DIRECT_STARTS:
-        head, start = (
-            kind | direct.unacknowledged[0][0] & frames.DETAIL,
-            slots[_DIRECT_STARTS - 1] + direct.tries,
-        )
-        ways = (way for way in link.detours if way[-1] == to)
-        envelopes = (Envelope(link.node, way, head, body, turn) for turn, way in enumerate(ways))
-        direct.copies = [_forward(link, each, start) for each in envelopes]
-    if direct.copies:
-        # Nothing tells it whether a copy has arrived, so it does not give up the direct link.
-        beat = link.timetable.beat
-        later = _turns(link, kind, DETOURS, beats_of(to, beat, start + ESCORT_BEAT * beat, slots[-1] + 1))
-        link.backlog.append(again := Outgoing(to, direct.payloads, later, tries=1))
-        again.unacknowledged = direct.unacknowledged
+        start = slots[_DIRECT_STARTS - 1] + direct.tries
+        direct.copies = _copies(link, direct, kind, body, start)
+        if direct.copies:
+            # Nothing tells it whether a copy has arrived, so it does not give up the direct link.
+            shared = beats_of(to, beat, start + ESCORT_BEAT * beat, slots[-1] + 1)
+            direct.slots = [
+                *(each for each in slots if each < shared.start),
+                *_turns(link, kind, DETOURS, shared),
+            ]
     return direct
+
+
+def skips(link: Link, neighbour: int) -> list[int]:
+    """The nodes beyond this neighbour to which detours lead."""
+    return sorted({way.nodes[-1] for way in link.detours if way.skips and way.neighbour == neighbour})
+
+
+def past(link: Link, neighbour: int, kind: int, body: bytes, start: int) -> list[Outgoing]:
+    """Copies of a message for those nodes."""
+    messages = (link.prepare(node, kind, body, ()) for node in skips(link, neighbour))
+    return [copy for each in messages for copy in _copies(link, each, kind, body, start)]
+
+
+def _copies(link: Link, message: Outgoing, kind: int, body: bytes, start: int) -> list[Outgoing]:
+    ways = (way.nodes for way in link.detours if way.nodes[-1] == message.to and message.payloads[0])
+    return [
+        _forward(
+            link, Envelope(link.node, way, kind | message.payloads[0][0] & frames.DETAIL, body, turn), start
+        )
+        for turn, way in enumerate(ways)
+    ]
 
 
 def send_receipts(link: Link, children: Container[int]) -> None:
     for way in link.detours:
-        if way[-1] in link.repeaters and way[-1] in children:
-            link.backlog.append(
-                _forward(link, Envelope(link.node, way, frames.CONFIRMATION, b"\0"), link.now)
-            )
+        if not way.skips and way.neighbour in link.repeaters and way.neighbour in children:
+            receipt = Envelope(link.node, way.nodes, frames.CONFIRMATION, b"\0")
+            link.backlog.append(_forward(link, receipt, link.now))
 
 
 def await_receipt(link: Link) -> Steps[tuple[bool, list[Message]]]:
@@ -117,13 +137,11 @@ def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
     to, rest, beat = envelope.onward[0], envelope.onward[1:], link.timetable.beat
     slots: Sequence[int]
     if rest or envelope.head == frames.CONFIRMATION:
-        slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[:_ESCORT_STARTS]
+        slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[: _ESCORT_STARTS if rest else 3]
     else:
-        beats = beats_of(to, beat, start, link.end)
-        slots = [
-            *beats[:1],
-            *_turns(link, envelope.head & frames.KIND, envelope.turn, beats[1:_LAST_HOP_BEATS]),
-        ]
+        beats, kind = beats_of(to, beat, start, link.end), envelope.head & frames.KIND
+        later = beats[1 : _LAST_HOP_BEATS * (1 + (kind == frames.CALL))]
+        slots = [*beats[:1], *_turns(link, kind, envelope.turn, later)]
     tries = 1 if envelope.origin == link.node else 3  # More would run into the slot of another copy.
     return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots, tries)
 
@@ -133,12 +151,14 @@ class Envelopes:
 
     __slots__ = ("_link", "cells", "outgoing")
 
-    def __init__(self, link: Link, escorts: bool) -> None:
-        timetable = link.timetable
-        end = min(link.end, timetable.trains) if escorts else 0
+    def __init__(self, link: Link, escorts: int) -> None:
         self._link, self.outgoing = link, list[Outgoing]()
-        self.cells: Sequence[int] = beats_of(
-            link.node, ESCORT_BEAT * timetable.beat, timetable.backups.stop, end
+        self.cells: Sequence[int] = self._beats(escorts) if escorts else ()
+
+    def _beats(self, beats: int) -> range:
+        link, timetable = self._link, self._link.timetable
+        return beats_of(
+            link.node, beats * timetable.beat, timetable.backups.stop, min(link.end, timetable.trains)
         )
 
     def take(self, message: Message) -> Message | None:
@@ -153,6 +173,7 @@ class Envelopes:
             self.cells = ()
         elif envelope.onward:
             self.outgoing = [*self.outgoing[-1:], _forward(link, envelope, link.now)]
+            self.cells = self._beats(ESCORT_BEAT)
         elif envelope.head == frames.CONFIRMATION or link.is_new(
             envelope.origin, envelope.head & frames.DETAIL
         ):
@@ -160,6 +181,6 @@ class Envelopes:
         return None
 
 
-def open_round(link: Link, detours: tuple[tuple[int, ...], ...], escorts: bool) -> None:
+def open_round(link: Link, detours: tuple[Detour, ...], escorts: int) -> None:
     link.detours = detours
     link.errands += (Envelopes(link, escorts),)

@@ -1,4 +1,5 @@
-"""Choosing detours: for each hop of the trunk, a few short ways that share no escort."""
+"""Choosing detours: for each hop of the trunk, a few short ways that share no escort, and some that skip
+its upper end."""
 
 from collections.abc import Collection, Generator
 from typing import Final
@@ -8,12 +9,16 @@ from msgspec.structs import replace
 
 from oddspan.mesh.planned.mac.detours import DETOURS, ESCORT_BEAT
 from oddspan.mesh.planned.planner.graph import Floats, Graph
-from oddspan.mesh.planned.routes import Route
+from oddspan.mesh.planned.routes import Detour, Route
 from oddspan.mesh.planned.timetable import Timetable
 from oddspan.mesh.radio import IDLE_LISTEN_UC
 
 _MOST_ESCORTS: Final = 4
 """Of one detour."""
+_SKIP_ESCORTS: Final = 6
+"""Of one that skips a node."""
+_FEW_DETOURS: Final = 2
+"""Of either kind, where links do not fade."""
 _RISK_POWER: Final = 4
 _MOST_COST: Final = 60
 """Of a detour. A hop on a clean link costs 2."""
@@ -22,28 +27,40 @@ Way = tuple[int, ...]
 
 
 def duty_uc(timetable: Timetable) -> float:
-    """What an escort pays in a round."""
-    return IDLE_LISTEN_UC * (timetable.trains - timetable.backups.stop) / (ESCORT_BEAT * timetable.beat)
+    """What an escort would pay in a round, if it listened in every beat."""
+    return IDLE_LISTEN_UC * (timetable.trains - timetable.backups.stop) / timetable.beat
 
 
 def guard(
-    graph: Graph, tries: Floats, excess: Floats, routes: dict[int, Route], absent: Collection[int]
+    graph: Graph, tries: Floats, excess: Floats, routes: dict[int, Route], absent: Collection[int], beats: int
 ) -> Generator[None, None, dict[int, Route]]:
-    """The routes that must change for every hop to have detours. Those that still serve are kept."""
-    roles = {node: route.role for node, route in routes.items() if route.role}
+    """The routes that must change for escorts to listen once in so many beats, or not at all.
+
+    Detours that still serve are kept.
+    """
+    roles = {node: route.role for node, route in routes.items() if route.role and node in graph.positions}
     barred = {*absent, *roles, *(graph.positions.keys() - routes.keys())}
     costs = 1 + tries**_RISK_POWER + np.logaddexp(0, excess).clip(0, 3)[graph.tails]
-    detours: dict[int, list[Way]] = {node: [] for node in roles}
-    for node, role in roles.items():
-        if role.parent != node and {node, role.parent} <= roles.keys() & graph.positions.keys():
-            ways = [way for way in routes[node].detours if way[-1] == role.parent]
-            if len(ways) < DETOURS or any(each in barred for way in ways for each in way[:-1]):
-                ways = _ways(graph, costs, node, role.parent, barred - {node})
+    costs[np.isin(graph.nodes, list(barred))[graph.tails]] += _MOST_COST
+    detours: dict[int, list[Detour]] = {node: [] for node in roles}
+    for node, role in roles.items() if beats else ():
+        if (parent := role.parent) == node or parent not in roles:
+            continue
+        counts = {
+            roles[parent].parent: _FEW_DETOURS,
+            parent: DETOURS if beats == ESCORT_BEAT else _FEW_DETOURS,
+        }
+        for end in counts.keys() & roles.keys():
+            ways = [
+                way.nodes for way in routes[node].detours if (way.neighbour, way.nodes[-1]) == (parent, end)
+            ]
+            if len(ways) < counts[end] or any(each in barred for way in ways for each in way[:-1]):
+                ways = _ways(graph, costs, node, end, end != parent, counts[end])
                 yield
-            detours[node] += ways
-            detours[role.parent] += [(*way[-2::-1], node) for way in ways]
-    escorts = {each for ways in detours.values() for way in ways for each in way[:-1]}
-    wanted = {node: (tuple(sorted(detours.get(node, ()))), node in escorts) for node in routes}
+            detours[node] += [Detour(parent, way) for way in ways]
+            detours[end] += [Detour(node if end == parent else parent, (*way[-2::-1], node)) for way in ways]
+    escorts = {each for ways in detours.values() for way in ways for each in way.nodes[:-1]}
+    wanted = {node: (tuple(sorted(detours.get(node, ()))), beats * (node in escorts)) for node in routes}
     return {
         node: replace(routes[node], detours=own, escorts=escorting)
         for node, (own, escorting) in wanted.items()
@@ -51,16 +68,17 @@ def guard(
     }
 
 
-def _ways(graph: Graph, costs: Floats, child: int, parent: int, barred: Collection[int]) -> list[Way]:
-    start, end, ways = graph.positions[child], graph.positions[parent], list[Way]()
-    costs = np.where(np.isin(graph.nodes, list(barred))[graph.tails], np.inf, costs)
-    if (direct := graph.edge(start, end)) is not None:
-        costs[direct] = np.inf
-    while len(ways) < DETOURS:
-        escorts = graph.path(graph.search(costs, start, _MOST_COST)[1], end)[-2:0:-1]
-        if not 0 < len(escorts) <= _MOST_ESCORTS:
+def _ways(graph: Graph, costs: Floats, child: int, target: int, skips: bool, count: int) -> list[Way]:
+    """`costs` bar the edges that leave the trunk, and so the child's too."""
+    start, end, ways, costs = graph.positions[child], graph.positions[target], list[Way](), costs.copy()
+    costs[graph.edges(start)] -= _MOST_COST
+    while len(ways) < count:
+        if (ways or not skips) and (direct := graph.edge(start, end)) is not None:
+            costs[direct] = np.inf
+        path = graph.path(graph.search(costs, start, _MOST_COST)[1], end)
+        if not 1 < len(path) <= 2 + (_SKIP_ESCORTS if skips else _MOST_ESCORTS):
             break
-        ways.append((*graph.nodes[escorts].tolist(), parent))
-        for at in escorts:
+        ways.append(tuple(graph.nodes[path[-2::-1]].tolist()))
+        for at in path[1:-1]:
             costs[graph.edges(at)] = np.inf
     return ways
