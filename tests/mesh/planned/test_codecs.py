@@ -113,7 +113,10 @@ def test_a_late_parcel_s_routes_give_way_only_to_a_schedule_that_is_newer_and_fr
 def test_a_call():
     question, times = Question((1, ROUND, 2), [b"ab", b"c"]), Pass(1800, 2100, 5, 7)
     call = Call(3, question, False, times, frozenset({8}), frozenset({731}), lead=80, gap=12, everyone=False)
-    final = Call(0, None, True, Pass(0, 0, 5), notice=Notice(9, ROUND + 4), unread=frozenset({0, 17}))
+    call = call._replace(plan=Question((1, ROUND - 1, 0), [b"p"]))
+    final = Call(
+        0, None, True, Pass(0, 0, 5), notice=Notice(9, ROUND + 4), unread=frozenset({0, 17}), eager=True
+    )
     for each in call, final:
         assert Call.decode(each.encode(NODE, ROUND), NODE, ROUND) == each
 

@@ -40,12 +40,16 @@ Notes = dict[tuple[int, int], bytes]
 
 
 class Cargo:
-    __slots__ = ("more", "notes", "reports", "values")
+    __slots__ = ("call", "eager", "more", "notes", "reports", "values")
 
     def __init__(self, held: Values, notes: Notes, reports: list[Report]) -> None:
         self.values, self.notes, self.reports = held, notes, reports
         self.more = False
         """In a message up the trunk: its sender has more, or awaits a child that may bring more."""
+        self.call = 0
+        """In the same: the number of the call that it answers, as it may come long after that one's pass."""
+        self.eager = False
+        """In the same: its sender and all below it will listen for an early call."""
 
     def __bool__(self) -> bool:
         return bool(self.values or self.notes or self.reports)
@@ -144,10 +148,12 @@ def encode(cargo: Cargo, sender: int, kinds: int, number: int) -> bytes:
     out = Writer()
     write_cargo(out, cargo, sender, kinds, number)
     out.flag(cargo.more)
+    out.flag(cargo.eager)
+    out.number(cargo.call)
     return out.to_bytes()
 
 
 def decode(body: bytes, sender: int, kinds: int, number: int) -> Cargo:
     cargo = read_cargo(source := Reader(body), sender, kinds, number)
-    cargo.more = source.flag()
+    cargo.more, cargo.eager, cargo.call = source.flag(), source.flag(), source.number()
     return cargo

@@ -1,6 +1,6 @@
 """A sensor's part in the passes: as a node of the trunk, or because it has carried a stray report."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from contextlib import suppress
 from typing import Final, NamedTuple
 
@@ -27,6 +27,8 @@ _LEAST_BEATS: Final = 3
 """However late it is, a call is awaited and offered for so many slow beats."""
 _RIDING_BYTES: Final = 400
 """Longer notes follow the report in a message of their own. With it they would make it late at every hop."""
+_SKIP_DELAYS: Final = 2
+"""An answer skips its parent once it has gone unacknowledged for so many times a detour's delay."""
 _DOUBTFUL_BEATS: Final = 5
 _DOUBTFUL_ROUNDS: Final = 3
 """A child that has been absent for so many is awaited for those few beats. All above it would wait too."""
@@ -47,19 +49,27 @@ class _Turn(NamedTuple):
 class Relay:
     __slots__ = (
         "_absent",
+        "_asked",
         "_call",
         "_cargo",
+        "_due",
+        "_eager",
         "_feeders",
         "_kinds",
+        "_last",
         "_late",
+        "_lead",
         "_link",
         "_offers",
         "_owing",
+        "_passed",
         "_promised",
         "_route",
+        "_sending",
         "_served",
         "_taker",
         "detoured",
+        "eager",
         "members",
         "plan",
         "stretch",
@@ -69,22 +79,32 @@ class Relay:
         self._link, self._kinds, self.members = link, kinds, Members(kinds)
         self.plan, self.stretch = UNASKED, EVEN
         """Those of the standing pass."""
+        self.eager = False
+        """As its last final call said."""
         self.detoured = False
         """Whether its last standing report went by a detour."""
         self._absent: dict[int, int] = {}
         """For how many rounds each child on the trunk has been."""
-        self._offers = Offers()
+        self._offers = Offers(self._hear)
         self.open(Route(), Cargo({}, {}, []))
 
     def open(self, route: Route, cargo: Cargo) -> None:
         self._route, self._cargo = route, cargo
-        self._offers.outgoing = []
+        self._offers.cells, self._offers.outgoing = (), []
         self._feeders: Feeders | None = None
         """Most sensors never see a report."""
-        self._call: tuple[int, Call] | None = None
-        """One that has come and is yet to be served, with its sender."""
-        self._served = 0
-        """The number of the last call that it has taken."""
+        self._call: _Turn | None = None
+        """Its place in a call that has come and is yet to be served."""
+        self._last: Call | None = None
+        self._due = self._lead = 0
+        """When the next call is due to leave the gateway, and its lead in the last. 0 before the first."""
+        self._asked = 0
+        """The number of the last call that has put a question. 0 in the standing pass."""
+        self._sending: Outgoing | None = None
+        self._passed: set[int] = set()
+        """The children that a report has got round in this pass. They are likely dead."""
+        self._eager = self.eager
+        """As in its cargo."""
         self._late: dict[int, int] = {}
         """Those from which more of this pass may come, and from which slot on."""
         self._promised: set[int] = set()
@@ -114,75 +134,124 @@ class Relay:
         for sender, kind, body in messages:
             with suppress(DecodeError):
                 if kind == frames.CALL:
-                    call = Call.decode(body, sender, link.round)
-                    if self._taker in (None, sender) if call.final else call.number > self._served:
-                        self._call, self._served = (sender, call), call.number
+                    self._hear(sender, body)
                 elif kind == frames.CARGO:
-                    load = cargoes.decode(body, sender, self._kinds.count, link.round)
-                    if load.reports:
-                        load.reports = self.feeders.note(sender, load.reports)
-                    self._cargo.add(load)
-                    if load.more:
-                        self._late[sender] = link.now
-                        self._promised.add(sender)
-                    else:
-                        self._late.pop(sender, None)
-                        self._promised.discard(sender)
+                    self._take_cargo(sender, cargoes.decode(body, sender, self._kinds.count, link.round))
         return self._call is not None
+
+    def _hear(self, sender: int, body: bytes) -> None:
+        """A call is passed on at once, whatever else the sensor is doing."""
+        link, timetable, last = self._link, self._link.timetable, self._last
+        call = Call.decode(body, sender, link.round)
+        if last and (last.final or (call.number <= last.number and not call.final)):
+            return
+        if call.final and self._taker not in (None, sender):
+            return
+        if call.final:
+            until = link.now + timetable.busy_slots // _FINAL_PATIENCE_PART
+            self.stretch, self.eager = call.times.stretch, call.eager
+        else:  # One that a fade has held up is still passed on, as late replies are carried.
+            until = max(call.times.limit(call.lead), trunk.late_end(link, call.times) - call.lead)
+        branches = [each for each in self.feeders.branches(call.everyone) if each.node != sender]
+        self._offers.make(link, call, branches, self._next_due(), until)
+        self._last, self._due, self._lead = call, call.times.top, call.lead
+        if plan := call.plan or (call.question and call.question.is_standing and call.question):
+            self.plan = plan
+        if call.question or call.final:
+            self._call, self._asked = _Turn(sender, call.lead, call.gap, call.times), call.number
+            self._late, self._promised, self._passed = self._call.dues(branches), set(), set()
+            if self._sending:  # It is of no more use, and would hold up the answer.
+                self._sending.slots = self._sending.copies = ()
+
+    def _take_cargo(self, sender: int, load: Cargo) -> None:
+        link, late = self._link, self._late
+        if load.reports:
+            load.reports = self.feeders.note(sender, load.reports)
+            self._eager &= load.eager
+        self._cargo.add(load)
+        if load.call != self._asked:
+            return
+        self._passed |= {child for child in late if sender in detours.skips(link, child)}
+        if self._asked:
+            self._offers.note_answer(sender)
+        if load.more:
+            late[sender] = link.now
+            self._promised.add(sender)
+        else:
+            late.pop(sender, None)
+            self._promised.discard(sender)
+
+    def _next_due(self) -> int:
+        timetable = self._link.timetable
+        early = self.eager and self._route.role is not None
+        return self._due or (timetable.trunk_end if early else timetable.fallback_end(self._route.sweeps))
 
     def standing_pass(self, role: Role, cells: Sequence[int]) -> Steps[bool]:
         """Returns whether its parent took the report. While it awaits a late child it keeps these `cells`."""
         link = self._link
+        link.errands += (self._offers,)
         self.members.keep(self._cargo.values)
         times = Pass.between(link.timetable.backups.stop, link.timetable.trunk_end, role.span, self.stretch)
         if self._route.detours:
             times = times.extended(detours.slots_needed(link.timetable), role.span)
         turn = _Turn(role.parent, role.lead, role.gap, times)
         doubtful = {node for node, rounds in self._absent.items() if rounds >= _DOUBTFUL_ROUNDS}
-        absent = yield from self._gather(turn, turn.dues(role.children), doubtful)
-        self._absent = {node: self._absent.get(node, 0) + 1 for node in absent}
-        self._late |= {node: link.now for node in absent if node not in doubtful or detours.skips(link, node)}
+        self._late = turn.dues(role.children)
+        absent = yield from self._gather(turn, self._late.keys(), doubtful)
+        self._absent = {node: self._absent.get(node, 0) + 1 for node in absent | self._passed}
+        for node in absent & doubtful:
+            if not detours.skips(link, node):
+                self._late.pop(node, None)
         detours.send_receipts(link, {each.node for each in role.children})
         self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
-        sent, taken = yield from self._send_up(turn)
-        self.detoured = sent.detoured
-        if taken:
+        self.detoured = False
+        if taken := (yield from self._send_up(turn)):
             self._taker = role.parent if self._route.cluster or self.is_fed else None
             yield from self._follow_up(turn, link.timetable.downlink, cells)
-        return not sent.unacknowledged
+        if self.eager and not self._last:
+            end = trunk.call_due(link.timetable.fallback_end(self._route.sweeps), role.lead)
+            self._offers.cells = trunk.call_beats(
+                link, link.node, trunk.call_due(self._next_due(), role.lead), end
+            )
+            if not self._cargo:
+                self.unpack((yield from link.receive(sorted({*self._offers.cells, *cells}), for_time=True)))
+        return taken
 
-    def serve_calls(self, role: Role | None, lead: int, free: int) -> Steps[Call | None]:
+    @property
+    def is_called(self) -> bool:
+        """The gateway then lacks nobody, or has stopped waiting for the fallback."""
+        return self._call is not None
+
+    def serve_calls(self, lead: int, free: int) -> Steps[Call | None]:
         """Until the final one. Returns the last that came.
 
         Unless a pass is under way, it gives up by the slot `free`.
         """
-        link, timetable, last = self._link, self._link.timetable, None
+        link, timetable = self._link, self._link.timetable
         soon = SLOW_BEAT * timetable.beat * _LEAST_BEATS
-        start = timetable.fallback_end(self._route.sweeps)
+        self._due = start = self._due or timetable.fallback_end(self._route.sweeps)
         until = max(free, max(link.now, trunk.call_due(start, lead)) + soon)
-        if not role:
+        if not self._route.role:
             until = min(until, max(start, link.now) + timetable.busy_slots // _CARRIER_PATIENCE_PART)
-        link.errands += (self._offers,)
-        while heard := (yield from self._await_call(trunk.call_due(start, lead), until)):
-            caller, last = heard
-            branches = [each for each in self.feeders.branches(last.everyone) if each.node != caller]
-            lead, until = last.lead, link.end
-            if last.question and last.question.is_standing:
-                self.plan = last.question
-            if last.final:
-                self.stretch = last.times.stretch
-                patience = link.now + timetable.busy_slots // _FINAL_PATIENCE_PART
-                self._offers.make(link, last, branches, start, min(patience, max(free, link.now + soon)))
-                yield from link.send(*self._offers.outgoing)
-                return last
-            # A call that a fade has held up is still passed on, as late replies are carried.
-            end = trunk.late_end(link, last.times) - lead if last.question else 0
-            self._offers.make(link, last, branches, start, max(end, last.times.limit(lead)))
-            if last.question:
-                yield from self._answer(last, last.question, caller, branches)
-            start = last.times.top
-        self._offers.withdraw()
-        return last
+        if self._offers not in link.errands:
+            link.errands += (self._offers,)
+        while True:
+            if (turn := self._call) and (call := self._last):
+                self._call = None
+                if not call.question:
+                    self._offers.end_by(max(free, link.now + soon))
+                    yield from link.send(*self._offers.outgoing)
+                    return call
+                yield from self._answer(turn, call, call.question)
+                continue
+            due = trunk.call_due(self._due, self._lead or lead)
+            beats = trunk.call_beats(
+                link, link.node, due, link.end if self._asked or self._due > start else until
+            )
+            if not (messages := (yield from link.receive(beats, for_time=True))):
+                self._offers.withdraw()
+                return self._last
+            self.unpack(messages)
 
     def send_to_rest(self, role: Role) -> Steps[None]:
         link, call = self._link, Call(0, None, True, Pass(0, 0, EVEN), rest=True, lead=role.lead)
@@ -190,44 +259,27 @@ class Relay:
         self._offers.make(link, call, self.feeders.branches(True), link.now, link.now + patience)
         yield from link.send(*self._offers.outgoing)
 
-    def _await_call(self, due: int, until: int) -> Steps[tuple[int, Call] | None]:
-        link = self._link
-        while not self._call and (
-            messages := (
-                yield from link.receive(trunk.call_beats(link, link.node, due, until), for_time=True)
-            )
-        ):
-            self.unpack(messages)
-        heard, self._call = self._call, None
-        return heard
-
-    def _answer(self, call: Call, question: Question, caller: int, branches: list[Branch]) -> Steps[None]:
+    def _answer(self, turn: _Turn, call: Call, question: Question) -> Steps[None]:
         cargo, feeders = self._cargo, self.feeders
-        turn, cargo.reports = _Turn(caller, call.lead, call.gap, call.times), []
         self.members.leave_out(call)
-        self._late, self._promised = turn.dues(branches), set()
-        strays = feeders.all - feeders.prompt
-        yield from self._gather(turn, {node: due for node, due in self._late.items() if node not in strays})
+        cargo.reports = []
+        yield from self._gather(turn, self._late.keys() - (feeders.all - feeders.prompt))
         if not call.only or self._link.node in call.only:
             cargo.reports = self.members.answer(question, cargo.reports)
         yield from self._send_up(turn)
         yield from self._follow_up(turn, trunk.late_end(self._link, turn.times))
 
-    def _gather(self, turn: _Turn, awaited: dict[int, int], doubtful: Iterable[int] = ()) -> Steps[set[int]]:
+    def _gather(self, turn: _Turn, children: Set[int], doubtful: Set[int] = frozenset()) -> Steps[set[int]]:
         """Returns those that have not reported."""
-        link, beat = self._link, self._link.timetable.beat
-        ends = dict.fromkeys(awaited, link.end)
-        ends |= {node: awaited[node] + _DOUBTFUL_BEATS * beat for node in doubtful if node in awaited}
-        while awaited and not self._call:
-            limit = min(turn.times.limit(turn.lead), link.end, max(map(ends.__getitem__, awaited)))
-            beats = beats_of(link.node, beat, min(awaited.values()), limit)
+        link, beat, late, awaited = self._link, self._link.timetable.beat, self._late, set(children)
+        while (awaited := awaited & late.keys() - self._promised - self._passed) and not self._call:
+            ends = (late[node] + _DOUBTFUL_BEATS * beat if node in doubtful else link.end for node in awaited)
+            limit = min(turn.times.limit(turn.lead), link.end, max(ends))
+            beats = beats_of(link.node, beat, min(late[node] for node in awaited), limit)
             if not (messages := (yield from link.receive(beats))):
                 break
-            for message in messages:
-                if message.kind == frames.CARGO:
-                    awaited.pop(message.sender, None)
             self.unpack(messages)
-        return set(awaited)
+        return awaited
 
     def _follow_up(self, turn: _Turn, end: int, cells: Sequence[int] = ()) -> Steps[None]:
         """Pass on whatever comes late, and then its long notes.
@@ -246,38 +298,51 @@ class Relay:
                         break
                 if self.unpack(messages) or (late and not (cargo.values or cargo.reports)):
                     continue
-            if not (yield from self._send_up(turn))[1] and not self._served:
+            if not (yield from self._send_up(turn)) and not self._asked:
                 break
 
-    def _send_up(self, turn: _Turn) -> Steps[tuple[Outgoing, bool]]:
+    def _send_up(self, turn: _Turn) -> Steps[bool]:
         """To its caller, and to its parent too, which may be waiting. Returns whether it was taken."""
         link, cargo, role, times = self._link, self._cargo, self._route.role, turn.times
-        urgent = bool(cargo.values or cargo.reports or self._late or self._served)
+        urgent = bool(cargo.values or cargo.reports or self._late or self._asked)
         rides = not urgent or cargo.note_bytes <= _RIDING_BYTES
         load = Cargo(cargo.values, cargo.notes if rides else {}, cargo.reports)
-        self._owing = load.more = bool(self._late) or not (rides or self._served)
+        self._owing = load.more = bool(self._late) or not (rides or self._asked)
+        load.eager, load.call = self._eager, self._asked
         if self._call or (load.more and not role and not load):
-            return Outgoing(turn.to, [], ()), True
+            return True
         # After a call the fallback is over, so it has nothing better to do than to keep trying.
-        until = trunk.late_end(link, times) if self._served else times.limit(turn.lead - turn.gap)
+        until = trunk.late_end(link, times) if self._asked else times.limit(turn.lead - turn.gap)
         due = times.due(turn.lead)
         if role and role.parent != turn.to:
             self._offers.outgoing.append(trunk.report(link, role.parent, due, until, self._encode(load)))
             load.reports = strayed(load.reports, link.node)
-        sent = trunk.report(link, turn.to, due, until, self._encode(load))
-        yield from link.send(sent, for_time=True)
-        taken, others = sent.detoured, list[Message]()
-        if taken:
+        sent = self._sending = trunk.report(link, turn.to, due, until, self._encode(load))
+        if self._asked:
+            sent.copies = [*sent.copies, *self._skip(turn.to, load, max(due, link.now), _SKIP_DELAYS)]
+        taken, others = (yield from link.send(sent, for_time=True)), list[Message]()
+        if sent.detoured and not self._call:
             link.backlog.append(sent)
-        if taken and not self._served:
-            taken, others = yield from detours.await_receipt(link)
-        if taken := taken or not sent.unacknowledged:
+            self.detoured |= not self._asked
+            taken, others = (True, []) if self._asked else (yield from detours.await_receipt(link, sent))
+        if taken:
             cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
-        elif load.reports and not self._served:
-            copy = Cargo({}, {}, strayed(load.reports, link.node))
-            link.backlog += detours.past(link, turn.to, frames.CARGO, self._encode(copy), link.now)
+        elif not (self._asked or self._call):
+            link.backlog += self._skip(turn.to, load, link.now, 0)
         self.unpack(others)
-        return sent, taken
+        return taken
+
+    def _skip(self, parent: int, load: Cargo, start: int, delays: int) -> list[Outgoing]:
+        """Copies of its reports for the node above its parent. They are strays, as both may get them."""
+        link = self._link
+        if not (load.reports and detours.skips(link, parent)):
+            return []
+        copy = Cargo({}, {}, strayed(load.reports, link.node))
+        copy.call = load.call
+        body = self._encode(copy)
+        return detours.past(
+            link, parent, frames.CARGO, body, start + delays * detours.slots_needed(link.timetable)
+        )
 
     def _encode(self, cargo: Cargo) -> bytes:
         return cargoes.encode(cargo, self._link.node, self._kinds.count, self._link.round)

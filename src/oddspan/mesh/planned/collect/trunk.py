@@ -5,11 +5,14 @@ costs time and some listening, and nothing else. Each node gives up a little bef
 leaves time for what it has to get to the top.
 """
 
-from collections.abc import Iterable, Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from itertools import chain, repeat
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
+from oddspan.errors import DecodeError
 from oddspan.mesh.planned.collect.reports import Question, read_question, write_question
 from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
@@ -71,7 +74,7 @@ class Call(NamedTuple):
     number: int
     """It rises within a round, as a call can reach a node by two ways."""
     question: Question | None
-    """Queries to answer now, or in a final call the standing plan, if that has changed."""
+    """To be answered now. A call that has none and is not final is a *hold*: it lets the trunk sleep."""
     final: bool
     times: Pass
     """Of the replies. The next call is due at its top. A final call has only the standing pass's stretch."""
@@ -91,6 +94,10 @@ class Call(NamedTuple):
     """It also goes to the planned children that have not reported."""
     unread: frozenset[int] = frozenset()
     """In a final call: the clusters whose members the gateway does not know. Their aggregators say."""
+    eager: bool = False
+    """In a final call: the next round's first call will not wait for the fallback, if nobody is lacking."""
+    plan: Question | None = None
+    """The standing plan from now on."""
 
     def encode(self, sender: int, number: int) -> bytes:
         out = Writer()
@@ -101,11 +108,13 @@ class Call(NamedTuple):
             out.fixed(int.from_bytes(self.notice.encode(number)), 8 * NOTICE_BYTES)
         out.number(self.times.stretch, 2)
         out.number(self.lead, 6)
-        out.flag(self.question is not None)
-        if self.question:
-            write_question(out, self.question, number)
+        for question in self.question, self.plan:
+            out.flag(question is not None)
+            if question:
+                write_question(out, question, number)
         if self.final:
             out.rising(self.unread)
+            out.flag(self.eager)
         else:
             out.number(self.number)
             out.flag(self.everyone)
@@ -128,10 +137,10 @@ class Call(NamedTuple):
             else None
         )
         stretch, lead = source.number(2), source.number(6)
-        question = read_question(source, number) if source.flag() else None
-        call = Call(0, question, final, Pass(0, 0, stretch), rest=rest, notice=notice, lead=lead)
+        question, plan = (read_question(source, number) if source.flag() else None for _ in range(2))
+        call = Call(0, question, final, Pass(0, 0, stretch), rest=rest, notice=notice, lead=lead, plan=plan)
         if final:
-            return call._replace(unread=frozenset(source.rising()))
+            return call._replace(unread=frozenset(source.rising()), eager=source.flag())
         serial, everyone = source.number(), source.flag()
         times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
         call = call._replace(number=serial, everyone=everyone, times=times, gap=source.number(4))
@@ -174,11 +183,13 @@ def report(link: Link, to: int, due: int, until: int, body: bytes) -> Outgoing:
 
 
 class Offers:
-    """The errand of passing a call on. A child whose acknowledgement was lost is already replying."""
+    """The errand of passing a call on."""
 
-    __slots__ = ("cells", "outgoing")
+    __slots__ = ("_hear", "cells", "outgoing")
 
-    def __init__(self) -> None:
+    def __init__(self, hear: Callable[[int, bytes], None] = lambda sender, body: None) -> None:
+        """`hear` is given each call that comes."""
+        self._hear = hear
         self.cells: Sequence[int] = ()
         self.outgoing: list[Outgoing] = []
 
@@ -194,13 +205,23 @@ class Offers:
                 overdue = slots[0] + detours.slots_needed(link.timetable)
                 offer.copies = [*offer.copies, *detours.past(link, node, frames.CALL, body, overdue)]
 
+    def note_answer(self, sender: int) -> None:
+        """Its acknowledgement may have been lost."""
+        for each in self.outgoing:
+            if each.to == sender:
+                each.unacknowledged.clear()
+
+    def end_by(self, slot: int) -> None:
+        for each in (each for offer in self.outgoing for each in (offer, *offer.copies)):
+            each.slots = each.slots[: bisect_left(each.slots, slot)]
+
     def withdraw(self) -> None:
         for each in self.outgoing:
             each.unacknowledged.clear()
-        self.outgoing = []
+        self.cells, self.outgoing = (), []
 
     def take(self, message: Message) -> Message:
-        for each in self.outgoing:
-            if each.to == message.sender and message.kind == frames.CARGO:
-                each.unacknowledged.clear()
+        if message.kind == frames.CALL:
+            with suppress(DecodeError):
+                self._hear(message.sender, message.body)
         return message

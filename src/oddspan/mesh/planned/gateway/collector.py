@@ -1,7 +1,7 @@
 """A gateway's part in collecting one round: the standing pass, the fallback, and the passes that it calls."""
 
 from collections import deque
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import suppress
 from typing import Final
 
@@ -46,8 +46,11 @@ class Collector:
         """Of the standing pass."""
         self._call_stretch = EVEN
         self._sweeps = USUAL_SWEEPS
+        self._routes: Mapping[int, Route] = {}
         self._breaks = deque[set[int]](maxlen=4)
         """Where the trunk was broken in each of the last rounds."""
+        self._unsent: Question | None = None
+        """A standing plan for which the last round had no time."""
         self.new_files: Callable[[Kinds], Files] = Files
         self._open(None)
 
@@ -57,8 +60,16 @@ class Collector:
         """As planned."""
         self.unfinished: set[int] = set()
         """The neighbours that have said that more will come."""
-        self._number = 0
-        """Of its last call."""
+        self.eager = True
+        """Whether the whole trunk listens for an early call."""
+        self.orderly = False
+        """Whether the last call's pass ended as no more could come, and not for want of time."""
+        self._awaited: set[int] = set()
+        """The neighbours that have yet to answer in this pass."""
+        self._given_up: set[int] = set()
+        """The aggregators that a pass has had to get round, and has then lacked."""
+        self._number = self._asking = 0
+        """Of its last call, and of the last that put a question."""
         self.cargo, self.files = Cargo({}, {}, []), self.new_files(self._kinds)
         self.files.named = self.cargo.values
         self.reports: list[Report] = []
@@ -87,19 +98,21 @@ class Collector:
     def detoured(self) -> set[int]:
         return {node for topic, node in self.cargo.notes if topic == Topic.DETOURED}
 
-    def standing_pass(self, route: Route, notice: Notice | None) -> Steps[None]:
-        link, timetable = self._link, self._link.timetable
+    def standing_pass(self, routes: Mapping[int, Route], notice: Notice | None) -> Steps[None]:
+        link, timetable, route = self._link, self._link.timetable, routes[self._link.node]
+        self._routes = routes
         self._sweeps = route.sweeps
         self._open(route.role)
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
         yield from self._parent.collect(route.families, self.cargo, notice)
         detours.open_round(link, route.detours, 0)
         link.errands += (self._offers,)
-        awaited = {child.node for child in self.feeders.branches(True)}
         yield from self.listen(timetable.backups.stop)
+        self._awaited = {child.node for child in self.feeders.branches(True)}
         self.direct = frozenset(self.cargo.values)
-        while awaited and (messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))):
-            awaited -= {message.sender for message in messages}
+        while self._awaited and (
+            messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))
+        ):
             self._unpack(messages)
             detours.send_receipts(link, {message.sender for message in messages})
         self.file()
@@ -120,8 +133,13 @@ class Collector:
                 continue
             if cargo.reports:
                 cargo.reports = self.feeders.note(sender, cargo.reports)
+                self.eager &= cargo.eager
             self.cargo.add(cargo, bounded=False)
-            self.unfinished = self.unfinished | {sender} if cargo.more else self.unfinished - {sender}
+            if cargo.call == self._asking:
+                self.unfinished = self.unfinished | {sender} if cargo.more else self.unfinished - {sender}
+                self._awaited.discard(sender)
+                if self._asking:
+                    self._offers.note_answer(sender)
             if sizes := [sum(map(len, each.summaries)) for each in cargo.reports if each.stray is None]:
                 self._bytes, self._longest = self._bytes + sum(sizes), max(self._longest, len(body))
             for (topic, node), note in cargo.notes.items():
@@ -214,6 +232,7 @@ class Collector:
         """
         link, branches, queries = self._link, self.feeders.branches(unheard), self.files.on_air(queries)
         self.calls, self._number = self.calls + 1, self._number + 1
+        self._asking = self._number
         question, only = self._pose(queries, unheard)
         top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
         end, span = min(top + patience, self.deadline), self._height(unheard)
@@ -223,43 +242,85 @@ class Collector:
         unwanted = self.files.excluded - self.withheld
         outdated = unwanted & self.files.outdated & behind
         call = Call(self._number, question, False, times, unwanted - outdated, only)
-        call, end = call._replace(outdated=outdated, everyone=unheard), trunk.late_end(link, times)
+        call, end = (
+            call._replace(outdated=outdated, everyone=unheard, plan=self._unsent),
+            trunk.late_end(link, times),
+        )
         self._offers.make(link, call, branches, self.call_due, times.limit(0))
-        awaited, wanted = {each.node for each in branches}, only or self._called(unheard)
-        yield from self._await_replies(awaited, wanted, question, min(end, link.timetable.downlink))
-        if awaited and end > link.timetable.downlink:
-            overrun()
-            yield from self._await_replies(awaited, wanted, question, end)
+        self._awaited, self._unsent = {each.node for each in branches}, None
+        wanted = (only or self._called(unheard)) - self._given_up
+
+        def lacking() -> Set[int]:
+            return wanted - self.aggregators.of(
+                each for each in self.cargo.reports if each.question == question.name
+            )
+
+        def is_over() -> bool:
+            return not (self._awaited or self.unfinished) or (bool(self.cargo.reports) and not lacking())
+
+        def is_got_round() -> bool:
+            return (
+                not self.traffic.fading
+                and bool(self.cargo.reports)
+                and lacking() <= self._passed(self.cargo.reports)
+            )
+
+        def wait(until: int, enough: Callable[[], bool]) -> Steps[None]:
+            yield from self.listen(min(until, link.timetable.downlink), enough)
+            if until > link.timetable.downlink and not enough():
+                overrun()
+                yield from self.listen(until, enough)
+
+        yield from wait(end, lambda: is_over() or is_got_round())
+        self.orderly = is_over() or is_got_round()
+        # They may be alive after all, and just behind.
+        yield from wait(min(end, link.now + detours.slots_needed(link.timetable)), is_over)
+        self._given_up |= lacking() & self._passed(self.cargo.reports)
         self.call_due, self._call_stretch = times.top, self._stretch(self._call_stretch)
         self.file()
 
-    def _await_replies(
-        self, awaited: set[int], wanted: Set[int], question: Question, until: int
-    ) -> Steps[None]:
-        """Until the `awaited` neighbours have no more to bring, or the `wanted` aggregators have answered."""
-        link = self._link
-        while awaited and (messages := (yield from link.receive(range(link.now, until)))):
-            awaited -= {message.sender for message in messages}
-            self._unpack(messages)
-            awaited |= self.unfinished
-            if wanted <= self.aggregators.of(
-                each for each in self.cargo.reports if each.question == question.name
-            ):
-                awaited.clear()
+    def _passed(self, reports: Iterable[Report]) -> set[int]:
+        """The nodes of the trunk that one of these reports has had to get round."""
+        roles = (self._routes[node].role for node in self._routes.keys() & {each.stray for each in reports})
+        return {role.parent for role in roles if role}
+
+    def lost_branches(self) -> set[int]:
+        """The aggregators that have not reported, and may well be alive."""
+        return self.aggregators.unheard(self.reports) - self._passed(self.reports)
+
+    def call_early(self, ready: bool) -> None:
+        """An eager trunk is called now, or is told to sleep until the fallback is over."""
+        due, self.call_due = self.call_due, self._link.now
+        if not ready or self.unfinished or self.feeders.all - self.feeders.prompt:
+            self._offer_hold(due)
 
     def hold(self, until: int) -> Steps[None]:
         """Let the trunk sleep until then."""
+        self._offer_hold(until)
+        yield from self._link.send(*self._offers.outgoing)
+
+    def _offer_hold(self, until: int) -> None:
         link, self._number = self._link, self._number + 1
         call = Call(self._number, None, False, Pass(until, until, EVEN))
         self._offers.make(link, call, self.feeders.branches(True), self.call_due, (link.now + until) // 2)
-        yield from link.send(*self._offers.outgoing)
         self.call_due = until
 
     def end(self, plan: Question | None, notice: Notice | None) -> Steps[None]:
-        """The final call, which may bring a new standing plan."""
+        """The final call, which may bring a new standing plan.
+
+        One that would reach only part of the trunk goes with the next round's first call. Two plans in one
+        round cost a further pass, which would make that round late too.
+        """
         link = self._link
+        late = link.now + self.pass_slots(0) // 2 > link.end
+        self._unsent = (
+            plan if plan and late and all(each.question != plan.name for each in self.standing) else None
+        )
         unread = frozenset[int]().union(*(self.aggregators.unread(each.label) for each in self.reports))
-        call = Call(0, plan, True, Pass(0, 0, self.stretch), notice=notice, unread=unread)
+        call = Call(0, None, True, Pass(0, 0, self.stretch), notice=notice, unread=unread)
+        call = call._replace(
+            eager=self.traffic.calling and not self.traffic.fading, plan=None if self._unsent else plan
+        )
         start, timetable = max(link.now, self.call_due), link.timetable
         until = max(timetable.downlink, start + 3 * SLOW_BEAT * timetable.beat)
         until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)

@@ -26,9 +26,10 @@ _SETTLING_ROUNDS: Final = 6
 _BREAK_ROUNDS: Final = 2
 """A break in the trunk is mended once it has lasted so long."""
 _FADE_ROUNDS: Final = 4
-"""The same where links fade, as most breaks then mend themselves."""
-_MOURNING_ROUNDS: Final = 3
-"""An aggregator gets an heir once it has been missing for so long, while its members came by name."""
+"""The same where the trunk has detours, which serve until most breaks have mended themselves."""
+_MOURNING_ROUNDS: Final = 10
+"""An aggregator gets an heir once it has been missing for so long, while its members came by name.
+Most are only rebooting, and the change costs far more readings than the wait."""
 _WITNESS_PART: Final = 2
 """One member in so many must have. With fewer, the aggregator may hold their values and only be cut off."""
 _LEAST_ORPHANS: Final = 12
@@ -79,7 +80,7 @@ class Mends:
         self._note_detours(detoured & roles.keys())
         dead = self._dead_aggregators(roles, absent)
         self._mend_breaks(
-            reports, sound, self._unexplained(absent), _FADE_ROUNDS if traffic.fading else _BREAK_ROUNDS
+            reports, sound, self._unexplained(absent), _FADE_ROUNDS if self.guarded else _BREAK_ROUNDS
         )
         for node in dead:
             self._replace(node, sound, absent)

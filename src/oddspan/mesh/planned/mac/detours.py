@@ -18,7 +18,7 @@ from oddspan.mesh.planned.mac import frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import Detour
-from oddspan.mesh.planned.timetable import Timetable
+from oddspan.mesh.planned.timetable import USUAL_SWEEPS, Timetable
 from oddspan.mesh.radio import Steps
 
 DETOURS: Final = 3
@@ -26,7 +26,7 @@ DETOURS: Final = 3
 ESCORT_BEAT: Final = 6
 """An escort listens once in so many beats of the trunk where links fade, and once it has been used."""
 IDLE_BEAT: Final = 4 * ESCORT_BEAT
-"""Elsewhere. A detour then takes two seconds more, and its escorts pay a quarter."""
+"""Elsewhere. A detour then takes seconds more, and its escorts pay under half."""
 _DIRECT_STARTS: Final = 2
 """So many come before the first copy."""
 _ESCORT_STARTS: Final = 3 * IDLE_BEAT // ESCORT_BEAT
@@ -116,15 +116,16 @@ def send_receipts(link: Link, children: Container[int]) -> None:
             link.backlog.append(_forward(link, receipt, link.now))
 
 
-def await_receipt(link: Link) -> Steps[tuple[bool, list[Message]]]:
-    """Returns whether one has come, and whatever else has."""
+def await_receipt(link: Link, sent: Outgoing) -> Steps[tuple[bool, list[Message]]]:
+    """Returns whether the message is known to have arrived, and whatever else has come."""
     end = min(link.end, link.now + 2 * slots_needed(link.timetable))
     beats, others = beats_of(link.node, ESCORT_BEAT * link.timetable.beat, link.now, end), list[Message]()
     while messages := (yield from link.receive(beats)):
         others += [each for each in messages if each.kind != frames.CONFIRMATION]
         if any(each.kind == frames.CONFIRMATION for each in messages):
-            return True, others
-    return False, others
+            sent.unacknowledged.clear()
+            break
+    return not sent.unacknowledged, others
 
 
 def _turns(link: Link, kind: int, turn: int, beats: range) -> list[int]:
@@ -153,7 +154,15 @@ class Envelopes:
 
     def __init__(self, link: Link, escorts: int) -> None:
         self._link, self.outgoing = link, list[Outgoing]()
-        self.cells: Sequence[int] = self._beats(escorts) if escorts else ()
+        self.cells: Sequence[int] = ()
+        if (
+            escorts
+        ):  # Even an idle one listens well from the standing pass's end until a first call has passed.
+            timetable = link.timetable
+            busy = range(
+                timetable.trunk_end, timetable.fallback_end(USUAL_SWEEPS) + 2 * slots_needed(timetable)
+            )
+            self.cells = sorted({*self._beats(escorts), *filter(busy.__contains__, self._beats(ESCORT_BEAT))})
 
     def _beats(self, beats: int) -> range:
         link, timetable = self._link, self._link.timetable

@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from oddspan.mesh.planned.mac.detours import DETOURS, ESCORT_BEAT
+from oddspan.mesh.planned.mac.detours import DETOURS, ESCORT_BEAT, IDLE_BEAT
 from oddspan.mesh.planned.planner.graph import Floats, Graph
 from oddspan.mesh.planned.routes import Detour, Route
 from oddspan.mesh.planned.timetable import Timetable
@@ -17,8 +17,8 @@ _MOST_ESCORTS: Final = 4
 """Of one detour."""
 _SKIP_ESCORTS: Final = 6
 """Of one that skips a node."""
-_FEW_DETOURS: Final = 2
-"""Of either kind, where links do not fade."""
+_COUNTS: Final = {ESCORT_BEAT: (1, DETOURS), IDLE_BEAT: (2, 2)}
+"""Of the detours that skip, and of the others. Where links fade, far more links fail than nodes."""
 _RISK_POWER: Final = 4
 _MOST_COST: Final = 60
 """Of a detour. A hop on a clean link costs 2."""
@@ -46,10 +46,7 @@ def guard(
     for node, role in roles.items() if beats else ():
         if (parent := role.parent) == node or parent not in roles:
             continue
-        counts = {
-            roles[parent].parent: _FEW_DETOURS,
-            parent: DETOURS if beats == ESCORT_BEAT else _FEW_DETOURS,
-        }
+        counts = dict(zip((roles[parent].parent, parent), _COUNTS[beats], strict=True))
         for end in counts.keys() & roles.keys():
             ways = [
                 way.nodes for way in routes[node].detours if (way.neighbour, way.nodes[-1]) == (parent, end)
