@@ -9,6 +9,7 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.planned import census, downlink, notes
 from oddspan.mesh.planned.collect import cargo, cells
 from oddspan.mesh.planned.collect.cargo import Cargo, Topic
+from oddspan.mesh.planned.collect.feeders import Reach
 from oddspan.mesh.planned.collect.reports import Label, Question, Report
 from oddspan.mesh.planned.collect.trunk import Call, Pass
 from oddspan.mesh.planned.downlink import Heading, Parcel
@@ -112,7 +113,9 @@ def test_a_late_parcel_s_routes_give_way_only_to_a_schedule_that_is_newer_and_fr
 
 def test_a_call():
     question, times = Question((1, ROUND, 2), [b"ab", b"c"]), Pass(1800, 2100, 5, 7)
-    call = Call(3, question, False, times, frozenset({8}), frozenset({731}), lead=80, gap=12, everyone=False)
+    call = Call(
+        3, question, False, times, frozenset({8}), frozenset({731}), lead=80, gap=12, reach=Reach.STRAYS
+    )
     call = call._replace(plan=Question((1, ROUND - 1, 0), [b"p"]))
     final = Call(
         0, None, True, Pass(0, 0, 5), notice=Notice(9, ROUND + 4), unread=frozenset({0, 17}), eager=True

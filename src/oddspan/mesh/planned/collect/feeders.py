@@ -4,6 +4,7 @@ A node's *feeders* are the neighbours that have handed it a report in this round
 call gets past whatever the reports got past, and it does not matter which mends have arrived.
 """
 
+from enum import IntEnum
 from typing import Final
 
 from oddspan.mesh.planned.collect.reports import Report
@@ -14,8 +15,17 @@ _EXCHANGE_SLOTS: Final = 6
 """What a hop that no schedule has timed gets beside a beat."""
 
 
+class Reach(IntEnum):
+    """To whom a call goes. Each takes in the one before."""
+
+    TRUNK = 0
+    STRAYS = 1
+    SILENT = 2
+    """The planned children that have not reported."""
+
+
 class Feeders:
-    __slots__ = ("_gaps", "_planned", "_strays", "_untimed", "all", "height", "prompt")
+    __slots__ = ("_gaps", "_planned", "_strays", "_untimed", "all", "prompt")
 
     def __init__(self, role: Role | None, timetable: Timetable) -> None:
         self._planned = role.children if role else ()
@@ -24,8 +34,6 @@ class Feeders:
         self.all: set[int] = set()
         self.prompt: set[int] = set()
         """Those whose reports came on the trunk. Their answers can be merged, so they are waited for."""
-        self.height = 0
-        """The greatest of its reports'."""
 
     def note(self, sender: int, reports: list[Report]) -> list[Report]:
         """Returns the reports, with the hop from their sender added to their heights."""
@@ -37,11 +45,11 @@ class Feeders:
         self._strays |= strays
         self.all.add(sender)
         gap = self._gaps.setdefault(sender, max(self._gaps.values(), default=0) + self._untimed)
-        reports = [each._replace(height=each.height + gap) for each in reports]
-        self.height = max(self.height, *(each.height for each in reports))
-        return reports
+        return [each._replace(height=each.height + gap) for each in reports]
 
-    def branches(self, everyone: bool) -> list[Branch]:
-        """To whom a call goes. One for `everyone` also goes to the children that have been silent."""
-        silent = (each.node for each in self._planned if everyone)
-        return [Branch(node, self._gaps[node]) for node in sorted(self.all.union(silent))]
+    def branches(self, reach: Reach) -> list[Branch]:
+        silent = (each.node for each in self._planned if reach is Reach.SILENT)
+        return [
+            Branch(node, self._gaps[node])
+            for node in sorted((self.all if reach else self.prompt).union(silent))
+        ]

@@ -9,7 +9,7 @@ from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.planned.collect import cargo as cargoes
 from oddspan.mesh.planned.collect import trunk
 from oddspan.mesh.planned.collect.cargo import Cargo
-from oddspan.mesh.planned.collect.feeders import Feeders
+from oddspan.mesh.planned.collect.feeders import Feeders, Reach
 from oddspan.mesh.planned.collect.members import Members
 from oddspan.mesh.planned.collect.reports import UNASKED, Question, strayed
 from oddspan.mesh.planned.collect.trunk import EVEN, Call, Offers, Pass
@@ -152,7 +152,7 @@ class Relay:
             self.stretch, self.eager = call.times.stretch, call.eager
         else:  # One that a fade has held up is still passed on, as late replies are carried.
             until = max(call.times.limit(call.lead), trunk.late_end(link, call.times) - call.lead)
-        branches = [each for each in self.feeders.branches(call.everyone) if each.node != sender]
+        branches = [each for each in self.feeders.branches(call.reach) if each.node != sender]
         self._offers.make(link, call, branches, self._next_due(), until)
         self._last, self._due, self._lead = call, call.times.top, call.lead
         if plan := call.plan or (call.question and call.question.is_standing and call.question):
@@ -256,7 +256,7 @@ class Relay:
     def send_to_rest(self, role: Role) -> Steps[None]:
         link, call = self._link, Call(0, None, True, Pass(0, 0, EVEN), rest=True, lead=role.lead)
         patience = link.timetable.busy_slots // _FINAL_PATIENCE_PART
-        self._offers.make(link, call, self.feeders.branches(True), link.now, link.now + patience)
+        self._offers.make(link, call, self.feeders.branches(Reach.SILENT), link.now, link.now + patience)
         yield from link.send(*self._offers.outgoing)
 
     def _answer(self, turn: _Turn, call: Call, question: Question) -> Steps[None]:
@@ -292,11 +292,12 @@ class Relay:
                 until = min(link.end, end if self._promised else trunk.late_end(link, turn.times))
                 beats = beats_of(link.node, link.timetable.beat, min(late.values()), until)
                 slots = sorted({*beats, *(each for each in cells if each < until)})
+                held = len(cargo.values), len(cargo.reports)
                 if not (messages := (yield from link.receive(slots))):
                     late.clear()
                     if until >= min(end, link.end):
                         break
-                if self.unpack(messages) or (late and not (cargo.values or cargo.reports)):
+                if self.unpack(messages) or (late and held == (len(cargo.values), len(cargo.reports))):
                     continue
             if not (yield from self._send_up(turn)) and not self._asked:
                 break
@@ -324,7 +325,9 @@ class Relay:
         if sent.detoured and not self._call:
             link.backlog.append(sent)
             self.detoured |= not self._asked
-            taken, others = (True, []) if self._asked else (yield from detours.await_receipt(link, sent))
+            # An answer gets no receipt. It stays in the cargo, so that no later message can overtake it.
+            if not self._asked:
+                taken, others = yield from detours.await_receipt(link, sent)
         if taken:
             cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
         elif not (self._asked or self._call):

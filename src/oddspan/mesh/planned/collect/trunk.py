@@ -13,6 +13,7 @@ from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
+from oddspan.mesh.planned.collect.feeders import Reach
 from oddspan.mesh.planned.collect.reports import Question, read_question, write_question
 from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
@@ -90,8 +91,7 @@ class Call(NamedTuple):
     """These two are the receiver's, as in a role."""
     outdated: frozenset[int] = frozenset()
     """Sensors to leave out, in this round and until they have another version."""
-    everyone: bool = True
-    """It also goes to the planned children that have not reported."""
+    reach: Reach = Reach.SILENT
     unread: frozenset[int] = frozenset()
     """In a final call: the clusters whose members the gateway does not know. Their aggregators say."""
     eager: bool = False
@@ -117,7 +117,7 @@ class Call(NamedTuple):
             out.flag(self.eager)
         else:
             out.number(self.number)
-            out.flag(self.everyone)
+            out.fixed(self.reach, 2)
             out.number(self.times.top, 10)
             out.number(self.times.end - self.times.top, 8)
             out.number(self.times.loose, 3)
@@ -141,9 +141,9 @@ class Call(NamedTuple):
         call = Call(0, question, final, Pass(0, 0, stretch), rest=rest, notice=notice, lead=lead, plan=plan)
         if final:
             return call._replace(unread=frozenset(source.rising()), eager=source.flag())
-        serial, everyone = source.number(), source.flag()
+        serial, reach = source.number(), Reach(min(Reach.SILENT, source.fixed(2)))
         times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
-        call = call._replace(number=serial, everyone=everyone, times=times, gap=source.number(4))
+        call = call._replace(number=serial, reach=reach, times=times, gap=source.number(4))
         forget, only, outdated = (frozenset(source.rising(sender)) for _ in range(3))
         return call._replace(forget=forget, only=only, outdated=outdated)
 

@@ -12,7 +12,7 @@ from oddspan.mesh.planned.collect import cargo as cargoes
 from oddspan.mesh.planned.collect import trunk
 from oddspan.mesh.planned.collect.cargo import Cargo, Topic
 from oddspan.mesh.planned.collect.cells import Parent
-from oddspan.mesh.planned.collect.feeders import Feeders
+from oddspan.mesh.planned.collect.feeders import Feeders, Reach
 from oddspan.mesh.planned.collect.reports import Question, QuestionId, Report
 from oddspan.mesh.planned.collect.trunk import EVEN, Call, Offers, Pass
 from oddspan.mesh.planned.gateway.trees import Aggregators
@@ -108,7 +108,7 @@ class Collector:
         detours.open_round(link, route.detours, 0)
         link.errands += (self._offers,)
         yield from self.listen(timetable.backups.stop)
-        self._awaited = {child.node for child in self.feeders.branches(True)}
+        self._awaited = {child.node for child in self.feeders.branches(Reach.SILENT)}
         self.direct = frozenset(self.cargo.values)
         while self._awaited and (
             messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))
@@ -195,9 +195,20 @@ class Collector:
         aggregators = self.aggregators
         return aggregators.of(self.reports) | (aggregators.unheard(self.reports) if unheard else set())
 
+    def _reach(self, unheard: bool) -> Reach:
+        """A stray that is only a copy shows a link whose acknowledgements fail. A call then needs its way, or
+        detours."""
+        if unheard:
+            return Reach.SILENT
+        merged = self.aggregators.of(each for each in self.standing if each.stray is None)
+        enough = self._link.detours and not self.calls and self.aggregators.of(self.reports) <= merged
+        return Reach.TRUNK if enough else Reach.STRAYS
+
     def _height(self, unheard: bool) -> int:
         """The greatest lead in a call's tree."""
-        return max(self.feeders.height, self._span * unheard)
+        reach = self._reach(unheard)
+        heights = (each.height for each in self.reports if reach or each.stray is None)
+        return max(self._span * unheard, max(heights, default=0))
 
     def pass_slots(self, query_bytes: int, unheard: bool = False) -> int:
         """From now until the replies to a call would be in."""
@@ -230,12 +241,13 @@ class Collector:
 
         `overrun` is called if the pass is still under way when the downlink is due.
         """
-        link, branches, queries = self._link, self.feeders.branches(unheard), self.files.on_air(queries)
+        link, reach, queries = self._link, self._reach(unheard), self.files.on_air(queries)
+        branches, span = self.feeders.branches(reach), self._height(unheard)
+        top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
         self.calls, self._number = self.calls + 1, self._number + 1
         self._asking = self._number
         question, only = self._pose(queries, unheard)
-        top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
-        end, span = min(top + patience, self.deadline), self._height(unheard)
+        end = min(top + patience, self.deadline)
         times = Pass.between(min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch)
         self.questions[question.name], self._asked = queries, {question.name}
         self.cargo.reports, self._longest, self.unfinished = [], 0, set()
@@ -243,7 +255,7 @@ class Collector:
         outdated = unwanted & self.files.outdated & behind
         call = Call(self._number, question, False, times, unwanted - outdated, only)
         call, end = (
-            call._replace(outdated=outdated, everyone=unheard, plan=self._unsent),
+            call._replace(outdated=outdated, reach=reach, plan=self._unsent),
             trunk.late_end(link, times),
         )
         self._offers.make(link, call, branches, self.call_due, times.limit(0))
@@ -302,7 +314,9 @@ class Collector:
     def _offer_hold(self, until: int) -> None:
         link, self._number = self._link, self._number + 1
         call = Call(self._number, None, False, Pass(until, until, EVEN))
-        self._offers.make(link, call, self.feeders.branches(True), self.call_due, (link.now + until) // 2)
+        self._offers.make(
+            link, call, self.feeders.branches(Reach.SILENT), self.call_due, (link.now + until) // 2
+        )
         self.call_due = until
 
     def end(self, plan: Question | None, notice: Notice | None) -> Steps[None]:
@@ -324,7 +338,7 @@ class Collector:
         start, timetable = max(link.now, self.call_due), link.timetable
         until = max(timetable.downlink, start + 3 * SLOW_BEAT * timetable.beat)
         until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)
-        self._offers.make(link, call, self.feeders.branches(True), self.call_due, until)
+        self._offers.make(link, call, self.feeders.branches(Reach.SILENT), self.call_due, until)
         yield from link.send(*self._offers.outgoing)
         detours.dismiss(link)
         self._note_traffic()
