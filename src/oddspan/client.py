@@ -25,6 +25,7 @@ from oddspan.api.models import (
     MeshHealth,
     Overview,
     Problem,
+    RangedRound,
     Revision,
     Round,
     SensorValue,
@@ -112,12 +113,17 @@ def verdict(
 
 
 def follow(
-    urls: str | Sequence[str], *, after: int | None = -1, digest: str | None = None, token: str | None = None
+    urls: str | Sequence[str],
+    *,
+    after: int | None = -1,
+    digest: str | None = None,
+    token: str | None = None,
+    ranges: bool = False,
 ) -> Generator[Round, None, None]:
     """Each round after `after`, once and in order, for ever, moving between stations as they fail.
 
     With `after=None` it begins at the newest saved round. `digest` is that of round `after`, and lets it tell
-    a new log that has already grown past that round.
+    a new log that has already grown past that round. With `ranges`, each is a `RangedRound`.
     """
     urls = [_checked(url) for url in ([urls] if isinstance(urls, str) else urls)]
     if not urls:
@@ -144,12 +150,13 @@ def follow(
                         raise UserError(f"{url} {lack}: {_ANOTHER_LOG}")
                     short_since_s[url] = since_s if status.saving else time.monotonic()
                     raise httpx.HTTPError(f"it {lack}")
-                with client.stream("GET", f"{url}/api/stream", params={"after": after}) as response:
+                query = {"after": after} | ({"ranges": True} if ranges else {})
+                with client.stream("GET", f"{url}/api/stream", params=query) as response:
                     _require_success(response, url)
                     troubles.pop(url, None)
                     short_since_s.clear()
                     for body in _events(response, patient=len(urls) == 1):
-                        round = decode(body, Round)
+                        round = decode(body, RangedRound if ranges else Round)
                         if round.round != after + 1 or digest not in (None, round.previous):
                             raise UserError(f"{url} does not continue round {after}: {_ANOTHER_LOG}")
                         after, digest = round.round, round.digest

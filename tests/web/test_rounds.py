@@ -3,6 +3,7 @@ import socket
 import threading
 from contextlib import ExitStack
 from itertools import islice
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -10,11 +11,13 @@ import pytest
 
 from harness.web.fake import decide, served
 from harness.web.helpers import bridge, eventually, get, http, small_site, stream
-from oddspan.api import models
+from oddspan.api import models, rosters
+from oddspan.client import follow
 from oddspan.log.decision import Band, Explanation, Pass, refused
 from oddspan.log.store import StoreError
 from oddspan.net.health import Gauge
 from oddspan.web import feed
+from oddspan.web.turns import in_turn
 
 
 @pytest.fixture
@@ -269,3 +272,48 @@ def test_a_refusal_that_was_saved_with_the_counts_of_another_folder_is_served(tm
         assert (len(round["unreached"]), len(round["channels"])) == (site.sensors, len(site.channels))
         for path in "rounds/1/view", "values", "events", "absences?round=1", "timeline":
             get(f"{url}/api/{path}")
+
+
+def test_a_client_can_ask_for_ranges_of_sensors(cluster):
+    cluster.save(unreached=[(8, 12), (20, 21)], no_reading=[(2, 4)])
+    cluster.save(status="refused")
+    url = cluster.urls[0]
+    first, refusal = page = get(f"{url}/api/rounds?ranges=true")
+    runs = [("S8", "S11", 4), ("S20", "S20", 1), ("S2", "S3", 2), ("S0", "S39", 40)]
+    assert [
+        tuple(each.values()) for each in first["unreached"] + first["no_reading"] + refusal["unreached"]
+    ] == runs
+    named = get(f"{url}/api/rounds/0")
+    assert get(f"{url}/api/rounds/0?ranges=true") == named | {
+        key: first[key] for key in ("unreached", "no_reading")
+    }
+    followed = islice(follow(url, ranges=True), 2)
+    assert list(followed) == msgspec.convert(page, list[models.RangedRound])
+
+
+@pytest.mark.parametrize("as_ranges", [False, True])
+def test_lists_of_sensors_follow_a_reordered_roster(as_ranges):
+    site = SimpleNamespace(names=list("abcdef"), order=np.array([3, 4, 0, 1, 5, 2]))
+    own = rosters.Rosters(site, as_ranges)
+    listed = json.loads(own.encode(own.of([(0, 4)])))
+    runs = [{"first": "c", "last": "d", "sensors": 2}, {"first": "a", "last": "b", "sensors": 2}]
+    assert listed == (runs if as_ranges else list("cdab"))
+
+
+def test_a_long_list_is_spelt_out_only_as_it_is_sent_and_reads_the_same(tmp_path, monkeypatch):
+    def answers(folder):
+        with served(bridge(folder, 2), folder) as cluster:
+            cluster.save(unreached=[(5, 6250)], no_reading=[(6260, 6290)])
+            cluster.save(status="refused")
+            url = cluster.urls[0]
+            first, second = (get(f"{url}/api/rounds?after={after}&limit=1")[0] for after in (-1, 0))
+            assert [get(f"{url}/api/rounds/{number}") for number in (0, 1)] == [first, second]
+            assert list(islice(follow(url), 2)) == msgspec.convert([first, second], list[models.Round])
+            return [each[key] for each in (first, second) for key in ("unreached", "no_reading")]
+
+    held, spelt = answers(tmp_path / "held"), []
+    monkeypatch.setattr(rosters, "LONG_NAMES", 20)
+    monkeypatch.setattr(rosters, "NAMES_AT_ONCE", 999)
+    monkeypatch.setattr(feed, "in_turn", lambda work, *more: spelt.append(work) or in_turn(work, *more))
+    assert answers(tmp_path / "long") == held
+    assert list(map(len, held)) == [6245, 30, 12000, 0] and spelt.count(next) > 3 * 18

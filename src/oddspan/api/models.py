@@ -143,6 +143,38 @@ class Round(PendingRound):
 
 
 @dataclass(frozen=True)
+class SensorRange:
+    """So many `sensors` that follow each other in the roster, from the `first` to the `last`."""
+
+    first: str
+    last: str
+    sensors: int
+
+
+@dataclass(frozen=True)
+class RangedBreach(Breach):
+    """A `Breach` with its sensors as ranges."""
+
+    sensors: list[SensorRange]  # type: ignore[assignment]
+
+
+@dataclass(frozen=True)
+class RangedVerdict(Verdict):
+    """A `Verdict` with the sensors beyond its limits as ranges."""
+
+    beyond: list[RangedBreach] = field(default_factory=list)  # type: ignore[assignment]
+
+
+@dataclass(frozen=True)
+class RangedRound(Round):
+    """A `Round` with each list of sensors as ranges, so that its size does not grow with the site's."""
+
+    unreached: list[SensorRange]  # type: ignore[assignment]
+    no_reading: list[SensorRange]  # type: ignore[assignment]
+    channels: dict[str, RangedVerdict]  # type: ignore[assignment]
+
+
+@dataclass(frozen=True)
 class Place:
     """A sensor or gateway, and where it is in metres."""
 

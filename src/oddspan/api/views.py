@@ -12,6 +12,8 @@ import numpy as np
 
 from oddspan.api import models
 from oddspan.api.backend import Unavailable
+from oddspan.api.long import Body
+from oddspan.api.rosters import Rosters
 from oddspan.api.times import Times, unix_ms
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.late import verdict_of
@@ -36,10 +38,8 @@ LAYOUT_SENSORS: Final = 100_000
 VIEW_RANGES: Final = 20_000
 VIEW_FLAGS: Final = 2_000
 NAMED: Final = 20
-_NAMES_AT_ONCE: Final = 20_000
 _CACHED_NAMES: Final = 8192
 _CACHED_REVISIONS: Final = 16
-_NO_NAMES: Final = msgspec.Raw(b"[]")
 
 
 class Views:
@@ -78,24 +78,23 @@ class Views:
         """For other revisions than the log's."""
         return type(self)(history.site, self._times, lambda: history)
 
-    def round(self, entry: Entry) -> bytes:
-        """The JSON of a `models.Round`."""
+    def round(self, entry: Entry, ranges: bool = False) -> Body:
+        """The JSON of a `models.Round`, or of a `models.RangedRound`."""
         chain = {"previous": entry.previous.hex(), "digest": entry.digest.hex()}
         decision = Decision.decode(entry.body, explained=False)
-        return msgspec.json.encode(self.under(decision.revision)._record(decision) | chain)
+        return self.under(decision.revision)._record(decision, ranges, chain)
 
-    def late(self, number: int, note: Note) -> bytes:
-        """The JSON of a `models.Round`, for the late verdict that has so many before it."""
+    def late(self, number: int, note: Note, ranges: bool = False) -> Body:
+        """As `round`, for the late verdict that has so many before it."""
         decision = verdict_of(note)
         own = {"round": number, "time": self.pending_time(decision)}
         if decision.withheld:
             own["reason"] = "it was judged under a revision that was lost in a restore, and cannot be read"
         chain = {"previous": note.previous.hex(), "digest": note.digest.hex()}
-        return msgspec.json.encode(self.under(decision.revision)._record(decision) | own | chain)
+        return self.under(decision.revision)._record(decision, ranges, own | chain)
 
-    def pending(self, decision: Decision) -> bytes:
-        record = self.under(decision.revision)._record(decision)
-        return msgspec.json.encode(record | {"time": self.pending_time(decision)})
+    def pending(self, decision: Decision, ranges: bool = False) -> Body:
+        return self.under(decision.revision)._record(decision, ranges, {"time": self.pending_time(decision)})
 
     def pending_time(self, decision: Decision) -> str:
         if decision.time_ms is None:
@@ -258,9 +257,11 @@ class Views:
             "revision": decision.revision,
         }
 
-    def _record(self, decision: Decision) -> dict[str, Any]:
+    def _record(self, decision: Decision, ranges: bool, more: Mapping[str, object]) -> Body:
         """Plain dictionaries, which are quicker to make than the models. A page has thousands."""
-        name, channels = self._flagged_name, {}
+        name, channels, rosters = self._flagged_name, {}, Rosters(self._site, ranges)
+        missing = {"unreached": rosters.of(self._unreached(decision))}
+        missing["no_reading"] = rosters.of(decision.no_reading)
         for index, channel in enumerate(self._site.channels):
             verdict, (times, over) = _verdict(decision, index), self._steps[index]
             channels[channel.name] = {
@@ -279,29 +280,12 @@ class Views:
                     for n, value, gap, _ in verdict.top
                 ],
                 "beyond": [
-                    {"limit": limit, "sensors": self._names(sensors), "furthest": self._named(index, far)}
+                    {"limit": limit, "sensors": rosters.of(sensors), "furthest": self._named(index, far)}
                     for limit, sensors, far in verdict.beyond
                 ],
             }
-        missing = {"unreached": self._unreached(decision), "no_reading": decision.no_reading}
-        return (
-            self._head(decision)
-            | {key: self._names(ranges) for key, ranges in missing.items()}
-            | {"channels": channels, "clock": decision.clock, "tick": decision.tick}
-        )
-
-    def _names(self, ranges: Ranges) -> msgspec.Raw:
-        """Encoded in pieces: millions of names at once would hold the interpreter, and gigabytes."""
-        if not ranges:
-            return _NO_NAMES
-        sensors: Iterable[int] = members(ranges)
-        if (order := self._site.order) is not None:
-            sensors = sorted(sensors, key=order.__getitem__)
-        names = map(self._site.names.__getitem__, sensors)
-        pieces = []
-        while some := list(islice(names, _NAMES_AT_ONCE)):
-            pieces.append(msgspec.json.encode(some)[1:-1])
-        return msgspec.Raw(b"[%b]" % b",".join(pieces))
+        named = {"channels": channels, "clock": decision.clock, "tick": decision.tick}
+        return rosters.encode({**self._head(decision), **missing, **named, **more})
 
     def _unreached(self, decision: Decision) -> Ranges:
         return self._site.roster if decision.status == "refused" else decision.unreached

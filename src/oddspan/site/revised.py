@@ -338,6 +338,10 @@ class RevisedSite(Site):
             return self._listed.channel_of
         return np.asarray(self._pick(self._listed.channels_of, np.arange(self.sensors), 0))
 
+    @cached_property
+    def channel_sizes(self) -> dict[str, int]:
+        return self._listed.channel_sizes
+
     def channels_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
         return self._listed.channels_of(sensors) if self._vast else super().channels_of(sensors)
 

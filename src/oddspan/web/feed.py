@@ -8,10 +8,11 @@ rendering that has not begun is dropped when its last reader leaves.
 
 import asyncio
 from collections import Counter, OrderedDict
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from typing import Final
 
 from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.long import Body
 from oddspan.api.watch import StatusWatch
 from oddspan.log.record import Entry
 from oddspan.log.store import StoreError
@@ -31,21 +32,21 @@ WRITE_BYTES: Final = 64 * 1024
 
 
 class Feed:
-    def __init__(self, backend: Backend, watch: StatusWatch, render: Callable[[Entry], bytes]) -> None:
+    def __init__(self, backend: Backend, watch: StatusWatch, render: Callable[[Entry], Body]) -> None:
         self._backend = backend
         self._watch = watch
         self._render = render
-        self._cache: OrderedDict[int, bytes] = OrderedDict()
+        self._cache: OrderedDict[int, Body] = OrderedDict()
         self._cache_bytes = 0
-        self._rendering: dict[tuple[int, int], asyncio.Task[list[bytes]]] = {}
-        self._readers: Counter[asyncio.Task[list[bytes]]] = Counter()
+        self._rendering: dict[tuple[int, int], asyncio.Task[list[Body]]] = {}
+        self._readers: Counter[asyncio.Task[list[Body]]] = Counter()
         self.clients = 0
         self._newest = asyncio.Lock()
         self._older = asyncio.Lock()
 
-    async def page(self, first: int, limit: int) -> list[bytes]:
+    async def page(self, first: int, limit: int) -> list[Body]:
         """Saved rounds from `first` on. Empty only if that round is not saved."""
-        page: list[bytes] = []
+        page: list[Body] = []
         size = 0
         stop = min(first + limit, self._watch.rounds)
         while (number := first + len(page)) < stop and size < PAGE_BYTES:
@@ -57,7 +58,7 @@ class Feed:
             for body in more:
                 if size < PAGE_BYTES:
                     page.append(body)
-                    size += len(body)
+                    size += size_of(body)
         return page
 
     async def events(self, first: int) -> AsyncGenerator[bytes, None]:
@@ -71,13 +72,13 @@ class Feed:
                 if first < self._watch.rounds:
                     page = asyncio.ensure_future(self.page(first, _STREAM_ROUNDS))
                     try:
-                        # Millions of names take seconds to render, and the client must not give up meanwhile.
+                        # It may wait behind readers of history, and the client must not give up meanwhile.
                         while not (await asyncio.wait([page], timeout=KEEP_ALIVE_S))[0]:
                             yield b": working\n\n"
                     finally:
                         page.cancel()
                     for body in page.result():
-                        for piece in _event(first, body):
+                        async for piece in _event(first, body):
                             yield piece
                         first += 1
                     written = clock()
@@ -95,7 +96,7 @@ class Feed:
         finally:
             self.clients -= 1
 
-    async def _fetch(self, first: int, limit: int) -> list[bytes]:
+    async def _fetch(self, first: int, limit: int) -> list[Body]:
         key = (first, limit)
         if key not in self._rendering:
             self._rendering[key] = asyncio.create_task(self._fill(first, limit))
@@ -109,25 +110,25 @@ class Feed:
                 del self._readers[task], self._rendering[key]
                 task.cancel()
 
-    async def _fill(self, first: int, limit: int) -> list[bytes]:
+    async def _fill(self, first: int, limit: int) -> list[Body]:
         newest = first + _STREAM_ROUNDS >= self._watch.rounds
         async with self._newest if newest else self._older:
             if first in self._cache:
                 return [self._cache[first]]
             bodies = await (asyncio.to_thread if newest else in_turn)(self._read, first, limit)
             for number, body in enumerate(bodies, first):
-                self._cache_bytes += len(body) - len(self._cache.pop(number, b""))
+                self._cache_bytes += size_of(body) - size_of(self._cache.pop(number, b""))
                 self._cache[number] = body
             while len(self._cache) > (len(bodies) + 1 if self._cache_bytes > CACHE_BYTES else CACHE_ROUNDS):
-                self._cache_bytes -= len(self._cache.popitem(last=False)[1])
+                self._cache_bytes -= size_of(self._cache.popitem(last=False)[1])
             return bodies
 
-    def _read(self, first: int, limit: int) -> list[bytes]:
+    def _read(self, first: int, limit: int) -> list[Body]:
         bodies = []
         size = 0
         for entry in self._backend.rounds(first, limit):
             bodies.append(self._render(entry))
-            size += len(bodies[-1])
+            size += size_of(bodies[-1])
             if size >= PAGE_BYTES:
                 break
         if not bodies:
@@ -135,8 +136,28 @@ class Feed:
         return bodies
 
 
-def _event(number: int, body: bytes) -> Iterator[bytes]:
+def size_of(body: Body) -> int:
+    """A long one fills a page."""
+    return len(body) if isinstance(body, bytes) else PAGE_BYTES + len(body.outline)
+
+
+async def pieces_of(body: Body) -> AsyncIterator[bytes]:
+    """A long one is spelt out as the client takes it, in turns with the other readers."""
+    if isinstance(body, bytes):
+        yield body
+        return
+    pieces = iter(body)
+    while (piece := await in_turn(next, pieces, None)) is not None:
+        yield piece
+
+
+async def _event(number: int, body: Body) -> AsyncIterator[bytes]:
     head = b"id: %d\nevent: round\ndata: " % number
-    for start in range(0, len(body), WRITE_BYTES):
-        stop = start + WRITE_BYTES
-        yield b"".join((b"" if start else head, body[start:stop], b"" if stop < len(body) else b"\n\n"))
+    if isinstance(body, bytes) and len(body) <= WRITE_BYTES:
+        yield b"".join((head, body, b"\n\n"))
+        return
+    yield head
+    async for piece in pieces_of(body):
+        for start in range(0, len(piece), WRITE_BYTES):
+            yield piece[start : start + WRITE_BYTES]
+    yield b"\n\n"

@@ -16,6 +16,7 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.rules import LATCHED
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
+from oddspan.api.long import whole
 from oddspan.api.models import Batteries, Part, RoundStatus, RoundValues, RoundView
 from oddspan.log.store import StoreError
 from oddspan.net.life import YEAR_S
@@ -66,11 +67,12 @@ async def exposition(station: Service) -> bytes:
     scrape.gauge("revision", "The latest saved revision of the site", site.revision)
     able = {each.channel: each.obstacle is None for each in criteria_of(site) if each.sensors}
     scrape.gauges("can_alarm", "1 for each channel whose readings can raise an alarm", "channel", able)
-    scrape.gauge("stream_clients", "Open streams", station.rounds.clients + station.round_views.clients)
+    feeds = station.rounds, station.ranged_rounds, station.round_views
+    scrape.gauge("stream_clients", "Open streams", sum(feed.clients for feed in feeds))
     if status.serving and status.last_saved is not None:
         with suppress(Unavailable, StoreError):
             (body,) = await station.round_views.page(status.last_saved, 1)
-            _add_round(scrape, msgspec.json.decode(body, type=RoundView))
+            _add_round(scrape, msgspec.json.decode(whole(body), type=RoundView))
     with suppress(Unavailable):
         scrape.gauges("alarms", "Alarms by state", "state", await station.ask(AlarmIndex.counts))
         excused = await station.ask(lambda index: index.tracker.excused(index.site))
@@ -126,7 +128,7 @@ async def _add_watched(scrape: _Scrape, station: Service) -> None:
     units = {channel.name: channel.unit for channel in station.backend.site.channels}
     values: dict[tuple[str, ...], float] = {
         (sensor, name, units.get(name, "")): value
-        for name, channel in msgspec.json.decode(body, type=RoundValues).channels.items()
+        for name, channel in msgspec.json.decode(whole(body), type=RoundValues).channels.items()
         for sensor, value in zip(channel.sensors, channel.values, strict=True)
         if sensor in watched
     }

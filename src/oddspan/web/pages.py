@@ -2,13 +2,15 @@
 
 import asyncio
 from bisect import bisect_right
+from collections.abc import AsyncIterator, Sequence
 from itertools import accumulate
 from typing import Final
 
-from starlette.responses import Response
+from starlette.responses import Response, StreamingResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from oddspan.web.feed import WRITE_BYTES
+from oddspan.api.long import Body, Long, whole
+from oddspan.web.feed import WRITE_BYTES, pieces_of, size_of
 
 HELD_BYTES: Final = 128 * 2**20
 """Of all the pages that clients have yet to take. Beyond it pages are short, so nobody has to wait."""
@@ -20,15 +22,19 @@ class Page(Response):
 
     media_type = "application/json"
 
-    def __init__(self, bodies: list[bytes]) -> None:
+    def __init__(self, bodies: Sequence[Body]) -> None:
         super().__init__()
-        self._bodies = bodies
+        self._bodies = list(bodies)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         state, bodies = scope["app"].state, self._bodies
         room = max(HELD_BYTES - state.held_bytes, _SHORT_BYTES)
-        del bodies[max(1, bisect_right(list(accumulate(map(len, bodies))), room)) :]
-        self.body = b"[%b]" % b",".join(bodies)
+        del bodies[max(1, bisect_right(list(accumulate(map(size_of, bodies))), room)) :]
+        if any(isinstance(body, Long) for body in bodies):
+            return await streamed(b"[", *[each for body in bodies for each in (b",", body)][1:], b"]")(
+                scope, receive, send
+            )
+        self.body = b"[%b]" % b",".join(map(whole, bodies))
         self.headers["Content-Length"] = str(len(self.body))
         bodies.clear()
         state.held_bytes += len(self.body)
@@ -36,6 +42,15 @@ class Page(Response):
             await super().__call__(scope, receive, send)
         finally:
             state.held_bytes -= len(self.body)
+
+
+def streamed(*bodies: Body) -> Response:
+    async def pieces() -> AsyncIterator[bytes]:
+        for body in bodies:
+            async for piece in pieces_of(body):
+                yield piece
+
+    return StreamingResponse(pieces(), media_type=Page.media_type)
 
 
 class InPieces:

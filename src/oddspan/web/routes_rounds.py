@@ -11,11 +11,12 @@ from typing import Annotated, Any, Final
 from fastapi import APIRouter, Header, HTTPException, Query, Response
 from fastapi.responses import StreamingResponse
 
-from oddspan.api.models import PendingRound, Problem, Round, RoundView, Status, Tally
+from oddspan.api.long import Body, Long
+from oddspan.api.models import PendingRound, Problem, RangedRound, Round, RoundView, Status, Tally
 from oddspan.api.periods import NEVER_MS
 from oddspan.web.access import is_still_admitted
-from oddspan.web.feed import PAGE_BYTES, Feed
-from oddspan.web.pages import Page
+from oddspan.web.feed import PAGE_BYTES, Feed, size_of
+from oddspan.web.pages import Page, streamed
 from oddspan.web.service import Service, Station, answer
 
 router = APIRouter(prefix="/api")
@@ -24,6 +25,7 @@ MAX_PAGE: Final = 1000
 _LATE_AT_ONCE: Final = 250
 After = Annotated[int, Query(ge=-1, description="The last round that the client has; -1 for none")]
 Limit = Annotated[int, Query(ge=0, description="At most 1,000 are given, and fewer if they pass 8 MiB")]
+AsRanges = Annotated[bool, Query(description="Give each list of sensors as ranges, as in a RangedRound")]
 NOT_SAVED: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "Not saved"}}
 
 
@@ -39,18 +41,21 @@ async def status(station: Station) -> Response:
     return answer(replace(station.alerting.stalls.status(), now=now, cannot_alarm=station.views.cannot_alarm))
 
 
-@router.get("/rounds", response_model=list[Round])
-async def rounds(station: Station, after: After = -1, limit: Limit = 100) -> Response:
+@router.get("/rounds", response_model=list[Round] | list[RangedRound])
+async def rounds(
+    station: Station, after: After = -1, limit: Limit = 100, ranges: AsRanges = False
+) -> Response:
     """Saved rounds, in order. A page may be short; only an empty one means that there are no more."""
     await station.catch_up(after + 2)
-    return Page(await station.rounds.page(after + 1, min(limit, MAX_PAGE)))
+    return Page(await _rounds(station, ranges).page(after + 1, min(limit, MAX_PAGE)))
 
 
-@router.get("/late", response_model=list[Round])
+@router.get("/late", response_model=list[Round] | list[RangedRound])
 async def late(
     station: Station,
     after: Annotated[int, Query(ge=-1, description="The `round` of the last that the client has")] = -1,
     limit: Limit = 100,
+    ranges: AsRanges = False,
 ) -> Response:
     """Saved verdicts that came too late for a round's number, in the order in which they were saved.
 
@@ -62,10 +67,10 @@ async def late(
         await station.catch_up()
     numbers = range(after + 1, station.backend.status().late)[: min(limit, MAX_PAGE)]
 
-    def render() -> Iterator[bytes]:
+    def render() -> Iterator[Body]:
         for first in numbers[::_LATE_AT_ONCE]:
             notes = station.backend.late(first, min(_LATE_AT_ONCE, numbers.stop - first))
-            yield from (station.views.late(number, note) for number, note in enumerate(notes, first))
+            yield from (station.views.late(number, note, ranges) for number, note in enumerate(notes, first))
 
     return Page(await asyncio.to_thread(_one_page, render()))
 
@@ -84,10 +89,10 @@ async def period(
     return answer([(each.start, each.stop) for each in found])
 
 
-@router.get("/rounds/{number}", response_model=Round, responses=NOT_SAVED)
-async def one_round(station: Station, number: int) -> Response:
+@router.get("/rounds/{number}", response_model=Round | RangedRound, responses=NOT_SAVED)
+async def one_round(station: Station, number: int, ranges: AsRanges = False) -> Response:
     """One saved round."""
-    return await _one(station, station.rounds, number)
+    return await _one(station, _rounds(station, ranges), number)
 
 
 @router.get("/rounds/{number}/view", response_model=RoundView, responses=NOT_SAVED)
@@ -112,6 +117,7 @@ async def stream(
     station: Station,
     after: After = -1,
     view: bool = False,
+    ranges: AsRanges = False,
     last_event_id: Annotated[int | None, Header(ge=-1, description="Overrules `after`")] = None,
     accept: Annotated[str, Header(include_in_schema=False)] = "",
 ) -> Response:
@@ -124,7 +130,7 @@ async def stream(
         station.watch.refresh()
     else:
         station.require_serving()
-    feed = station.round_views if view else station.rounds
+    feed = station.round_views if view else _rounds(station, ranges)
     first = (after if last_event_id is None else last_event_id) + 1
 
     async def while_admitted() -> AsyncIterator[bytes]:
@@ -138,7 +144,7 @@ async def stream(
 
 
 @router.get("/pending", response_model=list[PendingRound])
-async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
+async def pending(station: Station, limit: Limit = MAX_PAGE, ranges: AsRanges = False) -> Response:
     """The oldest rounds that are decided but not saved. They may still change.
 
     Until a station has caught up, it lists only those that began after its start.
@@ -146,20 +152,24 @@ async def pending(station: Station, limit: Limit = MAX_PAGE) -> Response:
     first = station.backend.first_unsaved()
     decisions = await station.backend.pending(min(limit, MAX_PAGE), first) if limit else []
 
-    def render() -> Iterator[bytes]:
+    def render() -> Iterator[Body]:
         by = cache(lambda seal: (lent := station.backend.borrowed(seal)) and station.views.by(lent))
         for decision in decisions:
             views = by(decision.withheld.seal) if decision.withheld else None
-            yield views.pending(decision.opened()) if views else station.views.pending(decision)
+            yield (views or station.views).pending(decision.opened() if views else decision, ranges)
 
     return Page(await asyncio.to_thread(_one_page, render()))
 
 
-def _one_page(bodies: Iterator[bytes]) -> list[bytes]:
+def _rounds(station: Service, ranges: bool) -> Feed:
+    return station.ranged_rounds if ranges else station.rounds
+
+
+def _one_page(bodies: Iterator[Body]) -> list[Body]:
     page, size_bytes = [], 0
     for body in bodies:
         page.append(body)
-        size_bytes += len(body)
+        size_bytes += size_of(body)
         if size_bytes >= PAGE_BYTES:
             break
     return page
@@ -173,4 +183,5 @@ async def require_saved(station: Service, number: int) -> None:
 
 async def _one(station: Service, feed: Feed, number: int) -> Response:
     await require_saved(station, number)
-    return answer((await feed.page(number, 1))[0])
+    (body,) = await feed.page(number, 1)
+    return streamed(body) if isinstance(body, Long) else answer(body)

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
+from functools import partial
 from time import time as wall_s
 from typing import Annotated, Final, TypeVar
 
@@ -52,6 +53,7 @@ class Service:
         self.watch, times = alerting.watch, alerting.times
         self.periods = Periods(lambda rounds: times.ms_of(saved_entries(backend, rounds)))
         self.rounds = Feed(backend, self.watch, self.views.round)
+        self.ranged_rounds = Feed(backend, self.watch, partial(self.views.round, ranges=True))
         self.round_views = Feed(backend, self.watch, self.views.round_view)
         self.tallies = Feed(backend, self.watch, self.views.tally)
         self.values = Feed(backend, self.watch, self.views.values)
