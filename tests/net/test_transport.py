@@ -184,6 +184,9 @@ def test_a_silent_connection_is_dropped_on_both_sides_and_dialled_again(cluster,
 def test_heartbeats_go_only_where_nothing_else_is_said(cluster, monkeypatch, name, stretch):
     monkeypatch.setattr(transport, "BEAT_S", 3600)
     monkeypatch.setattr(transport, "HOSTS_PER_S", 1 / 4)
+    monkeypatch.setattr(
+        transport, "is_crowded", lambda cluster: False
+    )  # Or its one host would be a sentinel.
 
     async def scenario(start):
         b = await start(cluster, "b")

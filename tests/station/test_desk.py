@@ -10,7 +10,7 @@ from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.health import Gauge
 from oddspan.net.hostlink import HostToStation, Outage
-from oddspan.net.transport import HOSTS_PER_S
+from oddspan.net.transport import HOSTS_PER_S, beats_of
 from oddspan.sim.host.paced import next_turn_s
 from oddspan.station.clock import GATHER_S, REGATHER_S
 from oddspan.station.conductor import REFUSAL_CALL
@@ -106,13 +106,24 @@ def test_a_host_that_never_came_does_not_delay_the_first_query(desk):
 def test_idle_hosts_report_in_even_turns_at_a_bounded_rate(hosts):
     stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
     cluster = Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:7410",)))
-    turns_s = sorted(next_turn_s(cluster, index, 5.4321) for index in range(0, hosts, 1 + hosts // 1000))
-    assert turns_s[-1] == pytest.approx(max(1, hosts / HOSTS_PER_S), abs=max(1 / hosts, 0.05))
-    assert np.diff(turns_s).max() <= max(1 / hosts, 0.05) + 1e-9
+    turns_s, end_s = [], 120
+    for index in range(hosts):
+        at_s = 5.4321
+        while (at_s := at_s + next_turn_s(cluster, index, at_s)) < 5.4321 + end_s:
+            turns_s.append(at_s)
+    assert len(turns_s) / end_s <= {3: 3, 1000: 45, 10_000: HOSTS_PER_S + 10}[hosts]
+    assert np.diff(sorted(turns_s)).max() <= max(1 / hosts, 0.05) + 1e-9
     waits_s = [next_turn_s(cluster, 1, 0.1)]
     for _ in range(1000):
         waits_s.append(next_turn_s(cluster, 1, 0.1 + sum(waits_s)))
-    assert waits_s[1:] == pytest.approx([max(1, hosts / HOSTS_PER_S)] * 1000)
+    assert waits_s[1:] == pytest.approx([{3: 1, 1000: 30, 10_000: 40}[hosts]] * 1000)
+
+
+@pytest.mark.parametrize("hosts", [251, 1000, 9999])
+def test_ten_hosts_of_a_crowd_keep_the_usual_beat_so_that_a_cut_shows_at_once(hosts):
+    stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
+    cluster = Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:7410",)))
+    assert [beats_of(cluster, index) for index in range(hosts)].count(1) == 10
 
 
 def test_a_station_that_does_not_conduct_starts_nobody(desk):

@@ -23,7 +23,7 @@ BINS_PER_E: Final = 50
 """Charges are counted in bins 2% wide, so the merged median is within 1%."""
 
 
-class SensorLoad(Struct, frozen=True, array_like=True):
+class SensorLoad(Struct, frozen=True, array_like=True, gc=False):
     """A row of `Loads`, and the share of its battery that is left."""
 
     sensor: int

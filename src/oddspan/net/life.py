@@ -77,7 +77,7 @@ class Basis(Struct, frozen=True, array_like=True):
         return min(1, self.rounds / WHOLE_ROUNDS) if self.shift_rounds else 1
 
 
-class Ring(Struct, frozen=True, array_like=True):
+class Ring(Struct, frozen=True, array_like=True, gc=False):
     """Sums over some of a ring's sensors, so that hosts which share a ring can add theirs up."""
 
     sensors: int

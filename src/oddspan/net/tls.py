@@ -55,6 +55,10 @@ class Poller:
         if len(self._due) == 1:
             self._schedule()
 
+    def hurry(self) -> None:
+        """For a socket's function: look again as soon as all that is due has been done."""
+        self._look_s = 0
+
     def close(self) -> None:
         if not self._closed:
             self._loop.remove_reader(self.selector)
@@ -135,6 +139,7 @@ class Listener:
                 asyncio.get_running_loop().call_later(1, self._watch, plain)
                 return
             self._starved = False
+            self._poller.hurry()
             self._take(accepted)
 
 
@@ -223,6 +228,7 @@ class Stream:
         return None
 
     def _shake(self, deadline: asyncio.Handle) -> None:
+        self._poller.hurry()
         try:
             self.socket.do_handshake()
         except _BLOCKED as blocked:

@@ -10,9 +10,9 @@ from concurrent.futures import Future
 from contextlib import suppress
 
 from oddspan.errors import DecodeError
-from oddspan.net.config import Cluster
+from oddspan.net.config import Cluster, peer_index
 from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
-from oddspan.net.transport import Endpoint, Handler, stretch
+from oddspan.net.transport import Endpoint, Handler, beats_of, stretch
 
 
 class Uplink:
@@ -23,6 +23,8 @@ class Uplink:
     ) -> None:
         self._cluster, self._name, self._site = cluster, name, site
         self._handler, self._beat = handler, beat
+        self.running = False
+        """By its last report. A start rests on a recent one, so until then it beats more often."""
         self._caller = asyncio.get_running_loop()
         self._closing = asyncio.Event()
         self._opened: Future[None] = Future()
@@ -38,6 +40,7 @@ class Uplink:
 
     def send(self, report: GatewayToStation) -> None:
         """To every station, from either thread."""
+        self.running = report.running
         _soon(self._loop, self._endpoint.send_all, self._cluster.station_names, report)
 
     async def _run(self) -> None:
@@ -56,8 +59,10 @@ class Uplink:
         for station in self._cluster.station_names:
             self._endpoint.dial(station)
         while not (self._closing.is_set() or self._caller.is_closed()):
+            beats = beats_of(self._cluster, peer_index(self._name))
             try:
-                await asyncio.wait_for(self._closing.wait(), REPORT_S * stretch(self._cluster))
+                wait_s = REPORT_S * (beats if self.running else min(beats, stretch(self._cluster)))
+                await asyncio.wait_for(self._closing.wait(), wait_s)
             except TimeoutError:
                 self._beat()
         await self._endpoint.close()

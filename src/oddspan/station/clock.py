@@ -27,7 +27,7 @@ from oddspan.log.decision import Decision
 from oddspan.net.config import MAX_SPEED, Cluster
 from oddspan.net.names import CLOCK_BITS, FIRST_CLOCK, Names, RoundName, merged
 from oddspan.net.port import REPEATED_SLOTS, REPORT_S, GatewayToStation, Words
-from oddspan.net.transport import stretch
+from oddspan.net.transport import beats_of, stretch
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.conductor import KEPT_ROUNDS
 from oddspan.station.peers import Arrival, Era, Peers
@@ -385,7 +385,7 @@ class Clock:
         if (
             self._live
             and running
-            and (passed_s := now_s - self._moved_s) < 2 * REPORT_S * stretch(self._cluster)
+            and (passed_s := now_s - self._moved_s) < 2 * REPORT_S * beats_of(self._cluster, 1)
         ):
             # Time passes between reports too. But only a report ends a round, as the gateways may be gone.
             last = (self.slot // self.round_slots + 1) * self.round_slots - 1

@@ -1,5 +1,6 @@
 """A station's desk on its own thread, between the gateway port and the replica node."""
 
+import asyncio
 import math
 from collections import deque
 from collections.abc import Callable
@@ -26,8 +27,6 @@ from oddspan.station.setup import settings_for
 from oddspan.station.worker import Worker
 
 TICK_S: Final = 0.25
-BATCH_S: Final = 0.1
-"""With hundreds of peers, reports are taken this often. Waking the thread for each was most of its work."""
 FRESH_S: Final = 1.0
 """A replica node that hangs for longer, as on its disk, may have lost its pair without knowing."""
 
@@ -35,7 +34,7 @@ FRESH_S: Final = 1.0
 class DeskThread(Worker):
     def __init__(self, cluster: Cluster, site: Site, pair: ReplicaThread) -> None:
         self._batched = is_crowded(cluster)
-        super().__init__("desk", BATCH_S if self._batched else TICK_S)
+        super().__init__("desk", TICK_S)
         self.desk = Desk(cluster, site)
         self.handler = Handler(self.desk.report_type, self._receive, down=partial(self._receive, report=None))
         self._pair, self._cluster = pair, cluster
@@ -57,6 +56,8 @@ class DeskThread(Worker):
         self._reports.append((peer_index(peer), report, steady_s(), wall_s()))
         if not self._batched:
             self.wake()
+        elif len(self._reports) == 1:  # Waking the thread for each of a batch was most of its work.
+            asyncio.get_running_loop().call_soon(self.wake)
 
     def clock_error_s(self) -> float:
         """How far ahead this machine's clock is of the others', even if it was set a moment ago."""

@@ -3,6 +3,7 @@
 Hosts follow the wall clock, at any speed, but do not run ahead of a station that is still judging.
 """
 
+from itertools import islice
 from typing import Final
 
 from msgspec import structs
@@ -10,6 +11,7 @@ from msgspec import structs
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.port import REPORT_S, StationToGateway
+from oddspan.net.transport import HOSTS_PER_S
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.clock import Clock
 from oddspan.station.peers import Peers
@@ -74,7 +76,9 @@ class Pacer:
     def _next_word(self) -> int:
         """The slot before which the station will say nothing."""
         peers, clock = self._peers, self._clock
-        awaited = (peers.running.get(peers.peer_of[gateway]) for gateway in self._conductor.awaited())
+        # It waits for all of them, so any few give a bound.
+        some = islice(self._conductor.awaited(), HOSTS_PER_S)
+        awaited = (peers.running.get(peers.peer_of[gateway]) for gateway in some)
         slots = [report.slot for report in awaited if report] or [clock.slot]
         return max(*slots, clock.next_tick * clock.round_slots, self._conductor.answered) + EXCHANGE_SLOTS
 

@@ -34,10 +34,13 @@ SWITCH_S: Final = 0.00005
 
 At Python's own 5 ms, a station with 1,000 hosts stops answering for as long as its desk computes.
 """
+COLLECT_OBJECTS: Final = 50_000
+"""At Python's own 700, the collector walks a round's Answers again and again while they come in."""
 
 
 def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
     sys.setswitchinterval(SWITCH_S)
+    gc.set_threshold(COLLECT_OBJECTS)
     run_process(name, lambda: _live(cluster, name, folder, listen))
 
 

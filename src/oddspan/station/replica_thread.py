@@ -7,11 +7,12 @@ from functools import partial
 from pathlib import Path
 
 from oddspan.api.times import readings_ms
-from oddspan.log.messages import Message
+from oddspan.log.election import BEAT_S
+from oddspan.log.messages import Beat, Message
 from oddspan.log.node import TICK_S, ReplicaNode
 from oddspan.log.store import Store
 from oddspan.net.config import Cluster
-from oddspan.net.transport import Endpoint, Handler
+from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.site.model import Site
 from oddspan.station.dating import ClockCalendar
 from oddspan.station.revisions import Revisions
@@ -30,7 +31,7 @@ class LogExchanged(Exception):
 
 class ReplicaThread(Worker):
     def __init__(self, cluster: Cluster, name: str, folder: Path, site: Site) -> None:
-        super().__init__("replica_node", TICK_S)
+        super().__init__("replica_node", BEAT_S / 2 if is_crowded(cluster) else TICK_S)
         self._store = Store(folder, single_log=True)
         self._first_revision = cluster.site_revision or 0
         calendar = ClockCalendar(round(site.round_seconds * 1000), self._readings_ms, not cluster.gateways)
@@ -48,6 +49,7 @@ class ReplicaThread(Worker):
         self.caught_up = False
         """Since its start. Until then its disk may be an old one."""
         self._logged = ""
+        self._beats: dict[str, Beat | None] = {}
 
     def _readings_ms(self, number: int, revision: int) -> int | None:
         """Revisions before the one that `up` saved at its start may be those of another download."""
@@ -55,8 +57,11 @@ class ReplicaThread(Worker):
         return readings_ms(sites[min(max(revision, self._first_revision), len(sites) - 1)], number)
 
     def _receive(self, peer: str, message: Message) -> None:
+        """A beat that says nothing new waits for the next tick."""
         self.replica_node.receive(peer, message)
-        self.wake()
+        before, self._beats[peer] = self._beats.get(peer), message if isinstance(message, Beat) else None
+        if message != before:
+            self.wake()
 
     def _step(self) -> Callable[[Endpoint], None] | None:
         before, store = self.replica_node.status, self._store

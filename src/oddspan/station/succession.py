@@ -68,9 +68,9 @@ class Succession:
         self._hand_over(self._judged, 0)
 
     def gateway_up(self, gateway: int) -> None:
-        self._up.add(gateway)
-        if self._has(gateway):
+        if gateway not in self._up and self._has(gateway):
             self._conductor.gateway_up(gateway)
+        self._up.add(gateway)
 
     def gateway_down(self, gateway: int, slot: int) -> None:
         self._up.discard(gateway)

@@ -38,7 +38,7 @@ from oddspan.net.kept import KeptRevisions
 from oddspan.net.port import NEVER, REPORT_S, Words, stage
 from oddspan.net.port_client import PortClient
 from oddspan.net.revisions import lent
-from oddspan.net.transport import stretch
+from oddspan.net.transport import beats_of, stretch
 from oddspan.net.trouble import Trouble
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
@@ -66,7 +66,7 @@ SAME_TURN_S: Final = 0.001
 
 def next_turn_s(cluster: Cluster, index: int, running_s: float) -> float:
     """How long until a host's next report. Hosts take turns, as their reports drive the stations' clock."""
-    period_s = REPORT_S * stretch(cluster)
+    period_s = REPORT_S * beats_of(cluster, index)
     turn_s = period_s * index / len(cluster.host_addresses)
     return SAME_TURN_S + (turn_s - running_s - SAME_TURN_S) % period_s
 
