@@ -3,14 +3,16 @@
 It summarizes its span's real readings. Its times are those of a simulated mesh of 6,000 with such reboots.
 """
 
+from bisect import bisect_left
+from collections import deque
 from random import Random
 
 import numpy as np
 
 from benchmarks.scale import MONTH_S
 from oddspan.detect.cells import CellCounts
-from oddspan.detect.query import COUNT, Query
-from oddspan.detect.summary import Tally, encode_summary, summarize_lane
+from oddspan.detect.query import NAMES, Query
+from oddspan.detect.summary import LaneSummary, Tally, encode_summary, summarize_lane
 from oddspan.mesh.wire import Answer, Ask, roll_of
 from oddspan.site.settings import SLOTS_PER_SECOND
 
@@ -26,31 +28,34 @@ REPORTING_ROUNDS = 5760
 
 
 def summary_of(lane, sensors, values):
-    """As `summarize_lane`, but NumPy takes the readings that are only counted, and drops those not asked."""
-
-    def summarized(chosen):
-        return summarize_lane(lane, list(zip(sensors[chosen].tolist(), values[chosen].tolist(), strict=True)))
-
-    if lane.first or lane.limits or not lane.zones:
-        return summarized(slice(None) if lane.asked or lane.watch else slice(0))
-    zones, watched = _arrays(lane)
-    low, high, kind, width, base = zones[:, np.searchsorted(zones[0], values, "right") - 1]
-    asked = (low <= values) & (values <= high)
-    counted = asked & (kind == COUNT)
-    own = watched[(sensors[0] <= watched) & (watched <= sensors[-1])]
-    summary = summarized(asked & ~counted | (len(own) > 0 and np.isin(sensors, own)))
-    if COUNT in lane.kinds:
-        cells, numbers = np.unique((base + (values - low) // width)[counted], return_counts=True)
-        summary.tallies[COUNT] = Tally(counts := CellCounts(len(cells)))
-        for cell, number in zip(cells.tolist(), numbers.tolist(), strict=True):
-            counts.add(cell, number)
+    """As `summarize_lane` gives it to the encoder, but with NumPy for all but the named and watched readings."""
+    if lane.first or lane.limits:
+        return summarize_lane(lane, list(zip(sensors.tolist(), values.tolist(), strict=True)))
+    first, stop = (bisect_left(lane.watch, (int(each),)) for each in (sensors[0], sensors[-1] + 1))
+    watched = [each for each, _ in lane.watch[first:stop]]
+    rows = np.flatnonzero(np.isin(sensors, watched)) if watched else []
+    summary = LaneSummary({}, [], dict(zip(sensors[rows].tolist(), values[rows].tolist(), strict=True)))
+    ordered = np.sort(values)
+    for kind in lane.kinds:
+        found, names = [], []
+        scale = lane.scale(kind)
+        bounds = np.searchsorted(ordered, [(zone.low, zone.high + 1) for zone in scale.zones])
+        for row in np.flatnonzero(bounds[:, 0] < bounds[:, 1]).tolist():
+            zone, (start, stop) = scale.zones[row], bounds[row]
+            found.append(scale.bases[row] + (ordered[start:stop] - zone.low) // zone.width)
+            if kind == NAMES and stop - start <= lane.names:
+                own = np.flatnonzero((zone.low <= values) & (values <= zone.high))
+                names += zip(
+                    (values[own] + scale.bases[row] - zone.low).tolist(), sensors[own].tolist(), strict=True
+                )
+        cells = np.concatenate(found) if found else ordered[:0]
+        edges = np.flatnonzero(np.diff(cells, prepend=-1, append=-1))
+        counts = CellCounts(len(edges))
+        deque(map(counts.add, cells[edges[:-1]].tolist(), np.diff(edges).tolist()), 0)
+        summary.tallies[kind] = Tally(
+            counts, 0, names if kind == NAMES and len(names) == len(cells) else None
+        )
     return summary
-
-
-def _arrays(lane):
-    if "arrays" not in vars(lane):
-        vars(lane)["arrays"] = np.array(lane.lookup[1]).T.copy(), np.array(sorted(lane.watched), np.int64)
-    return vars(lane)["arrays"]
 
 
 class ModelGateway:
@@ -67,6 +72,7 @@ class ModelGateway:
         reporting = self._sensors[number % REPORTING_ROUNDS :: REPORTING_ROUNDS].tolist()
         self._charges = [(sensor, 2_000_000 + sensor % 1000 * 10_000) for sensor in reporting]
         first = GRAFTED_SLOTS if self._grafted else SLOW_SLOTS if rng.random() < SLOW_SHARE else FIRST_SLOTS
+        self._unrepaired = None
         self._free_slot, self._grafted, answers = rng.randint(*first), False, []
         exposed_slots = self._site.round_slots if number else self._free_slot
         if rng.random() < size * exposed_slots / (MONTH_S * SLOTS_PER_SECOND):
@@ -74,18 +80,25 @@ class ModelGateway:
             cut_off = rng.randrange(size // 2) + 1 if spine else min(int(rng.paretovariate(0.9)), size // 60)
             self._missing = rng.sample(range(size), cut_off)
             answers.append(self._answer([self._plan], mending=True))
+            self._unrepaired = self._missing, self._free_slot
             self._missing, self._known = self._missing[:1], {}
             self._free_slot = max(self._free_slot, rng.randint(*SPINE_SLOTS if spine else RESCUE_SLOTS))
             self._free_slot += SECOND_RESCUE_SLOTS * (rng.random() < SECOND_RESCUE_SHARE)
         return [*answers, self._answer([self._plan])]
 
     def hear(self, word, slot):
-        """The Answers to a station's word, which came in this slot of the round."""
+        """The Answers to a station's word, which came in this slot of the round.
+
+        An Ask breaks off a repair, so its Answer takes the place of any that is not due yet.
+        """
         if word.round != self._round:
             return []
         if not isinstance(word, Ask):
             self._plan = word.plan
             return []
+        if self._unrepaired and slot < self._free_slot:
+            (self._missing, self._free_slot), self._known = self._unrepaired, {}
+        self._unrepaired = None
         self._free_slot = max(self._free_slot, slot) + PASS_SLOTS * (
             not self._known.keys() >= {*word.queries}
         )
@@ -94,7 +107,9 @@ class ModelGateway:
     def _answer(self, queries, mending=False):
         for data in {*queries} - self._known.keys():
             columns = self._sensors, self._channels, self._steps.astype(np.int64)
-            sensors, channels, values = (np.delete(column, self._missing) for column in columns)
+            sensors, channels, values = (
+                (np.delete(each, self._missing) for each in columns) if self._missing else columns
+            )
             lanes = [(lane, channels == row) for row, lane in enumerate(Query.decode(data).lanes)]
             summary = [summary_of(lane, sensors[own], values[own]) for lane, own in lanes]
             self._known[data] = encode_summary(Query.decode(data), summary)
@@ -112,5 +127,5 @@ class ModelGateway:
             last=self._free_slot + PASS_SLOTS > self._site.round_slots,
             mending=mending,
             charges=self._charges,
-            roll=(self._roll - roll_of(self._sensors[self._missing])) % 2**64,
+            roll=(self._roll - (roll_of(self._sensors[self._missing]) if self._missing else 0)) % 2**64,
         )

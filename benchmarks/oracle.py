@@ -77,12 +77,16 @@ class Oracle:
         ]
         return self._fault(decision, numbers(decision.unreached), numbers(decision.no_reading), claims)
 
+    def numbers(self, listed):
+        """Of a served list of names, or of ranges in a roster that no revision has reordered."""
+        number = self._site.number
+        if not listed or isinstance(listed[0], str):
+            return np.fromiter(map(number, listed), np.int64)
+        return np.concatenate([np.arange(number(each.first), number(each.last) + 1) for each in listed])
+
     def round_fault(self, round):
         """What is wrong with a Round, as a station serves it, or None."""
-        number = self._site.number
-
-        def numbers(names):
-            return np.fromiter(map(number, names), np.int64)
+        number, numbers = self._site.number, self.numbers
 
         def claim(channel):
             def entries(found, step=channel.resolution):

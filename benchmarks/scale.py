@@ -28,6 +28,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from statistics import median
+from unittest.mock import patch
 
 import httpx
 import msgspec
@@ -35,7 +36,7 @@ import numpy as np
 
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
-from oddspan.api.models import Round
+from oddspan.api.models import RangedRound
 from oddspan.client import follow
 from oddspan.log.record import Identity
 from oddspan.log.store import initialise
@@ -66,7 +67,7 @@ class Kills(msgspec.Struct):
 class Sighting(msgspec.Struct):
     """A round as one station served it, and that station's state just after."""
 
-    round: Round
+    round: RangedRound
     at_s: float
     cpu_s: float
     megabytes: float
@@ -119,11 +120,14 @@ def prepare(
     cluster = Cluster("site", tuple(named), Hosts(tuple(hosts), cut_across), seed=seed)
     (plan / "cluster.toml").write_bytes(msgspec.toml.encode(cluster))
     cluster = load_cluster(plan / "cluster.toml")
-    make_keys(Path(cluster.keys), cluster.addresses)
+    with patch("os.fsync"):  # These keys need outlast no loss of power, and 40,000 syncs take minutes.
+        make_keys(Path(cluster.keys), cluster.addresses)
     count = len(cluster.host_addresses)
     kills = Kills(sorted(rng.permutation(count)[: -(-count // 100)].tolist()), *kill_rounds)
     (plan / "kills.json").write_bytes(msgspec.json.encode(kills))
-    print(f"{spans * sensors_per_span:,} sensors on {count:,} hosts, in {plan}: {reboots:,} reboots, {kills}")
+    print(
+        f"{spans * sensors_per_span:,} sensors on {count:,} hosts, in {plan}: {reboots:,} reboots, {len(kills.hosts)} hosts to kill"
+    )
 
 
 def host(plan, index, data):
@@ -208,7 +212,7 @@ def station(plan, name, data, out):
 
 def record(url, pid, path):
     with httpx.Client(trust_env=False) as client:
-        for round in follow(url):
+        for round in follow(url, ranges=True):
             at_s, leader = time.time(), None
             with suppress(httpx.HTTPError):
                 leader = client.get(f"{url}/api/status").json()["leader"]
@@ -222,7 +226,7 @@ def record(url, pid, path):
 
 def _examine(number):
     """The round's fault, if it has one, and how many sensors of each span are unreached."""
-    unreached = [_site.number(name) for name in _rounds[number].unreached]
+    unreached = _oracle.numbers(_rounds[number].unreached)
     return _oracle.round_fault(_rounds[number]), np.bincount(
         _site.home_of(unreached), minlength=_site.gateways
     )

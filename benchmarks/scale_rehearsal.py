@@ -29,8 +29,9 @@ from oddspan.mesh.wire import Finish
 from oddspan.net.config import host_name, load_cluster
 from oddspan.net.health import Gauge
 from oddspan.net.hostlink import HostToStation, StationToHost
+from oddspan.net.port import REPORT_S
 from oddspan.net.process import raise_open_file_limit
-from oddspan.net.transport import Endpoint, Handler
+from oddspan.net.transport import Endpoint, Handler, stretch
 from oddspan.sim.host.paced import next_turn_s
 from oddspan.site.load import load_site
 from oddspan.site.settings import SLOTS_PER_SECOND
@@ -85,7 +86,8 @@ class StandIn:
 
     async def _beat(self):
         while True:
-            await asyncio.sleep(next_turn_s(self._cluster, self._row, time.monotonic()))
+            turn_s = next_turn_s(self._cluster, self._row, time.monotonic())
+            await asyncio.sleep(turn_s if self._started.done() else REPORT_S * stretch(self._cluster))
             self._report()
 
     async def _play(self):
@@ -93,13 +95,25 @@ class StandIn:
         slots, answers = self._site.round_slots, self._first
         for number in range(self._site.rounds):
             start, end, word = number * slots, (number + 1) * slots, None
-            await self._tell(start, answers)
             while self._slot() < end and not (isinstance(word, Finish) and word.round == number):
-                with suppress(TimeoutError):
-                    async with asyncio.timeout((end - self._slot()) / SLOTS_PER_SECOND):
+                try:
+                    due = min(start + answers[0].slot, end) if answers else end
+                    async with asyncio.timeout((due - self._slot()) / SLOTS_PER_SECOND):
                         word = await self._words.get()
-                    await self._tell(start, await self._work(self._gateway.hear, word, self._slot() - start))
-            await asyncio.sleep(random.uniform(0.2, 0.8) * (end - self._slot()) / SLOTS_PER_SECOND)
+                except TimeoutError:
+                    self._report(*answers[:1])
+                    del answers[:1]
+                else:
+                    answers = await self._work(self._gateway.hear, word, self._slot() - start) or answers
+            for answer in answers:
+                await asyncio.sleep((start + answer.slot - self._slot()) / SLOTS_PER_SECOND)
+                self._report(answer)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(
+                    random.uniform(0.2, 0.8) * (end - self._slot()) / SLOTS_PER_SECOND
+                ):
+                    while True:
+                        self._gateway.hear(await self._words.get(), self._slot() - start)
             answers = await self._work(self._gateway.begin, number + 1) if end < self._end else []
             await asyncio.sleep((end - self._slot()) / SLOTS_PER_SECOND)
             self._report(health=structs.replace(self._health, round=number))
@@ -113,11 +127,6 @@ class StandIn:
         async with self._computing:
             await asyncio.sleep(0)
             return make(*arguments)
-
-    async def _tell(self, start, answers):
-        for answer in answers:
-            await asyncio.sleep((start + answer.slot - self._slot()) / SLOTS_PER_SECOND)
-            self._report(answer)
 
 
 def usual_health(sensors):

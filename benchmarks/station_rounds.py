@@ -26,6 +26,7 @@ from oddspan.station.setup import conductor_for, settings_for
 def play_round(conductor, gateways, number, round_slots):
     """Returns the decision, when it was made, the conductor's CPU-seconds and the number of Asks."""
     flying, order, slot, cpu_s, asks, decided = [], count(), 0.0, 0.0, 0, None
+    asked = {}
 
     def post(answers):
         for answer in answers:
@@ -37,13 +38,16 @@ def play_round(conductor, gateways, number, round_slots):
         started_s = time.process_time()
         conductor.tick(number * round_slots + int(slot))
         while flying and flying[0][0] <= slot:
-            conductor.receive(heappop(flying)[2])
+            _, posted, answer = heappop(flying)
+            if posted > asked.get(answer.gateway, -1):
+                conductor.receive(answer)
         words, decisions = conductor.drain()
         cpu_s += (spent_s := time.process_time() - started_s)
         slot += max(1, spent_s * SLOTS_PER_SECOND)
         decided = (decisions[0], slot / SLOTS_PER_SECOND) if decisions else decided
         for row, _, word in words:
-            asks += isinstance(word, Ask)
+            if isinstance(word, Ask):
+                asks, asked[row] = asks + 1, next(order)
             post(gateways[row].hear(word, int(slot)))
     return *decided, cpu_s, asks
 
