@@ -181,6 +181,9 @@ class FakeStore:
     def drafts(self):
         return list(self.disk.cached.pending.values())
 
+    def queued(self, positions=range(2**62)):
+        return [draft for draft in self.drafts() if draft.position in positions]
+
     def late(self, first, limit):
         return list(filter(is_late, self._notes()))[first : first + limit]
 

@@ -16,6 +16,8 @@ _VERSION: Final = 6
 _FIRST_NAMED_VERSION: Final = 6
 _TIME_BYTES: Final = 8
 _REVISION_BYTES: Final = 4
+HEAD_BYTES: Final = 2 + _TIME_BYTES + _REVISION_BYTES
+"""So much of an encoded decision is enough for `time_of` and `revision_of`."""
 _DATED: Final = 1
 _REVISED: Final = 2
 """These two are bits of the second byte. The time follows it, and then the revision, if they are set."""

@@ -28,6 +28,8 @@ YIELD_S: Final = 3.0
 """A leader gives way to a follower that has for this long had more gateways, or as many and been fitter."""
 DARK_YIELD_S: Final = 1.0
 """The same for a leader that alone has lost them all. Its cut connections have counted for 3 s already."""
+SURGE_GATEWAYS: Final = 10
+"""The wait begins again whenever the leader has gained so many."""
 
 
 class Duty(NamedTuple):
@@ -48,7 +50,7 @@ class Election:
         self._ever_saved = 0
         self._yield_s = math.inf
         self._now_s = self._led_s = self._alone_s = self._whole_s = now_s
-        self._gateways_before = 0
+        self._gateways_before = self._most_gateways = 0
         self._dark = False
         """It has lost its last gateway, and another station has had some ever since."""
         self._frontiers: dict[int, int] = {}
@@ -207,7 +209,10 @@ class Election:
 
     def _outranked_for_long(self) -> bool:
         if all((each.reach, each.fit) <= (self.reach, self.fit) for each in self._rivals.values()):
-            self._yield_s = math.inf
-        else:
-            self._yield_s = min(self._yield_s, self._now_s + (DARK_YIELD_S if self._dark else YIELD_S))
+            self._yield_s, self._most_gateways = math.inf, self.gateways
+            return False
+        # Thousands of gateways take longer to connect, and meanwhile the stations pass each other by turns.
+        if self.gateways >= self._most_gateways + SURGE_GATEWAYS:
+            self._yield_s, self._most_gateways = math.inf, self.gateways
+        self._yield_s = min(self._yield_s, self._now_s + (DARK_YIELD_S if self._dark else YIELD_S))
         return self._now_s >= self._yield_s

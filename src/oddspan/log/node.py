@@ -154,7 +154,14 @@ class ReplicaNode:
 
     def pending(self, first: int, limit: int) -> list[Decision]:
         """The first `limit` pending rounds from the forecast number `first` on. For any thread."""
-        return foreseen(self._queue.end, self._queue.forecast, first, limit, self._calendar)
+        queue = self._queue
+
+        def whole(drafts: list[Draft]) -> list[Draft]:
+            with suppress(StoreError):
+                return queue.whole(drafts, self.reader.queued)
+            return queue.whole(drafts)
+
+        return foreseen(queue.end, queue.forecast, first, limit, self._calendar, whole)
 
     def step(self, now_s: float, early: Callable[[str, Message], None] | None = None) -> Ready:
         """`now_s` is from a monotonic clock. Raises UserError if the store is not this cluster's.
@@ -196,7 +203,7 @@ class ReplicaNode:
         self._election.disputed = disks.rejected
         self._repair = Repair(store, replica, self._election, now_s)
         self._ledger = Ledger(store, self._repair.transfer, state.saved.rounds)
-        self._queue = Queue(store.drafts(), self._ledger.end)
+        self._queue = Queue(store.queued(), self._ledger.end)
         with self._repair.transfer.noting_faults():
             self._rescued.setdefault(identity, []).extend(store.kept_apart())
         self._notes.forget_heard()
@@ -220,12 +227,14 @@ class ReplicaNode:
     def _give_up(self, error: StoreError, now_s: float) -> None:
         reason = f"its store cannot be used: {error}"
         self.status = Status(self.status.name, self.status.identity, reason=reason, stalled=True)
-        if self._open:
-            self._rescued.setdefault(self._members.identity, []).extend(self._queue.drafts.values())
-        elif isinstance(error, BrokenStoreError):
+        if isinstance(error, BrokenStoreError) and (self._queue.abridged or not self._open):
             with suppress(StoreError):
                 source, drafts = self._store.rescue()
+                source = self._members.identity if self._open else source
                 self._rescued.setdefault(source, []).extend(drafts if source else ())
+        if self._open:
+            held = self._queue.whole([*self._queue.drafts.values()])
+            self._rescued.setdefault(self._members.identity, []).extend(held)
         self._open, self._retry_s = False, now_s + RETRY_S
         self._synced, self._stuck, self._stand_in = Write(None, State(lost=True)), None, None
         try:
@@ -283,7 +292,7 @@ class ReplicaNode:
         """Verdicts wait until every station present has made its offer."""
         queue, election = self._queue, self._election
         theirs = (each.offer or Offer((), each.queued) for each in election.present.values())
-        offers = [queue.offer(0), *theirs]
+        offers = [queue.offer(0, self._store.queued), *theirs]
         patience, unplayed = election.patience, self._unplayed[0]
         verdicts = propose(self._ledger, offers, queue.forecast, patience, self._calendar, unplayed)
         self._replica.propose(self._replica.state.saved.chained(self._notes.around(bounded(verdicts))))
@@ -470,7 +479,9 @@ class ReplicaNode:
         if not beat.leads and (theirs.leads or (theirs.led and not has_leader)):
             # Positions count within one start.
             is_current = theirs.poll_echo is not None and theirs.poll_echo[0] == self._replica.start
-            beat = structs.replace(beat, offer=queue.offer(theirs.wanted if is_current else 0))
+            beat = structs.replace(
+                beat, offer=queue.offer(theirs.wanted if is_current else 0, self._store.queued)
+            )
         return structs.replace(beat, hears=True, poll_echo=(theirs.report.start, theirs.poll))
 
     def _beats(self, make: Callable[[int], Beat], now_s: float) -> _Sends:

@@ -5,7 +5,7 @@ tick becomes a refusal, a late verdict becomes a note, and a late refusal is dro
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Final
 
 import msgspec
@@ -56,11 +56,18 @@ def propose(
 
 
 def foreseen(
-    end: End, forecast: list[Numbered], first: int, limit: int, calendar: Calendar
+    end: End,
+    forecast: list[Numbered],
+    first: int,
+    limit: int,
+    calendar: Calendar,
+    whole: Callable[[list[Draft]], list[Draft]],
 ) -> list[Decision]:
     """A page of a queue's forecast, numbered and dated as a leader would do it."""
     start = bisect_left(forecast, first, key=lambda each: each.number)
-    page = [Decision.decode(draft.body).numbered(number) for number, draft in forecast[start : start + limit]]
+    numbers = {draft.digest: number for number, draft in forecast[start : start + limit]}
+    drafts = whole([draft for _, draft in forecast[start : start + limit]])
+    page = [Decision.decode(draft.body).numbered(numbers[draft.digest]) for draft in drafts]
     if all(each.time_ms is not None for each in page):
         return page
     last = calendar.last_of(end.rounds, end.name)

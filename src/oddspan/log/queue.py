@@ -1,21 +1,29 @@
 """A station's pending verdicts, in the order in which it decided them.
 
 Each is synced before anyone hears of it, and is deleted only with the write that stores the record which
-holds it. They are kept in memory too, so a station whose disk is full or broken still offers them.
+holds it. They are kept in memory too, so a station whose disk is full or broken still offers them. Beyond
+HELD_BYTES a verdict is *abridged* there to the head that numbering needs, once the store has all of it.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from itertools import islice
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from msgspec import structs
 
+from oddspan.log.decision import HEAD_BYTES
 from oddspan.log.draft import Draft
 from oddspan.log.messages import BATCH_ROUNDS, Offer, bounded
 from oddspan.log.order import End, ordered
 from oddspan.log.store import Write
 from oddspan.net.names import Names, merged
+
+HELD_BYTES: Final = 32 << 20
+"""Two weeks of the built-in bridge, or five hours of 10,000 gateways."""
+
+Read = Callable[[range], Iterable[Draft]]
+"""Gives the stored drafts at those positions."""
 
 
 class Numbered(NamedTuple):
@@ -25,7 +33,11 @@ class Numbered(NamedTuple):
 
 class Queue:
     def __init__(self, stored: Iterable[Draft], end: End) -> None:
-        self.drafts = {draft.digest: draft for draft in stored}
+        self._held_bytes = 0
+        self.abridged: set[int] = set()
+        self._bodies: dict[int, bytes] = {}
+        """Both go by position. An abridged draft has its body here until it is stored, and once it is offered."""
+        self.drafts = {draft.digest: self._kept(draft) for draft in stored}
         self._next_position = max((draft.position + 1 for draft in self.drafts.values()), default=0)
         self._unstored: list[Draft] = []
         self._settled: list[int] = []
@@ -52,13 +64,38 @@ class Queue:
     def add(self, draft: Draft) -> None:
         if draft.digest in self.drafts:
             return
-        self.drafts[draft.digest] = draft = structs.replace(draft, position=self._next_position)
+        self._unstored.append(whole := structs.replace(draft, position=self._next_position))
+        self.drafts[draft.digest] = draft = self._kept(whole)
         self._next_position += 1
-        self._unstored.append(draft)
+        if draft is not whole:
+            self._bodies[draft.position] = whole.body
         if self.frontier.admits(draft):
             self.forecast.append(Numbered(self.frontier.then(draft).rounds - 1, draft))
         elif self.end.admits(draft):
             self._recount()
+
+    def _kept(self, draft: Draft) -> Draft:
+        if draft.is_verdict and self._held_bytes + len(draft.body) > HELD_BYTES:
+            self.abridged.add(draft.position)
+            return structs.replace(draft, body=draft.body[:HEAD_BYTES])
+        self._held_bytes += len(draft.body)
+        return draft
+
+    def whole(self, drafts: Sequence[Draft], read: Read = lambda positions: ()) -> list[Draft]:
+        """With their bodies, less any that are neither in memory nor read. For any thread."""
+        bodies = {each.position: self._body_of(each) for each in drafts}
+        if lacking := [position for position, body in bodies.items() if not body]:
+            stored = read(range(min(lacking), max(lacking) + 1))
+            bodies |= {each.position: each.body for each in stored if each.position in bodies}
+        return [structs.replace(each, body=body) for each in drafts if (body := bodies[each.position])]
+
+    def _body_of(self, draft: Draft) -> bytes | None:
+        # Another thread may settle it meanwhile, and then only the length still shows what it is.
+        if draft.position in self.abridged or (
+            len(draft.body) == HEAD_BYTES and draft.digest not in self.drafts
+        ):
+            return self._bodies.get(draft.position)
+        return draft.body
 
     def settle(self, end: End, settles: Callable[[Draft], bool]) -> None:
         """Lets go of what the log has taken. That takes from the front, a batch at a time."""
@@ -68,16 +105,33 @@ class Queue:
                 break
             if settles(draft):
                 settled.append(draft)
-        self._settled += (self.drafts.pop(draft.digest).position for draft in settled)
+        self._remove(settled)
         if settled or end != self.end:
             self.end = end
             self._follow_log()
 
-    def offer(self, first: int) -> Offer:
-        """Its drafts from position `first` on."""
+    def _remove(self, drafts: list[Draft]) -> None:
+        for draft in drafts:
+            self._settled.append(position := self.drafts.pop(draft.digest).position)
+            self._held_bytes -= 0 if position in self.abridged else len(draft.body)
+            self.abridged.discard(position)
+            self._bodies.pop(position, None)
+
+    def offer(self, first: int, read: Read) -> Offer:
+        """Its drafts from position `first` on. One that the store has damaged counts as never decided."""
         positions = (draft.position for draft in self.drafts.values())
         passed = next((index for index, each in enumerate(positions) if each >= first), len(self.drafts))
-        drafts = tuple(bounded(islice(self.drafts.values(), passed, passed + BATCH_ROUNDS)))
+        batch = list(islice(self.drafts.values(), passed, passed + BATCH_ROUNDS))
+        if self.abridged:
+            found = {each.position: each for each in self.whole(batch, read)}
+            self._bodies |= {
+                position: each.body for position, each in found.items() if position in self.abridged
+            }
+            if damaged := [each for each in batch if each.position not in found]:
+                self._remove(damaged)
+                self._recount()
+            batch = [*found.values()]
+        drafts = tuple(bounded(batch))
         return Offer(drafts, len(self.drafts) - passed - len(drafts), first)
 
     def with_changes(self, write: Write) -> Write:
@@ -85,6 +139,8 @@ class Queue:
         return replace(write, drafts=self._unstored, settled=self._settled)
 
     def stored(self) -> None:
+        for draft in self._unstored:
+            self._bodies.pop(draft.position, None)
         self._unstored, self._settled = [], []
 
     def _follow_log(self) -> None:

@@ -189,10 +189,14 @@ class Reader:
             raise
 
     def drafts(self) -> list[Draft]:
-        """The queue. A damaged draft counts as never decided."""
+        return list(self.queued())
+
+    def queued(self, positions: range = range(2**62)) -> Iterator[Draft]:
+        """The queue, or a part of it. A damaged draft counts as never decided."""
+        query = "SELECT value, digest FROM pending WHERE number >= ? AND number < ? ORDER BY number"
         with self._connection() as db:
-            rows = db.execute("SELECT value, digest FROM pending ORDER BY number").fetchall()
-        return [_draft(*row) for row in rows if _is_draft(*row)]
+            rows = db.execute(query, (positions.start, positions.stop))
+            yield from (_draft(*row) for row in rows if _is_draft(*row))
 
     def late(self, first: int, limit: int) -> list[Note]:
         """Up to `limit` of the saved late verdicts, counted from 0."""

@@ -16,8 +16,8 @@ from oddspan.errors import UserError
 from oddspan.log.decision import Decision, revision_of
 from oddspan.log.disks import Disks
 from oddspan.log.messages import Beat
-from oddspan.log.order import End
-from oddspan.log.queue import Queue
+from oddspan.log.messages import Offer
+from oddspan.log.order import End, ordered
 from oddspan.log.record import Chain, Identity, Note, Tip
 from oddspan.log.replica import Role, State
 from oddspan.log.revisions import read_revisions, revision_id
@@ -62,8 +62,8 @@ def pending(reader: Reader) -> list[Decision]:
     end, rounds = End(), reader.head()[1].saved.rounds
     for entry in reader.rounds(rounds - 1, 1):
         end = End(rounds, Decision.decode(entry.body, explained=False).name, entry.body)
-    forecast = Queue(reader.drafts(), end).forecast
-    return [Decision.decode(draft.body).numbered(number) for number, draft in forecast]
+    steps = ordered(end, [Offer(tuple(reader.drafts()))])
+    return [Decision.decode(draft.body).numbered(number) for number, draft in steps if number is not None]
 
 
 def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved: bool = True) -> Findings:
