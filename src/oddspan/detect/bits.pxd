@@ -60,4 +60,4 @@ cdef class Reader:
     @cython.locals(count=object)
     cpdef list rising(self, origin=*)
     @cython.locals(breaks=object, lengths=list, gaps=list)
-    cpdef list runs(self, origin, most)
+    cpdef list run_bounds(self, origin, most)

@@ -254,15 +254,22 @@ class Reader:
             members.append(members[-1] + gap + 1)
         return members
 
-    def runs(self, origin: int, most: int) -> list[int]:
+    def run_bounds(self, origin: int, most: int) -> list[tuple[int, int]]:
+        """What `Writer.runs` wrote, as each run's start and stop."""
         breaks = self.number(1)
         start = origin + self.signed(2)
         lengths, gaps = self.numbers(breaks + 1), self.numbers(breaks)
         if sum(lengths) + len(lengths) > most:
             raise DecodeError("a set has more members than its query allows")
-        members: list[int] = []
+        bounds = []
         gaps.append(0)
         for place, length in enumerate(lengths):
-            members.extend(range(start, start + length + 1))
+            bounds.append((start, start + length + 1))
             start += length + gaps[place] + 2
+        return bounds
+
+    def runs(self, origin: int, most: int) -> list[int]:
+        members: list[int] = []
+        for start, stop in self.run_bounds(origin, most):
+            members.extend(range(start, stop))
         return members

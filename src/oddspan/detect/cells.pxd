@@ -1,5 +1,7 @@
 cimport cython
 
+ctypedef long long[::1] words_t
+
 @cython.final
 cdef class CellCounts:
     cdef long long[::1] _words
@@ -14,4 +16,7 @@ cdef class CellCounts:
 
 @cython.locals(total=CellCounts, left=Py_ssize_t, right=Py_ssize_t)
 cdef CellCounts _plus(CellCounts one, CellCounts other)
+@cython.locals(part=CellCounts, lowest=cython.longlong, highest=cython.longlong, rows=Py_ssize_t)
 cpdef CellCounts total_of(list parts)
+@cython.locals(part=CellCounts, total=CellCounts, sums=words_t, row=Py_ssize_t)
+cdef CellCounts _side_by_side(list parts, long long lowest, Py_ssize_t cells)

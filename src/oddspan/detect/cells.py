@@ -82,5 +82,24 @@ def _plus(one: CellCounts, other: CellCounts) -> CellCounts:
 
 def total_of(parts: list[CellCounts]) -> CellCounts:
     """Of one or more on the same scale. Adding halves keeps the work at n log n where no cells are shared."""
+    lowest, highest, rows = 0, -1, 0
+    for part in parts:
+        if part.size:
+            lowest = min(lowest, part.cell(0)) if rows else part.cell(0)
+            highest, rows = max(highest, part.cell(part.size - 1)), rows + part.size
+    if len(parts) > 2 and highest - lowest < rows:
+        return _side_by_side(parts, lowest, highest - lowest + 1)
     half = len(parts) // 2
     return _plus(total_of(parts[:half]), total_of(parts[half:])) if half else parts[0]
+
+
+def _side_by_side(parts: list[CellCounts], lowest: int, cells: int) -> CellCounts:
+    """Many parts over few cells are added in one sweep."""
+    sums, total = _ROW * (cells // 2 + 1), CellCounts(cells)
+    for part in parts:
+        for row in range(part.size):
+            sums[part.cell(row) - lowest] += part.count(row)
+    for row in range(cells):
+        if sums[row]:
+            total.add(lowest + row, sums[row])
+    return total

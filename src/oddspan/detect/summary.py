@@ -354,20 +354,28 @@ def _read_gaps(source: Reader, scale: Scale) -> CellCounts:
 
 
 def _read_crowded(source: Reader, scale: Scale, most: int) -> CellCounts:
-    cells = source.runs(scale.origin, most)
-    ceiling = min(source.number(2), _MAX_NUMBER)
-    full = source.runs(0, len(cells))
-    if cells[0] < 0 or cells[-1] >= scale.size:
+    runs = source.run_bounds(scale.origin, most)
+    ceiling, size = min(source.number(2), _MAX_NUMBER), _members(runs)
+    full = source.run_bounds(0, size)
+    if runs[0][0] < 0 or runs[-1][1] > scale.size:
         raise DecodeError(_OUTSIDE)
-    if full[0] < 0 or full[-1] >= len(cells):
+    if full[0][0] < 0 or full[-1][1] > size:
         raise DecodeError("a summary's full buckets are not among its buckets")
     if not 0 < ceiling < _MAX_NUMBER:
         raise DecodeError("a summary's counts are out of range")
-    counts, shift, passed = CellCounts(len(cells)), source.rice_shift(len(cells) - len(full)), 0
-    for row in range(len(cells)):
-        if passed < len(full) and full[passed] == row:
-            count, passed = ceiling, passed + 1
-        elif (count := source.rice_code(shift) + 1) > ceiling:
-            raise DecodeError("a summary's counts are out of range")
-        counts.add(cells[row], count)
+    counts, shift = CellCounts(size), source.rice_shift(size - _members(full))
+    full.reverse()
+    full_from, full_stop = full.pop()
+    for start, stop in runs:
+        for cell in range(start, stop):
+            if counts.size == full_stop and full:
+                full_from, full_stop = full.pop()
+            count = ceiling if full_from <= counts.size < full_stop else source.rice_code(shift) + 1
+            if count > ceiling:
+                raise DecodeError("a summary's counts are out of range")
+            counts.add(cell, count)
     return counts
+
+
+def _members(runs: list[tuple[int, int]]) -> int:
+    return sum([run[1] - run[0] for run in runs])

@@ -46,7 +46,7 @@ LAST_CALL: Final = 0.98
 REFUSAL_CALL: Final = 0.9
 """With no gateway up, a round is refused this early, so that even a failover leaves the refusal on time.
 
-From then on no verdict waits for a review of the plan either, which can take over half a second.
+Beyond this part of the round no verdict waits for a review of the plan, which can take over half a second.
 """
 SILENT_CALL: Final = 0.84
 """The verdict is held so long for the first Answer of a gateway that has not been slow before."""
@@ -380,7 +380,9 @@ class Conductor:
                 decision = structs.replace(decision, values=b"")
             self._full_rolls = evaluation.beyond.large_groups
             if not self._inherit or self._adopt_plan(evaluation.queries):
-                overdue = not (self._lockstep or passed) and self._now >= self.refusal_call
+                overdue = (
+                    not (self._lockstep or passed) and self._now >= start + REFUSAL_CALL * self._round_slots
+                )
                 self._planner.observe(evaluation.scenes, self._slow(evaluation), overdue)
                 if self.watcher:
                     self.watcher.review(decision, evaluation.scenes, self._planner.plan)
