@@ -125,9 +125,7 @@ def prepare(
     count = len(cluster.host_addresses)
     kills = Kills(sorted(rng.permutation(count)[: -(-count // 100)].tolist()), *kill_rounds)
     (plan / "kills.json").write_bytes(msgspec.json.encode(kills))
-    print(
-        f"{spans * sensors_per_span:,} sensors on {count:,} hosts, in {plan}: {reboots:,} reboots, {len(kills.hosts)} hosts to kill"
-    )
+    print(f"{spans * sensors_per_span:,} sensors on {count:,} hosts, with {reboots:,} reboots")
 
 
 def host(plan, index, data):

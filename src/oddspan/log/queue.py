@@ -36,7 +36,7 @@ class Queue:
         self._held_bytes = 0
         self.abridged: set[int] = set()
         self._bodies: dict[int, bytes] = {}
-        """Both go by position. An abridged draft has its body here until it is stored, and once it is offered."""
+        """Both go by position. An abridged draft has a body here until it is stored, and once offered."""
         self.drafts = {draft.digest: self._kept(draft) for draft in stored}
         self._next_position = max((draft.position + 1 for draft in self.drafts.values()), default=0)
         self._unstored: list[Draft] = []

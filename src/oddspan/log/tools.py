@@ -15,8 +15,7 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, revision_of
 from oddspan.log.disks import Disks
-from oddspan.log.messages import Beat
-from oddspan.log.messages import Offer
+from oddspan.log.messages import Beat, Offer
 from oddspan.log.order import End, ordered
 from oddspan.log.record import Chain, Identity, Note, Tip
 from oddspan.log.replica import Role, State
