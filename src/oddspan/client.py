@@ -33,6 +33,7 @@ from oddspan.api.models import (
     Status,
     Works,
 )
+from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
 from oddspan.net.outbound import UNUSABLE, route_to
 
@@ -216,6 +217,11 @@ class StationSource:
                 yield from map(
                     bytes, self._page(client, "values", list[msgspec.Raw], after=number - 1, limit=1)
                 )
+
+    def histograms(self, wanted: range) -> Iterator[bytes]:
+        with self._reading() as client:
+            for number in with_histograms(wanted):
+                yield bytes(self._page(client, f"rounds/{number}/view", msgspec.Raw))
 
     def values_of(self, sensor: str, first: int) -> Iterator[SensorValue]:
         """From round `first` on. The station finds them without decoding every round."""

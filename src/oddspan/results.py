@@ -15,6 +15,7 @@ from oddspan.api.iso import parsed
 from oddspan.api.models import (
     Alarm,
     Event,
+    Histograms,
     Layout,
     Overview,
     Revision,
@@ -31,7 +32,7 @@ from oddspan.log.revisions import revision_id
 from oddspan.net.config import load_cluster
 from oddspan.site.load import load_site
 from oddspan.web import export
-from oddspan.web.sources import RUN_FILES, Source, run_source
+from oddspan.web.sources import RUN_FILES, RoundsOnlySource, Source, run_source
 from oddspan.web.stored import StoreSource
 
 if TYPE_CHECKING:
@@ -112,6 +113,11 @@ class Results:
         parts = parts_of(self._within(rounds))
         return (decode(body, RoundValues) for part in parts for body in self._source.values(part))
 
+    def histograms(self, rounds: range | None = None) -> Iterator[Histograms]:
+        """Of up to 48 of these rounds. A run's folder keeps only so many in all."""
+        wanted = self._existing(range(sys.maxsize) if rounds is None else rounds)
+        return (decode(body, Histograms) for body in self._source.histograms(wanted))
+
     def values(self, sensor: str, rounds: Rounds | None = None) -> Iterator[SensorValue]:
         """One sensor's saved values. A name that no round holds has none."""
         if isinstance(self._source, StationSource):
@@ -175,14 +181,18 @@ class Results:
         if table not in export.COLUMNS:
             raise UserError(f"the tables are {', '.join(export.COLUMNS)}; there is no {table!r}")
         if table == "values":
-            return export.value_rows(self.round_values(rounds))
+            return export.value_rows(self.round_values(rounds), self.meanings())
         if table == "revisions":
             return export.revision_rows(self.revisions(rounds))
         if table == "events":
             return map(export.event_row, self.events(rounds))
         if table == "alarms":
             return map(export.alarm_row, self.alarms(rounds))
-        return export.rows(self.rounds(rounds), table)
+        return export.rows(self.rounds(rounds), table, self.meanings())
+
+    def meanings(self) -> export.Meanings:
+        """Whether each channel's values are raw, zeroed or compensated, under each revision."""
+        return export.Meanings([] if isinstance(self._source, RoundsOnlySource) else self.revisions())
 
     def _within(self, rounds: Rounds | None) -> Rounds:
         if rounds is None:

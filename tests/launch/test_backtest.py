@@ -1,12 +1,15 @@
 """`run --no-radio` gives what a mesh gives that hears every sensor."""
 
 import json
+import re
 
 import numpy as np
+import pytest
 
 from harness.processes import assert_refused, oddspan
-from harness.sites import edit_site, write_site
+from harness.sites import edit_site, with_cells, write_site
 from oddspan import Results
+from oddspan.report.page import report
 
 CHANNELS = {
     "strain": {"k": 2, "threshold": 40, "top": 3, "low": -100, "high_high": 400},
@@ -53,3 +56,23 @@ def test_a_backtest_has_the_rounds_and_alarms_of_a_whole_mesh_and_replaces_its_f
 
 def test_a_backtest_refuses_the_options_of_a_mesh(tmp_path):
     assert_refused(oddspan("run", tmp_path, "--out", tmp_path, "--no-radio", "--trace"), "plays no mesh")
+
+
+def test_reports_and_exports_say_what_would_be_caught_and_whether_values_are_compensated(tmp_path):
+    """The sound gauges read from 0 to 59, and a typical one 30. Only the second channel has no baselines."""
+    site, out, channels = tmp_path / "site", tmp_path / "out", {"strain": {"k": 1, "threshold": 20, "top": 1}}
+    channels |= {"cables": {"low": -50, "high_high": 230}}
+    readings, links = np.tile(np.arange(120) // 2, (8, 1)), [(sensor, 120) for sensor in range(120)]
+    write_site(site, readings, links, loss=0, channels=channels)
+    (site / "temperatures.csv").write_text("round,S0\n" + "".join(f"{number},0\n" for number in range(8)))
+    edit_site(site, site, sensors=with_cells("per_kelvin", S0=3))
+    for options in [], ["--no-radio"]:
+        assert oddspan("run", site, "--out", out, *options).returncode == 0
+        table = report(Results(out)).partition('id="changes"')[2].partition("</table>")[0]
+        strain, cables = (re.findall(r"<td.*?>(?:<bdi>)?(.*?) ?<", row) for row in table.split("<tr>")[2:])
+        assert strain[:2] + strain[4:] == ["strain", "compensated", "not caught", "not caught"]
+        assert [float(each) for each in strain[2:4]] == pytest.approx([50, 50], abs=5)
+        assert cables[:2] == ["cables", "raw"] and cables[2:4] == cables[4:]
+        assert [float(each) for each in cables[4:]] == pytest.approx([80, 200], rel=0.1)
+        for name in "flags", "values", "revisions":
+            assert ("strain", "compensated") in Results(out).frame(name)["channel", "values_are"].rows()

@@ -15,6 +15,7 @@ from oddspan.site.history import History
 FILES = [
     "alarms.jsonl",
     "events.jsonl",
+    "histograms.jsonl",
     "layouts.jsonl",
     "meters.csv",
     "radio.csv",

@@ -9,11 +9,11 @@ from oddspan.cli import sites, tuning
 from oddspan.detect.exact import distances
 from oddspan.errors import UserError
 from oddspan.log.decision import ChannelVerdict, Decision, Outlier, ranges
-from oddspan.site.distances import distance_table
+from oddspan.site.distances import distance_table, least_rise
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.timers import alarms, heights
-from oddspan.site.tune import least_rise, sample_rounds, tune
+from oddspan.site.tune import sample_rounds, tune
 from oddspan.site.write import write_generated
 
 

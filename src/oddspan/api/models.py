@@ -352,6 +352,21 @@ class RoundView:
 
 
 @dataclass(frozen=True)
+class Histogram:
+    buckets: list[Bucket]
+
+
+@dataclass(frozen=True)
+class Histograms:
+    """That part of a `RoundView`."""
+
+    round: int
+    revision: int
+    status: RoundStatus
+    channels: dict[str, Histogram]
+
+
+@dataclass(frozen=True)
 class Tally:
     """A saved round in numbers. `outliers` counts the threshold outliers of all channels."""
 

@@ -18,6 +18,7 @@ POINTS: Final = 240
 """The most in a trend."""
 _CACHED_POINTS: Final = 8 * POINTS
 """Enough for so many pages that each show another trend."""
+_HISTOGRAMS: Final = 48
 _LAST_WITHOUT_INTERVAL: Final = 3
 """The version of 0.2.0's rounds."""
 
@@ -34,6 +35,11 @@ def sampled(rounds: range, most: int) -> range:
     """Evenly. They are multiples of the step, so a range that moves on keeps most of its samples."""
     step = max(1, -(-len(rounds) // most))
     return range(rounds.start + -rounds.start % step, rounds.stop, step)
+
+
+def with_histograms(rounds: range) -> range:
+    """Those whose histograms stand for all."""
+    return sampled(rounds, _HISTOGRAMS)
 
 
 def saved_entries(backend: Backend, rounds: range) -> Sequence[Entry]:

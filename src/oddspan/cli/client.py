@@ -140,7 +140,7 @@ def export(
 
     def rows() -> Iterable[files.Row]:
         if late:
-            return files.rows(results.late(start, end), name)
+            return files.rows(results.late(start, end), name, results.meanings())
         if name != "events":
             return results.rows(name, wanted)
         # An action in a standstill comes long after its round, so events go by their own times.

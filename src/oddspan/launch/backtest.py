@@ -16,12 +16,13 @@ from numpy.typing import NDArray
 
 from oddspan.alarms.index import AlarmIndex
 from oddspan.api.times import readings_ms
+from oddspan.api.trends import with_histograms
 from oddspan.detect.exact import Outlier, Verdict, ranked
 from oddspan.detect.limits import Breach, breach_of, excess_of
 from oddspan.errors import UserError
 from oddspan.launch.run import START_TIME, publish
 from oddspan.launch.summary import summarize
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Band, Decision, Explanation
 from oddspan.log.record import Entry, Identity, LogRecord, Note, Tip
 from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
@@ -36,6 +37,7 @@ from oddspan.web.stored import StoreSource
 
 BLOCK_READINGS: Final = 2**18
 BLOCK_ROUNDS: Final = 512
+BANDS: Final = 96
 WATCH_ROUNDS: Final = 10
 """How often the list of watched sensors is made anew while no alarm changes."""
 
@@ -86,7 +88,7 @@ class _Log:
             for note_id, body in notes_of(self._history.revisions[revision]):
                 if note_id not in self._notes:
                     self._notes[note_id] = self._append(self._tip.next_note(note_id, body))
-            judge = _Judge(site)
+            judge = _Judge(site, with_histograms(range(rounds)))
             for number, steps, distance in judge.rows(
                 range(starts[revision], [*starts, rounds][revision + 1])
             ):
@@ -118,7 +120,8 @@ class _Log:
 class _Judge:
     """The rounds of one revision."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, explained: range) -> None:
+        self._explained = explained
         sensors = np.arange(site.sensors)
         self._site, self._read, self._in_use = site, site.readings(sensors), site.in_use(sensors)
         self._order = sensors if site.order is None else site.order
@@ -153,6 +156,7 @@ class _Judge:
             [],
             ranges_of(blank) if blank.any() else [],
             verdicts,
+            Explanation([_bands(steps[each]) for each in self._members if number in self._explained]),
             time_ms=readings_ms(site, number),
             revision=site.revision,
             values=encode_values(map(Value, kept, map(int, steps[kept].tolist()), gaps)),
@@ -174,3 +178,11 @@ class _Judge:
             for rows in ranked(gaps, self._order[sensors], channel.threshold_steps, channel.top)
         )
         return Verdict(False, threshold, top, tuple(beyond))
+
+
+def _bands(steps: Floats) -> list[Band]:
+    ordered, width = np.sort(steps[~np.isnan(steps)]).astype(np.int64), 1
+    while len(starts := np.unique(ordered // width, return_index=True)[1]) > BANDS:
+        width *= 2
+    parts = np.split(ordered, starts)[1:]
+    return [Band(int(each[0]), int(each[-1]), len(each), False, "pulled") for each in parts]

@@ -17,6 +17,7 @@ from oddspan.report.late import late_runs
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis, Plot, Tick, plot
+from oddspan.report.sensitivity import sensitivities
 from oddspan.report.service import Pace, Period, Service
 from oddspan.results import Results, When, moment
 from oddspan.site.alarming import cannot_alarm_under
@@ -41,6 +42,7 @@ class Trend(NamedTuple):
     times: list[Tick]
     step: int
     unit: str
+    values_are: str | None
 
 
 def report(results: Results, start: When | None = None, end: When | None = None) -> str:
@@ -98,6 +100,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     trends = [
         (case, _trend(case, rounds, values, revisions, overview, usual_s)) for case in outliers[:MOST_TRENDS]
     ]
+    in_force = revisions[-1]
+    histograms = results.histograms(range(max(judged.start, in_force.round or 0), judged.stop))
     late = late_runs(results.late(start, end))
     longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
@@ -128,6 +132,9 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         limits=_listed([case for case in found if case.worst.kind == "limit"]),
         others=_listed([case for case in found if not case.about_readings]),
         revisions=revisions,
+        sensitivities=sensitivities(
+            in_force.channels, (e for e in histograms if e.revision == in_force.revision)
+        ),
         subjects={each.alarm: each for each in events if each.change == "raised"},
         works=works_in(events, overview.works, rounds, service.start_s),
         outage=present.reason if present else None,
@@ -157,7 +164,7 @@ def _trend(
         return None
     names, samples = [*latest.sensors.names, *latest.neighbours], values(span)
     last_settings = case.listing.settings if case.listing else latest.settings
-    unit = last_settings.unit if last_settings else ""
+    unit, are = (last_settings.unit, last_settings.values_are) if last_settings else ("", None)
 
     under = [[one for one in revisions if (one.round or 0) <= each.round][-1] for each in samples]
     named = {
@@ -167,9 +174,9 @@ def _trend(
     }
 
     def settings(revision: Revision) -> ChannelInfo | None:
-        """Of the sensor's channel then. In another unit, a value would be drawn against the wrong axis."""
-        wanted = named.get(revision.revision, latest.channel), unit
-        return next((each for each in revision.channels if (each.name, each.unit) == wanted), None)
+        """Of the sensor's channel then. A value of another unit or kind would be on the wrong axis."""
+        wanted = named.get(revision.revision, latest.channel), unit, are
+        return next((c for c in revision.channels if (c.name, c.unit, c.values_are) == wanted), None)
 
     channels = list(map(settings, under))
     series = [
@@ -194,6 +201,7 @@ def _trend(
         axis.ticks(times[0], times[-1]),
         span.step,
         unit,
+        are,
     )
 
 

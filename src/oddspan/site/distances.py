@@ -1,4 +1,4 @@
-"""The distances of many rounds at once, for the commands that have every reading at hand."""
+"""The distances of many rounds at once, and the changes that would make an outlier."""
 
 from typing import Any, Final
 
@@ -35,3 +35,18 @@ def distance_table(steps: Table, k: int) -> Table:
             np.fmin(best, np.maximum(own - low, high - own), out=best)
         table[first : first + size].reshape(-1)[order] = nearest
     return table
+
+
+def least_changes(value: float, ordered: NDArray[np.float64], k: int, threshold: int) -> tuple[int, int]:
+    """The least rise and fall that make an outlier of one of these readings."""
+    others = np.delete(ordered, ordered.searchsorted(value))
+    return least_rise(value, others, k, threshold), least_rise(-value, -others[::-1], k, threshold)
+
+
+def least_rise(value: float, others: NDArray[np.float64], k: int, threshold: int) -> int:
+    """The fewest steps up that make a reading an outlier among the sorted `others`."""
+    # Each k neighbours in a row hide the values from `low` to `high`.
+    low, high = others[k - 1 :] - threshold + 1, others[: len(others) - k + 1] + threshold - 1
+    ahead = (low <= high) & (high >= value)
+    free = np.append(value, high[ahead] + 1)
+    return int(free[(free < np.append(low[ahead], np.inf)).argmax()] - value)

@@ -21,7 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
-from oddspan.site.distances import Table, distance_table
+from oddspan.site.distances import Table, distance_table, least_changes
 from oddspan.site.model import Channel, Site
 from oddspan.site.settings import usual_k
 from oddspan.site.timers import alarms, heights
@@ -250,17 +250,14 @@ class _Tuner:
         ]
 
     def _changes(self, k: int, limit: int, odd: NDArray[np.int64]) -> tuple[int, int]:
-        rng, changes = np.random.default_rng(0), []
+        rng, changes = np.random.default_rng(0), list[tuple[int, int]]()
         probes = min(PROBES, GLANCE_READINGS // len(self._sensors)) // len(self._glance) + 1
         for steps in self._glance.astype(np.float64):
             ordered, usual = np.sort(steps[~np.isnan(steps)]), np.delete(steps, odd)
             if len(ordered) > k:
-                for value in rng.permutation(usual[~np.isnan(usual)])[:probes]:
-                    others = np.delete(ordered, ordered.searchsorted(value))
-                    changes.append(
-                        [least_rise(value, others, k, limit), least_rise(-value, -others[::-1], k, limit)]
-                    )
-        rise, fall = np.quantile(changes or [[0, 0]], 0.5, axis=0, method="higher")
+                moved = rng.permutation(usual[~np.isnan(usual)])[:probes]
+                changes += [least_changes(value, ordered, k, limit) for value in moved]
+        rise, fall = np.quantile(changes or [(0, 0)], 0.5, axis=0, method="higher")
         return int(rise), int(fall)
 
     def limits(self, delay: int, suggestion: _Suggestion | None) -> Limits:
@@ -279,15 +276,6 @@ class _Tuner:
                 grain = max(10.0 ** math.floor(math.log10(reach * resolution / 4)) / resolution, 1)
                 found[name] = sign * round(math.ceil((sign * centre + reach) / grain) * grain)
         return tuple(Limit(name, found[name]) for name in LIMIT_NAMES)
-
-
-def least_rise(value: float, others: NDArray[np.float64], k: int, threshold: int) -> int:
-    """The fewest steps up that make a reading an outlier among the sorted `others`."""
-    # Each k neighbours in a row hide the values from `low` to `high`.
-    low, high = others[k - 1 :] - threshold + 1, others[: len(others) - k + 1] + threshold - 1
-    ahead = (low <= high) & (high >= value)
-    free = np.append(value, high[ahead] + 1)
-    return int(free[(free < np.append(low[ahead], np.inf)).argmax()] - value)
 
 
 def _mean_outliers(distance: Table, limit: int) -> float:

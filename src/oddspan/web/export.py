@@ -4,12 +4,13 @@ import csv
 import os
 import re
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+from bisect import bisect_right
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain, filterfalse, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
-from oddspan.api.models import Alarm, Change, Event, Revision, Round, RoundValues
+from oddspan.api.models import Alarm, Change, Event, Revision, Round, RoundValues, Verdict
 from oddspan.detect.limits import LIMIT_NAMES
 from oddspan.errors import UserError
 
@@ -24,29 +25,35 @@ _SUBJECT: Final[dict[str, type]] = {"kind": str, "severity": int, "sensors": int
 _SUBJECT.update(channel=str, value=float, distance=float, unit=str, threshold=float, reason=str)
 _LATEST: Final[dict[str, type]] = {"latest_value": float, "uncertain": bool, "latest_unit": str}
 _BEYOND: Final[dict[str, type]] = {"limits": str, "furthest": str}
+_MEANING: Final[dict[str, type]] = {"values_are": str}
 COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "flags": _ROUND
     | {"channel": str, "query": str, "rank": int, "sensor": str}
-    | {"value": float, "distance": float, "certain": bool},
+    | {"value": float, "distance": float, "certain": bool}
+    | _MEANING,
     "rounds": _ROUND
     | {"reason": str, "decided_after_s": float, "covered": int, "unreached": int, "no_reading": int}
     | {"outliers": int, "digest": str, "clock": int, "tick": int},
     "missing": _ROUND | {"sensor": str, "why": str},
-    "values": {"round": int, "time": str, "channel": str, "sensor": str, "value": float, "distance": float},
+    "values": {"round": int, "time": str, "channel": str, "sensor": str, "value": float, "distance": float}
+    | _MEANING,
     "events": {"number": int, "round": int, "time": str, "change": str, "alarm": str}
     | _SUBJECT
     | {"escalated": bool, "shelved": bool, "operator": str, "comment": str}
     | _LATEST
-    | _BEYOND,
+    | _BEYOND
+    | _MEANING,
     "alarms": {"alarm": str, "round": int, "time": str, "state": str, "cleared_round": int}
     | _SUBJECT
     | _LATEST
     | _BEYOND
-    | {"latest_time": str, "resettable": bool},
+    | {"latest_time": str, "resettable": bool}
+    | _MEANING,
     "revisions": {"revision": int, "round": int, "time": str, "changes": str, "comment": str, "channel": str}
     | {"unit": str, "resolution": float, "k": int, "threshold": float, "top": int}
     | {"operator": str, "ended_alarms": str}
-    | dict.fromkeys(LIMIT_NAMES, float),
+    | dict.fromkeys(LIMIT_NAMES, float)
+    | _MEANING,
 }
 _MONTH: Final = (
     "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?"
@@ -60,7 +67,24 @@ _CONVERTED: Final = re.compile(
 _PART_ROWS: Final = 200_000
 
 
-def rows(rounds: Iterable[Round], table: Table) -> Iterator[Row]:
+class Meanings:
+    """Each channel's `values_are`. None where these revisions do not say."""
+
+    def __init__(self, revisions: Sequence[Revision] = ()) -> None:
+        self._known = {
+            (each.revision, own.name): own.values_are for each in revisions for own in each.channels
+        }
+        self._starts = [(each.round, each.revision) for each in revisions if each.round is not None]
+
+    def under(self, revision: int, channel: str) -> str | None:
+        return self._known.get((revision, channel))
+
+    def in_round(self, round: int, channel: str) -> str | None:
+        begun = bisect_right(self._starts, round, key=lambda start: start[0])
+        return self.under(self._starts[begun - 1][1], channel) if begun else None
+
+
+def rows(rounds: Iterable[Round], table: Table, meanings: Meanings) -> Iterator[Row]:
     for each in rounds:
         head = (each.round, each.time, each.status)
         if table == "rounds":
@@ -73,35 +97,49 @@ def rows(rounds: Iterable[Round], table: Table) -> Iterator[Row]:
             yield from ((*head, sensor, "no_reading") for sensor in each.no_reading)
         else:
             for name, channel in each.channels.items():
-                for rank, odd in enumerate(channel.threshold, 1):
-                    yield (*head, name, "threshold", rank, odd.sensor, odd.value, odd.distance, odd.certain)
-                for rank, top in enumerate(channel.top, 1):
-                    yield (*head, name, "top", rank, top.sensor, top.value, top.distance, None)
-                for breach in channel.beyond:
-                    for rank, far in enumerate(breach.furthest, 1):
-                        yield (*head, name, breach.limit, rank, far.sensor, far.value, None, None)
-                    valued = {far.sensor for far in breach.furthest}
-                    for sensor in filterfalse(valued.__contains__, breach.sensors):
-                        yield (*head, name, breach.limit, None, sensor, None, None, None)
+                are = meanings.under(each.revision, name)
+                yield from ((*head, name, *flag, are) for flag in _flags(channel))
 
 
-def value_rows(rounds: Iterable[RoundValues]) -> Iterator[Row]:
+def _flags(verdict: Verdict) -> Iterator[Row]:
+    for rank, odd in enumerate(verdict.threshold, 1):
+        yield "threshold", rank, odd.sensor, odd.value, odd.distance, odd.certain
+    for rank, top in enumerate(verdict.top, 1):
+        yield "top", rank, top.sensor, top.value, top.distance, None
+    for breach in verdict.beyond:
+        for rank, far in enumerate(breach.furthest, 1):
+            yield breach.limit, rank, far.sensor, far.value, None, None
+        valued = {far.sensor for far in breach.furthest}
+        for sensor in filterfalse(valued.__contains__, breach.sensors):
+            yield breach.limit, None, sensor, None, None, None
+
+
+def value_rows(rounds: Iterable[RoundValues], meanings: Meanings) -> Iterator[Row]:
     for each in rounds:
         for name, channel in each.channels.items():
+            are = meanings.in_round(each.round, name)
             for columns in zip(channel.sensors, channel.values, channel.distances, strict=True):
-                yield each.round, each.time, name, *columns
+                yield each.round, each.time, name, *columns, are
 
 
 def event_row(event: Event) -> Row:
     head = event.number, event.round, event.time, event.change, event.alarm
     action = event.escalated, event.shelved, event.operator, event.comment
-    return *head, *_subject(event), *action, *_latest(event), *_beyond(event)
+    return *head, *_subject(event), *action, *_latest(event), *_beyond(event), _meaning(event)
 
 
 def alarm_row(alarm: Alarm) -> Row:
     head = alarm.id, alarm.raised_round, alarm.raised, alarm.state, alarm.cleared_round
     latest_time = alarm.values.latest.time if alarm.values else None
-    return *head, *_subject(alarm), *_latest(alarm), *_beyond(alarm), latest_time, alarm.resettable
+    return (
+        *head,
+        *_subject(alarm),
+        *_latest(alarm),
+        *_beyond(alarm),
+        latest_time,
+        alarm.resettable,
+        _meaning(alarm),
+    )
 
 
 def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
@@ -110,7 +148,18 @@ def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
         ended = None if each.ended_alarms is None else " ".join(each.ended_alarms)
         for channel in each.channels:
             query = channel.name, channel.unit, channel.resolution, channel.k, channel.threshold, channel.top
-            yield *head, *query, each.operator, ended, *map(channel.limits.get, LIMIT_NAMES)
+            yield (
+                *head,
+                *query,
+                each.operator,
+                ended,
+                *map(channel.limits.get, LIMIT_NAMES),
+                channel.values_are,
+            )
+
+
+def _meaning(of: Alarm | Change) -> str | None:
+    return of.settings.values_are if of.settings else None
 
 
 def _latest(of: Alarm | Change) -> Row:

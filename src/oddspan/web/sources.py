@@ -9,7 +9,7 @@ from typing import Final, Protocol
 
 import msgspec
 
-from oddspan.api.models import ChannelValues, Round, RoundValues, Verdict
+from oddspan.api.models import ChannelValues, Histograms, Round, RoundValues, Verdict
 from oddspan.api.periods import stretches_in
 from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
@@ -17,7 +17,7 @@ from oddspan.site.write import written_whole
 from oddspan.web.export import write_lines
 
 RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms", "revisions")}
-RUN_FILES.update(site="site.json", layouts="layouts.jsonl")
+RUN_FILES.update(site="site.json", layouts="layouts.jsonl", histograms="histograms.jsonl")
 _AS_BEFORE: Final = b"null"
 """In place of a layout that its revision has not changed."""
 
@@ -39,6 +39,9 @@ class Source(Protocol):
 
     def values(self, wanted: range) -> Iterator[bytes]:
         """Here `wanted` may have a step."""
+
+    def histograms(self, wanted: range) -> Iterator[bytes]:
+        """Of a few of these rounds, as `Histograms` or a wider model. It may have none."""
 
     def late(self) -> Iterator[bytes]:
         """The late verdicts, in the order in which they were saved."""
@@ -79,6 +82,10 @@ class RunSource:
 
     def values(self, wanted: range) -> Iterator[bytes]:
         return islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)
+
+    def histograms(self, wanted: range) -> Iterator[bytes]:
+        lines = self._lines("histograms") if (self._folder / RUN_FILES["histograms"]).exists() else ()
+        return (line for line in lines if _histograms(line).round in wanted)
 
     def late(self) -> Iterator[bytes]:
         """In a run one station judges every round, and in order."""
@@ -136,6 +143,13 @@ class RoundsOnlySource(RunSource):
         return super()._lines(what)
 
 
+def _histograms(body: bytes) -> Histograms:
+    try:
+        return msgspec.json.decode(body, type=Histograms)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise UserError(f"not a round's histograms: {error}") from None
+
+
 def _listed_values(verdict: Verdict) -> ChannelValues:
     listed = {each.sensor: each for each in (*verdict.threshold, *verdict.top)}
     return ChannelValues(
@@ -154,6 +168,9 @@ def write_run(source: Source, folder: Path) -> None:
     items = {
         "rounds": source.rounds(range(source.saved())),
         "values": source.values(range(source.saved())),
+        "histograms": (
+            msgspec.json.encode(_histograms(each)) for each in source.histograms(range(source.saved()))
+        ),
         "events": source.events(),
         "alarms": source.alarms(),
         "revisions": iter(revisions),

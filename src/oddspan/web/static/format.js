@@ -18,6 +18,9 @@ export function reading(value, channel) {
 
 export const measure = (value, channel) => `${reading(value, channel)} ${channel.unit}`.trim();
 
+/** The end of a title: the unit, and whether a baseline is subtracted. */
+export const inUnits = ({ unit, values_are }) => (unit && `, in ${unit}`) + (values_are ? `, ${values_are}` : "");
+
 /** Rounded down, so that one missing sensor in a million never reads as 100%. */
 export function coverage(part, all) {
   return part === all ? "100%" : `${(Math.floor((part * 10000) / all) / 100).toFixed(2)}%`;

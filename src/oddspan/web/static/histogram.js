@@ -5,7 +5,7 @@
 
 import { axis, chart, colour, line, scale, stamp, tag, ticks } from "./canvas.js";
 import { byId, fill, legend } from "./dom.js";
-import { count, number, plural, reading } from "./format.js";
+import { count, inUnits, number, plural, reading } from "./format.js";
 
 const MARGIN = { side: 12, top: 34, bottom: 50 };
 const FATES = {
@@ -84,7 +84,7 @@ export function showHistogram(channel, verdict, flag, passes) {
   const entries = Object.entries(FATES).map(([fate, meaning]) => {
     return [fate, `${meaning} (${total(verdict.buckets.filter((bucket) => bucket.fate === fate))})`];
   });
-  const title = `Among ${total(verdict.buckets, (sum) => plural(sum, "reading"))} of ${channel.name}${channel.unit && `, in ${channel.unit}`}`;
+  const title = `Among ${total(verdict.buckets, (sum) => plural(sum, "reading"))} of ${channel.name}${inUnits(channel)}`;
   byId("histogram-title").textContent = title;
   byId("histogram-passes").textContent = `log scale · ${passes} radio ${passes === 1 ? "pass" : "passes"}`;
   byId("histogram").setAttribute("aria-label", `Histogram. ${title}.`);

@@ -31,6 +31,7 @@ function flaggedIn(channel, { scene, selected, changed }) {
     asks && `k = ${channel.k}`,
     channel.threshold !== null && `d = ${measure(channel.threshold, channel)}`,
     ...Object.entries(channel.limits).map(([name, value]) => `${name} = ${measure(value, channel)}`),
+    channel.values_are !== "raw" && `${channel.values_are} values`,
   ];
   const title = [channel.name, query.filter(Boolean).join(", ")];
   if (!verdict || scene.view.status === "refused") return section(...title, note("No verdict."));

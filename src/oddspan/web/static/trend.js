@@ -3,7 +3,7 @@
 import { amend, sensorLink } from "./address.js";
 import { axis, chart, colour, line, scale, text, ticks } from "./canvas.js";
 import { byId, fill, h, note } from "./dom.js";
-import { clock, count, day, moment, number, reading } from "./format.js";
+import { clock, count, day, inUnits, moment, number, reading } from "./format.js";
 
 const MARGIN = { left: 52, right: 10, top: 20, bottom: 22, between: 30 };
 const VALUE_SHARE = 0.6;
@@ -101,7 +101,7 @@ function draw(pen, width, height, { series, rounds, times, thresholds, after_sta
   const toX = scale(...ends, left, right);
   const [xs, middle] = [moments.map(toX), floor * VALUE_SHARE];
   const [values, distances] = ["values", "distances"].map((name) => series.map((each) => each[name]));
-  const title = `${asChange ? "Change since each one’s first value" : "Value"}${channel.unit && `, in ${channel.unit}`}`;
+  const title = `${asChange ? "Change since each one’s first value" : "Value"}${inUnits(channel)}`;
   lines(pen, xs, asChange ? values.map(changes) : values, { title, left, right, top: MARGIN.top, floor: middle, breaks });
   const lower = { title: "Distance, where it is known", left, right, top: middle + MARGIN.between, floor, breaks };
   const toY = lines(pen, xs, distances, { ...lower, also: [0, ...thresholds] });

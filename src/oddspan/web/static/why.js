@@ -21,7 +21,7 @@ function flagged(flag) {
     h(
       "div",
       { class: "figures" },
-      figure("Value", reading(flag.value, channel), channel.unit),
+      figure("Value", reading(flag.value, channel), [channel.unit, channel.values_are].filter(Boolean).join(", ")),
       figure(
         "Distance",
         reading(distance, channel),

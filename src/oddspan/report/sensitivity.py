@@ -1,0 +1,68 @@
+"""The smallest changes that each channel would catch, from the histograms of some of the period's rounds."""
+
+from collections.abc import Iterable, Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.api.models import Bucket, ChannelInfo, Histograms
+from oddspan.site.distances import least_changes
+
+_PROBES: Final = 9
+"""The readings of a round that are moved, evenly through its ranking."""
+_MOST_COUNTED: Final = 1000
+"""Readings that stand for the fullest bucket."""
+
+
+class Sensitivity(NamedTuple):
+    """Each change is None if nothing in the channel's settings would catch it."""
+
+    channel: ChannelInfo
+    known: bool
+    """Whether any of those rounds had its readings."""
+    fall: float | None = None
+    rise: float | None = None
+    common_fall: float | None = None
+    common_rise: float | None = None
+    """These two are of many sensors at once, which only a limit sees."""
+
+
+def sensitivities(channels: Sequence[ChannelInfo], rounds: Iterable[Histograms]) -> list[Sensitivity]:
+    exact = [each.channels for each in rounds if each.status in ("complete", "partial")]
+    return [
+        _of(channel, [buckets for each in exact if (buckets := each[channel.name].buckets)])
+        for channel in channels
+    ]
+
+
+def _of(channel: ChannelInfo, histograms: list[list[Bucket]]) -> Sensitivity:
+    if not histograms:
+        return Sensitivity(channel, False)
+    limits = [(name, value / channel.resolution) for name, value in channel.limits.items()]
+    low = max((steps for name, steps in limits if name.startswith("low")), default=-np.inf)
+    high = min((steps for name, steps in limits if name.startswith("high")), default=np.inf)
+    changes = []
+    for ordered in (_readings(channel, each) for each in histograms):
+        for value in np.quantile(ordered, (np.arange(_PROBES) + 0.5) / _PROBES, method="lower"):
+            by_limit, by_query = np.maximum([high - value + 1, value - low + 1], 0), (np.inf, np.inf)
+            if channel.threshold is not None and len(ordered) > channel.k:
+                by_query = least_changes(
+                    value, ordered, channel.k, round(channel.threshold / channel.resolution)
+                )
+            changes.append([*np.minimum(by_limit, by_query), *by_limit])
+    rise, fall, common_rise, common_fall = (
+        None if steps == np.inf else float(f"{steps * channel.resolution:.2g}")
+        for steps in np.quantile(changes, 0.5, axis=0, method="higher")
+    )
+    return Sensitivity(channel, True, fall, rise, common_fall, common_rise)
+
+
+def _readings(channel: ChannelInfo, buckets: list[Bucket]) -> NDArray[np.float64]:
+    """In steps, and spread evenly within each bucket."""
+    most = max(channel.k + 1, _MOST_COUNTED)
+    scale = min(most / max(each.count for each in buckets), 1)
+    counts = (max(min(each.count, channel.k + 1), round(scale * each.count)) for each in buckets)
+    shares = ((each, (np.arange(count) + 0.5) / count) for each, count in zip(buckets, counts, strict=True))
+    values = np.concatenate([each.low + (each.high - each.low) * share for each, share in shares])
+    return np.rint(values / channel.resolution)
