@@ -81,7 +81,7 @@ def demo(
     with _until_stopped(), TemporaryDirectory(prefix="oddspan-demo-") as scratch:
         folder = data or Path(scratch)
         if not (folder / "site").exists():
-            write_generated(folder / "site", Bridge(), by_member=True)
+            write_generated(folder / "site", Bridge(baselines=True), by_member=True)
         with _serving(folder / "site", folder, UpOptions(speed, hosts, port=port)) as cluster:
             watch([station.local_url for station in cluster.stations], after=None if data else -1)
 

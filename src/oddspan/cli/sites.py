@@ -30,6 +30,9 @@ def new(
     generated: Annotated[
         bool, typer.Option("--generated", help="Write only site.toml; each host generates its own part.")
     ] = False,
+    baselines: Annotated[
+        bool, typer.Option(help="Give the strain gauges thermometers, baselines and limits.")
+    ] = True,
 ) -> None:
     """Write the Tessaly Strait Crossing as a site to start from."""
     from rich.console import Console
@@ -40,10 +43,10 @@ def new(
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise UserError(f"{folder} exists already; name a new or empty folder")
     if generated:
-        write_generated(folder, Bridge(spans, sensors, rounds, seed), by_member=True)
+        write_generated(folder, Bridge(spans, sensors, rounds, seed, baselines), by_member=True)
     else:
         with Console(stderr=True).status("Writing the tables"):
-            write_tables(folder, Bridge(spans, sensors, rounds or 120, seed), by_member=True)
+            write_tables(folder, Bridge(spans, sensors, rounds or 120, seed, baselines), by_member=True)
     files = ", ".join(sorted(path.name for path in folder.iterdir()))
     print(f"Wrote {spans * sensors:,} sensors to {folder}: {files}")
 

@@ -127,7 +127,7 @@ def _heat_lines(fit: "Fit", low: float, high: float) -> Iterator[str]:
     warm, scatter, raw_scatter = ~np.isnan(fit.span_k), np.median(fit.scatter), np.median(fit.raw_scatter)
     slope = f"The median per_kelvin is {np.median(fit.per_kelvin[warm]):.3g}."
     yield f"{warm.sum():,} with temperatures, from {low:.1f} to {high:.1f} °C. {slope}"
-    yield f"Hourly medians scatter by {scatter:.2g} about the baselines, and by {raw_scatter:.3g} without."
+    yield f"Their medians scatter by {scatter:.2g} about the baselines, and by {raw_scatter:.3g} without."
     too_little = f"Warning: the temperatures spanned too little, {high - low:.1f} K,"
     again = f"Calibrate again once they span {GOOD_SPAN_K} K."
     if not fit.sloped.any():

@@ -2,19 +2,20 @@
 
 import csv
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Any, Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.bridge.span import KINDS, Span
-from oddspan.site.model import Site
+from oddspan.site.model import Readings, Site
 from oddspan.site.settings import USUAL_K, Bridge, parse_settings, usual_k
 
 if TYPE_CHECKING:
@@ -33,8 +34,15 @@ round_seconds = 30        # also the deadline
 # nearest. `threshold` lists the readings at that distance or more, and `top` that many of greatest distance.
 # `resolution` is one step of the sensor's converter. `oddspan tune` suggests k and threshold.
 """
+_BASELINES: Final = """\
+#
+# Each strain gauge subtracts `zero + per_kelvin * temperature`, so a sound one reads about 0 in any weather.
+# Limits apply to that value. They catch many members that fail alike, of which none is an outlier.
+"""
 _CHANNELS: Final = {
     "strain": 'unit = "microstrain"\nresolution = 0.1\nk = {k}\nthreshold = 20.0\ntop = {top}\n',
+    "compensated": 'unit = "microstrain"\nresolution = 0.1\nk = {k}\nthreshold = 10.0\n'
+    "low = -40.0\nhigh = 60.0\nhigh_high = 200.0\n",
     "vibration": 'unit = "mg"\nresolution = 0.01\nk = {k}\nthreshold = 2.0\ntop = {top}\nsample_uc = 230\n',
 }
 
@@ -46,10 +54,12 @@ def _settings(bridge: Bridge, by_member: bool) -> str:
         counts = np.bincount(Span(bridge.sensors_per_span).kind, minlength=len(KINDS)) * bridge.spans
         queries = {kind: (usual_k(count), 2) for kind, count in zip(KINDS, counts.tolist(), strict=True)}
         queries = {"hanger-strain": queries.pop("hanger-strain"), **queries}  # the cracks come first
-    return _HEAD + "".join(
-        f"\n[channels.{name}]\n" + _CHANNELS[name.rpartition("-")[2]].format(k=k, top=top)
+    forms = _CHANNELS | {"strain": _CHANNELS["compensated" if bridge.baselines else "strain"]}
+    tables = (
+        f"\n[channels.{name}]\n" + forms[name.rpartition("-")[2]].format(k=k, top=top)
         for name, (k, top) in queries.items()
     )
+    return _HEAD + _BASELINES * bridge.baselines + "".join(tables)
 
 
 def generated_settings(bridge: Bridge, by_member: bool = False) -> str:
@@ -58,7 +68,7 @@ def generated_settings(bridge: Bridge, by_member: bool = False) -> str:
         f"{_settings(bridge, by_member)}\n"
         "[bridge]                  # sensors, links and readings are generated\n"
         f"spans = {bridge.spans}\nsensors_per_span = {bridge.sensors_per_span}\nseed = {bridge.seed}\n"
-        f"{rounds:25} # without this, the readings never end\n"
+        f"{rounds:25} # without this, the readings never end\n" + "baselines = true\n" * bridge.baselines
     )
 
 
@@ -122,37 +132,46 @@ def write_tables(folder: Path, bridge: Bridge, by_member: bool = False) -> None:
     names, nodes = list(site.names), np.arange(len(site.names))
     places = site.positions(nodes).tolist()
     channels = [site.channels[channel].name for channel in site.channel_of]
-    roster = ((name, channel, *place) for name, channel, place in zip(names, channels, places, strict=False))
-    write_csv(folder / "sensors.csv", ["sensor", "channel", *"xyz"], roster)
+    sensors = nodes[: site.sensors]
+    terms = {"zero": site.zeros(sensors), "per_kelvin": site.per_kelvin(sensors)} if bridge.baselines else {}
+    roster = zip(names, channels, *zip(*places, strict=True), *terms.values(), strict=False)
+    write_csv(folder / "sensors.csv", ["sensor", "channel", *"xyz", *terms], roster)
     gateways = ((names[node], *places[node]) for node in nodes[site.sensors :])
     write_csv(folder / "gateways.csv", ["gateway", *"xyz"], gateways)
     links = zip(*site.links(nodes), strict=True)
     write_csv(folder / "links.csv", ["a", "b", "loss"], ((names[a], names[b], loss) for a, b, loss in links))
-    if site.sensors < SPREADSHEET_COLUMNS and site.sensors * site.rounds <= CSV_READINGS:
-        values = site.values(nodes[: site.sensors])
-        rows = ([number, *values(number).tolist()] for number in range(site.rounds))
-        write_csv(folder / "readings.csv", ["round", *names[: site.sensors]], rows)
-    else:
-        _write_parquet(folder / "readings.parquet", site)
+    _write_records(folder / "readings", site, sensors, site.values)
+    if len(warm := np.flatnonzero(site.per_kelvin(sensors))):
+        _write_records(folder / "temperatures", site, warm, site.temperatures)
     (folder / "site.toml").write_text(_settings(bridge, by_member), encoding="utf-8")
 
 
-def _write_parquet(path: Path, site: BridgeSite) -> None:
+def _write_records(
+    stem: Path, site: BridgeSite, sensors: NDArray[np.int64], reader: Callable[[NDArray[np.int64]], Readings]
+) -> None:
+    names, values = [site.names[sensor] for sensor in sensors.tolist()], reader(sensors)
+    if site.sensors < SPREADSHEET_COLUMNS and site.sensors * site.rounds <= CSV_READINGS:
+        rows = ([number, *values(number).tolist()] for number in range(site.rounds))
+        write_csv(stem.with_suffix(".csv"), ["round", *names], rows)
+    else:
+        _write_parquet(stem.with_suffix(".parquet"), names, values, site.rounds)
+
+
+def _write_parquet(path: Path, sensors: list[str], values: Readings, count: int) -> None:
     import polars as pl
 
     from oddspan.site.parts import write_parts
 
-    names, values = pl.Series(site.names[: site.sensors]), site.values(np.arange(site.sensors))
-    step = max(PARQUET_ROWS // site.sensors, 1)
+    names, step = pl.Series(sensors), max(PARQUET_ROWS // len(sensors), 1)
 
     def part(start: int) -> pl.DataFrame:
-        rounds = np.arange(start, min(start + step, site.rounds), dtype=np.int32)
+        rounds = np.arange(start, min(start + step, count), dtype=np.int32)
         columns = {
-            "round": np.repeat(rounds, site.sensors),
+            "round": np.repeat(rounds, len(names)),
             "sensor": pl.concat([names] * len(rounds)),
             "value": np.concatenate([values(number) for number in rounds.tolist()]),
         }
         return pl.DataFrame(columns)
 
     with written_whole(path) as scratch:
-        write_parts(scratch, map(part, range(0, site.rounds, step)), PARQUET_ROWS // 8)
+        write_parts(scratch, map(part, range(0, count, step)), PARQUET_ROWS // 8)
