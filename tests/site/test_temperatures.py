@@ -81,6 +81,25 @@ def test_temperatures_are_matched_by_time_whenever_their_logger_began(warm):
     np.testing.assert_equal(steps(warm(earlier, timed(READINGS))), STEPS)
 
 
+TOA5 = """\
+"TOA5","Pier","CR6","1234","CR6.Std.12","CPU:pier.CR6","1","Half"
+"TIMESTAMP","RECORD","H1","Therm(1)","Therm(2)"
+"TS","RN","microstrain","Deg C","Deg C"
+"","","Smp","Smp","Smp"
+"2027-03-02 08:50:00",0,60,20,20
+"2027-03-02 08:50:30",1,63.4,21,-4
+"2027-03-02 08:51:00",2,60,"NAN",20.2
+"""
+
+
+def test_a_loggers_own_file_gives_temperatures_and_its_strains_are_not_taken_for_them(warm):
+    readings, toml = timed(READINGS).replace("Z", ""), "[readings.temperatures]\nheadings = "
+    site = warm(TOA5, readings, toml + '{3 = "", 4 = "H1", 5 = "Süd 2"}')
+    np.testing.assert_equal(steps(site), STEPS)
+    with pytest.raises(UserError, match="is in microstrain"):
+        warm(TOA5, readings)
+
+
 def test_a_file_from_another_logger_has_its_own_settings_and_inherits_the_rest(warm):
     local = [time.replace("T08", " 09").removesuffix("Z") for time in TIMES]
     readings, temperatures = timed(READINGS, local), timed(TEMPERATURES, local)
@@ -109,7 +128,13 @@ def test_temperatures_that_would_give_wrong_values_are_refused(warm, temperature
         warm(temperatures, readings)
 
 
-@pytest.mark.parametrize("heading", ["per kelvin", "Per_K", "slope (µε/°C)"])
+@pytest.mark.parametrize("heading", ["Per Kelvin", "per_kelvin (µε/K)"])
+def test_a_slope_is_read_however_its_heading_is_typed(warm, heading):
+    site = warm(sensors_csv=SENSORS.replace("per_kelvin", heading))
+    assert site.per_kelvin([0]) == 3 and "not read" not in site.notes
+
+
+@pytest.mark.parametrize("heading", ["per kelvn", "Per_K", "slope (µε/°C)"])
 def test_a_slope_under_another_heading_is_not_passed_over(warm, heading):
     with pytest.raises(UserError, match="did you mean 'per_kelvin'"):
         warm(sensors_csv=SENSORS.replace("per_kelvin", heading))

@@ -15,6 +15,7 @@ from scipy.special import stdtrit
 
 from oddspan.detect.exact import kth_gaps
 from oddspan.site import limits
+from oddspan.site.formats.roster import find_per_kelvin
 from oddspan.site.formats.table import Table
 from oddspan.site.model import Channel, Site, baselines
 from oddspan.site.settings import usual_k
@@ -215,6 +216,7 @@ def write_roster(site: Site, fits: list[Fit], path: Path) -> None:
     for name, values in zip([*"xyz", "zero", "per_kelvin"], numbers, strict=True):
         columns[name] = [np.format_float_positional(each + 0.0, trim="-") for each in values]
     table = Table(site.files.held()["sensors.csv"], ["sensor", "channel", *"xyz"], encoding)
+    find_per_kelvin(table)
     others = [at for at, heading in enumerate(table.headings) if heading and heading not in columns]
     extras = [
         row

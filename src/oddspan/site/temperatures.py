@@ -20,6 +20,7 @@ from oddspan.site.formats.roster import Index, some
 from oddspan.site.formats.sources import Source
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.text import shown
+from oddspan.site.formats.units import is_other_than_celsius
 from oddspan.site.model import Readings, no_readings
 from oddspan.site.recording import Copy, Gauges, open_source
 from oddspan.site.settings import Channel
@@ -29,7 +30,6 @@ log = logging.getLogger(__name__)
 RANGE_C: Final = -100, 200
 """Beyond it a thermometer has failed, or gives a marker such as -127."""
 _CHANNEL: Final = Channel("temperature", "°C", 0.001, 1, None, None, 0, range=RANGE_C)
-_OTHER_SCALE: Final = re.compile(r"[\W_]*((°|º|deg(rees?)?)?[\W_]*(f|k|℉)|fahrenheit|kelvin)[\W_]*", re.I)
 _REWORDED: Final = {
     "site.toml's [readings]": "site.toml's [readings.temperatures]",
     "infinite or beyond 32 bits of steps or their channel's range": "outside {} to {} °C".format(*RANGE_C),
@@ -139,7 +139,7 @@ def _require_celsius(source: Source) -> None:
             source.under[column],
             *re.split(r"[ _,(\[]+", source.header[column].rstrip(")]"), maxsplit=1)[1:],
         ]
-    for label in filter(_OTHER_SCALE.fullmatch, set(labels).difference(source.stated.ignore_units or ())):
+    for label in filter(is_other_than_celsius, set(labels).difference(source.stated.ignore_units or ())):
         raise UserError(f"{source.path} is in {label}, and no unit is converted; give the temperatures in °C")
 
 

@@ -28,6 +28,10 @@ _ANNOTATION: Final = re.compile(r"\s*(?:[(\[](?P<unit>.*\D.*)[)\]]|, (?P<after>.
 """As in `S1 (µm/m)`, `S1, °C (serial number)` or `S1 CH=2`; but `S(1)` is a name."""
 
 
+def holds_temperatures(path: Path) -> bool:
+    return path.stem.lower() == "temperatures"
+
+
 def role(cell: str) -> str:
     name = heading(cell)
     return next((role for role, spellings in _ROLES.items() if spellings.fullmatch(name)), name)
@@ -92,7 +96,7 @@ class Columns:
     ) -> None:
         self._path, self._header, self._sensors, self._stated = path, header, sensors, stated
         self._roles = [role(cell) for cell in header]
-        if path.stem.lower() == "temperatures" and "sensor" in self._roles:
+        if holds_temperatures(path) and "sensor" in self._roles:
             self._take_temperatures()
         self.long = "sensor" in self._roles and "value" in self._roles
         self.round = self._only("round")

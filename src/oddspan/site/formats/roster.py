@@ -23,6 +23,7 @@ SUGGEST_AMONG: Final = 100
 TOTALS: Final = ("total", "sum", "grand total")
 JOINERS: Final = re.compile("[\u200c\u200d]")
 """Invisible, but part of ordinary spelling in several scripts."""
+_PER_KELVIN: Final = re.compile(r"^per[\W_]*kelvin(\s*[(\[].*)?$")
 _LIKE_PER_KELVIN: Final = re.compile(r"(per|/)[\W_]*(k|kel\w*|(°|deg\w*)[\W_]*c?)\b", re.IGNORECASE)
 
 
@@ -112,7 +113,7 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
     channel_index = Index((channel.name for channel in channels), "channel", "site.toml")
     channel_of, baselines, positions = [], [], []
     sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"], encoding)
-    _find_per_kelvin(sensors)
+    find_per_kelvin(sensors)
     notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"], also=["per_kelvin"])
     for rows in sensors.batches(limits.MAX_SENSORS):
         _list_names(rows, "sensor", listed)
@@ -148,8 +149,9 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
     )
 
 
-def _find_per_kelvin(table: Table) -> None:
+def find_per_kelvin(table: Table) -> None:
     """A slope that is not read would leave every value wrong. A saved table may have such a heading."""
+    table.headings = [_PER_KELVIN.sub("per_kelvin", each) for each in table.headings]
     for cell in table.header if not table.has("per_kelvin") else ():
         if _LIKE_PER_KELVIN.search(cell):
             table.doubt(table.header_row, f"unknown column {shown(cell)}; did you mean 'per_kelvin'?")

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.columns import Columns, header_rank, role, sensor_and_unit
+from oddspan.site.formats.columns import Columns, header_rank, holds_temperatures, role, sensor_and_unit
 from oddspan.site.formats.numerals import Numerals
 from oddspan.site.formats.records import Records
 from oddspan.site.formats.roster import Index
@@ -165,7 +165,7 @@ class Source(ABC):
 
 class CsvSource(Source):
     def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
-        if kind := logger_format(path):
+        if (kind := logger_format(path)) and not (kind == "TOA5" and holds_temperatures(path)):
             cure = "move it out of the site, and give it to `oddspan import-toa5`"
             raise UserError(f"{path} is a logger's {kind} file; {cure}")
         self._table = table = Records(path, stated, lambda cells: header_rank(cells, sensors, stated))

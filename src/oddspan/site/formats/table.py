@@ -62,7 +62,11 @@ class Table(Sheet):
 
     def unused(self, known: Sequence[str], also: Sequence[str] = ()) -> list[str]:
         """A notice of the columns that are not read. One that looks like a `known` one is an error."""
-        others = [cell for cell in self.header if cell and heading(cell) not in (*known, *also)]
+        others = [
+            cell
+            for cell, own in zip(self.header, self.headings, strict=True)
+            if cell and own not in (*known, *also)
+        ]
         for cell in others:
             absent = [column for column in known if not self.has(column)]
             for word in re.findall(r"[^\W_]+", cell):

@@ -20,6 +20,7 @@ _SPELLINGS: Final = (
 )
 """Each is one unit."""
 _SYMBOL: Final = re.compile(r"[mck]?(m|m/s2?|g|n|pa|bar|v|v/v|hz|rad)|in|psi")
+_OTHER_SCALE: Final = re.compile(r"[\W_]*((°|º|deg(rees?)?)?[\W_]*(f|k|℉)|fahrenheit|kelvin)[\W_]*", re.I)
 
 
 def _unit(label: str) -> str | None:
@@ -28,6 +29,11 @@ def _unit(label: str) -> str | None:
     if _SYMBOL.fullmatch(text):
         return text
     return next((each for each in _SPELLINGS if re.fullmatch(each, text)), None)
+
+
+def is_other_than_celsius(label: str) -> bool:
+    """Whether it is known to be. A bare degree is not."""
+    return _unit(label) not in (None, _unit("°C"), _unit("°")) or bool(_OTHER_SCALE.fullmatch(label))
 
 
 def require_one_unit(
