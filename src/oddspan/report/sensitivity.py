@@ -1,5 +1,6 @@
 """The smallest changes that each channel would catch, from the histograms of some of the period's rounds."""
 
+import math
 from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
@@ -43,13 +44,14 @@ def _of(channel: ChannelInfo, histograms: list[list[Bucket]]) -> Sensitivity:
     low = max((steps for name, steps in limits if name.startswith("low")), default=-np.inf)
     high = min((steps for name, steps in limits if name.startswith("high")), default=np.inf)
     changes = []
-    for ordered in (_readings(channel, each) for each in histograms):
-        for value in np.quantile(ordered, (np.arange(_PROBES) + 0.5) / _PROBES, method="lower"):
+    for buckets in histograms:
+        typical = np.quantile(_readings(channel, buckets), (np.arange(_PROBES) + 0.5) / _PROBES).round()
+        ordered = _crowded(channel, buckets)
+        for value in typical:
             by_limit, by_query = np.maximum([high - value + 1, value - low + 1], 0), (np.inf, np.inf)
             if channel.threshold is not None and len(ordered) > channel.k:
-                by_query = least_changes(
-                    value, ordered, channel.k, round(channel.threshold / channel.resolution)
-                )
+                threshold = round(channel.threshold / channel.resolution)
+                by_query = least_changes(value, ordered, channel.k, threshold)
             changes.append([*np.minimum(by_limit, by_query), *by_limit])
     rise, fall, common_rise, common_fall = (
         None if steps == np.inf else float(f"{steps * channel.resolution:.2g}")
@@ -59,10 +61,19 @@ def _of(channel: ChannelInfo, histograms: list[list[Bucket]]) -> Sensitivity:
 
 
 def _readings(channel: ChannelInfo, buckets: list[Bucket]) -> NDArray[np.float64]:
-    """In steps, and spread evenly within each bucket."""
-    most = max(channel.k + 1, _MOST_COUNTED)
-    scale = min(most / max(each.count for each in buckets), 1)
-    counts = (max(min(each.count, channel.k + 1), round(scale * each.count)) for each in buckets)
-    shares = ((each, (np.arange(count) + 0.5) / count) for each, count in zip(buckets, counts, strict=True))
-    values = np.concatenate([each.low + (each.high - each.low) * share for each, share in shares])
-    return np.rint(values / channel.resolution)
+    """In steps, spread evenly within each bucket, and fewer in proportion if they are many."""
+    scale = min(_MOST_COUNTED / max(each.count for each in buckets), 1)
+    spread = (np.linspace(each.low, each.high, math.ceil(scale * each.count) + 2)[1:-1] for each in buckets)
+    return np.concatenate([*spread]) / channel.resolution
+
+
+def _crowded(channel: ChannelInfo, buckets: list[Bucket]) -> NDArray[np.float64]:
+    """Readings in steps that hide at least what the true ones do, so that no figure promises too much."""
+
+    def places(bucket: Bucket) -> NDArray[np.float64]:
+        spaces = (bucket.high - bucket.low) / (channel.threshold or np.inf)
+        count = channel.k + 1 if bucket.at_least else min(bucket.count, channel.k + 1)
+        points = 1 if bucket.low == bucket.high else min(math.ceil(spaces), _MOST_COUNTED) + 1
+        return np.linspace(bucket.low, bucket.high, points).repeat(count)
+
+    return np.rint(np.concatenate([*map(places, buckets)]) / channel.resolution)

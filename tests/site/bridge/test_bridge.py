@@ -68,8 +68,22 @@ def test_written_tables_equal_the_generated_bridge(tmp_path, monkeypatch, spans,
             assert_array_equal(value, getattr(tables.survey(row), field))
 
 
-def test_a_new_bridge_flags_a_hanger_whatever_it_loses_and_compares_it_with_hangers(tmp_path):
-    new(tmp_path, generated=True)
+@pytest.mark.parametrize("number", [0, 700, 2200])
+def test_a_new_bridge_flags_a_loss_of_16_in_any_weather_and_its_tables_read_the_same(tmp_path, number):
+    for generated_only in True, False:
+        new(tmp_path / str(generated_only), sensors=300, rounds=number + 1, generated=generated_only)
+    site, tables = load_site(tmp_path / "True"), load_site(tmp_path / "False")
+    assert tables.check() == [] and tables.values_are == site.values_are == ["compensated"] * 4 + ["raw"] * 4
+    assert_array_equal(*(each.readings(np.arange(300))(number) for each in (site, tables)))
+    channel, hangers = site.channels[0], np.flatnonzero(site.channel_of == 0)
+    steps, cracked = site.readings(hangers)(number), {e.sensor for e in site.cracks if e.round <= number}
+    steps[steps.argmax()] = np.median(steps) - 160
+    found = verdict(steps, ChannelQuery(channel.k, channel.threshold_steps), hangers).threshold
+    assert len({outlier.sensor for outlier in found} - cracked) == 1 == len(found) - len(cracked)
+
+
+def test_a_raw_bridge_flags_a_hanger_whatever_it_loses_and_compares_it_with_hangers(tmp_path):
+    new(tmp_path, generated=True, baselines=False)
     site = load_site(tmp_path)
     for number, channel in enumerate(site.channels):
         kinds = {
