@@ -15,17 +15,17 @@ from oddspan.mesh.planned.planner import trunk
 from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planned.planner.wear import PRICE_UC
 
-SPINE_BYTES: Final = 1600
+SPINE_BYTES: Final = 1700
 """Of a usual report. `packed`'s first in a shift is three times as long, and must fit a sensor too."""
 _BYTE_UC: Final = 0.66 + 83 / FRAGMENT_BYTES
 """To take a byte and pass it on, in full frames."""
-_DUTY_UC: Final = 450
-"""What a place on the trunk costs beside its bytes."""
+_DUTY_UC: Final = 900
+"""What a place on the trunk costs beside its bytes, with a cluster and its backups."""
 _LASTING: Final = 0.15
 """How much of a shift's load counts against a sensor's mean."""
-_GENTLE: Final = 3
+_GENTLE: Final = 4
 """Prices rise so many times more slowly than the detector's, as loads are that much greater."""
-_AIR_PRICE: Final = 0.02
+_AIR_PRICE: Final = 0.5
 """Added to every price, which keeps ways short where nobody is worn."""
 _RISK_POWER: Final = 4
 _OVERFULL: Final = 1e9
