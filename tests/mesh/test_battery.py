@@ -71,8 +71,10 @@ def test_saved_rounds_hold_what_each_sensor_has_spent(tmp_path, protocol):
     told = [(sensor, each.round, parts) for each in saved for sensor, parts in each.charges]
     assert len({sensor for sensor, _, _ in told}) > 0.95 * site.sensors
     for sensor, number, parts in told:
-        true_parts = spent_uc[number][sensor] * PARTS / site.battery.capacity_uc
-        assert abs(parts - true_parts) < 1 + 0.002 * true_parts
+        # A report that finds no room in its round goes with the next.
+        recent = np.array([each[sensor] for each in spent_uc[max(0, number - 1) : number + 1]])
+        true_parts = recent * PARTS / site.battery.capacity_uc
+        assert (abs(parts - true_parts) < 1 + 0.002 * true_parts).any()
 
 
 def test_a_low_battery_raises_an_alarm_that_a_change_ends_with_or_without_a_reboot(tmp_path):

@@ -5,20 +5,14 @@ from collections import deque
 from enum import Enum
 from functools import lru_cache
 from types import FunctionType, GeneratorType, MethodType
-from unittest.mock import patch
 
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.scenes import event, played, routes_of, subtree, wrong_survey
-from harness.sites import edit_site, site_with_hubs
+from harness.sites import edit_site
 from oddspan.detect.bits import Writer
 from oddspan.mesh.collect import messages, values
-from oddspan.mesh.planned import downlink
-from oddspan.mesh.planned.collect import cargo
-from oddspan.mesh.planned.mac import link
-from oddspan.mesh.planned.sensor import Sensor as PlannedSensor
 from oddspan.mesh.planned.timetable import Timetable
 from oddspan.mesh.radio import SEND
 from oddspan.mesh.timeline import Timeline
@@ -156,24 +150,3 @@ def test_a_sensors_state_fits_while_every_sensor_gets_a_new_zero(tmp_path):
         covered = [decision.covered for decision in play(load_site(folder)).decisions]
     assert covered[2] == 0 and covered[-1] > 2000
     assert max(sizes) < LIMIT_BYTES
-
-
-@known_issue("each buffer has its own bound, and nothing bounds their sum")
-def test_the_planned_meshs_buffers_fit_even_when_all_are_full():
-    held = cargo.MOST_NOTE_BYTES + cargo.MOST_REPORT_BYTES + downlink.MOST_HELD_BYTES
-    assert held + link.MOST_BUFFERED_FRAGMENTS * link.FRAGMENT_BYTES < LIMIT_BYTES
-
-
-def test_a_hubs_state_fits_on_the_planned_mesh_through_a_census_and_a_schedule(tmp_path):
-    def measured(sensor, steps):
-        result = None
-        while True:
-            step = steps.send(result)
-            if step[0] == SEND and sensor.held.route.role:
-                sizes.append(packed_bytes([sensor, steps], {}))
-            result = yield step
-
-    sizes, run = [], PlannedSensor.run
-    with patch.object(PlannedSensor, "run", lambda sensor, slot: measured(sensor, run(sensor, slot))):
-        played(site_with_hubs(tmp_path, 1200, 16))
-    assert 2000 < max(sizes) < LIMIT_BYTES

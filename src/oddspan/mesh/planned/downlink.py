@@ -199,6 +199,10 @@ class Porter:
                 own for own in self.cells if not any(0 <= cell - own <= PARCEL_SLOTS for cell in due)
             ]
 
+    def give_up(self) -> None:
+        """The gateway sends again whatever gets no receipt."""
+        self._held, self.outgoing = [], []
+
     def finish(self) -> Steps[None]:
         link = self._link
         yield from link.run_errands(link.timetable.busy_slots)
@@ -222,6 +226,7 @@ class Porter:
             brood = self._apply(parcel.update, heading) if parcel.update else []
             onward = [_Held(link.round, each.to, heading, each) for each in parcel.onward]
             self._prepare(onward + [_Held(link.round, each.to, heading, each, yields=True) for each in brood])
+            link.has_room(0)
         return None
 
     def _joined(self, held: _Held) -> _Held:

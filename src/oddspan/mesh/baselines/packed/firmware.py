@@ -15,17 +15,17 @@ from oddspan.mesh.baselines.packed import blocks
 from oddspan.mesh.baselines.packed.blocks import Block, Chain
 from oddspan.mesh.collect.values import Kinds, Values
 from oddspan.mesh.gateway.files import Contributors, Files
-from oddspan.mesh.planned.collect.cargo import MOST_REPORT_BYTES
 from oddspan.mesh.planned.collect.digest import Digest, Summaries
 from oddspan.mesh.planned.gateway.gateway import Gateway
 from oddspan.mesh.planned.mac.link import Link
+from oddspan.mesh.planned.memory import POOL_BYTES
 from oddspan.mesh.planned.sensor import Sensor
 from oddspan.mesh.radio import TELL, WAIT, Steps
 from oddspan.mesh.wire import Finish
 
 VALUE_BYTES: Final = 0.75
 """In a block that rests on the last round's."""
-MOST_BLOCK_BYTES: Final = MOST_REPORT_BYTES * 5 // 6
+MOST_BLOCK_BYTES: Final = POOL_BYTES * 3 // 4
 """Of one report. Blocks beyond this wait for the gateway to ask again, as its parent has no room for them."""
 _WANTS: Final = b"\0"
 """No query of the stations' begins so."""

@@ -11,8 +11,8 @@ from oddspan.mesh.planned.collect.reports import Report, read_report, write_repo
 
 MOST_VALUES: Final = 900
 MOST_NOTE_BYTES: Final = 5500
-MOST_REPORT_BYTES: Final = 6500
-"""What a sensor has no room for is dropped, and so is unreached."""
+"""A load is at most half of either. A sensor that holds more than that takes no more by the fallback."""
+_VALUE_BYTES: Final = 4
 
 
 class Topic(IntEnum):
@@ -61,6 +61,20 @@ class Cargo:
     def note_bytes(self) -> int:
         return _note_bytes(self.notes)
 
+    @property
+    def size(self) -> int:
+        """In bytes, as a sensor holds it."""
+        return _VALUE_BYTES * len(self.values) + self.note_bytes + sum(map(_report_bytes, self.reports))
+
+    def shed_notes(self, excess: int) -> bool:
+        """Drop so many bytes of them, the longest first, unless all would not be enough."""
+        if self.note_bytes < excess:
+            return False
+        for name in sorted(self.notes, key=lambda name: -len(self.notes[name])):
+            if (excess := excess - len(self.notes.pop(name)) - 4) <= 0:
+                break
+        return True
+
     def is_heavy(self) -> bool:
         """Whether it might have no room for another load. Its holder then stops listening."""
         return 2 * len(self.values) > MOST_VALUES or (
@@ -83,19 +97,15 @@ class Cargo:
         for key in load.values:
             del self.values[key]
         for name in load.notes:
-            del self.notes[name]
+            self.notes.pop(name, None)
         self.reports = [each for each in self.reports if each not in load.reports]
 
-    def add(self, other: "Cargo", bounded: bool = True) -> None:
-        if not bounded or len(self.values) + len(other.values) <= MOST_VALUES:
-            self.values.update(other.values)
-        if other.notes and (
-            not bounded or _note_bytes(self.notes) + _note_bytes(other.notes) <= MOST_NOTE_BYTES
-        ):
-            self.notes.update(other.notes)
+    def add(self, other: "Cargo", copies: bool = False) -> None:
+        """A report that it already holds is left out, unless it keeps `copies`."""
+        self.values.update(other.values)
+        self.notes.update(other.notes)
         for report in other.reports:
-            fresh = all(report[:2] != held[:2] for held in self.reports)
-            if not bounded or (fresh and _report_bytes([*self.reports, report]) <= MOST_REPORT_BYTES):
+            if copies or all(report[:2] != held[:2] for held in self.reports):
                 self.reports.append(report)
 
 
@@ -103,12 +113,11 @@ def _note_bytes(notes: Notes) -> int:
     return sum(map(len, notes.values())) + 4 * len(notes)
 
 
-def _report_bytes(reports: list[Report]) -> int:
+def _report_bytes(report: Report) -> int:
     """A label is held as it came, since a revision can put thousands of sensors in it."""
     out = Writer()
-    for report in reports:
-        write_report(out, report, 0, max(report.label.schedule[1], report.question[1]))
-    return len(out.to_bytes())
+    write_report(out, report._replace(summaries=()), 0, max(report.label.schedule[1], report.question[1]))
+    return len(out.to_bytes()) + sum(map(len, report.summaries))
 
 
 def write_cargo(out: Writer, cargo: Cargo, sender: int, kinds: int, number: int) -> None:

@@ -134,7 +134,7 @@ class Collector:
             if cargo.reports:
                 cargo.reports = self.feeders.note(sender, cargo.reports)
                 self.eager &= cargo.eager
-            self.cargo.add(cargo, bounded=False)
+            self.cargo.add(cargo, copies=True)
             if cargo.call == self._asking:
                 self.unfinished = self.unfinished | {sender} if cargo.more else self.unfinished - {sender}
                 self._awaited.discard(sender)

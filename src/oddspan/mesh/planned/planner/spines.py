@@ -17,7 +17,7 @@ from oddspan.mesh.planned.planner.wear import PRICE_UC
 
 SPINE_BYTES: Final = 1700
 """Of a usual report. `packed`'s first in a shift is three times as long, and must fit a sensor too."""
-_BYTE_UC: Final = 0.66 + 83 / FRAGMENT_BYTES
+_BYTE_UC: Final = 0.66 + 52 / FRAGMENT_BYTES
 """To take a byte and pass it on, in full frames."""
 _DUTY_UC: Final = 900
 """What a place on the trunk costs beside its bytes, with a cluster and its backups."""
