@@ -115,3 +115,10 @@ def test_a_slow_mesh_is_not_given_a_plan_for_which_it_has_no_room():
 def test_a_plan_that_could_not_reach_the_whole_mesh_waits_one_round_and_no_more():
     plans = [plan for plan, _ in late_mesh("jumping", 8, ROUND_SLOTS * 2 // 3, plan_slots=ROUND_SLOTS)]
     assert [before != after for before, after in pairwise(plans)] == [False, True] * 3 + [False]
+
+
+def test_a_mesh_whose_passes_are_dear_is_given_a_plan_that_needs_none():
+    def passes(**prices):
+        return sum(len(bill.up) for _, bill in late_mesh("uniform", 8, 0, **prices)[3:])
+
+    assert passes(pass_uc=100_000) < passes()

@@ -40,6 +40,8 @@ class Mesh(NamedTuple):
     """The roster's length for one gateway, which sets the size of a name."""
     room_bytes: int = 0
     """The longest summary of the busiest branch that a standing pass can carry in time. 0 for any."""
+    pass_uc: float = PASS_UC
+    """The price of a plan's needing a further pass. A mesh on poor links must keep spare ways open for it."""
 
 
 class Price(NamedTuple):

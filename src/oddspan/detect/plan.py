@@ -300,11 +300,12 @@ class Planner:
         if self._hurried and self._review_in_a_hurry(failed):
             return
         options = [track.one_pass(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
-        kept, kept_uc = cheapest([own[:1] for own in options], PASS_UC)
-        chosen, chosen_uc = cheapest(options, PASS_UC)
-        if chosen_uc > PASS_UC:
+        pass_uc = self._tracks[0].history[-1].mesh.pass_uc
+        kept, kept_uc = cheapest([own[:1] for own in options], pass_uc)
+        chosen, chosen_uc = cheapest(options, pass_uc)
+        if chosen_uc > pass_uc:
             options = [own + track.two_pass() for own, track in zip(options, self._tracks, strict=True)]
-            chosen, chosen_uc = cheapest(options, PASS_UC)
+            chosen, chosen_uc = cheapest(options, pass_uc)
         fresh = Query(tuple(price.lane for price in chosen))
         if (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC:
             self.plan, kept = fresh, chosen

@@ -65,6 +65,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """The longest summary of one branch that its standing pass can carry in time. 0 if it knows no limit."""
     plan_slots: int = 0
     """How much of the round must be left for a new standing plan to reach its mesh."""
+    pass_uc: int = 0
+    """What it costs its busiest relay to rely on a further pass, beside the bytes. 0 for the usual."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

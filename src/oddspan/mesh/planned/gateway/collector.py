@@ -20,6 +20,7 @@ from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import SLOW_BEAT
 from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES, Link, Message
 from oddspan.mesh.planned.notes import Roster
+from oddspan.mesh.planned.planner import escorts
 from oddspan.mesh.planned.planner.trunk import Traffic, usual_bytes
 from oddspan.mesh.planned.routes import Notice, Role, Route
 from oddspan.mesh.planned.timetable import USUAL_SWEEPS
@@ -30,6 +31,9 @@ _FINAL_PATIENCE_PART: Final = 5
 _MOST_STRETCH: Final = 12 * EVEN
 _BYTE_SLOTS: Final = 0.8 / FRAGMENT_BYTES
 """What each byte at the top adds to a hop. Half way down the trunk, a report is two thirds as long."""
+_PASS_UC: Final = 350
+"""A relay takes a call and an answer and passes both on. Each has an acknowledgement, a tally, a stay and
+about two idle beats."""
 _TRAFFIC_MEMORY: Final = 0.97
 """The weight that earlier rounds keep."""
 
@@ -353,6 +357,12 @@ class Collector:
         self.traffic = Traffic(
             *(_TRAFFIC_MEMORY * (a - b) + b for a, b in zip(self.traffic, now, strict=True))
         )
+
+    @property
+    def pass_uc(self) -> int:
+        """As in an Answer. On rough links, a trunk whose verdicts need calls gets detours."""
+        rough = self._sweeps != USUAL_SWEEPS
+        return _PASS_UC + rough * round(escorts.duty_uc(self._link.timetable, detours.IDLE_BEAT))
 
     @property
     def room_bytes(self) -> int:

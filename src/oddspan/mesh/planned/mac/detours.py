@@ -147,6 +147,16 @@ def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
     return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots, tries)
 
 
+def escort_cells(node: int, timetable: Timetable, beats: int) -> list[int]:
+    """Every escort listens well while a first call may be passing. All idle once its answers should be in."""
+    start, call, delay = timetable.backups.stop, timetable.fallback_end(USUAL_SWEEPS), slots_needed(timetable)
+    busy = (start, call + 7 * delay) if beats == ESCORT_BEAT else (timetable.trunk_end, call + 2 * delay)
+    idle = beats_of(node, IDLE_BEAT * timetable.beat, start, timetable.trains)
+    return sorted(
+        {*idle, *beats_of(node, ESCORT_BEAT * timetable.beat, busy[0], min(busy[1], timetable.trains))}
+    )
+
+
 class Envelopes:
     """One round's errand of an escort, or of a trunk node that detours end at."""
 
@@ -154,21 +164,8 @@ class Envelopes:
 
     def __init__(self, link: Link, escorts: int) -> None:
         self._link, self.outgoing = link, list[Outgoing]()
-        self.cells: Sequence[int] = ()
-        if (
-            escorts
-        ):  # Even an idle one listens well from the standing pass's end until a first call has passed.
-            timetable = link.timetable
-            busy = range(
-                timetable.trunk_end, timetable.fallback_end(USUAL_SWEEPS) + 2 * slots_needed(timetable)
-            )
-            self.cells = sorted({*self._beats(escorts), *filter(busy.__contains__, self._beats(ESCORT_BEAT))})
-
-    def _beats(self, beats: int) -> range:
-        link, timetable = self._link, self._link.timetable
-        return beats_of(
-            link.node, beats * timetable.beat, timetable.backups.stop, min(link.end, timetable.trains)
-        )
+        cells = escort_cells(link.node, link.timetable, escorts) if escorts else ()
+        self.cells: Sequence[int] = [each for each in cells if each < link.end]
 
     def take(self, message: Message) -> Message | None:
         link = self._link
@@ -182,7 +179,10 @@ class Envelopes:
             self.cells = ()
         elif envelope.onward:
             self.outgoing = [*self.outgoing[-1:], _forward(link, envelope, link.now)]
-            self.cells = self._beats(ESCORT_BEAT)
+            timetable = link.timetable
+            self.cells = beats_of(
+                link.node, ESCORT_BEAT * timetable.beat, link.now, min(link.end, timetable.trains)
+            )
         elif envelope.head == frames.CONFIRMATION or link.is_new(
             envelope.origin, envelope.head & frames.DETAIL
         ):

@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from oddspan.mesh.planned.mac.detours import DETOURS, ESCORT_BEAT, IDLE_BEAT
+from oddspan.mesh.planned.mac.detours import DETOURS, ESCORT_BEAT, IDLE_BEAT, escort_cells
 from oddspan.mesh.planned.planner.graph import Floats, Graph
 from oddspan.mesh.planned.routes import Detour, Route
 from oddspan.mesh.planned.timetable import Timetable
@@ -26,9 +26,9 @@ _MOST_COST: Final = 60
 Way = tuple[int, ...]
 
 
-def duty_uc(timetable: Timetable) -> float:
-    """What an escort would pay in a round, if it listened in every beat."""
-    return IDLE_LISTEN_UC * (timetable.trains - timetable.backups.stop) / timetable.beat
+def duty_uc(timetable: Timetable, beats: int) -> float:
+    """What an escort pays in a round."""
+    return IDLE_LISTEN_UC * len(escort_cells(0, timetable, beats))
 
 
 def guard(
