@@ -121,9 +121,9 @@ def _alarm_kinds(views: AlarmViews, index: AlarmIndex) -> Counter[tuple[str, ...
 
 
 async def _add_watched(scrape: _Scrape, station: Service) -> None:
-    if (last := station.watch.status.last_saved) is None:
-        return
     watched = {each.place.name for each in await station.ask(station.views.watched)}
+    if not watched or (last := station.watch.status.last_saved) is None:
+        return
     (body,) = await station.values.page(last, 1)
     units = {channel.name: channel.unit for channel in station.backend.site.channels}
     values: dict[tuple[str, ...], float] = {
