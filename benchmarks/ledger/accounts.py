@@ -16,7 +16,7 @@ PURPOSES = (
     ("Porter.", "downlink"),
     ("Census.", "census"),
     ("scan_", "scans"),
-    ("back_up", "backups"),
+    ("Backups.", "backups"),
     ("standing_pass", "standing pass"),
     ("_fall_back", "fallback"),
     ("Collector.listen", "fallback"),

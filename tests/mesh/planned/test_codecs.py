@@ -26,6 +26,7 @@ from oddspan.mesh.planned.routes import (
     Role,
     Route,
     Seat,
+    Way,
 )
 from oddspan.mesh.planned.updates import Hail, Nestling, Update
 
@@ -40,7 +41,7 @@ def test_an_update():
         HEADING.start,
         Seat(710, Family(120, 7, 6), 4, 2),
         (Family(30, 12, 5),),
-        (Backup(699, 40, 8, 4, 3), Backup()),
+        Backup(40, 3, 4, (Way(699, 60), Way(12, 8, True))),
         8,
         ROLE,
         Cluster(9, frozenset({3, NODE, 5999})),
@@ -49,7 +50,7 @@ def test_an_update():
     fallback = Fallback(200, True, (Neighbour(6000, 0), Neighbour(702, 230)))
     mend = Route(
         (0, -1),
-        backups=route.backups,
+        backup=route.backup,
         role=ROLE,
         mended=300,
         detours=(Detour(650, (5, 9, 650)), Detour(731, (8, 4))),
@@ -61,7 +62,7 @@ def test_an_update():
 
 def test_a_child_s_route_takes_half_the_bytes_inside_its_parent_s_update():
     def route(seat, *families):
-        return Route(HEADING.schedule, HEADING.start, seat, families, (Backup(), Backup()), 8)
+        return Route(HEADING.schedule, HEADING.start, seat, families, Backup(), 8)
 
     first, second, low = Family(30, 12, 5), Family(95, 3, 6), Family(4, 1, 6)
     below = Nestling(650, 40, Update(route(Seat(690, low, 0, 1))))

@@ -57,7 +57,7 @@ def test_a_way_that_has_been_heard_is_not_taken_for_dead(tmp_path):
     sender = Sender(tmp_path, AHEAD, other)
     for _ in range(4):
         sender.first_try(dead=AHEAD)
-    sender.sweeper.note([Message(way.node, 0, b"") for way in sender.ways], sender.ways)
+    sender.sweeper.note([Message(way.node, 0, b"") for way in sender.ways], 64, sender.ways)
     assert sender.first_try() == AHEAD
 
 

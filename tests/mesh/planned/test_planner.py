@@ -55,15 +55,21 @@ def test_no_two_children_share_a_cell_and_a_parent_sends_after_its_last_confirma
         assert all(family.confirmation(family.tries - 1) < end for family in route.families)
 
 
-def test_the_first_backup_is_seldom_the_parent(graph):
-    routes = [route for route in draft(graph).routes.values() if route.seat]
-    assert sum(route.backups[0].parent in (-1, route.seat.parent) for route in routes) < 0.05 * len(routes)
+def test_nearly_each_sensor_has_a_helper_and_all_its_ways_listen(graph):
+    routes = draft(graph).routes
+    seated = [route for route in routes.values() if route.seat]
+    assert sum(len(route.backup.ways) < 2 for route in seated) < 0.05 * len(seated)
+    for route in seated:
+        assert route.backup.ways[0].node == route.seat.parent
+        assert max(route.backup.cells, default=-1) < route.backup.ways[0].slot
+        assert all(way.slot in routes[way.node].backup.cells for way in route.backup.ways)
 
 
 def test_nobody_depends_on_a_dead_sensor(graph):
     dead = list(range(0, SENSORS, 10))
     for node, route in draft(graph, dead=dead).routes.items():
-        above = [each.parent for each in (route.seat, route.role, *route.backups) if each]
+        above = [each.parent for each in (route.seat, route.role) if each]
+        above += [way.node for way in route.backup.ways]
         assert node in dead or set(above).isdisjoint(dead)
 
 

@@ -3,7 +3,6 @@
 import numpy as np
 
 from harness.known import known_issue
-from harness.log.stations import BrokenPromise
 from harness.scenes import event, played, unreached, wrong_survey
 from harness.sites import random_site, site_with_hubs
 from harness.soak.simulation import simulate
@@ -31,7 +30,6 @@ def test_a_wrong_survey_costs_no_round_after_the_census_one_sensor_in_a_hundred(
     assert max(len(unreached(each)) for each in decisions[4:]) <= site.sensors // 100
 
 
-@known_issue("the far end stays out", raises=BrokenPromise)
 def test_a_deep_strip_is_whole_again_within_150_rounds_of_heavy_faults():
     simulate(3, protocol="planned", shape="strip", sensors=140, degree=5, process_faults=0, mesh_faults=2)
 

@@ -10,7 +10,6 @@ import numpy as np
 import pytest
 
 from harness import scenes
-from harness.known import known_issue
 from harness.scenes import event, power, unreached
 from harness.sites import edit_site, random_site, write_site
 from oddspan.detect.plan import Planner
@@ -101,7 +100,7 @@ def test_the_worst_clocks_are_kept_in_long_rounds(tmp_path, round_seconds):
     ("round_seconds", "shape", "sensors"),
     [
         (1, "chain", 3),
-        pytest.param(1, "disc", 12, marks=known_issue("a round of 1 s has no time for its retries")),
+        (1, "disc", 12),
         (2, "disc", 30),
         (3, "disc", 60),
         (5, "disc", 150),

@@ -28,16 +28,13 @@ class Deputy(NamedTuple):
 
     def route(self, route: Route) -> Route:
         """It cannot confirm a seat, so that is made up for in the backups' cells."""
-        backups = tuple(
-            each._replace(parent=self.node)
-            if each.parent == self.gateway or (each.parent >= 0 and route.parent == self.gateway)
-            else each
-            for each in route.backups
+        ways = (
+            way._replace(node=self.node) if way.node == self.gateway else way for way in route.backup.ways
         )
         role = route.role
         if role and role.parent == self.gateway:
             role = role._replace(parent=self.node)
-        return replace(route, backups=backups, role=role)
+        return replace(route, backup=route.backup._replace(ways=tuple(ways)), role=role)
 
     def ways(self, ways: tuple[Neighbour, ...]) -> tuple[Neighbour, ...]:
         return tuple(Neighbour(self.node, 0) if way.node == self.gateway else way for way in ways)

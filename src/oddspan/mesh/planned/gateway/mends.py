@@ -16,6 +16,7 @@ from oddspan.mesh.planned.gateway.shifts import AWAY_ROUNDS, Shifts
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.notes import receipt_for
 from oddspan.mesh.planned.planner import escorts, repairs
+from oddspan.mesh.planned.planner.backups import borrow
 from oddspan.mesh.planned.planner.schedule import finish
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.routes import Role, Route
@@ -239,8 +240,7 @@ class Mends:
                 if relay
                 else self._reattach(heir, old.role._replace(parent=dead), sound, absent)
             ):
-                backups = tuple(each._replace(parent=-1, slot=0) for each in routes[heir].backups)
-                self._issue(heir, replace(routes[heir], cluster=old.cluster, backups=backups))
+                self._issue(heir, replace(routes[heir], cluster=old.cluster))
                 shifts.ledger.heirs.add(heir)
                 self._issue(dead, replace(old, cluster=None))
                 self._recast(way)
@@ -264,7 +264,17 @@ class Mends:
     def _reseat(self, aggregator: int, members: Set[int], absent: Mapping[int, int]) -> None:
         shifts, graph = self._shifts, self._shifts.graph
         inner = repairs.inner_tries(graph, shifts.tries, members, absent)
-        families, seats = repairs.reseat(graph, inner, shifts.wear.excess(), aggregator, self._round)
+        fading = self._routes[aggregator].backup.fading
+        families, seats, backups = repairs.reseat(
+            graph, inner, shifts.wear.excess(), aggregator, fading, self._round
+        )
+        outside = {node: self._routes[node] for node in self._routes.keys() - members - absent.keys()}
         for node in members & graph.positions.keys():
             at = graph.positions[node]
-            self._issue(node, replace(self._routes[node], seat=seats.get(at), families=families.get(at, ())))
+            backup = (
+                backups[at] if node == aggregator else borrow(graph, shifts.tries, at, backups[at], outside)
+            )
+            route = replace(
+                self._routes[node], seat=seats.get(at), families=families.get(at, ()), backup=backup
+            )
+            self._issue(node, route)

@@ -18,7 +18,8 @@ _SEQUENCE: Final = bytes(total % FREQUENCIES for total in accumulate(_HOPS))
 _NODE_STRIDE: Final = 1237
 SLOW_BEAT: Final = 3
 """A node that has long awaited a call listens in one beat of so many, which makes the wait cheaper."""
-_RETRY_STEPS: Final = (0, 8, 4, 12, 2, 10, 6, 14)
+_RETRY_STEPS: Final = (0, 6, 2, 10, 5, 12, 1, 8)
+_RETRY_SPREAD: Final = 4
 
 
 def frequency(node: int, slot: int) -> int:
@@ -27,8 +28,12 @@ def frequency(node: int, slot: int) -> int:
 
 
 def retry_frequency(node: int, first: int, attempt: int) -> int:
-    """For a frame that was first tried in slot `first`. Each try is far from all the earlier ones."""
-    return (frequency(node, first) + _RETRY_STEPS[attempt]) % FREQUENCIES
+    """For a frame that was first tried in slot `first`. Each try is far from the last.
+
+    Its step is partly drawn, or two families that have collided would do so in every try.
+    """
+    step = attempt and _RETRY_STEPS[attempt] + draw(_RETRY_SPREAD, node, first, attempt)
+    return (frequency(node, first) + step) % FREQUENCIES
 
 
 def cells(node: int, base: int, slots: Iterable[int]) -> list[int]:

@@ -7,11 +7,11 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.mesh.planned.planner import cells
+from oddspan.mesh.planned.planner import backups, cells
 from oddspan.mesh.planned.planner.clusters import USUAL, Forest
 from oddspan.mesh.planned.planner.graph import Floats, Graph
 from oddspan.mesh.planned.planner.schedule import finish
-from oddspan.mesh.planned.routes import Branch, Family, Role, Seat
+from oddspan.mesh.planned.routes import Backup, Branch, Family, Role, Seat
 
 _MOST_RELAYS: Final = 5
 _HOP_SLOTS: Final = 9
@@ -97,10 +97,11 @@ def heirs(graph: Graph, inner: Floats) -> list[int]:
 
 
 def reseat(
-    graph: Graph, inner: Floats, excess: Floats, aggregator: int, seed: int
-) -> tuple[dict[int, tuple[Family, ...]], dict[int, Seat]]:
-    """A cluster's families and seats, by position."""
-    rng = np.random.default_rng(seed)
-    forest = Forest(graph, USUAL, inner, np.zeros(len(inner)), excess, [graph.positions[aggregator]])
+    graph: Graph, inner: Floats, excess: Floats, aggregator: int, fading: bool, seed: int
+) -> tuple[dict[int, tuple[Family, ...]], dict[int, Seat], list[Backup]]:
+    """A cluster's families, seats and backups, by position."""
+    rng, roots = np.random.default_rng(seed), [graph.positions[aggregator]]
+    forest = Forest(graph, USUAL, inner, np.zeros(len(inner)), excess, roots)
     finish(forest.improve(rng))
-    return cells.seat(forest, rng)
+    families, seats = cells.seat(forest, rng)
+    return families, seats, backups.choose(forest, seats, inner, roots, fading, True, rng)[0]

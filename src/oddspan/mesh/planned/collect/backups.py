@@ -1,0 +1,115 @@
+"""The second way of a value to its aggregator: one step aside, and then up the tree of whoever took it.
+
+Parents and helpers listen in each of a few sweeps, the deepest first, so one sweep can carry cargo all the
+way. Senders that seldom need a cell share it. Most failures last for many rounds, so the last sweeps are
+opened only in cells that have lately brought cargo.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from typing import Final
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect.values import Values
+from oddspan.mesh.planned.collect import cargo as cargoes
+from oddspan.mesh.planned.collect.cargo import Cargo
+from oddspan.mesh.planned.mac import frames
+from oddspan.mesh.planned.mac.hopping import draw
+from oddspan.mesh.planned.mac.link import Link, Message
+from oddspan.mesh.planned.routes import Backup, Way
+from oddspan.mesh.radio import Steps
+
+OPEN_SWEEPS: Final = 3
+"""Each costs a parent or a helper 22 µC a round for each cell."""
+_EXPECTING_ROUNDS: Final = 2
+"""For so many after it has brought cargo, a cell is opened in all sweeps."""
+_TRIES: Final = 2
+"""In one cell. The second is for a lost acknowledgement."""
+_LATE_PART: Final = 3
+"""One repeat in so many comes a slot late."""
+_FAILURE_SWEEPS: Final = 2.0
+_ASIDE_SWEEPS: Final = 1.5
+"""It would wait so long to avoid a way that has failed once more, or to avoid a step aside."""
+
+
+class Backups:
+    __slots__ = ("_expected", "_kinds", "_link")
+
+    def __init__(self, link: Link, kinds: int) -> None:
+        self._link, self._kinds = link, kinds
+        self._expected: dict[int, int] = {}
+        """The cells that have lately brought cargo, and until which round it expects more."""
+
+    def run(
+        self,
+        backup: Backup,
+        cargo: Cargo,
+        received: Mapping[int, Values],
+        refused: bool,
+        hand_over: Callable[[int, int, int], Steps[bool]],
+    ) -> Steps[bool]:
+        """Pass on the cargo and all that comes. Returns whether any was taken.
+
+        `received` came in its family's cells, by sender. Unless its parent has `refused` the cargo, it tries
+        that first: most likely only the confirmation was lost, and the parent then drops the copy.
+        """
+        link, sweeps, taken = self._link, self._link.timetable.backup_sweeps, False
+        failures = {way: (refused and not row) * 2 for row, way in enumerate(backup.ways)}
+        aside: dict[int, Way] = {}
+        """The helpers that have taken loads, by a key of each."""
+        while True:
+            chance = self._choose(failures) if cargo else None
+            slots = self._slots(backup, chance[0] if chance else link.timetable.backups.stop)
+            if frame := (yield from link.listen(link.node, slots)):
+                if messages := (yield from link.follow(frame)):
+                    cell = (frame[0] - link.base - sweeps.start) % sweeps.step
+                    self._expected[cell] = link.round + _EXPECTING_ROUNDS
+                    self._unpack(messages, cargo, received)
+                    for key in aside.keys() & cargo.values.keys():  # It has come round in a circle.
+                        failures.pop(aside.pop(key), None)
+                    senders = {each.sender for each in messages}
+                    failures = {way: count for way, count in failures.items() if way.node not in senders}
+            elif not chance:
+                return taken
+            else:
+                (slot, way), key = chance, next(iter(cargo.values), -1)
+                if not (yield from hand_over(way.node, slot, 1 if backup.fading else _TRIES)):
+                    failures[way] += 1
+                    continue
+                taken = True
+                if way != backup.ways[0]:
+                    aside[key] = way
+
+    def _slots(self, backup: Backup, until: int) -> list[int]:
+        sweeps = self._link.timetable.backup_sweeps
+        late: Sequence[int] = backup.cells if backup.fading else ()
+        if self._expected and not late:
+            self._expected = {cell: last for cell, last in self._expected.items() if last >= self._link.round}
+            late = [cell for cell in backup.cells if cell % sweeps.step in self._expected]
+        slots = {
+            start + cell
+            for at, start in enumerate(sweeps)
+            for cell in (backup.cells if at < OPEN_SWEEPS else late)
+        }
+        return sorted(each for each in slots if each < until)
+
+    def _choose(self, failures: dict[Way, int]) -> tuple[int, Way] | None:
+        """Two that have collided must part. So a repeat may come a slot later, when its receiver stays if it
+        has had the other's."""
+        link, sweeps, chances = self._link, self._link.timetable.backup_sweeps, []
+        for row, (way, count) in enumerate(failures.items()):
+            slots = (start + way.slot for start in sweeps[(OPEN_SWEEPS - 1) * way.foreign :])
+            if (
+                slot := next((each for each in slots if link.now <= each < link.timetable.backups.stop), None)
+            ) is not None:
+                wait = slot / sweeps.step + _FAILURE_SWEEPS * count + _ASIDE_SWEEPS * (row > 0)
+                chances.append(
+                    (wait, slot + (count and not draw(_LATE_PART, link.node, link.base + slot)), way)
+                )
+        return min(chances)[1:] if chances else None
+
+    def _unpack(self, messages: list[Message], cargo: Cargo, received: Mapping[int, Values]) -> None:
+        for sender, _, body in (each for each in messages if each.kind == frames.CARGO):
+            with suppress(DecodeError):
+                load = cargoes.decode(body, sender, self._kinds, self._link.round)
+                cargo.add(Cargo({}, load.notes, []) if load.values == received.get(sender) else load)
