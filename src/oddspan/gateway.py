@@ -11,6 +11,7 @@ from typing import Final, Self
 
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
@@ -28,6 +29,7 @@ from oddspan.site.due import slow_stretches
 from oddspan.site.history import Revision
 from oddspan.site.load import load_site
 from oddspan.site.model import Site, baselines, in_range, to_steps
+from oddspan.site.motion import Motions
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.site.temperatures import plausible
 
@@ -35,6 +37,7 @@ __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of", "steady_s"]
 
 FRESH_S: Final = 3 * REPORT_S
 """A reply that is older, as after a pause, would start the gateway in a round that is past."""
+_TURNS: Final = 120
 
 
 class Port:
@@ -57,6 +60,9 @@ class Port:
         self._joined_ms = -1
         """When it took that clock."""
         self._next_round = 0
+        self._motions = Motions()
+        self._moved: tuple[tuple[int, int] | None, list[tuple[int, bool]]] = None, []
+        """The last round whose values it has taken, and its reports."""
         self._saved: Saved | None = None
         self._void = False
         """The round that it last yielded was counted by a clock that it has since left."""
@@ -139,6 +145,8 @@ class Port:
             valid, baselines(zeros, per_kelvin, plausible(np.array(celsius, float))), resolutions
         )
         known = ~np.isnan(steps)
+        if (self.clock, round) != self._moved[0]:
+            self._moved = (self.clock, round), self._take_motions(round, heard, valid)
         triples = np.column_stack([heard, site.lanes_of(heard), steps])[known].astype(np.int64).tolist()
         decoded = map(Query.decode, queries)
         return Answer(
@@ -155,7 +163,17 @@ class Port:
             revision=site.revision,
             roll=roll_of(heard),
             digest=self._digest,
+            motions=self._moved[1],
         )
+
+    def _take_motions(
+        self, round: int, heard: NDArray[np.int64], values: NDArray[np.float64]
+    ) -> list[tuple[int, bool]]:
+        """Each change is told at once, and again in the sensor's turns, as a round may be lost."""
+        sensors, raw = np.arange(self.site.sensors), np.full(self.site.sensors, np.nan)
+        raw[heard] = values
+        changed = self._motions.take(raw, self.site.resolutions(sensors))
+        return self._motions.reports((changed | (sensors % _TURNS == round % _TURNS)) & ~np.isnan(raw))
 
     def tell(self, answer: Answer) -> None:
         """Send it to every station, and to any that connects soon."""

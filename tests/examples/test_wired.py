@@ -460,3 +460,13 @@ def test_a_line_with_a_temperature_is_compensated_and_one_without_is_no_reading(
     assert [(each["sensor"], each["value"]) for each in verdict["channels"]["strain"]["top"]] == [
         ("H4", 402.6)
     ]
+
+
+def test_a_port_tells_of_a_stuck_gauge_at_once_and_again_in_its_turns(cluster):
+    port, told = Port(cluster), []
+    for round in range(400):
+        readings = {"H1": 600 + round % 2, "H2": 600 + min(round, 150) % 2}
+        first, again = (port.answer(round, readings).motions for _ in range(2))
+        told += [round] * ((1, True) in first)
+        assert first == again and (0, True) not in first
+    assert told == [180, 241, 361]

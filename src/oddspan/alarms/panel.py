@@ -26,6 +26,7 @@ _ABSENCES: Final = {
     "unreached": "unreached",
     "no_reading": "with no reading",
     "low_battery": "with a low battery",
+    "stuck": "stuck",
 }
 Find = Callable[[str], Alarm | None]
 """Looks up an id that the panel lacks: that of a closed alarm, or another name of any."""

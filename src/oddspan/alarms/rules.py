@@ -6,8 +6,9 @@ after `off` rounds of "absent" with no "present" among them. "Unknown" holds the
 data never clears an alarm, and why a lossy link cannot keep one from being raised.
 
 Sensors that go missing and reach the delay in the same round share one alarm, which clears when the last of
-them is back. So do those that report a low battery together. An outlier's alarm rises by the same count, in
-`outliers.py`, but it belongs to one sensor and it latches: see `latch.py`. So does that of `limits.py`.
+them is back. So do those that report a low battery together, or a stuck gauge. An outlier's alarm rises by
+the same count, in `outliers.py`, but it belongs to one sensor and it latches: see `latch.py`. So does that of
+`limits.py`.
 
 Timers are kept for stretches of sensor numbers, and a healthy sensor has none. A round therefore costs time
 in proportion to its lists of ranges, however many sensors they hold.
@@ -100,6 +101,7 @@ class Tracker(Struct, omit_defaults=True):
             ("unreached", unreached, unlisted, delays.unreached_rounds, delays.off_rounds, 1),
             ("no_reading", no_reading, unlisted, delays.unreached_rounds, delays.off_rounds, due),
             ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1, 1),
+            ("stuck", _gauges(decision), Condition.UNKNOWN, 1, 1, 1),
         ]
         for kind, listed, otherwise, on, off, weight in rules:
             before = self.timers.get(kind, [])
@@ -316,6 +318,14 @@ def _batteries(decision: Decision) -> Evidence:
     return [
         (sensor, sensor + 1, Condition.PRESENT if parts >= LOW_PARTS else Condition.ABSENT)
         for sensor, parts in decision.charges
+    ]
+
+
+def _gauges(decision: Decision) -> Evidence:
+    """A sensor has waited before it calls its gauge stuck, or moving again."""
+    return [
+        (sensor, sensor + 1, Condition.PRESENT if stuck else Condition.ABSENT)
+        for sensor, stuck in decision.motions
     ]
 
 

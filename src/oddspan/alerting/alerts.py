@@ -15,6 +15,7 @@ _CONDITIONS: Final = {
     "unreached": "unreached",
     "no_reading": "without a reading",
     "low_battery": "low on battery",
+    "stuck": "stuck at one value",
 }
 
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
-AlarmKind = Literal["outlier", "limit", "unreached", "no_reading", "low_battery"]
+AlarmKind = Literal["outlier", "limit", "unreached", "no_reading", "low_battery", "stuck"]
 LimitName = Literal["low_low", "low", "high", "high_high"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 Part = Literal["rounds", "log", "alarms", "webhook"]

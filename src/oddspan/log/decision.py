@@ -27,6 +27,8 @@ _WITHHOLDS: Final = 8
 """A fourth, which no saved round has."""
 _BREACHES: Final = 16
 """A fifth. Each channel's readings beyond its limits follow the channels."""
+_MOTIONS: Final = 32
+"""A sixth. The gauges' reports follow the values."""
 
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
@@ -108,6 +110,8 @@ class Decision(Struct, frozen=True):
     """The placing of a readings file under which it was played, counted from 1. It is 0 if there is none."""
     bookmark: bytes = b""
     """Where its record lies in that file. The log does not look inside."""
+    motions: list[tuple[int, bool]] = []
+    """The gauges that reported in this round, by rising sensor: whether each is stuck, or moves."""
 
     @property
     def tick(self) -> int:
@@ -138,6 +142,7 @@ class Decision(Struct, frozen=True):
         breached = any(channel.beyond for channel in self.channels)
         if self.version > 1:
             extras = _RECALLS * bool(self.earlier) | _WITHHOLDS * bool(self.withheld)
+            extras |= _MOTIONS * bool(self.motions)
             out.fixed(_REVISED * (self.revision > 0) | _BREACHES * breached | extras, 8)
             for byte in self.revision.to_bytes(_REVISION_BYTES) if self.revision else ():
                 out.fixed(byte, 8)
@@ -159,6 +164,10 @@ class Decision(Struct, frozen=True):
             out.rising(sensor for sensor, _ in self.charges)
             out.rice([parts for _, parts in self.charges])
             out.blob(self.values)
+        if self.motions:
+            out.rising(sensor for sensor, _ in self.motions)
+            for _, stuck in self.motions:
+                out.flag(stuck)
         if self.earlier:
             out.rising(sensor for sensor, _ in self.earlier)
             out.numbers([zigzag(value) for _, value in self.earlier])
@@ -198,6 +207,7 @@ class Decision(Struct, frozen=True):
         reporting = source.rising() if version > 1 else []
         charges = list(zip(reporting, source.rice(len(reporting)), strict=True))
         values = source.blob() if version > 1 else b""
+        motions = [(sensor, source.flag()) for sensor in source.rising()] if flags & _MOTIONS else []
         recalled = source.rising() if flags & _RECALLS else []
         earlier = (
             list(zip(recalled, map(unzigzag, source.numbers(len(recalled))), strict=True)) if recalled else []
@@ -217,6 +227,7 @@ class Decision(Struct, frozen=True):
             values,
             earlier,
             withheld,
+            motions=motions,
         )
         if version >= _FIRST_NAMED_VERSION:
             decision = _read_origin(source, decision)

@@ -33,6 +33,7 @@ def verdict_digest(decision: Decision) -> bytes:
         version=_DIGEST_VERSION,
         time_ms=None,
         charges=[],
+        motions=[],
         values=b"",
         earlier=[],
         after=(),

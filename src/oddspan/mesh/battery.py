@@ -1,4 +1,4 @@
-"""When a sensor reports the charge that it has spent.
+"""When a sensor reports the charge that it has spent, and with it whether its gauge has stuck.
 
 A report travels as a note beside the sensor's reading, so it needs no frame of its own. It is sent for each
 so much charge spent, which bounds its share of every battery, and has the hardest workers report most often.
@@ -10,6 +10,7 @@ from typing import Final
 
 from oddspan.mesh.radio import CHARGE, Steps
 from oddspan.mesh.settings import Settings
+from oddspan.site.motion import Motion
 
 PARTS: Final = 10_000
 """A station saves the charge spent in so many parts of a full battery."""
@@ -18,6 +19,8 @@ LOW_PARTS: Final = 9_000
 _OCTAVE: Final = 256
 """On the air a charge is a logarithm, so 14 bits hold any within 0.14%, whatever the battery."""
 _MOST_CODE: Final = 48 * _OCTAVE
+_CODE_BITS: Final = 14
+"""The gauge's motion takes the other two of a report's bytes."""
 _STEP_UC: Final = 2_000_000
 """A leaf spends this in about two days. Half of it would double what the reports cost the relays."""
 _LEAST_STEPS: Final = 16
@@ -37,27 +40,40 @@ def spent_of(code: int) -> int:
     return round(exp2(min(code, _MOST_CODE) / _OCTAVE)) - 1 if code > 0 else 0
 
 
+def read_reports(codes: list[tuple[int, int]]) -> tuple[list[tuple[int, int]], list[tuple[int, bool]]]:
+    """Takes sensors and their reports. Returns an Answer's `charges` and `motions`."""
+    parted = [(sensor, *divmod(code, 1 << _CODE_BITS)) for sensor, code in sorted(codes)]
+    return (
+        [(sensor, spent_of(code)) for sensor, _, code in parted],
+        [(sensor, motion == Motion.STUCK) for sensor, motion, _ in parted if motion],
+    )
+
+
 def parts_of(spent_uc: int, capacity_uc: float) -> int:
     return min(PARTS, int(spent_uc * PARTS / capacity_uc))
 
 
 class Reporter:
-    __slots__ = ("_capacity_uc", "_node", "_owed", "_spent_uc", "_turns")
+    __slots__ = ("_capacity_uc", "_motion", "_node", "_owed", "_spent_uc", "_turns")
 
     def __init__(self, node: int, settings: Settings) -> None:
         self._node, self._capacity_uc = node, settings.capacity_uc
         self._turns = min(_MOST_TURNS, 1 + settings.sensors // _TURN_SENSORS)
         self._spent_uc = self._owed = 0
+        self._motion: int = Motion.MOVING
+        """What the stations take it to be."""
 
     def rebooted(self) -> None:
         """It cannot know what it last reported, or whether it has a new battery."""
-        self._owed = _NEWS_REPORTS
+        self._owed, self._motion = _NEWS_REPORTS, Motion.UNKNOWN
 
     def has_turn(self, number: int) -> bool:
         return not (number - self._node) % self._turns
 
-    def report(self, revised_uc: float = 0) -> Steps[int | None]:
-        """Call this in its turn. Returns the code of its charge, if it has anything to tell."""
+    def report(self, revised_uc: float = 0, motion: int = Motion.UNKNOWN) -> Steps[int | None]:
+        """Call this in its turn. Returns its report, if it has anything to tell."""
+        if motion not in (Motion.UNKNOWN, self._motion):
+            self._motion, self._owed = motion, _NEWS_REPORTS
         if revised_uc not in (0, self._capacity_uc):
             self._capacity_uc, self._owed = revised_uc, _NEWS_REPORTS
         before, self._spent_uc = self._spent_uc, (yield (CHARGE,))
@@ -65,7 +81,7 @@ class Reporter:
             self._owed = _NEWS_REPORTS
         due = self._owed or self._step(before) != self._step(self._spent_uc)
         self._owed = max(0, self._owed - 1)
-        return code_of(self._spent_uc) if due else None
+        return motion << _CODE_BITS | code_of(self._spent_uc) if due else None
 
     def _low(self, spent_uc: int) -> bool:
         """As a station will see it."""

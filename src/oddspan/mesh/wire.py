@@ -67,6 +67,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """How much of the round must be left for a new standing plan to reach its mesh."""
     pass_uc: int = 0
     """What it costs its busiest relay to rely on a further pass, beside the bytes. 0 for the usual."""
+    motions: list[tuple[int, bool]] = []
+    """This round's reports of gauges: the sensor, and whether it is stuck or moves."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

@@ -182,7 +182,7 @@ def wanting(rise: Event, listed: Alarm | None, last_heard: Round | None, roster:
     if listed:
         sensors = listed.sensors
         return Group(sensors.count, sensors.names, roster.within(sensors.ranges)[: len(sensors.names)])
-    if rise.kind == "low_battery" or not (last_heard and roster.whole and rise.sensors.exact):
+    if rise.kind in ("low_battery", "stuck") or not (last_heard and roster.whole and rise.sensors.exact):
         return None
     places = roster.within(rise.sensors.ranges)
     if last_heard.round >= rise.round:

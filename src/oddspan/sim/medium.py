@@ -53,6 +53,7 @@ class World:
     values: Readings | None = None
     """In their channels' units, for calibrated sensors. A letter may outrun its revision."""
     temperatures: Readings | None = None
+    resolutions: NDArray[np.float64] | None = None
     retired: Set[int] = frozenset()
     manner: str = ""
     """The `[readings]` by which its values were read."""
@@ -227,6 +228,7 @@ class Medium:
     def _boot(self, node: Node, slot: int, installed: bool = False) -> None:
         node.has_clock = installed or node.inbox is not None
         node.booted, node.scan_end, node.clock_offset = slot, -1, -node.drift * slot
+        self._radios.motions.forget(node.row)
         self._radios.arenas.enter(node.row)
         try:
             node.firmware = self.world.boot(node.number, node.flash)
@@ -335,6 +337,8 @@ class Medium:
         self._radios.agenda[slot + self.world.round_slots]
         self.world.meters.open_round(self.powered())
         self._readings = self.world.readings(slot // self.world.round_slots).tolist()
+        if self._values and self.world.resolutions is not None:
+            self._radios.motions.take(self._values(slot // self.world.round_slots), self.world.resolutions)
         self.told += [Outage(row, slot) for row in self.dark_gateways()]
 
     def _close_round(self, slot: int) -> None:

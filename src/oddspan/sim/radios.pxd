@@ -13,7 +13,7 @@ cdef double GUARD_SLOTS
 
 @cython.final
 cdef class Radios:
-    cdef readonly object agenda, airtime
+    cdef readonly object agenda, airtime, motions
     cdef readonly Arenas arenas
     cdef public number_t steady_until
     cdef dict _nodes

@@ -25,6 +25,7 @@ from oddspan.mesh.radio import (
     LISTEN,
     LISTEN_ALL,
     MAX_PAYLOAD,
+    MOTION,
     SAMPLE,
     SCAN,
     SEND,
@@ -38,6 +39,7 @@ from oddspan.sim.arenas import Arenas
 from oddspan.sim.border import Border, Neighbour, Transmission
 from oddspan.sim.links import Links
 from oddspan.sim.node import ENDS, NO_STEP, SENDS, WAKES, Agenda, Node
+from oddspan.site.motion import Motions
 
 TUNED_CELLS: Final = 16
 """A long LISTEN is entered this many cells at a time, as most end early."""
@@ -68,6 +70,7 @@ class Radios:
     ) -> None:
         self.agenda = Agenda()
         self.airtime = meter.Airtime(0)
+        self.motions = Motions()
         self._border = border
         self._trace = tracer
         self._purpose = purpose
@@ -185,12 +188,14 @@ class Radios:
 
     def _at_once(self, node: Node, kind: int, earliest: int, heard_error: float | None) -> int | None:
         """Take a step that needs no slot."""
-        if kind not in (TAKE_TIME, CHARGE):
+        if kind not in (TAKE_TIME, CHARGE, MOTION):
             raise node.refuse("takes an unknown step")
         if node.inbox is not None:
             raise node.refuse("is a gateway, with an exact clock and no battery")
         if kind == CHARGE:
             return self._meters.spent_uc(node.row, node.charge)
+        if kind == MOTION:
+            return self.motions.of(node.row)
         if heard_error is None:
             raise node.refuse("takes the time, but has not just heard a frame, acknowledgement or beacon")
         node.clock_offset = heard_error - node.drift * (earliest - 1)

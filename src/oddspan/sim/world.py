@@ -56,6 +56,7 @@ def build_world(
         events=[event._replace(slot=stretched(event.slot)) for event in timeline],
         values=values,
         temperatures=temperatures,
+        resolutions=site.resolutions(nodes.clip(max=site.sensors - 1)),
         manner=site.gauges.manner if site.gauges else "",
         retired=frozenset(addresses[~site.in_use(nodes)].tolist()),
     )

@@ -90,7 +90,7 @@ function aboutAbsence(alarm, { newest }) {
   const still = alarm.cleared === null ? sensors.count : 0;
   const some = still > 0 && still < raisedFor ? `${count(still)} of ` : "";
   const all = plural(raisedFor, "sensor");
-  const over = kind === "low_battery" ? "with a new battery" : `back after being ${ABSENCES[kind]}`;
+  const over = { low_battery: "with a new battery", stuck: "moving again" }[kind] ?? `back after being ${ABSENCES[kind]}`;
   const title = still === 0 && !alarm.ended_by_revision ? `${all} ${over}` : `${some}${all} ${ABSENCES[kind]}`;
   const waiting = still === 0 && alarm.cleared === null && " · clears if they stay";
   return [

@@ -17,6 +17,7 @@ const ALARMS = {
   unreached: "Unreached alarm",
   no_reading: "No-reading alarm",
   low_battery: "Low-battery alarm",
+  stuck: "Stuck-gauge alarm",
 };
 const PAGE_RUNS = 50;
 const LEAST_ROUNDS = 120;

@@ -7,6 +7,7 @@ export const ABSENCES = {
   unreached: "unreached",
   no_reading: "with no reading",
   low_battery: "with a low battery",
+  stuck: "stuck at one value",
 };
 
 export function alarmTitle({ kind, channel, sensors, works, raised_for: raisedFor }) {
