@@ -10,10 +10,10 @@ from oddspan.site.write import write_csv
 class Hangers:
     """`strain` and `celsius` have a row a round, and may be edited before `write`."""
 
-    def __init__(self, sensors=60, rounds=2880, mean_celsius=8.0, swing_k=6.0, weather=0):
+    def __init__(self, sensors=60, rounds=2880, mean_celsius=8.0, swing_k=6.0, weather=0, day_rounds=2880):
         fitted, rng = np.random.default_rng(0), np.random.default_rng([1, weather])
         self.zero, self.per_kelvin = fitted.normal(570, 25, sensors), fitted.normal(3, 0.3, sensors)
-        air = mean_celsius + swing_k * np.sin(2 * np.pi * np.arange(rounds) / 2880)
+        air = mean_celsius + swing_k * np.sin(2 * np.pi * np.arange(rounds) / day_rounds)
         self.celsius = air[:, None] + fitted.uniform(-1, 1, sensors)
         lorries = rng.lognormal(3, 0.5, self.celsius.shape) * (rng.random(self.celsius.shape) < 0.05)
         self.strain = self.zero + self.per_kelvin * self.celsius + lorries + rng.normal(0, 0.5, lorries.shape)

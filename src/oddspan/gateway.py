@@ -11,7 +11,6 @@ from typing import Final, Self
 
 import numpy as np
 from msgspec import structs
-from numpy.typing import NDArray
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
@@ -29,15 +28,14 @@ from oddspan.site.due import slow_stretches
 from oddspan.site.history import Revision
 from oddspan.site.load import load_site
 from oddspan.site.model import Site, baselines, in_range, to_steps
-from oddspan.site.motion import Motions
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.site.temperatures import plausible
+from oddspan.site.wired import Reports, WiredSensors
 
 __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of", "steady_s"]
 
 FRESH_S: Final = 3 * REPORT_S
 """A reply that is older, as after a pause, would start the gateway in a round that is past."""
-_TURNS: Final = 120
 
 
 class Port:
@@ -54,15 +52,16 @@ class Port:
         self._client = PortClient[StationToGateway](site, KeptRevisions(folder), self._names.names)
         self._plan: list[bytes] = []
         """That of the last Finish, if any."""
+        self._wired = WiredSensors()
         self._adopt(self._client.follower.history.site)
         self._zero_s: float | None = None
         """The steady time of slot 0, once a station has told the clock."""
         self._joined_ms = -1
         """When it took that clock."""
         self._next_round = 0
-        self._motions = Motions()
-        self._moved: tuple[tuple[int, int] | None, list[tuple[int, bool]]] = None, []
-        """The last round whose values it has taken, and its reports."""
+        self._taken: tuple[int, int] | None = None
+        """The clock and tick of the last values that `_wired` has taken."""
+        self._reports = Reports([], [])
         self._saved: Saved | None = None
         self._void = False
         """The round that it last yielded was counted by a clock that it has since left."""
@@ -79,6 +78,7 @@ class Port:
         self._gateway = site.gateway_in(self.row)
         """Its number. None while the site has no gateway for this row."""
         self._own = set() if self._gateway is None else set(site.members(self._gateway).tolist())
+        self._wired.revise(site, np.array(sorted(self._own), np.int64))
         self._slow = self._own & {
             each for start, stop, _ in slow_stretches(site) for each in range(start, stop)
         }
@@ -140,13 +140,14 @@ class Port:
         heard = np.array(sorted(values.keys() - set(ask.exclude if ask else ())), np.int64)
         valid = in_range(np.array([values[each] for each in heard]), site.channels, site.channels_of(heard))
         _, zeros, per_kelvin, resolutions = site.gauging(heard)
-        celsius = [temperatures.get(site.names[each]) for each in heard.tolist()] if temperatures else None
-        steps = to_steps(
-            valid, baselines(zeros, per_kelvin, plausible(np.array(celsius, float))), resolutions
-        )
+        given = [temperatures.get(site.names[each]) for each in heard.tolist()] if temperatures else None
+        celsius = plausible(np.array(given, float))
+        steps = to_steps(valid, baselines(zeros, per_kelvin, celsius), resolutions)
         known = ~np.isnan(steps)
-        if (self.clock, round) != self._moved[0]:
-            self._moved = (self.clock, round), self._take_motions(round, heard, valid)
+        if (self.clock, round) != self._taken:
+            raw = np.full((2, site.sensors), np.nan)
+            raw[0, heard], raw[1, heard] = valid, celsius
+            self._taken, self._reports = (self.clock, round), self._wired.take(round, *raw)
         triples = np.column_stack([heard, site.lanes_of(heard), steps])[known].astype(np.int64).tolist()
         decoded = map(Query.decode, queries)
         return Answer(
@@ -163,17 +164,9 @@ class Port:
             revision=site.revision,
             roll=roll_of(heard),
             digest=self._digest,
-            motions=self._moved[1],
+            motions=self._reports.motions,
+            lines=self._reports.lines,
         )
-
-    def _take_motions(
-        self, round: int, heard: NDArray[np.int64], values: NDArray[np.float64]
-    ) -> list[tuple[int, bool]]:
-        """Each change is told at once, and again in the sensor's turns, as a round may be lost."""
-        sensors, raw = np.arange(self.site.sensors), np.full(self.site.sensors, np.nan)
-        raw[heard] = values
-        changed = self._motions.take(raw, self.site.resolutions(sensors))
-        return self._motions.reports((changed | (sensors % _TURNS == round % _TURNS)) & ~np.isnan(raw))
 
     def tell(self, answer: Answer) -> None:
         """Send it to every station, and to any that connects soon."""

@@ -88,7 +88,7 @@ def test_gauges_that_lack_readings_or_temperatures_are_named_and_get_what_can_be
     site, said = calibrated(None)
     assert site.zeros([1]) == 555.5 and site.per_kelvin([1, 2, 3]) == pytest.approx([0, 0, 3], abs=0.1)
     for words, name in (
-        ("no readings", "S1"),
+        ("nothing is known", "S1"),
         ("no temperatures", "S2"),
         ("too few K", "S3"),
         ("lost", "S4 (50%)"),

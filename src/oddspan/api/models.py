@@ -227,7 +227,8 @@ class Revision:
     one, and stay so if the next revision came first. `operator` saved it. `ended_alarms` has the ids of the
     first 1,000 of the `ended_count` that it has ended so far. Both are null while the station works out its
     alarms. `ended_sensors` names the sensor of each outlier among those ids.
-    `channel_sensors` counts the sensors of each channel.
+    `channel_sensors` counts the sensors of each channel. It closed the period of learning of those that have
+    `learned`, which are given by number.
     """
 
     revision: int
@@ -242,6 +243,7 @@ class Revision:
     ended_count: int | None = None
     ended_sensors: dict[str, str] = field(default_factory=dict)
     channel_sensors: dict[str, int] = field(default_factory=dict)
+    learned: list[tuple[int, int]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -680,12 +682,34 @@ class ChannelValues:
 
 
 @dataclass(frozen=True)
+class Line:
+    """What a sensor has learned: its raw `level` at `middle_c`, and its slope. Null is not known.
+
+    The slope rests on `span_k` of its temperatures, which ran from `low_c` to `high_c`. Its medians had that
+    `scatter` about the line, and `raw_scatter` without it. The share `lacking` of its readings had no
+    temperature.
+    """
+
+    sensor: str
+    level: float | None
+    middle_c: float | None
+    per_kelvin: float | None
+    span_k: float | None
+    low_c: float | None
+    high_c: float | None
+    scatter: float | None
+    raw_scatter: float | None
+    lacking: float | None
+
+
+@dataclass(frozen=True)
 class RoundValues:
     """Every exact value that a saved round holds: its lists', the watched sensors', and others that came."""
 
     round: int
     time: str
     channels: dict[str, ChannelValues]
+    lines: list[Line] = field(default_factory=list)
 
     def of(self, sensor: str) -> SensorValue | None:
         for name, channel in self.channels.items():

@@ -36,6 +36,7 @@ class RevisionViews:
             sensors=site.sensors,
             channels=site.channels,
             channel_sensors=site.channel_sensors,
+            learned=site.learned,
             operator=revision.operator,
             ended_alarms=None if ended is None else shown,
             ended_count=None if ended is None else len(ended),

@@ -32,7 +32,9 @@ from oddspan.net.health import (
 from oddspan.net.life import cautious_uc, hopeful_uc, is_too_short, years_of
 from oddspan.site import alarming
 from oddspan.site.history import History
+from oddspan.site.learning import read_line
 from oddspan.site.load import Site
+from oddspan.site.model import ranges_of
 
 LAYOUT_SENSORS: Final = 100_000
 VIEW_RANGES: Final = 20_000
@@ -136,7 +138,8 @@ class Views:
             channels[channel].values.append(value)
             channels[channel].distances.append(distance)
         time = self._times.of_record(entry.round, decision.time_ms)
-        return msgspec.json.encode(models.RoundValues(entry.round, time, channels))
+        lines = [models.Line(then._site.names[sensor], *read_line(line)) for sensor, line in decision.lines]
+        return msgspec.json.encode(models.RoundValues(entry.round, time, channels, lines))
 
     def sensor_values(self, decision: Decision, sensors: Sequence[int]) -> list[models.SensorValue | None]:
         saved, head = values_of(decision), (decision.round, decision.time_ms, decision.revision)
@@ -181,6 +184,15 @@ class Views:
     @property
     def channel_sensors(self) -> dict[str, int]:
         return self._site.channel_sizes
+
+    @cached_property
+    def learned(self) -> Ranges:
+        """The sensors whose period of learning this revision has closed."""
+        site, before = self._site, self._site.previous
+        if not (before and before.settings.learning):
+            return []
+        sensors = np.arange(before.sensors)
+        return ranges_of(before.learning(sensors) & ~site.learning(sensors) & site.in_use(sensors))
 
     @cached_property
     def cannot_alarm(self) -> tuple[str, ...]:

@@ -7,18 +7,25 @@ from typing import TYPE_CHECKING, Annotated, Final
 
 import typer
 
+from oddspan.cli.client import Token
 from oddspan.cli.sites import SiteFolder
 from oddspan.cli.text import listed
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
+
     from oddspan.detect.limits import Limits
+    from oddspan.results import Results
     from oddspan.site.calibrate import Fit
+    from oddspan.site.lines import Lines
     from oddspan.site.model import Site
     from oddspan.site.settings import Channel
     from oddspan.site.tune import Advice, Tuning
 
 NAMED: Final = 20
+MOVED: Final = 3
 LACKING_SHARE: Final = 0.05
 
 SoundFrom = Annotated[
@@ -40,46 +47,97 @@ def calibrate(
     channel: Annotated[
         list[str] | None, typer.Option(help="Only this channel; it may be repeated. Default: all.")
     ] = None,
+    source: Annotated[
+        str | None,
+        typer.Option(
+            "--from",
+            metavar="SOURCE",
+            help="A station's URL, a store or a run: take what its sensors learned.",
+        ),
+    ] = None,
+    token: Token = None,
 ) -> None:
     """Fit each sensor's zero and per_kelvin to sound readings, and name the gauges to look at first."""
+    import numpy as np
     from rich.console import Console
 
+    from oddspan.results import Results
     from oddspan.site import calibrate as calibration
     from oddspan.site.formats.roster import Index
     from oddspan.site.load import load_site
 
+    if source and (sound_from or sound_to):
+        raise UserError("the sensors have learned over their own period, so --from takes no other")
     with Console(stderr=True).status("Fitting baselines"):
-        site = load_site(folder)
+        site = load_site(folder, live=bool(source), lenient=bool(source))
         if site.settings.bridge:
             raise UserError(
                 f"{folder} is generated, and has no sensors.csv; set baselines = true in [bridge]"
             )
-        _require_fit_for(out, site, "sensors.csv")
+        _require_fit_for(out, folder, "sensors.csv")
         names = Index((each.name for each in site.channels), "channel", "site.toml")
         try:
             channels = sorted(set(map(names.find, channel or names.numbers)))
         except LookupError as error:
             raise UserError(str(error)) from None
         notices = site.check()
-        rounds = _sound_rounds(site, sound_from, sound_to, site.rounds - 1) or range(site.rounds)
-        fits = calibration.calibrate(site, rounds, channels)
+        if source:
+            sensors, lines, basis = _learned(Results(source, token=token), site)
+            chosen = np.isin(site.channel_of[sensors], channels)
+            fits = calibration.fits_of(site, sensors[chosen], lines.where(chosen))
+        else:
+            rounds = _sound_rounds(site, sound_from, sound_to, site.rounds - 1) or range(site.rounds)
+            fits, hours = calibration.calibrate(site, rounds, channels), len(rounds) * site.interval_s / 3600
+            basis = f"Fitted to rounds {rounds[0]:,} to {rounds[-1]:,}: {hours:,.1f} hours."
         if not any(len(fit.sensors) for fit in fits):
-            raise UserError(f"rounds {rounds[0]:,} to {rounds[-1]:,} have no readings to fit")
+            raise UserError(f"there is nothing to go by in these channels. {basis}")
         calibration.write_roster(site, fits, out)
-    hours = len(rounds) * site.interval_s / 3600
-    for notice in notices:
-        print(f"Note: {notice}")
-    print(f"Fitted to rounds {rounds[0]:,} to {rounds[-1]:,}: {hours:,.1f} hours.")
+    print(*(f"Note: {notice}" for notice in notices), basis, sep="\n")
     print("Whatever a gauge read then now counts as sound, so first look at any that is named below.")
     for fit in fits:
         print(_heading(fit.channel), *(f"  {line}" for line in _fit_lines(fit, site)), sep="\n")
-    print(f"\nWrote {out}. With it as the site's sensors.csv, `oddspan tune` suggests thresholds and limits.")
+    print(f"\nWrote {out}. It takes effect as the site's sensors.csv, in a cluster by `oddspan revise`.")
 
 
-def _require_fit_for(out: Path, site: "Site", name: str) -> None:
+def _learned(results: "Results", site: "Site") -> tuple["NDArray[np.int64]", "Lines", str]:
+    """The sensors whose period was closed last, their lines, and some words on those."""
+    from dataclasses import astuple
+
+    import numpy as np
+
+    from oddspan.log.decision import members
+    from oddspan.site.lines import Lines
+
+    revisions = results.revisions()
+    if not (closing := next((each for each in reversed(revisions) if each.learned), None)):
+        raise UserError(
+            "no period of learning has been closed: revise the site with [learning], then without"
+        )
+    first = next((each.round for each in revisions[closing.revision :] if each.round is not None), None)
+    layout, numbers = results.layout(closing.revision), set(members(closing.learned))
+    found: dict[str, tuple[float | None, ...]] = {}
+    for each in results.round_values(results.select(first)) if first is not None else ():
+        found.update((line.sensor, astuple(line)[1:]) for line in each.lines)
+    listed = zip(layout.numbers, layout.names, strict=True) if layout else ()
+    names = [name for number, name in listed if number in numbers]
+    if len(names) < len(numbers):  # The layout of a vast site is a sample.
+        names = sorted({*names, *found})
+    sensors, none = site.named(names), [None] * len(Lines._fields)
+    lines = Lines(*np.array([found.get(name, none) for name in names], np.float64).reshape(-1, len(none)).T)
+    told = len(found.keys() & names)
+    basis = (
+        f"Revision {closing.revision} closed {len(numbers):,} sensors' periods, and {told:,} have reported."
+    )
+    basis += " The others may yet do so." * (told < len(numbers))
+    return sensors[sensors < site.sensors], lines.where(sensors < site.sensors), basis
+
+
+def _require_fit_for(out: Path, folder: Path, name: str) -> None:
+    from oddspan.site.load import find_files
+
     if out.is_dir():
         raise UserError(f"{out} is a folder; name a file, such as {out / name}")
-    for own, path in site.paths.items():
+    for own, path in find_files(folder).items():
         if own != name and out.exists() and out.samefile(path):
             raise UserError(f"{out} is the site's {own}, and this writes a {name}")
 
@@ -97,34 +155,43 @@ def _fit_lines(fit: "Fit", site: "Site") -> Iterator[str]:
         return [f"{words}: {listed(list(labels), labels, NAMED)}."] if labels else []
 
     if unread := listed(fit.unread.tolist(), site.names, NAMED):
-        yield f"Warning: these have no readings, and keep the baselines that they had: {unread}."
+        yield f"Warning: nothing is known of these, which keep the baselines that they had: {unread}."
     if not len(fit.sensors):
         return
-    if fit.celsius is None:
+    if (cold := np.isnan(fit.lines.span_k)).all():
         yield f"{len(fit.sensors):,} with a zero only, as they have no temperatures."
     else:
-        yield from _heat_lines(fit, *fit.celsius)
-        cold = np.isnan(fit.span_k)
+        yield from _heat_lines(fit)
         narrow = np.flatnonzero(~cold & ~fit.sloped & fit.sloped.any())
-        yield from named("Given the median per_kelvin, as they spanned too few K", narrow, fit.span_k, ".1f")
+        yield from named(
+            "Given the median per_kelvin, as they spanned too few K", narrow, fit.lines.span_k, ".1f"
+        )
         if names := listed(fit.sensors[cold].tolist(), site.names, NAMED):
             yield f"Warning: these have no temperatures, and will stand out as the heat changes: {names}."
-        lacking = np.flatnonzero((fit.per_kelvin != 0) & (fit.lacking > LACKING_SHARE))
-        yield from named("Warning: readings without a temperature will be lost", lacking, fit.lacking, ".0%")
-    yield from named("Fit badly, with their scatter", fit.misfits, fit.scatter, ".3g")
+        lacking = np.flatnonzero((fit.per_kelvin != 0) & (fit.lines.lacking > LACKING_SHARE))
+        yield from named(
+            "Warning: readings without a temperature will be lost", lacking, fit.lines.lacking, ".0%"
+        )
+    yield from named("Fit badly, with their scatter", fit.misfits, fit.lines.scatter, ".3g")
     level = fit.level - np.median(fit.level)
     yield from named("Already stand out among their twins, by so much", fit.odd_levels, level, "+.4g")
     yield from named("Unlike their twins in per_kelvin", fit.odd_slopes, fit.per_kelvin, ".3g")
+    if site.zeros(fit.sensors).any():
+        moved = np.argsort(-np.abs(fit.level), kind="stable")[:MOVED]
+        yield from named("The new baselines move values most at", moved, -fit.level, "+.3g")
     if fit.channel.limits:
         yield "Its limits will apply to values with these baselines subtracted, so check them."
 
 
-def _heat_lines(fit: "Fit", low: float, high: float) -> Iterator[str]:
+def _heat_lines(fit: "Fit") -> Iterator[str]:
     import numpy as np
 
     from oddspan.site.calibrate import GOOD_SPAN_K, LEAST_SPAN_K
 
-    warm, scatter, raw_scatter = ~np.isnan(fit.span_k), np.median(fit.scatter), np.median(fit.raw_scatter)
+    lines = fit.lines.where(warm := ~np.isnan(fit.lines.span_k))
+    low, high, scatter, raw_scatter = np.median(
+        [lines.low_c, lines.high_c, lines.scatter, lines.raw_scatter], 1
+    )
     slope = f"The median per_kelvin is {np.median(fit.per_kelvin[warm]):.3g}."
     yield f"{warm.sum():,} with temperatures, from {low:.1f} to {high:.1f} °C. {slope}"
     yield f"Their medians scatter by {scatter:.2g} about the baselines, and by {raw_scatter:.3g} without."
@@ -160,7 +227,7 @@ def tune(
     with Console(stderr=True).status("Measuring distances"):
         site = load_site(folder)
         if out:
-            _require_fit_for(out, site, "site.toml")
+            _require_fit_for(out, folder, "site.toml")
         notices = site.check()
         sample = judged = tuning.sample_rounds(site, rounds)
         if sound := _sound_rounds(site, sound_from, sound_to, sample[-1]):

@@ -31,8 +31,8 @@ from oddspan.log.values import Value, encode_values
 from oddspan.net.files import exclusive
 from oddspan.site.distances import distance_table
 from oddspan.site.history import History
-from oddspan.site.model import Channel, Site, ranges_of
-from oddspan.site.motion import Motions
+from oddspan.site.model import Channel, Site, no_readings, ranges_of
+from oddspan.site.wired import WiredSensors
 from oddspan.web.sources import write_run
 from oddspan.web.stored import StoreSource
 
@@ -85,12 +85,12 @@ class _Log:
 
     def play(self, rounds: int, progress: Callable[[int], None]) -> Iterator[Decision]:
         starts, watched = [each.scripted or 0 for each in self._history.revisions], tuple[int, ...]()
-        motions = Motions()
+        wired = WiredSensors()
         for revision, site in enumerate(self._history.sites):
             for note_id, body in notes_of(self._history.revisions[revision]):
                 if note_id not in self._notes:
                     self._notes[note_id] = self._append(self._tip.next_note(note_id, body))
-            judge = _Judge(site, with_histograms(range(rounds)), motions)
+            judge = _Judge(site, with_histograms(range(rounds)), wired)
             for number, steps, distance in judge.rows(
                 range(starts[revision], [*starts, rounds][revision + 1])
             ):
@@ -122,11 +122,13 @@ class _Log:
 class _Judge:
     """The rounds of one revision."""
 
-    def __init__(self, site: Site, explained: range, motions: Motions) -> None:
-        self._explained, self._motions = explained, motions
+    def __init__(self, site: Site, explained: range, wired: WiredSensors) -> None:
+        self._explained, self._wired = explained, wired
         sensors = np.arange(site.sensors)
         self._site, self._read, self._in_use = site, site.readings(sensors), site.in_use(sensors)
-        self._raw, self._resolutions = site.values(sensors), site.resolutions(sensors)
+        wired.revise(site, sensors[self._in_use])
+        self._raw = site.values(sensors)
+        self._celsius = site.temperatures(sensors) if wired.is_learning else no_readings(site.sensors)
         self._order = sensors if site.order is None else site.order
         self._members = [sensors[self._in_use & (site.channel_of == n)] for n in range(len(site.channels))]
 
@@ -149,7 +151,7 @@ class _Judge:
         listed = {entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)}
         kept = [sensor for sensor in watched if sensor not in listed and covered[sensor]]
         gaps = [None if gap != gap else int(gap) for gap in distance[kept].tolist()]
-        changed = self._motions.take(self._raw(number), self._resolutions)
+        reports = self._wired.take(number, self._raw(number), self._celsius(number))
         blank = self._in_use & ~covered
         return Decision(
             number,
@@ -163,7 +165,8 @@ class _Judge:
             Explanation([_bands(steps[each]) for each in self._members if number in self._explained]),
             time_ms=readings_ms(site, number),
             revision=site.revision,
-            motions=self._motions.reports(changed) if changed.any() else [],
+            motions=reports.motions,
+            lines=reports.lines,
             values=encode_values(map(Value, kept, map(int, steps[kept].tolist()), gaps)),
         )
 

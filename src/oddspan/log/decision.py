@@ -29,6 +29,8 @@ _BREACHES: Final = 16
 """A fifth. Each channel's readings beyond its limits follow the channels."""
 _MOTIONS: Final = 32
 """A sixth. The gauges' reports follow the values."""
+_LINES: Final = 64
+"""A seventh. What sensors have learned follows those."""
 
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
@@ -112,6 +114,8 @@ class Decision(Struct, frozen=True):
     """Where its record lies in that file. The log does not look inside."""
     motions: list[tuple[int, bool]] = []
     """The gauges that reported in this round, by rising sensor: whether each is stuck, or moves."""
+    lines: list[tuple[int, bytes]] = []
+    """What sensors have learned of their baselines, by rising sensor. The log does not look inside."""
 
     @property
     def tick(self) -> int:
@@ -142,7 +146,7 @@ class Decision(Struct, frozen=True):
         breached = any(channel.beyond for channel in self.channels)
         if self.version > 1:
             extras = _RECALLS * bool(self.earlier) | _WITHHOLDS * bool(self.withheld)
-            extras |= _MOTIONS * bool(self.motions)
+            extras |= _MOTIONS * bool(self.motions) | _LINES * bool(self.lines)
             out.fixed(_REVISED * (self.revision > 0) | _BREACHES * breached | extras, 8)
             for byte in self.revision.to_bytes(_REVISION_BYTES) if self.revision else ():
                 out.fixed(byte, 8)
@@ -168,6 +172,10 @@ class Decision(Struct, frozen=True):
             out.rising(sensor for sensor, _ in self.motions)
             for _, stuck in self.motions:
                 out.flag(stuck)
+        if self.lines:
+            out.rising(sensor for sensor, _ in self.lines)
+            for _, line in self.lines:
+                out.blob(line)
         if self.earlier:
             out.rising(sensor for sensor, _ in self.earlier)
             out.numbers([zigzag(value) for _, value in self.earlier])
@@ -208,6 +216,7 @@ class Decision(Struct, frozen=True):
         charges = list(zip(reporting, source.rice(len(reporting)), strict=True))
         values = source.blob() if version > 1 else b""
         motions = [(sensor, source.flag()) for sensor in source.rising()] if flags & _MOTIONS else []
+        lines = [(sensor, source.blob()) for sensor in source.rising()] if flags & _LINES else []
         recalled = source.rising() if flags & _RECALLS else []
         earlier = (
             list(zip(recalled, map(unzigzag, source.numbers(len(recalled))), strict=True)) if recalled else []
@@ -228,6 +237,7 @@ class Decision(Struct, frozen=True):
             earlier,
             withheld,
             motions=motions,
+            lines=lines,
         )
         if version >= _FIRST_NAMED_VERSION:
             decision = _read_origin(source, decision)

@@ -34,6 +34,7 @@ def verdict_digest(decision: Decision) -> bytes:
         time_ms=None,
         charges=[],
         motions=[],
+        lines=[],
         values=b"",
         earlier=[],
         after=(),

@@ -12,6 +12,7 @@ gateways.
     (TAKE_TIME,)                                   -> None; sensors only: copy the clock that was just heard
     (CHARGE,)                                      -> the whole µC spent from this battery; sensors only
     (MOTION,)                                      -> its converter's `site.motion.Motion`; sensors only
+    (RAW,)                                         -> this round's raw value and °C, or NaN; sensors only
     (TELL, slot, message)                          -> None; gateways only: by wire, to every station
     (WAIT, slot, until)                            -> (slot, message), or (until, None); gateways only
 
@@ -51,6 +52,7 @@ TAKE_TIME: Final = 6
 CHARGE: Final = 7
 LISTEN_ALL: Final = 8
 MOTION: Final = 9
+RAW: Final = 10
 
 SLOTS_PER_SECOND: Final = settings.SLOTS_PER_SECOND
 FREQUENCIES: Final = settings.FREQUENCIES
@@ -101,7 +103,7 @@ Tell = tuple[Literal[4], int, object]
 Wait = tuple[Literal[5], int, int]
 Pause = tuple[Literal[-1], int]
 """Only between a job and `Jobs`. It never reaches the radio."""
-Step = Sample | Send | Listen | Scan | Tell | Wait | tuple[Literal[6, 7, 9]] | Pause
+Step = Sample | Send | Listen | Scan | Tell | Wait | tuple[Literal[6, 7, 9, 10]] | Pause
 """Plain tuples, as making an object for each step would slow the simulator."""
 Steps = Generator[Step, Any, T]
 

@@ -69,6 +69,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """What it costs its busiest relay to rely on a further pass, beside the bytes. 0 for the usual."""
     motions: list[tuple[int, bool]] = []
     """This round's reports of gauges: the sensor, and whether it is stuck or moves."""
+    lines: list[tuple[int, bytes]] = []
+    """This round's reports of what sensors have learned, as `site.learning` packs them."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

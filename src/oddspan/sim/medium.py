@@ -101,6 +101,7 @@ class Medium:
         self._nodes: dict[int, Node] = {}
         self._populate(world)
         self._radios = Radios(self._nodes, world.links, self.border, world.meters, trace, purpose)
+        self._radios.raw = self._raw
         self._radios.airtime.round = self.now // world.round_slots
         self._waiting: dict[Node, None] = {}
         self._readings: list[float] = []
@@ -427,6 +428,11 @@ class Medium:
                 resume(node, None, slot)
             else:
                 self._read_wire(node, slot)
+
+    def _raw(self, row: int) -> tuple[float, float]:
+        assert self._values and self._temperatures
+        number = self._turned // self.world.round_slots
+        return self._values(number).item(row), self._temperatures(number).item(row)
 
     def _read_wire(self, node: Node, slot: int) -> None:
         inbox, until = node.inbox, node.step[2]

@@ -14,6 +14,7 @@ cdef double GUARD_SLOTS
 @cython.final
 cdef class Radios:
     cdef readonly object agenda, airtime, motions
+    cdef public object raw
     cdef readonly Arenas arenas
     cdef public number_t steady_until
     cdef dict _nodes

@@ -26,6 +26,7 @@ from oddspan.mesh.radio import (
     LISTEN_ALL,
     MAX_PAYLOAD,
     MOTION,
+    RAW,
     SAMPLE,
     SCAN,
     SEND,
@@ -71,6 +72,8 @@ class Radios:
         self.agenda = Agenda()
         self.airtime = meter.Airtime(0)
         self.motions = Motions()
+        self.raw: Callable[[int], tuple[float, float]]
+        """By row. The medium sets it."""
         self._border = border
         self._trace = tracer
         self._purpose = purpose
@@ -186,14 +189,16 @@ class Radios:
         node.queue = self.agenda[slot][queue]
         node.queue[node] = None
 
-    def _at_once(self, node: Node, kind: int, earliest: int, heard_error: float | None) -> int | None:
+    def _at_once(self, node: Node, kind: int, earliest: int, heard_error: float | None) -> object:
         """Take a step that needs no slot."""
-        if kind not in (TAKE_TIME, CHARGE, MOTION):
+        if kind not in (TAKE_TIME, CHARGE, MOTION, RAW):
             raise node.refuse("takes an unknown step")
         if node.inbox is not None:
             raise node.refuse("is a gateway, with an exact clock and no battery")
         if kind == CHARGE:
             return self._meters.spent_uc(node.row, node.charge)
+        if kind == RAW:
+            return self.raw(node.row)
         if kind == MOTION:
             return self.motions.of(node.row)
         if heard_error is None:

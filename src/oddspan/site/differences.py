@@ -9,6 +9,7 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.site.model import Channel, Site
+from oddspan.site.settings import Learning
 
 NAMED: Final = 5
 """A line names so many nodes, and counts the rest."""
@@ -33,9 +34,17 @@ def _settings(old: Site, new: Site) -> Iterator[str]:
     if old.name != new.name:
         yield f"the site's name: from {old.name!r} to {new.name!r}"
     for table in vars(new.settings):
-        if table not in ("name", "round_slots", "channels"):
+        if table not in ("name", "round_slots", "channels", "learning"):
             before, after = (_fields(getattr(site.settings, table)) for site in (old, new))
             yield from _changed(f"[{table}]", before, after)
+    if old.settings.learning != new.settings.learning:
+        yield f"learning baselines: from {_learners(old)} to {_learners(new)}"
+
+
+def _learners(site: Site) -> str:
+    learning = site.settings.learning or Learning()
+    names = [*(f"channel {each}" for each in learning.channels), *learning.sensors]
+    return "all sensors" if learning.all else ", ".join(names) or "no sensor"
 
 
 def _fields(table: Any) -> dict[str, object]:

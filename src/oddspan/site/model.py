@@ -442,6 +442,28 @@ class Site(ABC):
         terms = self.lanes_of, self.zeros, self.per_kelvin, self.resolutions
         return np.array([each(sensors) for each in terms])
 
+    def learning(self, sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Which of them have a period of learning open. They may be later revisions' sensors."""
+        chosen, learning = np.zeros(len(sensors), bool), self.settings.learning
+        if learning:
+            own = (sensors < self.sensors) & self.in_use(sensors.clip(max=self.sensors))
+            channels = np.array([learning.all or each.name in learning.channels for each in self.channels])
+            chosen[own] = channels[self.channels_of(sensors[own])]
+            chosen |= own & np.isin(sensors, self.named(learning.sensors))
+        return chosen
+
+    def learning_changes(self, sensors: NDArray[np.int64]) -> NDArray[np.int64]:
+        """How many revisions up to this one have opened or closed each one's period."""
+        changes = np.zeros(len(sensors), np.int64)
+        for site in self.lineage():
+            changes += site.learning(sensors) != changes % 2
+        return changes
+
+    def _require_learners(self) -> None:
+        for name in self.settings.learning.sensors if self.settings.learning else ():
+            if self.named([name])[0] >= self.sensors:
+                raise UserError(f"site.toml: [learning] names {name!r}, which is no sensor of the roster")
+
     def lanes_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
         return np.array(self.lanes, np.int32)[self.channels_of(sensors)]
 

@@ -112,6 +112,14 @@ class AlarmSettings(Struct, frozen=True):
     watched_neighbours: int = 3
 
 
+class Learning(Struct, frozen=True):
+    """Whose periods of learning their baselines are open."""
+
+    all: bool = False
+    channels: tuple[str, ...] = ()
+    sensors: tuple[str, ...] = ()
+
+
 class ReadingsSettings(Struct, frozen=True):
     """What a readings file may be unable to show of itself."""
 
@@ -163,6 +171,7 @@ class SiteSettings:
     bridge: Bridge | None
     battery: Battery
     readings: ReadingsSettings
+    learning: Learning | None = None
 
 
 def usual_k(readings: int) -> int:
@@ -256,7 +265,9 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
         table = tomllib.loads(text, parse_float=Decimal)
     except (ValueError, ArithmeticError, RecursionError) as error:
         raise UserError(f"{path} is not valid TOML: {error}") from None
-    top = _Section(f"{path}:", table, "name round_seconds radio battery channels alarms readings bridge")
+    top = _Section(
+        f"{path}:", table, "name round_seconds radio battery channels alarms readings bridge learning"
+    )
     seconds = top.exact("round_seconds", limits.MIN_ROUND_SECONDS, limits.MAX_ROUND_SECONDS) or Fraction(30)
     if (seconds * SLOTS_PER_SECOND).denominator != 1:
         raise UserError(f"{path}: round_seconds must be a whole number of 10 ms slots")
@@ -281,6 +292,7 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
         readings=readings_settings(f"{path}: [readings]", top.values.get("readings", {})),
         alarms=_alarms(path, top.values.get("alarms", {})),
         bridge=_bridge(path, top.values["bridge"]) if "bridge" in top.values else None,
+        learning=_learning(path, top.values["learning"], channels) if "learning" in top.values else None,
     )
 
 
@@ -349,6 +361,18 @@ def _alarms(path: Path, table: Any) -> AlarmSettings:
     bounds = {"watched_sensors": (0, limits.MAX_WATCHED), "watched_neighbours": (0, limits.MAX_NEIGHBOURS)}
     given = {key: section.whole(key, *bounds.get(key, (1, limits.MAX_ROUNDS))) for key in section.values}
     return AlarmSettings(**{key: value or 0 for key, value in given.items()})
+
+
+def _learning(path: Path, table: Any, known: Iterable[str]) -> Learning:
+    section = _Section(f"{path}: [learning]", table, "all channels sensors")
+    channels, sensors = (section.listed(key, "names in quotes", str) or () for key in ("channels", "sensors"))
+    if not isinstance(everyone := section.values.get("all", False), bool) or not section.values:
+        raise UserError(f"{section.where} needs all = true, or a list of channels or sensors")
+    for name in set(channels).difference(known):
+        raise UserError(
+            f"{section.where} names the channel {name!r}, which is not here{suggest(name, known)}"
+        )
+    return Learning(everyone, tuple(channels), tuple(sensors))
 
 
 def readings_settings(where: str, table: Any) -> ReadingsSettings:

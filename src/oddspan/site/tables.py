@@ -195,6 +195,7 @@ class TableSite(Site):
         return self.names, self.channel_of.tolist()
 
     def check(self) -> list[str]:
+        self._require_learners()
         of_events, doubts = event_notices(path, self) if (path := self.paths.get("events.csv")) else ([], [])
         doubts = [*self._roster.doubts, *self._mesh("doubts")[0].tolist(), *doubts, *self._round_doubts()]
         if doubts and not self._lenient:

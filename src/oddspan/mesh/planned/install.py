@@ -22,6 +22,7 @@ from oddspan.mesh.planned.timetable import Timetable
 from oddspan.mesh.post.editions import Edition, Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
+from oddspan.site.learning import Learner
 from oddspan.site.survey import Extent
 
 VALUE_BYTES: Final = {"packed": packed.VALUE_BYTES, "classic": 1.0}
@@ -69,6 +70,7 @@ class Kit:
                 route,
                 None,
                 edition.calibration(node),
+                learner=Learner.after(None, edition.learning(node)),
             )
         return {node: msgspec.msgpack.encode(flash) for node, flash in held.items()}
 

@@ -76,6 +76,11 @@ class Edition:
         want = self.expected([sensor])[sensor] if self.revision else None
         return want.calibration if want and want.calibration.version else None
 
+    def learning(self, sensor: int) -> int:
+        """Its `Site.learning_changes`. Revision 0 may open a period, which the installer then tells it of."""
+        want = self.expected([sensor])[sensor] if self.revision or self._site.settings.learning else None
+        return want.calibration.learning if want else 0
+
     def marks(self, sensors: Set[int]) -> frozenset[int]:
         """Those that their values should bear."""
         self.expected(sensors if self.revision else ())
@@ -100,13 +105,19 @@ class Edition:
             regauged, masks = each.regauged(sensors), changes.get(each.revision)
             if recharged := each.battery.capacity_uc != before.battery.capacity_uc:
                 capacity_uc = float(each.battery.capacity_uc)
-            versions += recharged | regauged | (masks is not None and masks > 0)
+            versions += (
+                recharged
+                | regauged
+                | (each.learning(sensors) != before.learning(sensors))
+                | (masks is not None and masks > 0)
+            )
             valid_from[regauged] = versions[regauged]
             if masks is not None:
                 since = np.where(masks >> np.arange(len(FIELDS))[:, None] & 1, versions, since)
         gauges = site.lanes_of(sensors), site.zeros(sensors), site.resolutions(sensors)
         columns = [column.tolist() for column in (versions, *gauges)]
-        calibrations = map(Calibration, *columns, repeat(capacity_uc), site.per_kelvin(sensors).tolist())
+        later = site.per_kelvin(sensors).tolist(), site.learning_changes(sensors).tolist()
+        calibrations = map(Calibration, *columns, repeat(capacity_uc), *later)
         fields = ({name: at for name, at in zip(FIELDS, own, strict=True) if at} for own in since.T.tolist())
         return dict(
             zip(sensors.tolist(), map(Expected, calibrations, valid_from.tolist(), fields), strict=True)

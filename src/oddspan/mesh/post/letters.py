@@ -25,6 +25,8 @@ class Calibration(Struct, frozen=True, array_like=True):
     capacity_uc: float = 0
     """Of its battery, once a revision has changed that."""
     per_kelvin: float = 0
+    learning: int = 0
+    """Its `Site.learning_changes`."""
 
 
 class Letter(NamedTuple):
@@ -42,6 +44,7 @@ class Letter(NamedTuple):
             out.flag(bool(value))
             if value:
                 _write_decimal(out, value)
+        out.number(calibration.learning)
         out.flag(bool(self.around))
         for name in _FIELDS if self.around else ():
             out.flag(name in self.around)
@@ -54,7 +57,7 @@ class Letter(NamedTuple):
         source, around = Reader(data), {}
         gauge = source.number(), source.number(), _read_decimal(source), _read_decimal(source)
         capacity_uc, per_kelvin = (_read_decimal(source) if source.flag() else 0 for _ in range(2))
-        calibration = Calibration(*gauge, capacity_uc, per_kelvin)
+        calibration = Calibration(*gauge, capacity_uc, per_kelvin, source.number())
         for name, kind in _FIELDS.items() if source.flag() else ():
             if source.flag():
                 try:

@@ -257,6 +257,7 @@ class BridgeSite(Site):
         return np.compress(self.owner(hosts, near, cut_across) == index, near)
 
     def check(self) -> list[str]:
+        self._require_learners()
         notices, doubts = event_notices(self._events_path, self) if self._events_path else ([], [])
         if doubts:
             raise UserError(doubts[0])

@@ -33,6 +33,8 @@ class Topic(IntEnum):
     """A receipt for the standing plan of its coming route."""
     ORDERED = 10
     """A receipt for the order of a census."""
+    LINE = 11
+    """What it has learned, after a byte that tells in which period."""
 
 
 Notes = dict[tuple[int, int], bytes]

@@ -7,6 +7,7 @@ letter has come.
 from typing import Final
 
 from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.planned.collect.cargo import Notes, Topic
 from oddspan.mesh.planned.gateway.collector import Collector
 from oddspan.mesh.post.editions import Edition
 
@@ -36,6 +37,13 @@ class Post:
             files.outdate(outdated)
             self._screened, self.behind = self._screened | fresh, self.behind | behind
         files.outdate(list(collector.withheld - files.outdated))
+
+    def lines(self, notes: Notes) -> list[tuple[int, bytes]]:
+        """Those that sensors have learned in their latest period."""
+        found = ((node, body) for (topic, node), body in notes.items() if topic == Topic.LINE and body)
+        return sorted(
+            (node, body[1:]) for node, body in found if body[0] == self.edition.learning(node) % 256
+        )
 
     def due(self) -> set[int]:
         return self.behind.keys() - self._sent.keys()

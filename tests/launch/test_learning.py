@@ -1,0 +1,92 @@
+"""Sensors learn their own baselines between two revisions, and `calibrate --from` writes them."""
+
+import numpy as np
+import pytest
+
+from harness.processes import oddspan
+from harness.sites import edit_site, with_cells
+from harness.warm_hangers import Hangers
+from oddspan import Results
+from oddspan.cli import tuning
+from oddspan.errors import UserError
+from oddspan.launch.backtest import backtest
+from oddspan.site.learning import MOST_MEDIANS, Learner, read_line
+from oddspan.site.load import load_site
+
+SENSORS, ALL = 24, np.arange(24)
+CLOSED = 330
+
+
+def learning(folder, who, opened=0):
+    """The heat swings through a whole day within the period."""
+    hangers = Hangers(SENSORS, rounds=CLOSED + 40, day_rounds=CLOSED)
+    hangers.strain[:, 3] -= 300
+    hangers.write(folder)
+    edit_site(folder, folder / f"revisions/{CLOSED}")
+    edit = {"[channels": f"[learning]\n{who}\n[channels"}
+    edit_site(folder, folder / f"revisions/{opened}" if opened else folder, toml=edit)
+    return hangers
+
+
+def fitted(folder, out):
+    tuning.calibrate(folder, folder / "sensors.csv", source=str(out))
+    return load_site(folder)
+
+
+@pytest.mark.parametrize("opened", [0, 10])
+def test_a_mesh_learns_through_a_reboot_and_loses_no_reading_by_it(tmp_path, capsys, opened):
+    folder, out = tmp_path / "site", tmp_path / "out"
+    hangers = learning(folder, "all = true", opened)
+    events = "round,second,action,a\n200,1,sensor_off,S5\n201,1,sensor_on,S5\n300,1,sensor_off,S23\n"
+    (folder / "events.csv").write_text(events)
+    done = oddspan("run", folder, "--out", out, "--protocol", "planned")
+    assert done.returncode == 0, done.stderr
+    site, said = fitted(folder, out), capsys.readouterr().out
+    assert "closed 24 sensors' periods, and 23 have reported" in said and "that they had: S23." in said
+    assert "among their twins, by so much: S3 (" in said
+    assert site.per_kelvin(ALL[:-1]) == pytest.approx(hangers.per_kelvin[:-1], abs=0.15)
+    error = site.zero + 8 * site.per_kelvin(ALL) - hangers.zero - 8 * hangers.per_kelvin
+    assert np.abs(np.delete(error, [3, 23])).max() < 0.5 and site.zero[23] == 0
+    missed = Results(out).frame("missing")
+    assert set(missed.filter(missed["round"] < 200)["sensor"]) == set()
+    assert set(missed.filter(missed["round"] >= CLOSED)["sensor"]) == {"S23"}
+
+
+def test_a_replaced_gauge_learns_alone_and_the_others_keep_their_baselines(tmp_path, capsys):
+    folder, out = tmp_path / "site", tmp_path / "out"
+    hangers = learning(folder, 'sensors = ["S7"]', opened=10)
+    for each in folder, *(folder / "revisions").iterdir():
+        edit_site(each, each, sensors=with_cells("zero", S7=400, S8=555))
+    backtest(load_site(folder), out, CLOSED, lambda _: None)
+    with pytest.raises(UserError, match="no period of learning has been closed"):
+        fitted(folder, out)
+    backtest(load_site(folder), out, CLOSED + 1, lambda _: None)
+    site = fitted(folder, out)
+    assert site.zero[7:10] == pytest.approx([hangers.zero[7], 555, 0], abs=1)
+    assert np.flatnonzero(site.per_kelvin(ALL)).tolist() == [7]
+    assert "move values most at: S7 (-" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    ("who", "words"),
+    [("", "needs all = true"), ('sensors = "S99"', "no sensor of"), ('channels = "hanger"', "did you mean")],
+)
+def test_a_period_that_would_teach_nobody_is_refused(tmp_path, who, words):
+    learning(tmp_path, who)
+    with pytest.raises(UserError, match=words):
+        load_site(tmp_path).check()
+
+
+def test_a_period_of_any_length_fits_in_3_kib_and_its_line_is_reported_five_times():
+    learner, rng, sizes = Learner(1), np.random.default_rng(0), []
+    for number in range(60_000):
+        celsius = number / 2000
+        learner.take(500 + 3 * celsius + rng.normal(), celsius if number % 4 else np.nan)
+        sizes.append(len(learner.readings) + len(learner.hours))
+    assert MOST_MEDIANS * 10 < max(sizes) < 3 * 1024
+    assert Learner.after(learner, 4) is None and not Learner.after(learner, 3).hours
+    closed = Learner.after(learner, 2)
+    lines = [line for _ in range(20_000) if (line := closed.report(has_turn=True))]
+    level, middle_c, per_kelvin, _, low_c, high_c, *_, lacking = read_line(lines[0])
+    assert lines == lines[:1] * 5 and (low_c, high_c, lacking) == pytest.approx((0, 30, 0.25), abs=0.3)
+    assert (level - per_kelvin * middle_c, per_kelvin) == pytest.approx((500, 3), abs=0.1)
