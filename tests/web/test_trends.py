@@ -138,8 +138,8 @@ def test_values_come_as_objects_and_as_a_frame(cluster):
         (3, 0.3, 5.0),
     ]
     assert results.frame("values", range(4, 5)).drop("time").rows() == [
-        (4, "strain", "S4", 0.4, 5.0),
-        (4, "vibration", "S3", 0.12, None),
+        (4, "strain", "S4", 0.4, 5.0, "raw"),
+        (4, "vibration", "S3", 0.12, None, "raw"),
     ]
 
 
