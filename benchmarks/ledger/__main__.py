@@ -77,6 +77,7 @@ class Ledger:
 
         yield patch.object(Sensor, "run", metering(Sensor.run, self.sensors, self.losses.note_sensor))
         yield patch.object(Gateway, "run", metering(Gateway.run, self.gateways, self.losses.note_gateway))
+        yield patch.object(Sensor, "_is_quiet", lambda *_: False)  # A doze has several purposes.
         yield patch.object(Meters, "open_round", opening)
         yield patch.object(Meters, "close_round", closing)
 

@@ -175,20 +175,24 @@ class Porter:
     def is_open(self) -> bool:
         return self in self._link.errands
 
+    @property
+    def is_idle(self) -> bool:
+        return not (self._held or self.blocked or self.asleep)
+
+    def own_slots(self, rank: int) -> Sequence[int]:
+        link, busy = self._link, self._link.round <= self._busy
+        if rank and rank == self._depth:
+            return _slots(link, Neighbour(link.node, rank), busy)
+        ranks = filter(None, (self._depth, rank))
+        return sorted({slot for each in ranks for slot in _slots(link, Neighbour(link.node, each), busy)})
+
     def open(self, rank: int) -> None:
         """From now on it listens at the times of its depth and of this rank, and hands on what it holds."""
         link = self._link
         if self.is_open:
             return
         busy = link.round <= self._busy
-        self.cells = sorted(
-            {
-                slot
-                for each in {self._depth, rank}
-                if each
-                for slot in _slots(link, Neighbour(link.node, each), busy)
-            }
-        )
+        self.cells = self.own_slots(rank)
         link.errands += (self,)
         waiting, self._held, self.outgoing = self._held, [], []
         if waiting:

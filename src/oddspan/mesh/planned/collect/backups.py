@@ -59,7 +59,7 @@ class Backups:
         """The helpers that have taken loads, by a key of each."""
         while True:
             chance = self._choose(failures) if cargo else None
-            slots = self._slots(backup, chance[0] if chance else link.timetable.backups.stop)
+            slots = self.slots(backup, chance[0] if chance else link.timetable.backups.stop)
             if frame := (yield from link.listen(link.node, slots)):
                 if messages := (yield from link.follow(frame)):
                     cell = (frame[0] - link.base - sweeps.start) % sweeps.step
@@ -80,7 +80,9 @@ class Backups:
                 if way != backup.ways[0]:
                     aside[key] = way
 
-    def _slots(self, backup: Backup, until: int) -> list[int]:
+    def slots(self, backup: Backup, until: int) -> list[int]:
+        if not backup.width:
+            return []
         sweeps = self._link.timetable.backup_sweeps
         late: Sequence[int] = backup.cells if backup.fading else ()
         if self._expected and not late:
