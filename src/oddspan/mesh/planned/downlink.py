@@ -179,11 +179,12 @@ class Porter:
     def is_idle(self) -> bool:
         return not (self._held or self.blocked or self.asleep)
 
-    def own_slots(self, rank: int) -> Sequence[int]:
-        link, busy = self._link, self._link.round <= self._busy
-        if rank and rank == self._depth:
-            return _slots(link, Neighbour(link.node, rank), busy)
-        ranks = filter(None, (self._depth, rank))
+    @property
+    def is_busy(self) -> bool:
+        return self._link.round <= self._busy
+
+    def own_slots(self, rank: int) -> list[int]:
+        link, busy, ranks = self._link, self.is_busy, filter(None, {self._depth, rank})
         return sorted({slot for each in ranks for slot in _slots(link, Neighbour(link.node, each), busy)})
 
     def open(self, rank: int) -> None:
@@ -191,13 +192,12 @@ class Porter:
         link = self._link
         if self.is_open:
             return
-        busy = link.round <= self._busy
         self.cells = self.own_slots(rank)
         link.errands += (self,)
         waiting, self._held, self.outgoing = self._held, [], []
         if waiting:
             self._prepare(waiting)
-        if waiting and busy:  # Else each new parcel would keep it from handing the last one on.
+        if waiting and self.is_busy:  # Else each new parcel would keep it from handing the last one on.
             due = [cell_of(link.timetable, each.to) for each in self._held]
             self.cells = [
                 own for own in self.cells if not any(0 <= cell - own <= PARCEL_SLOTS for cell in due)

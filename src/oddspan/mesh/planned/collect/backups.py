@@ -80,6 +80,10 @@ class Backups:
                 if way != backup.ways[0]:
                     aside[key] = way
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._expected)
+
     def slots(self, backup: Backup, until: int) -> list[int]:
         if not backup.width:
             return []

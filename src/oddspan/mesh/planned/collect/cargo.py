@@ -100,7 +100,8 @@ class Cargo:
             del self.values[key]
         for name in load.notes:
             self.notes.pop(name, None)
-        self.reports = [each for each in self.reports if each not in load.reports]
+        if load.reports:
+            self.reports = [each for each in self.reports if each not in load.reports]
 
     def add(self, other: "Cargo", copies: bool = False) -> None:
         """A report that it already holds is left out, unless it keeps `copies`."""
