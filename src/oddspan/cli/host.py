@@ -1,5 +1,6 @@
 """`oddspan host`."""
 
+import gc
 from typing import Annotated
 
 import typer
@@ -22,6 +23,7 @@ def host(
     from oddspan.net.process import run_process
     from oddspan.sim.host.host import LockstepHost
     from oddspan.sim.host.paced import NewLogError, PacedHost
+    from oddspan.sim.local import rare_collections
     from oddspan.site.load import load_site
 
     config = load_cluster(cluster_file, site=site, keys=keys)
@@ -36,12 +38,14 @@ def host(
         log = ""
         while True:
             played = load_site(config.site, lenient=True)
-            if config.lockstep:
-                return await LockstepHost(config, played, index, folder).serve(address)
-            try:
-                return await PacedHost(config, played, index, folder, log).serve(address)
-            except NewLogError as error:
-                log = error.log
+            with rare_collections(played.sensors // len(config.host_addresses)):
+                if config.lockstep:
+                    await LockstepHost(config, played, index, folder).serve(address)
+                    return gc.freeze()  # The process is about to end, and need not look for garbage.
+                try:
+                    return await PacedHost(config, played, index, folder, log).serve(address)
+                except NewLogError as error:
+                    log = error.log
 
     with exclusive(folder):
         run_process(host_name(index), main)

@@ -1,4 +1,4 @@
-"""A doze only spares the simulator. If this fails, `Sensor._is_quiet` or `_plan_doze` has missed a new duty."""
+"""A doze only spares the simulator. A failure means that `Sensor._is_quiet` or `_plan_doze` misses a duty."""
 
 from unittest.mock import patch
 

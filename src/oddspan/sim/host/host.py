@@ -20,7 +20,6 @@ from oddspan.net.transport import Endpoint, Handler
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.firmware import firmware_note
 from oddspan.sim.host.pages import gather_pages
-from oddspan.sim.local import rare_collections
 from oddspan.sim.medium import Change, Medium
 from oddspan.sim.meter import PER_UC, Airtime
 from oddspan.sim.outputs import Part, start_part
@@ -98,8 +97,7 @@ class Host(ABC):
             for host in self._border.neighbours:
                 if host > self._index:
                     self._endpoint.dial(host_name(host))
-            with rare_collections(len(self._share.nodes)):
-                await self._play()
+            await self._play()
         finally:
             await self._endpoint.close()
 
