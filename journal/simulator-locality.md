@@ -1,0 +1,65 @@
+# Fewer and warmer turns for simulated sensors
+
+## The problem
+
+A round of `steel` cost 0.85 CPU-seconds, and the target was 0.6 times that. [Earlier work](simulator-speed.md) had left a flat profile.
+
+So the firmware was timed by turn, and not by function. A sensor had 9.3 steps a round. One that followed another at once took 2 to 3 µs.
+One that came after other sensors' turns took 13 to 18 µs, whatever it did, and each sensor had six or seven of those. Three of them woke
+it only to say that it had heard nothing: in its backup cells, in the fallback and in the downlink.
+
+## The roofline
+
+A C loop read 50 places for each of 6,144 pretended sensors, each read depending on the last:
+
+| the 50 places | µs a turn | on huge pages |
+|---|---|---|
+| Anywhere in 96 MB | 9.6 | 8.6 |
+| Within 8 KB | 6.6 | 6.3 |
+| Within 8 KB, all of which is prefetched | 2.3 | 2.1 |
+| Anywhere, but known and prefetched | 0.6 | 0.6 |
+
+So a miss costs about 180 ns here, and fifteen can overlap. A turn is mostly waiting, and it is enough to know where a sensor's objects are.
+With no waiting and no idle turn, the firmware's own work is about 30 µs a sensor, or 0.2 CPU-seconds a round.
+
+## What each change gains
+
+The machine was a 32-core virtual EPYC at loads of 40 to 65, with an unoptimized Python 3.11. Processes side by side differed by 20%. So rivals
+took turns on one core, a round each, in one process on 6,000 sensors of `steady` or `steel`. Each row was measured once, against the row that was kept
+before it, and each left the digest of decisions, airtime and meters as it was.
+
+| change | CPU in the median round | kept |
+|---|---|---|
+| An allocator with a 16 KB slab for each sensor, with a free list for each size | the same | no |
+| The same, prefetching the whole slab | 13% less | no |
+| The same, prefetching only lines that were lately allocated | 20% less, for 37 MB more | no |
+| The same, with Python's free lists of tuples, lists and dicts defeated | 26% less | no |
+| **Arenas of 12 KB, first fit by bitmap, fetched during the turn before** | 14% less, for 10 MB more | yes |
+| **`LISTEN_ALL`, by which a census hears all probes in one step** | 4 CPU-seconds less for each census | yes |
+| **Hopping compiled with C types, and samples handed out by the compiled radios** | 1% less | yes |
+| Seven hot firmware modules compiled without types | 2% less | no |
+| **The doze: one listen for backups, fallback and downlink, which lasts until the next sample** | 24% less | yes |
+| **Remembering a doze's slots, and a parent's cells within an attempt** | 17% less | yes |
+| **No collections while a host sets up, or as it ends** | about 2 CPU-seconds less a run | yes |
+
+The slabs were prototypes outside the repository. The first three rows show that placing objects gains nothing, and knowing their place does. That is why
+the earlier prefetching by lists of addresses failed: most of what a turn touches is new in each round.
+
+Python's free lists hand one sensor's dead dict to the next sensor, so containers still scatter. Defeating them means replacing the
+deallocators of built-in types. That was too much meddling for 7%. The arenas use only the public hook on the allocator.
+
+The first guess was that the interpreter's dispatch was the cost, so that Cython would be the cure. It is the objects.
+
+## Why the doze is exact
+
+A radio cannot know that a listen will hear nothing, and a generator cannot be rolled back. So only the firmware can join its listens.
+When a frame does come, the link keeps it and sets its clock to that slot. The ordinary phases are then played: those that are past do nothing,
+and the next finds the frame. No logic is written twice but the test for whether a sensor has any duty, and `tests/mesh/planned/test_doze.py`
+holds the trace of dozing sensors against that of sensors which never doze.
+
+A parent's cells could be one `LISTEN_ALL` too. But a child with a seat of several cells may use fewer, and the parent then stops listening for the rest.
+
+## What is left
+
+The gateway's planner and the delivery of its plans take 15% of rounds 20 to 110, the station's choice of queries 5%, and the three stations'
+replicas about 0.07 CPU-seconds for each second of wall time. A fifth of a round's CPU goes to making and freeing objects.
