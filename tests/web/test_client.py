@@ -153,7 +153,7 @@ def test_parquet_has_types_and_true_names_even_in_parts_or_empty(cluster, tmp_pa
     oddspan_command("export", cluster.urls[0], "--out", out)
     table = pl.read_parquet(out, glob=False)
     assert table["round"].to_list() == [0] * 2 + [1] * 6
-    assert table.row(0)[3:] == ("strain", "threshold", 1, "=1+1", -402.6, 163.2, True)
+    assert table.row(0)[3:] == ("strain", "threshold", 1, "=1+1", -402.6, 163.2, True, "raw")
     assert table["time"][2].isoformat() == "2027-03-02T08:30:30+00:00"
     oddspan_command("export", cluster.urls[0], "--out", out, "--first=9")
     assert pl.read_parquet(out, glob=False).schema == table.schema
