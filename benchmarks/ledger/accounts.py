@@ -15,6 +15,7 @@ PURPOSES = (
     ("Parent.", "children's cells"),
     ("Porter.", "downlink"),
     ("Census.", "census"),
+    ("flood", "beacons"),
     ("scan_", "scans"),
     ("Backups.", "backups"),
     ("standing_pass", "standing pass"),

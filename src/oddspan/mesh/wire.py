@@ -26,6 +26,41 @@ def roll_of(sensors: Collection[int]) -> int:
     return int(rolls_of_ranges(numbers, numbers + 1).sum())
 
 
+class Deposit(Struct, frozen=True):
+    """What another gateway needs in order to serve a mesh. The stations keep it, and do not read it."""
+
+    gateway: int
+    meshes: list[int]
+    """Those that it serves, by their gateways' rows."""
+    since: int
+    """The round in which it last took over another's deposit."""
+    round: int
+    routes: bytes
+    links: bytes
+    """Empty for those of its last deposit."""
+
+
+class Custody(Struct, frozen=True, omit_defaults=True):
+    """From a gateway that can serve another's mesh."""
+
+    deposited: int
+    """The round of its latest deposit."""
+    deposit: Deposit | None = None
+    wants: list[int] = []
+    """The meshes whose deposits it asks for."""
+
+
+class Mandate(Struct, frozen=True, omit_defaults=True):
+    """The stations' reply to a Custody."""
+
+    wards: list[int] = []
+    """The absent gateways whose meshes it is to serve."""
+    deposits: dict[int, Deposit] = {}
+    """By mesh: those that it wants, and those of its meshes that another gateway has served last."""
+    lacking: bool = False
+    """The station lacks its latest deposit."""
+
+
 class Answer(Struct, frozen=True, tag="answer"):
     """Summaries of one and the same set of readings, which may differ from the last Answer's."""
 
@@ -71,6 +106,7 @@ class Answer(Struct, frozen=True, tag="answer"):
     """This round's reports of gauges: the sensor, and whether it is stuck or moves."""
     lines: list[tuple[int, bytes]] = []
     """This round's reports of what sensors have learned, as `site.learning` packs them."""
+    custody: Custody | None = None
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -89,3 +125,4 @@ class Finish(Struct, frozen=True, tag="finish"):
     """The query to answer unasked from the next round on. Changing it costs radio bytes."""
     unreached: list[tuple[int, int]] | None = None
     """The sensors in and around its mesh that no gateway covered: rising ranges, each without its stop."""
+    mandate: Mandate | None = None

@@ -56,7 +56,7 @@ def test_an_update():
         detours=(Detour(650, (5, 9, 650)), Detour(731, (8, 4))),
         escorts=24,
     )
-    update = Update(route, fallback, Hail(12, 3, 17, 8, True), mend, Question((0, 4800, 0), [b"ab"]))
+    update = Update(route, fallback, Hail(3, 17, 8, True), mend, Question((0, 4800, 0), [b"ab"]))
     assert Update.decode(update.encode(NODE), HEADING, NODE) == update
 
 

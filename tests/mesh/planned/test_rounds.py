@@ -219,7 +219,7 @@ def test_a_sensor_that_nobody_could_hail_so_far_is_hailed_in_every_round(tmp_pat
     for number in range(101):
         absences.close_round(number, {0} if number < 100 else {0, 1}, None)
         hails = absences.hails(number, tries, np.zeros(graph.size), ())
-    assert [(helper, hail.sensor, hail.period) for helper, hail in hails] == [(1, 2, 1)]
+    assert [(helper, hail.period) for helper, hail in hails] == [(1, 1)]
 
 
 def test_fades_of_which_it_is_told_nothing_cost_few_readings(tmp_path):

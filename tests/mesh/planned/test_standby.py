@@ -7,7 +7,6 @@ import pytest
 from harness.known import known_issue
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
-from oddspan.mesh.planned.routes import Neighbour
 from oddspan.mesh.wire import Answer
 from oddspan.net.hostlink import Outage
 from oddspan.sim.local import play
@@ -120,20 +119,6 @@ def test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh(tmp_path, firmware):
     assert helpers <= {*own}
 
 
-def test_a_sensor_that_overheard_the_standbys_hail_leaves_it_for_its_own_gateway(tmp_path, firmware):
-    def overhear(decision):
-        if decision.round == 30:
-            sensor = next(
-                each
-                for node, each in firmware.items()
-                if node < 150 and each._gateway() and each.held.route.seat is None
-            )
-            sensor._helper = Neighbour(151, 0)
-
-    play(with_a_standby(tmp_path, 35), "planned", on_decision=overhear)
-    assert Neighbour(151, 0) not in [firmware[node]._helper for node in range(150)]
-
-
 def test_one_of_two_gateways_that_share_a_mesh_serves_all_of_it(tmp_path):
     site = with_a_standby(tmp_path, 60, links=shared)
     assert len(site.members(0)) and len(site.members(1))
@@ -166,13 +151,11 @@ def test_a_mesh_is_not_kept_from_its_gateway_by_a_standby_that_has_lost_the_stat
     assert not any(lacking[72:])
 
 
-@known_issue("it runs its mesh on, so its neighbours take no deputy")
 def test_a_standby_takes_over_from_a_gateway_that_has_lost_the_stations(tmp_path):
     with cut_off(0, range(8, 70)):
         assert played(with_a_standby(tmp_path, 70), protocol="planned").decisions[-1].status == "complete"
 
 
-@known_issue("only a gateway that hears half of the dead one's neighbours stands in")
 def test_the_next_gateway_along_the_deck_takes_over_from_a_dead_one(tmp_path):
     site = random_site(tmp_path, "strip", 150, gateways=2, rounds=90, degree=12)
     assert not unreached(played(site, *away(site, 150, 8), protocol="planned").decisions[-1])

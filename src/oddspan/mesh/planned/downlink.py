@@ -16,10 +16,10 @@ from typing import Final, NamedTuple
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac import frames
-from oddspan.mesh.planned.mac.hopping import draw
+from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, UNDECIDED, Neighbour, Notice, ScheduleId
-from oddspan.mesh.planned.timetable import RING_RANKS, TRAIN_LANES, Timetable
+from oddspan.mesh.planned.timetable import RING_RANKS, USUAL_SWEEPS, Timetable
 from oddspan.mesh.radio import BROADCAST, Steps
 
 _TRIES: Final = 5
@@ -62,6 +62,8 @@ class Parcel:
     to: Neighbour
     update: bytes
     onward: "list[Parcel]"
+    waits: bool = False
+    """Its receiver is on a trunk, and should be awaiting a call."""
 
 
 def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
@@ -80,6 +82,7 @@ def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
         if this is not parcel:
             out.signed(to.node - before.node, 8)
             out.signed(to.rank - before.rank - 24, 4)
+            out.flag(this.waits)
         out.flag(bool(update))
         if update:  # A plan or an order is the same for many.
             out.flag(update in written)
@@ -119,9 +122,9 @@ def _read(source: Reader, to: Neighbour, earlier: list[bytes], depth: int) -> Pa
         if not depth:
             raise DecodeError("a parcel goes too far")
         node = to.node + source.signed(8)
-        parcel.onward.append(
-            _read(source, Neighbour(node, to.rank + source.signed(4) + 24), earlier, depth - 1)
-        )
+        receiver, waits = Neighbour(node, to.rank + source.signed(4) + 24), source.flag()
+        parcel.onward.append(_read(source, receiver, earlier, depth - 1))
+        parcel.onward[-1].waits = waits
     return parcel
 
 
@@ -162,8 +165,8 @@ class Porter:
         """The last round in which it expects long parcels."""
         self.blocked: list[int] = []
         """The neighbours that took no part of a parcel in the last downlink, and not at the first attempt."""
-        self.asleep: list[int] = []
-        """Those that it should hail, as they took no part of a rousing parcel. Parents come first."""
+        self.asleep = False
+        """Whether it should send a hail, as a neighbour took no part of a rousing parcel."""
 
     def receivers(self) -> list[Neighbour]:
         return [each.to for each in self._held]
@@ -213,9 +216,7 @@ class Porter:
         due = list(zip(self._held, self.outgoing, strict=True))
         if due or self.blocked or self.asleep:
             self._held = [held.after(each) for held, each in due if each.unacknowledged]
-            silent = [held.parcel for held, outgoing in due if held.heading.rousing and not outgoing.answered]
-            silent.sort(key=lambda parcel: (not parcel.onward, -len(parcel.update)))
-            self.asleep = list({parcel.to.node: None for parcel in silent if parcel.update})[:TRAIN_LANES]
+            self.asleep = any(held.heading.rousing and not outgoing.answered for held, outgoing in due)
             failed = (held for held, outgoing in due if outgoing.starts and not outgoing.answered)
             self.blocked = [held.to.node for held in failed if link.round - held.came in _BLAMING_AGES]
 
@@ -242,7 +243,9 @@ class Porter:
             if fits and not outgoing.starts and (held.to, held.heading) == (other.to, other.heading):
                 del self._held[row], self.outgoing[row]
                 first, second = other.parcel, held.parcel
-                parcel = Parcel(held.to, first.update or second.update, first.onward + second.onward)
+                parcel = Parcel(
+                    held.to, first.update or second.update, first.onward + second.onward, second.waits
+                )
                 return other._replace(came=held.came, parcel=parcel, yields=held.yields and other.yields)
         return held
 
@@ -257,6 +260,7 @@ class Porter:
                 rests, cells = held.rests(link), _slots(link, held.to, rousing or len(body) > LONG_BYTES)
                 later = (each for each in cells[1:] if draw(2, link.node, link.base + each))
                 slots = [] if rests and held.yields else [*cells[: not rests], *later]
+                slots = sorted({*slots, *self._further_slots(held.parcel)})
                 self._held.append(held)
                 self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, slots, _CELL_TRIES))
         # Only a receiver's first cell is certain, so no try in a later one may run into such a cell.
@@ -265,6 +269,14 @@ class Porter:
         for held, each in zip(self._held, self.outgoing, strict=True):
             own = cell_of(link.timetable, held.to)
             each.slots = [slot for slot in each.slots if slot == own or slot not in barred]
+
+    def _further_slots(self, parcel: Parcel) -> Sequence[int]:
+        """Outside the downlink. gateway/inward.py says what for."""
+        timetable, (node, rank) = self._link.timetable, parcel.to
+        if parcel.waits:
+            beats = beats_of(node, timetable.beat, timetable.fallback_end(USUAL_SWEEPS), timetable.last_call)
+            return [each for each in beats if is_slow_beat(each, timetable.beat)]
+        return timetable.fallback_cells(rank, USUAL_SWEEPS) if rank < self._depth else ()
 
 
 def cell_of(timetable: Timetable, receiver: Neighbour) -> int:

@@ -3,7 +3,7 @@
 All of it follows from the revisions alone. So a new gateway knows when every sensor listens.
 """
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -13,6 +13,8 @@ from oddspan.mesh.planned.planner.graph import Graph, Ints
 from oddspan.mesh.planned.timetable import RING_RANKS, Timetable
 from oddspan.mesh.post.layouts import Layout, homes_of
 from oddspan.site.survey import Survey
+
+_NEAR_RANKS: Final = 2 * RING_RANKS
 
 
 class _Places(NamedTuple):
@@ -35,12 +37,21 @@ class Surveys:
         return graph
 
     def with_wards(self, layout: Layout, row: int, wards: tuple[int, ...]) -> Graph:
-        """With all that it can reach of these gateways' meshes. Every sensor keeps its rank and its depth."""
+        """With all that it can reach of these gateways' meshes. Every sensor keeps its depth.
+
+        If the meshes together are much deeper than each, a sweep of the fallback has no time to cross them.
+        The sensors then keep their ranks and their ways too.
+        """
+        if not wards:
+            return self.graph(layout, row)
         graph = self._plain(layout, _joined([layout.survey(each) for each in (row, *wards)]))
-        graph.depths = graph.ranks.copy()
+        ranks, graph.depths = graph.ranks.copy(), graph.ranks.copy()
         for home in (self.graph(layout, each) for each in (row, *wards)):
             _, here, there = np.intersect1d(graph.nodes[:-1], home.nodes[:-1], return_indices=True)
-            graph.ranks[here], graph.depths[here] = home.ranks[there], home.depths[there]
+            ranks[here], graph.depths[here] = home.ranks[there], home.depths[there]
+        change = abs(ranks - graph.ranks)
+        graph.keeps_ways = bool(np.median(change) > _NEAR_RANKS)
+        graph.ranks = np.where(graph.keeps_ways | (change <= RING_RANKS), ranks, graph.ranks)
         return graph
 
     def _plain(self, layout: Layout, survey: Survey) -> Graph:

@@ -48,7 +48,6 @@ class _Turn(NamedTuple):
 
 class Relay:
     __slots__ = (
-        "_absent",
         "_asked",
         "_call",
         "_cargo",
@@ -68,6 +67,7 @@ class Relay:
         "_sending",
         "_served",
         "_taker",
+        "absent",
         "detoured",
         "eager",
         "members",
@@ -83,7 +83,7 @@ class Relay:
         """As its last final call said."""
         self.detoured = False
         """Whether its last standing report went by a detour."""
-        self._absent: dict[int, int] = {}
+        self.absent: dict[int, int] = {}
         """For how many rounds each child on the trunk has been."""
         self._offers = Offers(self._hear)
         self.open(Route(), Cargo({}, {}, []))
@@ -195,10 +195,10 @@ class Relay:
         if self._route.detours:
             times = times.extended(detours.slots_needed(link.timetable), role.span)
         turn = _Turn(role.parent, role.lead, role.gap, times)
-        doubtful = {node for node, rounds in self._absent.items() if rounds >= _DOUBTFUL_ROUNDS}
+        doubtful = {node for node, rounds in self.absent.items() if rounds >= _DOUBTFUL_ROUNDS}
         self._late = turn.dues(role.children)
         absent = yield from self._gather(turn, self._late.keys(), doubtful)
-        self._absent = {node: self._absent.get(node, 0) + 1 for node in absent | self._passed}
+        self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
         for node in absent & doubtful:
             if not detours.skips(link, node):
                 self._late.pop(node, None)

@@ -4,13 +4,15 @@ It never guesses why a sensor is missing. The longer one has been sought, the ra
 many are missing, their trains stay under a hundredth of raw collection.
 """
 
+from collections import Counter
 from collections.abc import Container, Set
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from oddspan.mesh.planned.mac.hopping import draw
-from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
+from oddspan.mesh.planned.planner.graph import Floats, Graph
+from oddspan.mesh.planned.routes import Route
 from oddspan.mesh.planned.timetable import TRAIN_LANES
 from oddspan.mesh.planned.updates import Hail
 
@@ -19,29 +21,37 @@ class _Effort(NamedTuple):
     until_rounds: float
     """Since a sensor's first hail."""
     most_sensors: float
-    """At a time. Any more get the next effort."""
+    """At a time. Any more wait for the first effort, and after that get the next."""
     helpers: int
     period: int
     trains: int
 
 
-_EFFORTS: Final = (_Effort(12, 8, 2, 1, 4), _Effort(64, 24, 1, 3, 6), _Effort(np.inf, np.inf, 1, 6, 8))
+_EFFORTS: Final = (
+    _Effort(1, 12, 2, 1, 2),
+    _Effort(12, 8, 2, 1, 4),
+    _Effort(64, 24, 1, 3, 2),
+    _Effort(np.inf, np.inf, 1, 6, 4),
+)
+_RETURN_SENSORS: Final = 3
+"""For each sensor that is back after a hail, so many more may get the first effort."""
+_LATELY_ROUNDS: Final = 12
+_TRIED_COST: Final = 2
 _RARE_TRAINS: Final = 4
 """In a round, for all who get the last effort. Their period grows with their number."""
-_MOST_REQUESTS: Final = 16
-"""In a round."""
 _FLURRY: Final = 3
-"""When more go missing at once a fade is the likely cause, and they get a round to come back unaided."""
+_PARENTS_ROUNDS: Final = 2
+"""For so long a sensor is left to its parent, and one round less where a region is missing."""
 _REGION_PART: Final = 30
 """With one sensor in so many lately missing, whoever is woken passes that on."""
+_AWAKE_ROUNDS: Final = 8
 _EXPECTED_ROUNDS: Final = 2
 """A verdict waits for the fallback while it lacks a sensor that was heard so lately."""
 
 
 class Absences:
-    def __init__(self, graph: Graph, homes: Ints | None = None) -> None:
-        """`homes` are by position, where the graph joins several meshes."""
-        self._graph, self._homes = graph, np.zeros(graph.size, np.int64) if homes is None else homes
+    def __init__(self, graph: Graph) -> None:
+        self._graph = graph
         self.own = frozenset(graph.addresses[:-1])
         self.since: dict[int, int] = {}
         """The missing sensors, each with the first round that lacked it."""
@@ -49,6 +59,9 @@ class Absences:
         """Those for which trains are being sent: until which round, with which effort, and among how many."""
         self._sought: dict[int, int] = {}
         """The round of each one's first hail. Deep in a lost region, that is long after it went missing."""
+        self._returned = 0
+        self._tried: dict[int, Counter[int]] = {}
+        """How often each neighbour has hailed a sensor in vain. Its best links may be what has failed."""
         self._elsewhere: Set[int] = frozenset()
         self.strays: Set[int] = frozenset()
         """These are best left to rest."""
@@ -71,7 +84,9 @@ class Absences:
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` is as in a Finish. What another gateway has covered needs no trains."""
         self.since = {node: self.since.get(node, number) for node in sorted(self.own - heard)}
+        self._returned = len(self._sought.keys() - self.since.keys())
         self._sought = {node: first for node, first in self._sought.items() if node in self.since}
+        self._tried = {node: helpers for node, helpers in self._tried.items() if node in self.since}
         # Trains that were made rare while many were missing are asked for anew.
         self._served = {
             node: held
@@ -83,9 +98,15 @@ class Absences:
             missing = np.array(list(self.since), np.int64)
             self._elsewhere = set(missing[np.searchsorted(edges, missing, "right") % 2 == 0].tolist())
 
+    def cut_off(self, number: int, routes: dict[int, Route]) -> set[int]:
+        """Those that have lately gone missing with their aggregator. They are most likely still awake."""
+        lately = {node for node, since in self.since.items() if number - since < _AWAKE_ROUNDS}
+        clusters = (routes[node].cluster for node in lately & routes.keys())
+        return lately & set[int]().union(*(each.members for each in clusters if each))
+
     def lacks_a_region(self, number: int) -> bool:
         lacking = [self.since[node] for node in self.lacking - self.strays]
-        lately = sum(number - since < _EFFORTS[0].until_rounds for since in lacking)
+        lately = sum(number - since < _LATELY_ROUNDS for since in lacking)
         return max(lately, len(lacking) // 10) * _REGION_PART > len(self.own)
 
     def hails(
@@ -93,56 +114,43 @@ class Absences:
     ) -> list[tuple[int, Hail]]:
         """Each with its helper, which may be the gateway."""
         hails, spread = list[tuple[int, Hail]](), self.lacks_a_region(number)
-        flurry = sum(since == number for since in self.since.values()) > _FLURRY
         served = [sum(held[1] == row for held in self._served.values()) for row in range(len(_EFFORTS))]
-        for sensor in sorted(
-            self.since.keys() - self._served.keys(),
-            key=lambda each: (-self.since[each], draw(999, each, number)),
-        ):
-            if (
-                (flurry and self.since[sensor] == number)
-                or sensor in self._elsewhere
-                or sensor in self.strays
-            ):
-                continue
+        served[0] -= _RETURN_SENSORS * self._returned
+        unserved = self.since.keys() - self._served.keys() - self._elsewhere - self.strays
+        for sensor in sorted(unserved, key=lambda each: (-self.since[each], draw(999, each, number))):
             age = number - self._sought.get(sensor, number)
+            full = served[0] >= _EFFORTS[0].most_sensors
+            if not age and (full or number < self.since[sensor] + _PARENTS_ROUNDS - spread):
+                continue
             row, effort = next(
                 (row, each)
                 for row, each in enumerate(_EFFORTS)
                 if age < each.until_rounds and served[row] < each.most_sensors
             )
             helpers = self._helpers(sensor, number, tries, excess, busy, {each for each, _ in hails})
-            # A blind sensor scans in one round of seven, so no period is a multiple of that.
             period = max(effort.period, len(self.since) // _RARE_TRAINS * (row == len(_EFFORTS) - 1))
-            period += period % 7 == 0
             around = self._graph.neighbours(self._graph.positions[sensor])
-            among_missing = sum(node in self.since for node in around) >= _FLURRY
+            among_missing = sum(node in self.since for node in around) >= min(_FLURRY, len(around) // 2 or 1)
             for turn, helper in enumerate(helpers[: effort.helpers]):
                 lane = (draw(TRAIN_LANES, sensor, number) + turn) % TRAIN_LANES
-                hails.append((helper, Hail(sensor, lane, period, effort.trains, spread or among_missing)))
-                self._served[sensor] = number + period * effort.trains - (period == 1), row, len(self.since)
+                hails.append((helper, Hail(lane, period, effort.trains, spread or among_missing)))
             if helpers:
+                self._served[sensor] = number + period * effort.trains - (period == 1), row, len(self.since)
                 served[row] += 1
                 self._sought.setdefault(sensor, number)
-            if len(hails) >= _MOST_REQUESTS:
-                break
+                self._tried.setdefault(sensor, Counter()).update(helpers[: effort.helpers])
         return hails
 
     def _helpers(
         self, sensor: int, number: int, tries: Floats, excess: Floats, busy: Container[int], taken: Set[int]
     ) -> list[int]:
-        """Its neighbours that are there, the best first. Those `taken` have had a request in this round.
-
-        A helper becomes one of its ways, so none is of another mesh.
-        """
-        graph, costs, home = self._graph, dict[int, float](), self._homes[self._graph.positions[sensor]]
+        """Its neighbours that are there, the best first. Those `taken` have had a request in this round."""
+        graph, costs, tried = self._graph, dict[int, float](), self._tried.get(sensor, Counter())
         edges = graph.edges(graph.positions[sensor])
         for at, etx in zip(graph.heads[edges].tolist(), tries[edges].tolist(), strict=True):
             node = graph.addresses[at]
-            if node not in self.since and (
-                at == graph.root or (node not in taken and self._homes[at] == home)
-            ):
+            if node not in self.since and (at == graph.root or node not in taken):
                 costs[node] = (
                     etx + max(0, excess[at] + 1) / 4 + (node in busy) + draw(100, node, number) / 250
                 )
-        return sorted(costs, key=costs.__getitem__)
+        return sorted(costs, key=lambda node: costs[node] + _TRIED_COST * tried[node])

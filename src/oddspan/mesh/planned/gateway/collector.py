@@ -340,7 +340,7 @@ class Collector:
             eager=self.traffic.calling and not self.traffic.fading, plan=None if self._unsent else plan
         )
         start, timetable = max(link.now, self.call_due), link.timetable
-        until = max(timetable.downlink, start + 3 * SLOW_BEAT * timetable.beat)
+        until = max(timetable.downlink, start + (3 * SLOW_BEAT + 2 * len(self.feeders.all)) * timetable.beat)
         until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)
         self._offers.make(link, call, self.feeders.branches(Reach.SILENT), self.call_due, until)
         yield from link.send(*self._offers.outgoing)

@@ -8,6 +8,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import depth_first_order
 
 from oddspan.mesh.planned.downlink import LONG_BYTES, PARCEL_SLOTS, Parcel, cell_of
+from oddspan.mesh.planned.gateway.inward import stages
 from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES
 from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planned.planner.trunk import roots
@@ -53,11 +54,13 @@ class Dispatch:
         busy: Collection[int],
         senders: Mapping[int, int],
         number: int,
+        engaged: Collection[int] | None,
     ) -> None:
         """`blocked` and `tolls` are in hops: by edge, and for sensors that may not be there.
 
         `busy` have lately had long parcels, so they listen more often. `senders` says from whom a sensor may
         be about to get one. `ranked` are sought at the time of their ranks, and others by their depths.
+        With `engaged`, parcels may go inward.
         """
         self._graph, self._wear = graph, wear
         self._ranks: list[int] = np.where(
@@ -69,6 +72,8 @@ class Dispatch:
         gaps = self._cells[graph.heads] - self._cells[graph.tails]
         early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * PARCEL_SLOTS))
         early[graph.tails == graph.root] = 0
+        if engaged is not None:
+            early = 1.0 * ~stages(graph, np.array(self._ranks), tries, engaged)[1]
         noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
         toll = np.logaddexp(0, wear.excess()).clip(0, 6) + noise
         toll[[graph.positions[node] for node in tolls]] += list(tolls.values())

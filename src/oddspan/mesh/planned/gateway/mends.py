@@ -95,7 +95,7 @@ class Mends:
         for node in receipts.keys() & self._shifts.ledger.unmended:
             if receipts[node] == receipt_for(self._routes[node]):
                 self._shifts.ledger.unmended.remove(node)
-                self._aggregators.expect(self._routes[node].schedule, {node: self._routes[node]})
+                self._aggregators.expect({node: self._routes[node]})
 
     def _roles(self) -> dict[int, Role]:
         return {node: route.role for node, route in self._routes.items() if route.role}
@@ -104,6 +104,10 @@ class Mends:
         arrived = self._shifts.ledger.unmended.isdisjoint([node, *self._way_up(node)])
         patience = _SETTLING_ROUNDS if arrived else 2 * _SETTLING_ROUNDS
         return node not in self._issued or self._round - self._issued[node] >= patience
+
+    def _awaits_its_role(self, node: int) -> bool:
+        way = self._shifts.ledger.unmended.intersection([node, *self._way_up(node)])
+        return any(self._round < self._routes[each].issued + _SETTLING_ROUNDS for each in way)
 
     def _unexplained(self, absent: Mapping[int, int]) -> dict[int, int]:
         """Without those that are missing only because their aggregator's report is. They may be relays."""
@@ -174,6 +178,7 @@ class Mends:
         unheard = self._aggregators.unheard(reports) & roles.keys()
         silent = {node for node in unheard if self._way_up(node)[-1] not in unheard - self._broken.keys()}
         silent.difference_update(strays.left(shifts))
+        silent = {node for node in silent if not self._awaits_its_role(node)}
         if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
             silent -= shifts.ledger.owed
         self._broken = {

@@ -135,6 +135,11 @@ class Ledger(Struct, array_like=True):
     """The first round of the one that it has ordered, if it lacked the reports of the first."""
     unordered: set[int] = set()
     """The sensors that have sent no receipt for that order, and so may send no probes."""
+    wards: tuple[int, ...] = ()
+    since: int = 0
+    """As in a Deposit."""
+    adopted: list[Schedule] = []
+    """Those that other gateways had announced for sensors which it has taken over."""
 
 
 def _record(rows: Floats) -> np.dtype[np.void]:
@@ -176,6 +181,8 @@ class Shifts:
         }
         self.tries = self.estimates.tries()
         self._planning: Generator[None, None, Draft] | None = None
+        self.not_before = 0
+        """Until this round only strain ends a shift."""
         self._strained_rounds = 0
         self._ailing = deque[int](maxlen=AWAY_ROUNDS)
         """How many sensors did badly in each of the last rounds."""
@@ -199,18 +206,14 @@ class Shifts:
 
     def has_lost(self, schedule: ScheduleId) -> bool:
         """Whether this gateway made that schedule after the flash from which it has booted."""
-        return schedule[0] == self.latest.name[0] and schedule[1] > self.latest.name[1]
+        later = schedule[0] == self.graph.row and schedule[1] > self.latest.name[1]
+        return later and all(route.schedule != schedule for route in self.ledger.current.routes.values())
 
     def save(self) -> Ledger:
         ledger = self.ledger
         ledger.estimates = _dump(self.graph.keys, self.estimates.counts.T)
         ledger.wear = _dump(self.graph.nodes, self.wear.mean_uc)
         return ledger
-
-    def over(self, graph: Graph) -> "Shifts":
-        """What it knows of links and wear, on a wider graph. Nothing is planned there."""
-        ledger, none = self.save(), Schedule.none(graph.addresses[graph.root])
-        return Shifts(graph, Ledger(none, {}, estimates=ledger.estimates, wear=ledger.wear))
 
     def turn(self, number: int) -> bool:
         """Call this as a round begins. Returns whether a new schedule serves from now on."""
@@ -238,13 +241,9 @@ class Shifts:
             return  # It was a stray, and its parent has yet to begin.
         if self.has_lost(trouble.schedule):
             return  # An older route would only cut it off from its neighbours.
-        if trouble.schedule != current.name:
+        if trouble.schedule != (route := current.routes.get(sensor, Route())).schedule:
             self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
-        elif (
-            (route := current.routes.get(sensor))
-            and route.seat
-            and {sensor, route.seat.parent} <= positions.keys()
-        ):
+        elif route.seat and {sensor, route.seat.parent} <= positions.keys():
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
 
@@ -270,7 +269,7 @@ class Shifts:
         ledger, size = self.ledger, self.graph.size
         too_many = strained * (_FADING_STRAINED_PART if traffic.fading else _STRAINED_PART) > size
         too_many |= remarked * _STRAINED_PART > size
-        self._ailing.append(strained + len(missing))
+        self._ailing.append(min(size, strained + len(missing)))
         # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
         resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
         if too_many or most_heard:  # A round that has lost the strained ones is no sign of relief.
@@ -333,6 +332,8 @@ class Shifts:
         ledger.unordered, ledger.owed_fallback = set(sensors), set(sensors)
 
     def _is_due(self, number: int) -> bool:
+        if number < self.not_before:
+            return self._strained_rounds >= _STRAINED_ROUNDS
         if not self.ledger.measured:
             return number >= self.ledger.census + CENSUS_ROUNDS + self.graph.report_rounds
         over = number + self._lead >= self.ledger.current.start + SHIFT_ROUNDS
@@ -357,6 +358,10 @@ class Shifts:
 
     def _issue(self, draft: Draft, number: int, edition: Edition) -> None:
         ledger = self.ledger
+        if self.graph.keeps_ways:
+            draft.fallbacks.update(
+                {node: ledger.fallbacks[node] for node in ledger.fallbacks.keys() & draft.fallbacks}
+            )
         ledger.owed_fallback |= {
             node for node, new in draft.fallbacks.items() if new != ledger.fallbacks.get(node)
         }

@@ -16,24 +16,27 @@ class Aggregators:
     def __init__(self) -> None:
         self._rosters: dict[ScheduleId, dict[int, tuple[int, Cluster]]] = {}
         """By schedule and number: each cluster, with its aggregator."""
-        self._current: ScheduleId | None = None
+        self._due: set[tuple[ScheduleId, int]] = set()
+        """The clusters that report to it."""
 
-    def serve(self, name: ScheduleId, routes: dict[int, Route]) -> None:
-        """Its own schedule, from now on."""
-        self._current = name
-        self.expect(name, routes)
+    def serve(self, routes: dict[int, Route]) -> None:
+        """Those of its sensors, from now on. After a handover they are of several schedules."""
+        self._due = {(each.schedule, each.cluster.number) for each in routes.values() if each.cluster}
+        self.expect(routes)
 
-    def expect(self, name: ScheduleId, routes: dict[int, Route]) -> None:
-        """Be able to read this schedule's labels."""
+    def expect(self, routes: dict[int, Route]) -> None:
+        """Be able to read the labels of these."""
         for node, route in routes.items():
             if route.cluster:
-                self.learn(node, Roster(name, route.cluster))
+                self.learn(node, Roster(route.schedule, route.cluster))
 
     def learn(self, node: int, roster: Roster) -> None:
         known = self._rosters[roster.schedule] = self._rosters.pop(roster.schedule, {})
         known[roster.cluster.number] = node, roster.cluster
         if len(self._rosters) > _KEPT_SCHEDULES:
-            del self._rosters[next(each for each in self._rosters if each != self._current)]
+            serving = {name for name, _ in self._due}
+            for name in [each for each in self._rosters if each not in serving][: 1 - _KEPT_SCHEDULES]:
+                del self._rosters[name]
 
     def unread(self, label: Label) -> frozenset[int]:
         """The clusters that it does not know."""
@@ -61,5 +64,4 @@ class Aggregators:
         return found
 
     def unheard(self, reports: Iterable[Report]) -> set[int]:
-        own = self._rosters.get(self._current, {}) if self._current else {}
-        return {node for node, _ in own.values()} - self.of(reports)
+        return {self._rosters[name][number][0] for name, number in self._due} - self.of(reports)

@@ -5,20 +5,15 @@ from oddspan.mesh.planned.routes import Route
 from oddspan.mesh.radio import Steps
 
 
-def keep_time(link: Link, route: Route, deputy: int | None = None) -> Steps[None]:
-    """A family's turn comes as long before the wave's end as its confirmation after the round's start.
-
-    A `deputy` knows no families, so all who lean on it have its tick at the wave's start.
-    """
+def keep_time(link: Link, route: Route) -> Steps[None]:
+    """A family's turn comes as long before the wave's end as its confirmation after the round's start."""
     timetable, role, seat = link.timetable, route.role, route.seat
     for start in timetable.ticks:
         end = min(start + timetable.trunk_end, timetable.round_slots - 1)
         turns = {end - family.confirmation(0): link.node for family in route.families}
         if role and role.children:
             turns[start + role.lead] = link.node
-        if deputy is not None:
-            turns[start] = deputy
-        elif role and role.lead:
+        if role and role.lead:
             turns[start + role.lead - role.gap] = role.parent
         elif seat:
             turns[end - seat.family.confirmation(0)] = seat.parent

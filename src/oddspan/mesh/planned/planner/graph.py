@@ -60,6 +60,8 @@ class Graph:
         self._link(self.tails[useful], self.heads[useful], self.surveyed[useful])
         self.ranks = self.depths = self._rank(np.nan_to_num(rings, posinf=1))
         """A depth is a rank as it was installed."""
+        self.keeps_ways = False
+        """Whether its ranks lead to several gateways, so that no new fallback could lead to its own."""
 
     def _link(self, tails: Ints, heads: Ints, loss: Floats) -> None:
         self.tails, self.heads, self.surveyed = tails, heads, loss

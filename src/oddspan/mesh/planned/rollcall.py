@@ -1,0 +1,41 @@
+"""A parent hails a child that has fallen silent, as that may have rebooted.
+
+It knows rounds before the gateway could ask it to. Whoever stays away is left to the gateway, which can try
+other neighbours.
+"""
+
+from collections.abc import Hashable, Iterable
+from typing import Final
+
+_LANES: Final = {2: 2, 3: 2, 4: 2, 5: 1, 6: 1, 8: 1}
+"""By the rounds of silence, in how many lanes it hails. Two cover both frequencies. One silent round is most
+often a fade."""
+_MOST_TRAINS: Final = sum(_LANES.values())
+_TRAIN_ROUNDS: Final = 100
+"""It can afford one more train after so many, so children on poor links cost it at most 10 µC a round."""
+
+
+class RollCall:
+    __slots__ = ("_before", "_silent", "_trains")
+
+    def __init__(self) -> None:
+        self._trains: float = _MOST_TRAINS
+        self.move()
+
+    def move(self) -> None:
+        """To other children. One that is silent from the start may only lack its route, or a working link."""
+        self._silent: dict[Hashable, int] = {}
+        self._before = max(_LANES)
+        """For how many rounds a child that is silent in the next one is taken to have been so already."""
+
+    def wake(self) -> None:
+        self._silent, self._before = {}, 1
+
+    def lanes(self, silent: Iterable[Hashable]) -> int:
+        """Call this once in each round, with the places of the children that it has not heard."""
+        self._silent = {place: self._silent.get(place, self._before) + 1 for place in silent}
+        self._before, self._trains = 0, min(_MOST_TRAINS, self._trains + 1 / _TRAIN_ROUNDS)
+        wanted = max((_LANES.get(rounds, 0) for rounds in self._silent.values()), default=0)
+        lanes = min(wanted, int(self._trains))
+        self._trains -= lanes
+        return lanes
