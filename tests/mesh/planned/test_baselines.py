@@ -46,3 +46,14 @@ def test_a_break_that_the_heat_hid_is_listed_once_the_sensors_have_their_baselin
     assert (last.status, list(members(last.no_reading))) == ("complete", [20])
     broken = round(strain[-1, 7] - (zero[7] + per_kelvin[7] * celsius[-1, 7]))
     assert [each[:2] for each in last.channels[0].threshold] == [(7, broken)]
+
+
+def test_lines_that_follow_the_answer_up_a_trunk_are_saved_with_the_next_round(tmp_path):
+    random_site(
+        tmp_path, "strip", 300, rounds=32, degree=12, channels={"strain": {"k": 3, "threshold": 9000}}
+    )
+    edit_site(tmp_path, tmp_path / "revisions/4")
+    edit_site(tmp_path, tmp_path, toml={"[channels": "[learning]\nall = true\n[channels"})
+    decisions = play(load_site(tmp_path), "planned").decisions
+    assert {each.status for each in decisions} == {"complete"}
+    assert len({sensor for each in decisions for sensor, _ in each.lines}) == 300

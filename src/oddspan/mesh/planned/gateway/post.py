@@ -22,6 +22,8 @@ class Post:
         self.behind: dict[int, int] = {}
         """The sensors that need a letter, and the version that each holds."""
         self._sent: dict[int, int] = {}
+        self.lines: list[tuple[int, bytes]] = []
+        """What sensors have reported to have learned in their latest period."""
 
     def open(self, number: int) -> None:
         self._screened, self.behind = set(), {}
@@ -38,10 +40,10 @@ class Post:
             self._screened, self.behind = self._screened | fresh, self.behind | behind
         files.outdate(list(collector.withheld - files.outdated))
 
-    def lines(self, notes: Notes) -> list[tuple[int, bytes]]:
-        """Those that sensors have learned in their latest period."""
+    def keep_lines(self, notes: Notes) -> None:
+        """Long notes come after the round's Answer, so these go with the next round's."""
         found = ((node, body) for (topic, node), body in notes.items() if topic == Topic.LINE and body)
-        return sorted(
+        self.lines = sorted(
             (node, body[1:]) for node, body in found if body[0] == self.edition.learning(node) % 256
         )
 
