@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS, PaperMesh
 from harness.workloads import USUAL, WORKLOADS
+from oddspan.detect import plan
 from oddspan.detect.cost import FRAME_BYTES
+from oddspan.detect.query import NAMES, Query
 
 
 def bills(workload, rounds, sensors=6000, **options):
@@ -122,3 +124,18 @@ def test_a_mesh_whose_passes_are_dear_is_given_a_plan_that_needs_none():
         return sum(len(bill.up) for _, bill in late_mesh("uniform", 8, 0, **prices)[3:])
 
     assert passes(pass_uc=100_000) < passes()
+
+
+def test_a_plan_takes_only_the_values_where_the_names_would_swamp_the_station(monkeypatch):
+    def names_in_the_plan():
+        channels, channel_of, table = WORKLOADS["heavy tails"](np.random.default_rng(7), 6000, 3)
+        mesh = PaperMesh(channels, channel_of)
+        for steps in table:
+            decision = mesh.play(steps)
+            assert decision.channels == mesh.truth(steps, decision)
+        (lane,) = Query.decode(mesh.gateways[0].plan).lanes
+        return len(lane.zones) > 1 and NAMES in lane.kinds
+
+    assert names_in_the_plan()
+    monkeypatch.setattr(plan, "STATION_NAMES", 3)
+    assert not names_in_the_plan()

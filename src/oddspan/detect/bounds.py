@@ -78,7 +78,7 @@ def judge(query: ChannelQuery, picture: Picture, readings: int, unreached: int =
     known = picture.exact & (lower == upper)
     horizon = np.where(known, picture.horizon(), -1)
     unsettled = horizon < EVERYONE
-    piece, ranking = _rank(picture, known, upper)
+    piece, ranking = _rank(query, picture, known, upper)
 
     beyond, threshold_doubt = [], nothing
     if query.threshold is not None:
@@ -108,14 +108,19 @@ def judge(query: ChannelQuery, picture: Picture, readings: int, unreached: int =
     return Finding(picture, Verdict(False, beyond, proved), lower, upper, cut, threshold_doubt, top_doubt)
 
 
-def _rank(picture: Picture, known: Mask, distance: Ints) -> tuple[list[int], list[Outlier]]:
-    """The settled readings in the order of the verdict, and their pieces."""
+def _rank(
+    query: ChannelQuery, picture: Picture, known: Mask, distance: Ints
+) -> tuple[list[int], list[Outlier]]:
+    """The settled readings that a verdict may list, in its order, and their pieces."""
     if not known.any():
         return [], []
-    sensor, value = np.array(list(picture.named.items()), np.int64).reshape(-1, 2).T
+    named = picture.named
+    sensor, value = (np.fromiter(each, np.int64, len(named)) for each in (named, named.values()))
     piece = np.searchsorted(picture.high, value).clip(max=len(known) - 1)
     rows = np.flatnonzero(known[piece] & (picture.low[piece] == value))
     place = sensor if picture.order is None else picture.order[sensor]
     rows = rows[np.lexsort((place[rows], -distance[piece[rows]]))]
+    beyond = 0 if query.threshold is None else np.count_nonzero(distance[piece[rows]] >= query.threshold)
+    rows = rows[: max(beyond, query.top or 0)]
     columns = sensor[rows].tolist(), value[rows].tolist(), distance[piece[rows]].tolist()
     return piece[rows].tolist(), list(map(Outlier, *columns))

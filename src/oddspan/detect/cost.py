@@ -17,6 +17,7 @@ from oddspan.detect.cells import CellCounts
 from oddspan.detect.exact import Ints, distances
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import ChannelQuery, Lane, Query
+from oddspan.detect.spans import Spans
 from oddspan.detect.summary import LaneSummary, Tally, decode_summary, encode_summary, merge, summarize_lane
 
 BYTE_UC: Final = 0.66
@@ -101,6 +102,13 @@ class Scene:
         """The least distance that is likely to matter."""
         bars = [] if self.query.threshold is None else [self.query.threshold]
         return max(1, min([*bars, self.likely_cut] if self.query.top else bars, default=2**32))
+
+    def likely_within(self, region: Spans) -> float:
+        """How many of all the readings lie there, if each piece's are spread evenly."""
+        picture, totals = self.finding.picture, np.cumsum(self.counts)
+        edges = np.column_stack([picture.low, picture.high + 1]).ravel()
+        below = np.column_stack([totals - self.counts, totals]).ravel()
+        return float(np.diff(np.interp(region + np.array([0, 1]), edges, below)).sum()) if len(edges) else 0
 
     def sent(self, lane: Lane) -> bytes:
         """The busiest branch's likely summary."""

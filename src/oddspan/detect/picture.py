@@ -7,6 +7,7 @@ unknown count, so a picture is true for any list of queries, even one planned un
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from itertools import chain
 from typing import Any, Final
 
 import numpy as np
@@ -70,7 +71,7 @@ class Picture:
             more = (count >= lane.cap) & (names is None)
             parts.append((low, high, count, more, np.full(len(low), self.queries)))
             if kind == NAMES and names is not None:
-                cells, sensors = np.array(names, np.int64).reshape(-1, 2).T
+                cells, sensors = np.fromiter(chain.from_iterable(names), np.int64).reshape(-1, 2).T
                 named.update(zip(sensors.tolist(), edges(scale, cells)[0].tolist(), strict=True))
                 horizons.append((spans.of((zone.low, zone.high) for zone in scale.zones), EVERYONE))
         if lane.first:

@@ -53,6 +53,9 @@ SURVEY_PARTS: Final = (6, 8, 12)
 top-n cut, as in a round's last pass, names most of the readings."""
 HURRIED_MARGIN: Final = 2.5
 """Times the usual margins, where a round that the plan does not decide stays undecided."""
+STATION_NAMES: Final = 500_000
+"""A plan that is likely to name more takes only their values. One that was drafted from a round in doubt has
+named 20,000,000 readings, few enough for each of 10,000 meshes, and kept the station busy for a round."""
 _HISTORY_READINGS: Final = 1_000_000
 _REVIEW_READINGS: Final = 4_000
 """A review's work grows with the readings that it rehearses, so it waits a round for every so many."""
@@ -154,6 +157,8 @@ def surveys(history: Sequence[Scene]) -> list[Lane]:
 
 def _draft(history: Sequence[Scene], names: Spans, values: Spans, thin: Spans, parts: int) -> Lane:
     latest = history[-1]
+    if latest.readings > STATION_NAMES and latest.likely_within(names) > STATION_NAMES:
+        names = names[:0]
     coarse = min(scene.bar for scene in history)
     fine = max(1, coarse // parts)
     # A bucket cut short proves little, and a short zone saves less than its edges cost.
