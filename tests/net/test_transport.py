@@ -2,8 +2,10 @@ import asyncio
 import datetime
 import random
 import shutil
+import socket
 import stat
-from contextlib import AsyncExitStack, suppress
+import time
+from contextlib import AsyncExitStack, ExitStack, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -13,7 +15,7 @@ from msgspec import Struct, structs
 
 from oddspan.errors import UserError
 from oddspan.launch.ports import Ports
-from oddspan.net import transport
+from oddspan.net import tls, transport
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.keys import make_keys, tls_context
 from oddspan.net.transport import Endpoint, Handler
@@ -45,7 +47,7 @@ class Process:
             lambda peer: self.events.append((peer, "up")),
             lambda peer: self.events.append((peer, "down")),
         )
-        self.endpoint = Endpoint(cluster, name, site, {"station": handler, "host": handler})
+        self.endpoint = Endpoint(cluster, name, site, dict.fromkeys(("station", "host", "gateway"), handler))
 
 
 def play(scenario):
@@ -78,11 +80,11 @@ async def until(condition):
             await asyncio.sleep(0.01)
 
 
-async def hung_up_after(data, address, **tls):
+async def hung_up_after(data, address, **options):
     """Send `data`, and return what came back before the other side hung up."""
     received = b""
     with suppress(OSError):
-        reader, writer = await asyncio.open_connection(*address, **tls)
+        reader, writer = await asyncio.open_connection(*address, **options)
         writer.write(data)
         try:
             while chunk := await reader.read(4096):
@@ -291,9 +293,9 @@ def test_damaged_messages_from_a_peer_with_the_key_end_only_that_connection(clus
         other = await start(cluster, "b", dial="a")
         await until(lambda: other.events)
         greeting = transport._framed(station.endpoint._admission.greeting("b") + station.endpoint._start)
-        tls = tls_context(Path(cluster.keys), "host-0", server=False)
+        own = tls_context(Path(cluster.keys), "host-0", server=False)
         for data in damaged:
-            await hung_up_after(greeting + data, cluster.addresses["a"], ssl=tls)
+            await hung_up_after(greeting + data, cluster.addresses["a"], ssl=own)
         other.endpoint.send("a", Note(b"still here"))
         await until(lambda: ("b", b"still here") in station.events)
         assert [event for peer, event in station.events if peer == "host-0"] == ["up", "down"] * len(damaged)
@@ -328,3 +330,43 @@ def test_two_launchers_never_hold_the_same_port():
         assert second.prefer(*address) != address
         with pytest.raises(UserError, match="already in use"):
             second.take(address)
+
+
+def test_a_station_keeps_the_beat_of_a_gateway_that_knows_of_more_gateways(cluster, monkeypatch):
+    monkeypatch.setattr(transport, "GREETINGS_PER_S", 10**6)
+    few, many = (structs.replace(cluster, hosts=Hosts(()), gateways=count) for count in (250, 251))
+    make_keys(Path(cluster.keys), ["gateway_1"])
+
+    async def scenario(start):
+        station = await start(few, "a")
+        gateway = await start(many, "gateway_1", dial="a")
+        await until(lambda: station.events and gateway.events)
+        beats = [each._beat_ticks for end in (station, gateway) for each in end.endpoint._connections]
+        assert beats == [transport.QUIET_BEATS * transport.TICKS_A_BEAT] * 2
+
+    play(scenario)
+
+
+def test_a_crowd_of_handshakes_holds_up_the_event_loop_for_only_a_turn(cluster, monkeypatch):
+    """Each is made to take a turn's time, so the loop must go round between any two."""
+    shake, laps, shaken_in = tls.Stream._shake, [0], []
+    crowd = structs.replace(cluster, hosts=Hosts(()), gateways=1000)
+
+    def slow(stream, deadline):
+        shaken_in.append(laps[0])
+        time.sleep(tls.TURN_S)
+        shake(stream, deadline)
+
+    monkeypatch.setattr(tls.Stream, "_shake", slow)
+
+    async def scenario(start):
+        await start(crowd, "a")
+        with ExitStack() as stack:
+            for _ in range(20):
+                stack.enter_context(socket.create_connection(cluster.addresses["a"])).sendall(b"\x16")
+            while len(shaken_in) < 20:
+                laps[0] += 1
+                await asyncio.sleep(0)
+        assert len(set(shaken_in)) == len(shaken_in)
+
+    play(scenario)

@@ -536,9 +536,19 @@ class Site(ABC):
 
     def neighbour_gateways(self, gateway_row: int) -> list[int]:
         """The rows of the other gateways whose meshes have a link to this one's."""
-        links = self.links(np.append(self.members(gateway_row), self.sensors + gateway_row))
-        rows = np.unique(self.home_of(np.concatenate([links.a, links.b])))
-        return [row for row in rows.tolist() if row not in (gateway_row, -1)]
+        return self._neighbour_gateways[gateway_row]
+
+    @cached_property
+    def _neighbour_gateways(self) -> list[list[int]]:
+        """For all at once, as each gateway's by itself would take a sweep over all links."""
+        homes = self.home_of(nodes := np.arange(self.sensors + self.gateways)).astype(np.int32)
+        one, other = (homes[ends] for ends in self.links(nodes)[:2])
+        border = (one != other) & (one >= 0) & (other >= 0)
+        found: list[set[int]] = [set() for _ in range(self.gateways)]
+        for a, b in np.unique(np.column_stack([one[border], other[border]]), axis=0).tolist():
+            found[a].add(b)
+            found[b].add(a)
+        return [sorted(rows) for rows in found]
 
     def typical_nodes(self) -> NDArray[np.int64]:
         """Nodes among which every kind of mesh on this site is found."""

@@ -1,7 +1,6 @@
 """What a station works out from its site and its cluster file before the first round."""
 
 from dataclasses import replace
-from functools import cache
 
 import numpy as np
 from msgspec import structs
@@ -41,7 +40,6 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
 
 def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
     channels = queries_of(site)
-    neighbours = cache(site.neighbour_gateways)
     # The classic scheme floods each plan to every sensor, so a watch list would be unfair to it.
     watcher = None if settings.protocol == "classic" else Watcher(site)
     lane_of, home = site.channel_of, site.home
@@ -51,7 +49,15 @@ def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
         home = np.where(site.in_use(np.arange(site.sensors)), home, UNUSED)
     settings = structs.replace(settings, capacity_uc=site.battery.capacity_uc)  # A revision may change it.
     return Conductor(
-        channels, lane_of, home, site.gateways, settings, lockstep, neighbours, watcher, site.order
+        channels,
+        lane_of,
+        home,
+        site.gateways,
+        settings,
+        lockstep,
+        site.neighbour_gateways,
+        watcher,
+        site.order,
     )
 
 
