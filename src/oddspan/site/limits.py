@@ -11,10 +11,10 @@ MAX_TOP: Final = 100_000
 MAX_NAME_CHARS: Final = 100
 MAX_SETTINGS_BYTES: Final = 1_000_000
 
-MAX_SENSORS: Final = 1_000_000
+MAX_SENSORS: Final = 10_000_000
 """In tables, of which every process reads the roster and the links. A generated site may be larger."""
 MAX_GATEWAYS: Final = 10_000
-MAX_LINKS: Final = 20_000_000
+MAX_LINKS: Final = 100_000_000
 MAX_EVENTS: Final = 1_000_000
 MAX_ROUNDS: Final = 10_000_000
 MAX_READINGS: Final = 2_000_000_000

@@ -109,7 +109,7 @@ class Roster:
 
 def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings) -> Roster:
     channels, encoding = settings.channels, settings.readings.encoding
-    listed: dict[str, tuple[str, int]] = {}
+    listed: dict[str, dict[str, int]] = {sensors_path.name: {}, gateways_path.name: {}}
     channel_index = Index((channel.name for channel in channels), "channel", "site.toml")
     channel_of, baselines, positions = [], [], []
     sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"], encoding)
@@ -123,15 +123,14 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
         for column, values in zip(("zero", "per_kelvin"), numbers[3:], strict=True):
             rows.require(column, ~np.isinf(values), "finite or empty")
         baselines.append(np.nan_to_num(numbers[3:]))
-    if not listed:
+    if not listed[sensors_path.name]:
         raise UserError(f"{sensors_path} lists no sensor")
-    count = len(listed)
     gateways = Table(gateways_path, ["gateway", "x", "y", "z"], encoding)
     notices += gateways.unused(["gateway", "x", "y", "z"])
     for rows in gateways.batches(limits.MAX_GATEWAYS):
         _list_names(rows, "gateway", listed)
         positions.append(_positions(rows, rows.floats("x", "y", "z")))
-    if len(listed) == count:
+    if not listed[gateways_path.name]:
         raise UserError(f"{gateways_path} lists no gateway")
     for table in sensors, gateways:
         notices += [f"{table.path}: {notice}" for notice in table.notices]
@@ -139,7 +138,7 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
             table.doubt(None, f"{unproved}; delete all such marks, or add a 0 to this cell if it is decimal")
     zero, per_kelvin = np.hstack(baselines)
     return Roster(
-        list(listed),
+        [*listed[sensors_path.name], *listed[gateways_path.name]],
         np.concatenate(channel_of).astype(np.int32),
         zero,
         per_kelvin,
@@ -157,8 +156,9 @@ def find_per_kelvin(table: Table) -> None:
             table.doubt(table.header_row, f"unknown column {shown(cell)}; did you mean 'per_kelvin'?")
 
 
-def _list_names(rows: Rows, column: str, listed: dict[str, tuple[str, int]]) -> None:
-    file = rows.table.path.name
+def _list_names(rows: Rows, column: str, listed: dict[str, dict[str, int]]) -> None:
+    """`listed` has each file's names and rows. With tuples in it, every garbage collection would walk it."""
+    own = listed[rows.table.path.name]
     for index, cell in enumerate(rows.text(column)):
         name = cell.replace("\xa0", " ")
         if name.casefold() in TOTALS:
@@ -168,12 +168,12 @@ def _list_names(rows: Rows, column: str, listed: dict[str, tuple[str, int]]) -> 
         if len(name) > limits.MAX_NAME_CHARS or not JOINERS.sub("", name).isprintable():
             rule = f"at most {limits.MAX_NAME_CHARS} printable characters on one line"
             raise rows.error(index, f"the name {shown(name)} must be {rule}")
-        if name in listed:
-            first_file, first_row = listed[name]
-            raise rows.error(
-                index, f"duplicate name {name!r}: it is already in {first_file}, row {first_row}"
-            )
-        listed[name] = file, rows.numbers[index]
+        for file, names in listed.items():
+            if name in names:
+                raise rows.error(
+                    index, f"duplicate name {name!r}: it is already in {file}, row {names[name]}"
+                )
+        own[name] = rows.numbers[index]
 
 
 def _positions(rows: Rows, axes: NDArray[np.float64]) -> NDArray[np.float64]:
