@@ -47,6 +47,7 @@ class StandIn:
         self._health, self._reply = structs.replace(health, host=row), StationToHost()
         self._first = self._gateway.begin(0)
         self._started = asyncio.get_running_loop().create_future()
+        self._zero_s = float("inf")
         self._words = asyncio.Queue()
 
     async def live(self, seconds):
@@ -65,14 +66,18 @@ class StandIn:
 
     def _hear(self, station, reply):
         self._reply = self._reply if self._reply.digest else reply
-        if reply.clock is not None and not self._started.done():
-            self._started.set_result(time.monotonic() - reply.clock / SLOTS_PER_SECOND)
-            self._report()
+        if reply.clock is not None:
+            self._zero_s = min(
+                self._zero_s, time.monotonic() - max(reply.clock, reply.pace) / SLOTS_PER_SECOND
+            )
+            if not self._started.done():
+                self._started.set_result(None)
+                self._report()
         for _, _, word in reply.words:
             self._words.put_nowait(word)
 
     def _slot(self):
-        return int((time.monotonic() - self._started.result()) * SLOTS_PER_SECOND)
+        return int((time.monotonic() - self._zero_s) * SLOTS_PER_SECOND)
 
     def _report(self, *told, health=None, to=None):
         running, reply = self._started.done(), self._reply

@@ -53,7 +53,7 @@ SILENT_CALL: Final = 0.84
 STRAGGLER_PART: Final = 100
 """Unheard gateways are stragglers if they are one in so many at most. A large site always has some."""
 STRAGGLERS_ANSWER: Final = 0.3
-STRAGGLERS_CALL: Final = 0.46
+STRAGGLERS_CALL: Final = 0.44
 """For them, these two take the place of FIRST_ANSWER and SILENT_CALL."""
 JUDGING_SLOTS: Final = 0.4
 """For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""

@@ -4,6 +4,8 @@ It checks each report, and hands it to its parts: `ConfigSync` for the revisions
 their names, and for hosts `Pacer` and `Placer`. In lockstep, `Turns` takes the clock's place.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import Any, Final
 
 from msgspec import structs
@@ -213,11 +215,16 @@ class Desk:
     # To both
 
     def drain(self, now_s: float) -> tuple[Replies, list[Decision]]:
-        """Call after any input, and a few times a second."""
+        """Call this, or `judge`, after any input, and a few times a second."""
+        decisions, replies = self.judge(now_s)
+        return replies(), decisions
+
+    def judge(self, now_s: float) -> tuple[list[Decision], Callable[[], Replies]]:
+        """The verdicts need not wait for the replies, of which 10,000 take a third of a second to make."""
         if self._turns:
             words, decisions = self._turns.drain()
             self._pacer.offer(self._turns.grant)
-            return self._addressed(words, StationToHost(grant=self._turns.grant)), decisions
+            return decisions, partial(self._addressed, words, StationToHost(grant=self._turns.grant))
         self.config.heed(self.era)
         self._pacer.mind_deadline(now_s)
         words, decisions = self.clock.drain(self.era, now_s)
@@ -232,10 +239,14 @@ class Desk:
             self._follow_placing()
             self.peers.due.update(self.placer.owed())
             reply = self._pacer.paced(reply, bool(decisions), now_s)
-        replies = self._addressed(words, reply)
+        verdicts = [self.config.vouched(self.placer.marked(each)) for each in decisions]
+        return verdicts, partial(self._replies, words, reply)
+
+    def _replies(self, words: Words, common: StationToGateway) -> Replies:
+        replies = self._addressed(words, common)
         for peer, reply in replies:
             self._fill(peer, reply)
-        return replies, [self.config.vouched(self.placer.marked(each)) for each in decisions]
+        return replies
 
     def _mind_change_of_clock(self) -> None:
         before, self._due_on = self._due_on, self.clock.id if self.peers.running else None

@@ -143,13 +143,14 @@ class DeskThread(Worker):
                     self._sight(report, arrived_s, arrived_wall_s)
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
-        replies, decisions = desk.drain(steady_s())
+        decisions, make_replies = desk.judge(steady_s())
         replica_node.set_gateways(desk.gateways_up, desk.clock.unplayed)
         if desk.placer.tend(replica_node.submit, status.term, now_s):
             self._pair.wake()
         for decision in decisions:
             replica_node.decide(decision)
             self._pair.wake()
+        replies = make_replies()
         return partial(self._answer, replies, faults) if replies or faults else None
 
     def _answer(
