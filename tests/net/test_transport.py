@@ -370,3 +370,18 @@ def test_a_crowd_of_handshakes_holds_up_the_event_loop_for_only_a_turn(cluster, 
         assert len(set(shaken_in)) == len(shaken_in)
 
     play(scenario)
+
+
+def test_a_message_that_is_too_long_costs_its_connection_and_not_its_sender(cluster, monkeypatch):
+    """As a vast site's tables are, for a peer whose folder has others."""
+    monkeypatch.setattr(transport, "MAX_MESSAGE_BYTES", 1000)
+
+    async def scenario(start):
+        station = await start(cluster, "a")
+        await start(cluster, "host-0", dial="a")
+        await until(lambda: station.events)
+        station.endpoint.send("host-0", Note(bytes(1000)))
+        await until(lambda: ("host-0", "down") in station.events)
+        assert "host-0 cannot be sent" in station.endpoint.troubles()[0]
+
+    play(scenario)

@@ -49,13 +49,17 @@ class TableSite(Site):
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
         paths = self.files.held() if "files" in vars(self) else self.paths
         tables = [paths[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in paths]
-        # The roster was read earlier, and its files may have been saved again since.
-        inputs = self._radio, self._encoding, self.names, self.sensors, self._roster.positions.tobytes()
+        inputs = self._radio, self._encoding, self.sensors, self._roster_digest
         with (
             cached(tables, inputs, partial(self._write_mesh, paths), BytesIO) as file,
             np.load(file) as stored,
         ):
             return [stored[name] for name in arrays]
+
+    @cached_property
+    def _roster_digest(self) -> bytes:
+        """The roster was read earlier, and its files may have been saved again since."""
+        return hashlib.sha256("\n".join(self.names).encode() + self._roster.positions.tobytes()).digest()
 
     def _write_mesh(self, paths: dict[str, Path], file: IO[bytes]) -> None:
         notices, doubts = list[str](), list[str]()
