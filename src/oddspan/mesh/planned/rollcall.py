@@ -4,7 +4,7 @@ It knows rounds before the gateway could ask it to. Whoever stays away is left t
 other neighbours.
 """
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Collection, Hashable
 from typing import Final
 
 _LANES: Final = {2: 2, 3: 2, 4: 2, 5: 1, 6: 1, 8: 1}
@@ -31,11 +31,11 @@ class RollCall:
     def wake(self) -> None:
         self._silent, self._before = {}, 1
 
-    def lanes(self, silent: Iterable[Hashable]) -> int:
+    def lanes(self, silent: Collection[Hashable]) -> int:
         """Call this once in each round, with the places of the children that it has not heard."""
-        self._silent = {place: self._silent.get(place, self._before) + 1 for place in silent}
+        self._silent = {each: self._silent.get(each, self._before) + 1 for each in silent} if silent else {}
         self._before, self._trains = 0, min(_MOST_TRAINS, self._trains + 1 / _TRAIN_ROUNDS)
-        wanted = max((_LANES.get(rounds, 0) for rounds in self._silent.values()), default=0)
+        wanted = max(_LANES.get(rounds, 0) for rounds in self._silent.values()) if silent else 0
         lanes = min(wanted, int(self._trains))
         self._trains -= lanes
         return lanes
