@@ -10,12 +10,12 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from oddspan.mesh.planned.gateway.shifts import Shifts
-from oddspan.mesh.planned.planner import schedule
+from oddspan.mesh.planned.planner import schedule, wear
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.timetable import CENSUS_ROUNDS
 
 SPEED = 12
-SHIFT_ROUNDS = schedule.SHIFT_ROUNDS // SPEED
+SHIFT_ROUNDS = wear.SHIFT_ROUNDS // SPEED
 WARMUP_ROUNDS, ROUNDS = SHIFT_ROUNDS, 9 * SHIFT_ROUNDS
 FREE = "scans", "beacons"
 """Left out, as one reboot would weigh twelvefold."""

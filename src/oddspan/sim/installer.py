@@ -13,7 +13,7 @@ from oddspan.mesh.install import Kit
 from oddspan.mesh.planned.install import VALUE_BYTES
 from oddspan.mesh.planned.install import Kit as PlannedKit
 from oddspan.mesh.planned.planner.graph import HUB_LINKS
-from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS
+from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.planned.surveys import Surveys
 from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware

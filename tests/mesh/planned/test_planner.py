@@ -11,7 +11,7 @@ from oddspan.mesh.planned.planner import schedule
 from oddspan.mesh.planned.planner.estimates import Estimates
 from oddspan.mesh.planned.planner.graph import Graph
 from oddspan.mesh.planned.planner.trunk import Traffic
-from oddspan.mesh.planned.planner.wear import Wear
+from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS, Wear
 from oddspan.mesh.planned.timetable import Timetable
 
 SENSORS = 900
@@ -78,7 +78,7 @@ def test_pricing_wear_spares_the_worst_off_sensor(graph):
         wear, total = Wear(graph), 0
         for seed in range(6):
             load_uc = draft(graph, wear, seed=seed).load_uc
-            wear.serve(load_uc, schedule.SHIFT_ROUNDS * remembers)
+            wear.serve(load_uc, SHIFT_ROUNDS * remembers)
             total += load_uc
         return total[:-1].max()
 

@@ -14,13 +14,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from oddspan.mesh.planned import census
-from oddspan.mesh.planned.notes import METER_ROUNDS, Trouble
+from oddspan.mesh.planned.notes import Trouble
 from oddspan.mesh.planned.planner import schedule
 from oddspan.mesh.planned.planner.estimates import Estimates
 from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
-from oddspan.mesh.planned.planner.schedule import SHIFT_ROUNDS, Draft, Givens
+from oddspan.mesh.planned.planner.schedule import Draft, Givens
 from oddspan.mesh.planned.planner.trunk import Traffic
-from oddspan.mesh.planned.planner.wear import Wear
+from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS, Wear
 from oddspan.mesh.planned.routes import (
     NO_SCHEDULE,
     UNDECIDED,
@@ -140,6 +140,8 @@ class Ledger(Struct, array_like=True):
     """As in a Deposit."""
     adopted: list[Schedule] = []
     """Those that other gateways had announced for sensors which it has taken over."""
+    spent: bytes = b""
+    """From each battery, by address."""
 
 
 def _record(rows: Floats) -> np.dtype[np.void]:
@@ -165,6 +167,7 @@ class Shifts:
         self.estimates, self.wear = Estimates(graph), Wear(graph)
         _load(ledger.estimates, graph.keys, self.estimates.counts.T)
         _load(ledger.wear, graph.nodes, self.wear.mean_uc)
+        _load(ledger.spent, graph.nodes, self.wear.spent_uc)
         self._fingerprint = graph.fingerprint()
         if self.latest.graph != self._fingerprint and self.latest.start == UNDECIDED:
             ledger.coming, ledger.owed = None, set()
@@ -186,8 +189,7 @@ class Shifts:
         self._strained_rounds = 0
         self._ailing = deque[int](maxlen=AWAY_ROUNDS)
         """How many sensors did badly in each of the last rounds."""
-        self._served = ledger.current.start
-        """The round up to which the present schedule's load has been counted as wear."""
+        self._load_uc = self._current_load()
         self._lead = graph.size // UPDATES_A_ROUND + _NOTICE_ROUNDS + _TAIL_ROUNDS
 
     @property
@@ -213,16 +215,22 @@ class Shifts:
         ledger = self.ledger
         ledger.estimates = _dump(self.graph.keys, self.estimates.counts.T)
         ledger.wear = _dump(self.graph.nodes, self.wear.mean_uc)
+        ledger.spent = _dump(self.graph.nodes, self.wear.spent_uc)
         return ledger
 
     def turn(self, number: int) -> bool:
         """Call this as a round begins. Returns whether a new schedule serves from now on."""
         ledger = self.ledger
+        self.wear.serve(self._load_uc, 1)
         if not ledger.coming or ledger.coming.start > number:
             return False
         ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
         ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
+        self._load_uc = self._current_load()
         return True
+
+    def _current_load(self) -> Floats:
+        return np.array([self.ledger.current.load_uc.get(node, 0) for node in self.graph.addresses])
 
     def note_census(self, sensor: int, body: bytes) -> None:
         if (at := self.graph.positions.get(sensor)) is None:
@@ -247,9 +255,13 @@ class Shifts:
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
 
-    def note_meter(self, sensor: int, mean_uc: float) -> None:
+    def note_meter(self, sensor: int, mean_uc: float, number: int) -> None:
         if (at := self.graph.positions.get(sensor)) is not None:
-            self.wear.correct(at, mean_uc - self.ledger.current.load_uc.get(sensor, 0), METER_ROUNDS)
+            self.wear.note_meter(at, mean_uc, number)
+
+    def note_charge(self, sensor: int, spent_uc: int) -> None:
+        if (at := self.graph.positions.get(sensor)) is not None:
+            self.wear.spent_uc[at] = spent_uc
 
     def work(
         self,
@@ -341,9 +353,6 @@ class Shifts:
 
     def _plan(self, number: int, missing: dict[int, int], traffic: Traffic) -> Generator[None, None, Draft]:
         ledger, graph = self.ledger, self.graph
-        load_uc = np.array([ledger.current.load_uc.get(node, 0) for node in graph.addresses])
-        self.wear.serve(load_uc, max(0, number + self._lead - self._served))
-        self._served = number + self._lead
         self.tries = self.estimates.tries()
         self.estimates.age()
         since = np.array([missing.get(node, number + 1) for node in graph.addresses])
@@ -354,7 +363,7 @@ class Shifts:
         alive = ~doubtful | (since > number - _DEAD_ROUNDS) | in_region
         dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
         givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
-        return schedule.draft(graph, self.wear, givens)
+        return schedule.draft(graph, self.wear.after(self._load_uc, self._lead), givens)
 
     def _issue(self, draft: Draft, number: int, edition: Edition) -> None:
         ledger = self.ledger
