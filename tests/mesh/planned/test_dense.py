@@ -2,13 +2,11 @@
 
 import numpy as np
 
-from harness.known import known_issue
 from harness.scenes import played, unreached
 from harness.sites import edit_site, random_site
 from oddspan.site.load import load_site
 
 
-@known_issue("nearly half are unreached as a measured schedule begins")
 def test_a_dense_mesh_with_uneven_links_loses_no_round_one_sensor_in_a_hundred(tmp_path):
     def uneven(rows):
         rng = np.random.default_rng(0)

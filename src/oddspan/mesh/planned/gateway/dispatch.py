@@ -1,6 +1,7 @@
 """Making up a round's parcels: a cheap way to each sensor, and as many updates as the downlink can carry."""
 
 from collections.abc import Callable, Collection, Mapping
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -38,7 +39,7 @@ _STEADY_ROUNDS: Final = 6
 """The length of a spell."""
 _DETOUR_HOPS: Final = 8
 """A further parcel in a round may go so much further than the first would."""
-_BYTE_UC: Final = 0.66 + 83 / FRAGMENT_BYTES
+_BYTE_UC: Final = 0.66 + 47 / FRAGMENT_BYTES
 _EXCHANGE_UC: Final = 90
 
 
@@ -65,12 +66,11 @@ class Dispatch:
         With `engaged`, parcels may go inward.
         """
         self._graph, self._wear = graph, wear
+        self._cell_of = partial(cell_of, graph.timetable)
         self._ranks: list[int] = np.where(
             np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths
         ).tolist()
-        self._cells = np.array(
-            [cell_of(graph.timetable, each) for each in map(Neighbour, graph.addresses, self._ranks)]
-        )
+        self._cells = np.array([self._cell_of(each) for each in map(Neighbour, graph.addresses, self._ranks)])
         gaps = self._cells[graph.heads] - self._cells[graph.tails]
         early = np.where(gaps < min(3, gaps.max(initial=0) / 4), 1, 0.4 * (gaps < 2 * PARCEL_SLOTS))
         early[graph.tails == graph.root] = 0
@@ -146,7 +146,7 @@ class Dispatch:
         while (parent := int(self._parents[at])) not in self._parcels and parent != self._graph.root:
             at = parent
         others = self._parcels[parent].onward if parent in self._parcels else self.parcels()
-        cells = ((cell_of(self._graph.timetable, each.to), bool(each.onward)) for each in others)
+        cells = ((self._cell_of(each.to), bool(each.onward)) for each in others)
         clashes = [cell for cell, long in cells if abs(self._cells[at] - cell) <= long]
         return len(clashes) < _TURNS
 
@@ -179,9 +179,7 @@ class Dispatch:
         """The gateway has one radio, so a long parcel must be over before another neighbour listens."""
         graph, first_hops = self._graph, self._graph.edges(self._graph.root)
         for receiver in receivers:
-            near = (
-                abs(self._cells[graph.heads[first_hops]] - cell_of(graph.timetable, receiver)) < PARCEL_SLOTS
-            )
+            near = abs(self._cells[graph.heads[first_hops]] - self._cell_of(receiver)) < PARCEL_SLOTS
             self._costs[first_hops][near] = np.inf
         self._search()
 

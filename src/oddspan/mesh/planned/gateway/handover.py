@@ -65,7 +65,7 @@ class Depositor:
         links = latest.name, ledger.wards, ledger.since
         routes = links, ledger.current.name, latest.start, {*ledger.unmended}, {*absent}, unheard
         if routes != self._routes:
-            bare = replace(ledger, coming=coming, fallbacks={}, estimates=b"", wear=b"")
+            bare = replace(ledger, coming=coming, fallbacks={}, estimates=b"", wear=b"", spent=b"")
             known = (
                 _pack((ledger.fallbacks, shifts.save().estimates, ledger.wear))
                 if links != self._links

@@ -256,7 +256,11 @@ class Mends:
         """Those of the cluster that needs it most, once the last one's have arrived."""
         routes, ledger = self._routes, self._shifts.ledger
         gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
-        if not gone or self._shifts.notice or len(ledger.unmended - absent.keys()) > 5 * _LEAST_ORPHANS:
+        if (
+            not gone
+            or self._shifts.will_reseat(absent)
+            or len(ledger.unmended - absent.keys()) > 5 * _LEAST_ORPHANS
+        ):
             return
         orphans = {node for node, route in routes.items() if route.seat and route.seat.parent in gone}
         orphans -= absent.keys()

@@ -6,7 +6,7 @@ and no readings, until its route arrives.
 """
 
 from collections import deque
-from collections.abc import Container, Generator, Iterable, Set
+from collections.abc import Container, Generator, Iterable, Mapping, Set
 from typing import Final
 
 import numpy as np
@@ -291,7 +291,8 @@ class Shifts:
             self._planning = self._plan(number, missing, traffic)
         if most_heard and self._is_due(number) and self._lacks_a_census:
             self._order_census(number)
-        if not (self._planning or ledger.coming) and (resurveyed or (most_heard and self._is_due(number))):
+        due = most_heard and (self._is_due(number) or self._is_bereft(number, missing))
+        if not (self._planning or ledger.coming) and (resurveyed or due):
             self._planning = self._plan(number, missing, traffic)
         try:
             for _ in range(_PLANNING_STEPS):
@@ -322,7 +323,23 @@ class Shifts:
             return True  # While more are dying, another would be as stale.
         return any(coming.routes[node].cluster for node in dead)
 
-    def _gone(self, by: int, missing: dict[int, int]) -> list[int]:
+    def _is_bereft(self, number: int, missing: dict[int, int]) -> bool:
+        """Whether an aggregator is dead, and not merely cut off with its members."""
+        routes = self.ledger.current.routes
+        dead = (routes.get(node) for node, since in missing.items() if since <= number - _DEAD_ROUNDS)
+        clusters = (route.cluster.members for route in dead if route and route.cluster)
+        return self.ledger.measured and any(
+            2 * len(each & missing.keys()) <= len(each) + 1 for each in clusters
+        )
+
+    def will_reseat(self, missing: Mapping[int, int]) -> bool:
+        """Whether a schedule is on its way that mends of seats would only hold up."""
+        unforeseen = self._gone(UNDECIDED, missing)
+        return bool(
+            self.notice or (self.ledger.coming and len(unforeseen) * _STRAINED_PART <= self.graph.size)
+        )
+
+    def _gone(self, by: int, missing: Mapping[int, int]) -> list[int]:
         """Those that went missing after the latest schedule was made, and by that round."""
         return [
             node
