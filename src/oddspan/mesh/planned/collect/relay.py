@@ -289,8 +289,7 @@ class Relay:
         link, late, cargo = self._link, self._late, self._cargo
         while self._owing and not self._call and link.now < end:
             if late:
-                alive = self._promised or any(map(link.has_begun, late))
-                until = min(link.end, end if alive else trunk.late_end(link, turn.times))
+                until = min(link.end, end if self._promised else trunk.late_end(link, turn.times))
                 beats = beats_of(link.node, link.timetable.beat, min(late.values()), until)
                 slots = sorted({*beats, *(each for each in cells if each < until)})
                 held = len(cargo.values), len(cargo.reports)
@@ -304,7 +303,7 @@ class Relay:
                 break
 
     def _send_up(self, turn: _Turn) -> Steps[bool]:
-        """To its caller, and to its parent too, which may be waiting. Returns whether that is there."""
+        """To its caller, and to its parent too, which may be waiting. Returns whether it was taken."""
         link, cargo, role, times = self._link, self._cargo, self._route.role, turn.times
         urgent = bool(cargo.values or cargo.reports or self._late or self._asked)
         rides = not urgent or cargo.note_bytes <= _RIDING_BYTES
@@ -313,21 +312,16 @@ class Relay:
         load.eager, load.call = self._eager, self._asked
         if self._call or (load.more and not role and not load):
             return True
+        # After a call the fallback is over, so it has nothing better to do than to keep trying.
+        until = trunk.late_end(link, times) if self._asked else times.limit(turn.lead - turn.gap)
         due = times.due(turn.lead)
-        until = trunk.late_end(link, times) if self._asked else link.timetable.downlink
         if role and role.parent != turn.to:
             self._offers.outgoing.append(trunk.report(link, role.parent, due, until, self._encode(load)))
             load.reports = strayed(load.reports, link.node)
-        if (
-            self._sending and not self._asked
-        ):  # This one holds all that the last is not known to have brought.
-            self._sending.slots = ()
         sent = self._sending = trunk.report(link, turn.to, due, until, self._encode(load))
         if self._asked:
             sent.copies = [*sent.copies, *self._skip(turn.to, load, max(due, link.now), _SKIP_DELAYS)]
-        # After a call the fallback is over, so it has nothing better to do than to keep trying.
-        patience = until if self._asked else times.limit(turn.lead - turn.gap)
-        taken, others = (yield from trunk.deliver(link, sent, patience)), list[Message]()
+        taken, others = (yield from link.send(sent, for_time=True)), list[Message]()
         if sent.detoured and not self._call:
             link.backlog.append(sent)
             self.detoured |= not self._asked
@@ -339,7 +333,7 @@ class Relay:
         elif not (self._asked or self._call):
             link.backlog += self._skip(turn.to, load, link.now, 0)
         self.unpack(others)
-        return taken or sent.answered
+        return taken
 
     def _skip(self, parent: int, load: Cargo, start: int, delays: int) -> list[Outgoing]:
         """Copies of its reports for the node above its parent. They are strays, as both may get them."""

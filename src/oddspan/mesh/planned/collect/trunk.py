@@ -19,7 +19,6 @@ from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice
-from oddspan.mesh.radio import Steps
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
@@ -181,18 +180,6 @@ def report(link: Link, to: int, due: int, until: int, body: bytes) -> Outgoing:
     end = min(link.end, max(until, start + _LEAST_BEATS * link.timetable.beat))
     slots = _thinned(link, beats_of(to, link.timetable.beat, start, end), _REPORT_FIFTHS)
     return detours.prepare(link, to, frames.CARGO, body, slots)
-
-
-def deliver(link: Link, message: Outgoing, patience: int) -> Steps[bool]:
-    """After that slot it goes on as an errand, if its receiver has answered: a lossy link is no break."""
-    if slots := message.slots:
-        end = max(patience, slots[0] + _LEAST_BEATS * link.timetable.beat)
-        message.slots = slots[: bisect_left(slots, end)]
-    taken = yield from link.send(message, for_time=True)
-    if message.answered and message.slots and not taken:
-        message.slots = slots
-        link.backlog.append(message)
-    return taken
 
 
 class Offers:
