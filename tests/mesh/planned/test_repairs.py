@@ -58,20 +58,32 @@ def test_no_pass_for_a_lost_report_delays_the_first_answer(tmp_path):
     assert (first[6], calls[6] > 0) == (0, True)
 
 
-def test_a_dead_aggregator_s_cluster_gets_an_heir_and_takes_it_back_as_a_member(tmp_path, firmware):
+def test_while_many_die_an_aggregator_s_cluster_gets_an_heir_and_takes_it_back_as_a_member(
+    tmp_path, firmware
+):
     site, counts = long_strip(tmp_path, 40), []
     dead = largest_cluster(routes := installed(site))
-    cluster, events = (
-        routes[dead].cluster,
-        power(site, [dead], 6, 0, "off") + power(site, [dead], 22, 0, "on"),
+    cluster = routes[dead].cluster
+    leaves = [node for node in range(SENSORS) if not (routes[node].families or routes[node].role)]
+    others = [node for node in leaves if node not in cluster.members][::30]
+    events = (
+        power(site, others, 0, 0, "off") + power(site, [dead], 6, 0, "off") + power(site, [dead], 22, 0, "on")
     )
     with no_new_schedule():
         result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
     (heir,) = (node for node in range(SENSORS) if firmware[node].held.route.cluster == cluster)
     assert heir != dead
     assert 4 * counts[20] < counts[8]
-    assert [unreached(each) for each in result.decisions[8:22]] == [{dead}] * 14
-    assert result.decisions[-1].status == "complete"
+    assert [unreached(each) for each in result.decisions[8:22]] == [{dead, *others}] * 14
+    assert unreached(result.decisions[-1]) == set(others)
+
+
+def test_an_aggregator_that_reboots_keeps_its_cluster(tmp_path, firmware):
+    site = long_strip(tmp_path, 20)
+    node = largest_cluster(routes := installed(site))
+    with no_new_schedule():
+        played(site, *power(site, [node], 6, 0, "off"), *power(site, [node], 13, 0, "on"))
+    assert firmware[node].held.route.cluster == routes[node].cluster
 
 
 def test_the_children_of_dead_parents_get_new_seats(tmp_path, firmware):

@@ -82,7 +82,7 @@ class Relay:
         self.eager = False
         """As its last final call said."""
         self.detoured = False
-        """Whether its last standing report went by a detour."""
+        """Whether its last standing report went by a detour, while its parent never answered directly."""
         self.absent: dict[int, int] = {}
         """For how many rounds each child on the trunk has been."""
         self._offers = Offers(self._hear)
@@ -124,6 +124,10 @@ class Relay:
     def is_fed(self) -> bool:
         return bool(self._feeders and self._feeders.all)
 
+    @property
+    def _doubtful(self) -> set[int]:
+        return {node for node, rounds in self.absent.items() if rounds >= _DOUBTFUL_ROUNDS}
+
     def offer_plan(self, plan: Question) -> None:
         """One that has come in a parcel. A call may have brought a later one meanwhile."""
         self.plan = max(plan, self.plan, key=lambda each: each.name[1])
@@ -153,7 +157,7 @@ class Relay:
         else:  # One that a fade has held up is still passed on, as late replies are carried.
             until = max(call.times.limit(call.lead), trunk.late_end(link, call.times) - call.lead)
         branches = [each for each in self.feeders.branches(call.reach) if each.node != sender]
-        self._offers.make(link, call, branches, self._next_due(), until)
+        self._offers.make(link, call, branches, self._next_due(), until, self._doubtful - self.feeders.all)
         self._last, self._due, self._lead = call, call.times.top, call.lead
         if plan := call.plan or (call.question and call.question.is_standing and call.question):
             self.plan = plan
@@ -169,6 +173,8 @@ class Relay:
             load.reports = self.feeders.note(sender, load.reports)
             self._eager &= load.eager
         self._cargo.add(load)
+        if not load.call:  # One that is always late must still be waited for.
+            self.absent.pop(sender, None)
         if load.call != self._asked:
             return
         self._passed |= {child for child in late if sender in detours.skips(link, child)}
@@ -195,7 +201,7 @@ class Relay:
         if self._route.detours:
             times = times.extended(detours.slots_needed(link.timetable), role.span)
         turn = _Turn(role.parent, role.lead, role.gap, times)
-        doubtful = {node for node, rounds in self.absent.items() if rounds >= _DOUBTFUL_ROUNDS}
+        doubtful = self._doubtful
         self._late = turn.dues(role.children)
         absent = yield from self._gather(turn, self._late.keys(), doubtful)
         self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
@@ -324,10 +330,10 @@ class Relay:
         taken, others = (yield from link.send(sent, for_time=True)), list[Message]()
         if sent.detoured and not self._call:
             link.backlog.append(sent)
-            self.detoured |= not self._asked
             # An answer gets no receipt. It stays in the cargo, so that no later message can overtake it.
             if not self._asked:
                 taken, others = yield from detours.await_receipt(link, sent)
+                self.detoured |= not sent.answered
         if taken:
             cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
         elif not (self._asked or self._call):

@@ -6,7 +6,7 @@ leaves time for what it has to get to the top.
 """
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 from itertools import chain, repeat
 from typing import Final, NamedTuple
@@ -24,6 +24,8 @@ EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
 QUICK_BEATS: Final = 24
 """Long enough for the stations to answer."""
+_DOUBTFUL_STARTS: Final = 6
+"""Of a call for a child that has long been silent."""
 _CALL_FIFTHS: Final = 4
 _REPORT_FIFTHS: Final = 2
 """Several children may be late together. With more, three of them would jam each other for seconds."""
@@ -193,13 +195,24 @@ class Offers:
         self.cells: Sequence[int] = ()
         self.outgoing: list[Outgoing] = []
 
-    def make(self, link: Link, call: Call, branches: Iterable[Branch], start: int, until: int) -> None:
+    def make(
+        self,
+        link: Link,
+        call: Call,
+        branches: Iterable[Branch],
+        start: int,
+        until: int,
+        doubtful: Container[int] = (),
+    ) -> None:
         """In place of the last call's. `start` is when this one was due to leave the gateway."""
         self.withdraw()
         for node, gap in branches:
             own = call._replace(lead=call.lead + gap, gap=gap)
             slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until), _CALL_FIFTHS)
             body = own.encode(link.node, link.round)
+            if node in doubtful:
+                self.outgoing.append(link.prepare(node, frames.CALL, body, slots[:_DOUBTFUL_STARTS], 1))
+                continue
             self.outgoing.append(offer := detours.prepare(link, node, frames.CALL, body, slots))
             if slots:
                 overdue = slots[0] + detours.slots_needed(link.timetable)

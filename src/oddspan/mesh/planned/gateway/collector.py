@@ -34,6 +34,8 @@ _BYTE_SLOTS: Final = 0.8 / FRAGMENT_BYTES
 _PASS_UC: Final = 350
 """A relay takes a call and an answer and passes both on. Each has an acknowledgement, a tally, a stay and
 about two idle beats."""
+_PRIOR_ROUNDS: Final = 8
+"""It starts as if it had seen so many without a break."""
 _TRAFFIC_MEMORY: Final = 0.97
 """The weight that earlier rounds keep."""
 
@@ -46,6 +48,8 @@ class Collector:
         self.questions: dict[QuestionId, list[bytes]] = {}
         """The standing plans that aggregators may hold, and this round's calls."""
         self.traffic = Traffic()
+        self._rounds = _PRIOR_ROUNDS
+        """For which it has counted breaks. At first it takes their plain mean, which finds fades sooner."""
         self.stretch = EVEN
         """Of the standing pass."""
         self._call_stretch = EVEN
@@ -348,14 +352,18 @@ class Collector:
         self._note_traffic()
 
     def _note_traffic(self) -> None:
-        """A lost branch is one break, however many aggregators it has."""
-        broken = {each.stray for each in self.standing if each.stray is not None} | self.detoured
+        """A lost branch is one break, however large. A stray that is only a copy is none."""
+        merged = self.aggregators.of(each for each in self.standing if each.stray is None)
+        needed = (each.stray for each in self.standing if not self.aggregators.of([each]) <= merged)
+        broken = {node for node in needed if node is not None} | self.detoured
         unheard, known = self.aggregators.unheard(self.standing), set[int]().union(*self._breaks)
         self._breaks.append(broken | unheard)
         usual = 2 * usual_bytes(self.sensors / 2)
         now = Traffic(1 + self.calls, self._bytes / usual, max(len(broken - known), bool(unheard - known)))
+        self._rounds += 1
+        memories = _TRAFFIC_MEMORY, _TRAFFIC_MEMORY, min(_TRAFFIC_MEMORY, 1 - 1 / self._rounds)
         self.traffic = Traffic(
-            *(_TRAFFIC_MEMORY * (a - b) + b for a, b in zip(self.traffic, now, strict=True))
+            *(m * (a - b) + b for m, a, b in zip(memories, self.traffic, now, strict=True))
         )
 
     @property

@@ -28,9 +28,12 @@ _BREAK_ROUNDS: Final = 2
 """A break in the trunk is mended once it has lasted so long."""
 _FADE_ROUNDS: Final = 4
 """The same where the trunk has detours, which serve until most breaks have mended themselves."""
-_MOURNING_ROUNDS: Final = 10
-"""An aggregator gets an heir once it has been missing for so long, while its members came by name.
-Most are only rebooting, and the change costs far more readings than the wait."""
+_MOURNING_ROUNDS: Final = 3
+"""An aggregator gets an heir once it has been missing for so long, while its members came by name."""
+_DYING_PART: Final = 100
+_DYING_ROUNDS: Final = 120
+"""But only if one sensor in so many has gone within so many rounds, as no new schedule would then last. At
+other times most are just rebooting, and a hub's members may have no way to an heir."""
 _WITNESS_PART: Final = 2
 """One member in so many must have. With fewer, the aggregator may hold their values and only be cut off."""
 _LEAST_ORPHANS: Final = 12
@@ -87,9 +90,9 @@ class Mends:
             self._replace(node, sound, absent)
         if not dead:
             self._mend_seats(absent)
-        beats = traffic.escorts(self._routes[self._gateway].sweeps == USUAL_SWEEPS, self.guarded)
-        if beats or self.guarded:
-            self._guard(absent, beats)
+        calm = self._routes[self._gateway].sweeps == USUAL_SWEEPS
+        if (beats := traffic.escorts(calm, self.guarded)) or self.guarded:
+            self._guard(absent, beats, traffic.afresh().escorts(calm))
 
     def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
         for node in receipts.keys() & self._shifts.ledger.unmended:
@@ -193,7 +196,7 @@ class Mends:
                 self._issued[node] = self._round
                 self._recast(self._reattach(node, role, sound, absent))
 
-    def _guard(self, absent: Mapping[int, int], beats: int) -> None:
+    def _guard(self, absent: Mapping[int, int], beats: int, coming_beats: int) -> None:
         shifts, routes = self._shifts, self._routes
         gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
         state = (
@@ -208,7 +211,8 @@ class Mends:
             )
             for node, route in changed.items():
                 self._issue(node, route)
-            self._guard_coming(gone, beats)
+            if coming_beats:
+                self._guard_coming(gone, coming_beats)
             self._guarded_for, self.guarded = state, beats
 
     def _guard_coming(self, gone: Set[int], beats: int) -> None:
@@ -223,14 +227,14 @@ class Mends:
 
     def _dead_aggregators(self, roles: dict[int, Role], absent: Mapping[int, int]) -> list[int]:
         mourned = Counter[int]()
+        gone = sum(AWAY_ROUNDS <= self._round - since < _DYING_ROUNDS for since in absent.values())
         for node in roles.keys() & absent.keys():
             cluster = self._routes[node].cluster
             if cluster and len(cluster.members - absent.keys()) * _WITNESS_PART >= len(cluster.members) - 1:
                 mourned[node] = self._mourned[node] + 1
         self._mourned = mourned
-        return sorted(
-            node for node in mourned if mourned[node] >= _MOURNING_ROUNDS and self._is_settled(node)
-        )
+        due = (node for node in mourned if mourned[node] >= _MOURNING_ROUNDS and self._is_settled(node))
+        return sorted(due) if gone * _DYING_PART > len(self._routes) else []
 
     def _replace(self, dead: int, sound: Set[int], absent: Mapping[int, int]) -> None:
         """Its cluster keeps its number and its members, and one of them becomes its aggregator."""

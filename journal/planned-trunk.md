@@ -1,0 +1,64 @@
+# Why the trunk lost whole branches, and what a pass costs
+
+`steel` and its lorries lost a branch of 900 to 3,700 sensors, or the verdict, in 3 to 17 rounds a day, and `storms` had fallen from 0.957 to 0.869.
+[The entry before](planned-lost-readings.md) left both untraced.
+
+A script outside the project played 6,000 sensors in one process, and kept every try at every trunk message of each bad round. It could also cut a trunk
+link or reboot an aggregator at a random moment of every tenth round. It counts every powered sensor as reachable and checks no verdict. Runs are single,
+and any change reshuffles the schedules, so a tenth of the charge is noise. Seeds are 5521, and 5523 for `traffic`.
+
+## The causes
+The guess was failing links and reboots, as there are about 20 a day on the trunk. The traces showed others first.
+
+| cause | the trace | the rule now |
+|---|---|---|
+| Notes rode in front of the summaries. Every 120 rounds all sensors with a poor seat report at once, and a census does the same. The bad rounds 945, 1185, 2815 and 2935 are 120 and 240 apart | Messages of 35 frames in place of 4, at every hop. The pass split, and its larger part was still on its way when the nodes above stopped listening | Notes of over 400 bytes follow the report. A node that has been told that more will come waits for it |
+| The gateway called along its own model of the trunk, which it inferred from the receipts of mends | `storms`, rounds 35 to 55: reports came in by two new relays, while every call went out on the dead link. Ten verdicts in a row were `incomplete` | A call retraces the reports: each node passes it to those that handed it one |
+| A sender needed an acknowledgement of every fragment | One lost last acknowledgement meant seven more tries, a copy by the fallback, a call along that copy's way, and a *break* that switched detours on | One tally for a run of fragments |
+| An heir was named after three rounds | Most missing aggregators are rebooting. A hub's members cannot reach each other, so its heir counted under a quarter of them, and 100 to 300 were lost in each of 25 rounds | See Deaths |
+| A rebooted aggregator had no standing plan | Its first round needed one more pass, which dear readings have no time for | The plan is in flash |
+| A plan that the final call brought too late reached half of the trunk | The next round needed a pass to even that out, ended late, and did the same | Such a plan goes with the next round's first call |
+
+Retracing removed the calls' trees, the reports' trails and the gateway's model of the trunk.
+
+## A second way
+| design | why not, or what it gave |
+|---|---|
+| A second parent that is another aggregator | Trunk hops are the longest good links, so a grandparent is seldom in reach. Not built |
+| Escorts that pass cargo on by rank, with calls flooded among them | A shared escort would flood the whole trunk. Not built |
+| **Detours that skip a node**, beside those that end at it | A reboot between two passes then costs the cluster, not the branch. They reuse the envelopes |
+| Idle escorts, one listen in 168 slots | 290 µC in place of 1,100, but a call took 560 slots through four of them on lossy links |
+| **Idle, but quick while a first call may be passing** | 460 µC |
+| A report from beyond a child ends the wait for that child altogether | With fades the child was often alive. Now it only ends the wait to merge, and the gateway decides |
+| Calls follow every copy of a report | With fades on 400 sensors where each verdict needs a call, 7 of 220 rounds were `incomplete`, against none. The causes were below |
+
+Three faults of mine showed in those seven rounds. A standing report that came late was taken for the answer to a call, so messages now name their call.
+An empty last message overtook a detoured answer, so an answer now stays in the cargo until it is acknowledged. And needless copies drew calls through the
+fallback, which a trunk with detours now leaves out. That gave none in 220, and a coverage of 0.9997 against 0.9983.
+
+Detours are now taken away again by mends, once their reason has become three times rarer.
+
+## Time for a second pass
+The standing pass is in by slot 950, and the first call waited for the fallback until 1,625. Where verdicts need calls, the trunk now listens from the
+standing pass's end, and is either called or told to sleep. On `hot` the verdict then comes in slot 1,560 in place of 2,080, in the rounds that lack nobody.
+
+On `hot`, an aggregator that dies between two passes still mostly leaves the round `incomplete`: 6 of 7 provoked ones did. The skip works, and the second pass
+brings all queries without its cluster. But 200 readings fewer open new doubts, and a third pass does not fit. That is about two rounds a day. The way out
+would be for the nodes above to keep their children's standing reports, so that the first pass can already answer everything without the lost cluster.
+
+One more fault of mine: the gateway held its first Answer while a late pass was still coming. The stations then planned for a slow mesh, with summaries of
+9 KB. It now answers first.
+
+## The charge of a pass
+| change, by itself | gain |
+|---|---|
+| One tally in place of an acknowledgement for each fragment | By the meter's prices, 130 µC a hop for 6 frames and 410 for 14. On `hot` the worst-off fell from 4,228 to 3,998 µC, and the 20 worst from 3,098 to 2,942 |
+| The gateway gives the price of a pass: 350 µC, and on rough links an escort's 460 too | `storms`' lorries needed a call in 0.05 of the rounds in place of 0.8, with summaries a tenth longer, and so no escorts |
+| A final call only with news | Not built. Silence would have to mean "sleep", and a call runs up to 40 slots late at the far end, so the listening costs as much as the call's 160 µC |
+| Beats that are timed by the child's due slot | Not built. The slack that it would remove is what absorbs a retry |
+
+On `hot` a hub on the trunk pays 1,200 µC for the standing pass and 770 for calls. Two thirds of that is the summaries' bytes.
+
+## Storms
+At 50% loss a hop takes 25 to 50 slots, and a call with its answer takes 1,500 on a trunk of 17 hops. So a round that needs a call is lost, and one that
+lacks a branch needs a call. The release before 0.4.0 likely did better on this seed because its slow rounds forced plans that decide alone.
