@@ -74,7 +74,7 @@ def test_a_trunk_that_needs_calls_gets_them_before_the_fallback_is_over(tmp_path
 
 
 def test_detours_go_again_once_the_trunk_has_stopped_breaking(tmp_path, firmware):
-    site, counts = long_strip(tmp_path, 110), []
+    site, counts = long_strip(tmp_path, 135), []
     roles = [(node, route.role.parent) for node, route in installed(site).items() if route.cluster][::5]
     events = [cut(site, 5 + at, *link) for at, link in enumerate(roles)]
     events += [event(site, 6 + at, 0, "link_loss", *link, 0.05) for at, link in enumerate(roles)]

@@ -175,6 +175,7 @@ class Relay:
         self._cargo.add(load)
         if not load.call:  # One that is always late must still be waited for.
             self.absent.pop(sender, None)
+            detours.send_receipts(link, sender)
         if load.call != self._asked:
             return
         self._passed |= {child for child in late if sender in detours.skips(link, child)}
@@ -208,7 +209,6 @@ class Relay:
         for node in absent & doubtful:
             if not detours.skips(link, node):
                 self._late.pop(node, None)
-        detours.send_receipts(link, {each.node for each in role.children})
         self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
         self.detoured = False
         if taken := (yield from self._send_up(turn)):

@@ -122,7 +122,6 @@ class Collector:
             messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))
         ):
             self._unpack(messages)
-            detours.send_receipts(link, {message.sender for message in messages})
         self.file()
         self.stretch = self._stretch(self.stretch)
 
@@ -143,6 +142,8 @@ class Collector:
                 cargo.reports = self.feeders.note(sender, cargo.reports)
                 self.eager &= cargo.eager
             self.cargo.add(cargo, copies=True)
+            if not cargo.call:
+                detours.send_receipts(self._link, sender)
             if cargo.call == self._asking:
                 self.unfinished = self.unfinished | {sender} if cargo.more else self.unfinished - {sender}
                 self._awaited.discard(sender)

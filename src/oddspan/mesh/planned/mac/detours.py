@@ -9,7 +9,7 @@ detours, and some detours *skip* the receiver and end at the node beyond it. A r
 no receipt, and a call if it is still not acknowledged when its first copies should have arrived.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
@@ -109,9 +109,13 @@ def _copies(link: Link, message: Outgoing, kind: int, body: bytes, start: int) -
     ]
 
 
-def send_receipts(link: Link, children: Container[int]) -> None:
+def send_receipts(link: Link, child: int) -> None:
+    """If it seems not to know that its report has come."""
+    if child not in link.repeaters:
+        return
+    link.repeaters.remove(child)
     for way in link.detours:
-        if not way.skips and way.neighbour in link.repeaters and way.neighbour in children:
+        if not way.skips and way.neighbour == child:
             receipt = Envelope(link.node, way.nodes, frames.CONFIRMATION, b"\0")
             link.backlog.append(_forward(link, receipt, link.now))
 
