@@ -31,7 +31,7 @@ class LogExchanged(Exception):
 
 class ReplicaThread(Worker):
     def __init__(self, cluster: Cluster, name: str, folder: Path, site: Site) -> None:
-        super().__init__("replica_node", BEAT_S / 2 if is_crowded(cluster) else TICK_S)
+        super().__init__("replica_node", BEAT_S / 2 if is_crowded(cluster) or cluster.lockstep else TICK_S)
         self._store = Store(folder, single_log=True)
         self._first_revision = cluster.site_revision or 0
         calendar = ClockCalendar(round(site.round_seconds * 1000), self._readings_ms, not cluster.gateways)
