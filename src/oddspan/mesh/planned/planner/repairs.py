@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.planned.planner import backups, cells
-from oddspan.mesh.planned.planner.clusters import USUAL, Forest
+from oddspan.mesh.planned.planner.clusters import Forest
 from oddspan.mesh.planned.planner.graph import Floats, Graph
 from oddspan.mesh.planned.planner.schedule import finish
 from oddspan.mesh.planned.routes import Backup, Branch, Family, Role, Seat
@@ -101,7 +101,7 @@ def reseat(
 ) -> tuple[dict[int, tuple[Family, ...]], dict[int, Seat], list[Backup]]:
     """A cluster's families, seats and backups, by position."""
     rng, roots = np.random.default_rng(seed), [graph.positions[aggregator]]
-    forest = Forest(graph, USUAL, inner, np.zeros(len(inner)), excess, roots)
+    forest = Forest(graph, inner, excess, roots)
     finish(forest.improve(rng))
     families, seats = cells.seat(forest, rng)
     return families, seats, backups.choose(forest, seats, inner, roots, fading, True, rng)[0]
