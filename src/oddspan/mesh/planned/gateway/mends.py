@@ -262,7 +262,7 @@ class Mends:
         gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
         if (
             not gone
-            or self._shifts.will_reseat(absent)
+            or self._shifts.will_reseat(gone)
             or len(ledger.unmended - absent.keys()) > 5 * _LEAST_ORPHANS
         ):
             return

@@ -332,12 +332,9 @@ class Shifts:
             2 * len(each & missing.keys()) <= len(each) + 1 for each in clusters
         )
 
-    def will_reseat(self, missing: Mapping[int, int]) -> bool:
-        """Whether a schedule is on its way that mends of seats would only hold up."""
-        unforeseen = self._gone(UNDECIDED, missing)
-        return bool(
-            self.notice or (self.ledger.coming and len(unforeseen) * _STRAINED_PART <= self.graph.size)
-        )
+    def will_reseat(self, gone: Set[int]) -> bool:
+        """Whether the seats under these dead sensors had best wait for the schedule that is on its way."""
+        return bool(self.notice or (self.ledger.coming and len(gone) * _STRAINED_PART <= self.graph.size))
 
     def _gone(self, by: int, missing: Mapping[int, int]) -> list[int]:
         """Those that went missing after the latest schedule was made, and by that round."""
