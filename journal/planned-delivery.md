@@ -41,5 +41,5 @@ Where links fade, a call often loses a branch. Each pass used to stand alone, so
 ran so late that the new plan could not be sent. After one change of shift `fades` lost 400 to 2,800 readings in most rounds.
 A repeated question now keeps its name. Only those who have not answered do so, and the gateway adds up both passes.
 
-## Untried
-Sending only what has changed. A whole schedule costs `steel`'s hubs about 600 µC a round while it is being sent.
+## Since then
+A whole schedule cost `steel`'s hubs about 600 µC a round while it was being sent. Routes now travel [in broods](planned-broods.md).

@@ -35,3 +35,57 @@ From 60 rounds of one shift on `steel`, in µC a round:
 
 The planner reckons with cells, backups and the trunk, but not with the fallback. So sensors that spend much
 [report it](bugs/uneven-links-broke-the-default-mesh.md). The length of a shift, 360 rounds, has not been tuned on a whole day.
+
+## Pricing what is really spent
+The planner reckoned 462 µC for `field`'s worst-off sensors, which spent 1,021. Reports above 800 µC were added to the reckoning as a correction. That counted
+delivery twice, took windows that spanned two shifts for one, and lost whatever a lost note held.
+
+Now a sensor keeps the planner's own mean in flash, and its report replaces the reckoning. It reports as the fourth power of what it spends: every
+120 rounds at 900 µC, and every 1,920 at 450. The charge of a whole battery counts too, spread over five years, so a new one among old ones takes the work.
+
+## What the planner can gain
+"On paper" is eight shifts with costs fitted to real runs, and a planner that knows its wear exactly. Figures are the µC of the 20 worst, on one seed,
+and about 30 is noise. The fit was 55 µC for a child, 29 for each child at its parent, and on the trunk 130 at each end of a hop with about 1 for a byte.
+
+| planner | `steady` | `field` | `traffic` | `hot` | hops of `traffic`'s trunk |
+|---|---|---|---|---|---|
+| The former: one duty for every place, and hops four times dearer until the trunk is low | 543 | 637 | 885 | 1,288 | 22.6 |
+| Duty by place, the cheapest way at each depth, hop price 1 | 572 | 653 | 862 | 1,247 | 19.9 |
+| **The same, with a price for forks, and hop price 0.2** | 548 | 634 | 879 | not run | 21.1 |
+
+So the former planner was near what these moves can give. The new one was kept as it bounds the trunk's depth, and halves its poor links: 0.4 a shift over 1.5 tries, against 0.8.
+On `hot` its trunk is two hops lower, and its worst sensor spends 1,337 in place of 1,440. The third row also priced a parent's backup cells, which changed nothing and was dropped.
+
+| tried on paper | outcome |
+|---|---|
+| A longer trunk on `traffic` | The only large lever: 1,055 µC at 19 hops, 945 at 23 and 790 at 35, with the former backups. The standing pass has no time for it |
+| 16 shifts a day | `traffic` 910 against 881, `hot` 1,219 against 1,247, before twice the delivery |
+| 6 or 12 shifts on `steady` | The worst sensor spends 696 and 576, against 673. Twelve cost about 25 more to deliver, and the lower hop price gained as much |
+| Larger clusters, a longer or shorter memory, a steeper or gentler price | Noise, or worse |
+
+## Steeper prices lose when played
+These are quick days of `traffic`. The price is 1 for the sensor of which one in so many is worse off.
+
+| setting | on paper | played: 20 worst, years, of raw |
+|---|---|---|
+| Former backups, former planner | | 1,112, 5.6, 13.6% |
+| Former backups, one in 60 | about 840 | 1,480, 4.0, 16.3% |
+| New backups, one in 120, and a trunk with 70% of the pass's time | about 845 | 1,342, 4.4, 15.0% |
+| New backups, one in 300, 62% | about 880 | 994, 6.3, 13.6% |
+
+I expected the paper's 8%. But sparing the hubs takes poorer links and a longer trunk. Both losing runs had escorts and a busy fallback for part of the day,
+and the hubs pay for those. The former planner gave 6.1 and 6.7 years on other drafts of the new backups, so no gain in life is shown for `traffic`.
+On `field` the setting of one in 60 gave 7.4 years against 4.8. That run also had other changes to the trunk, and no escorts.
+
+## A floor under the worst off
+In a mesh where all spend alike, every price was 1, and a family of twelve looked ruinous. Of 1,000 sensors that each hear 400 others, 640 became parents, and the
+first rounds of that schedule lost up to 320 readings. Its cells had 132 slots, as the timetable went by hops alone.
+
+| change | lost in the first round | kB a round |
+|---|---|---|
+| None | 287 | 360 |
+| Cells get 1.5 slots for each neighbour | 0 | 195 |
+| **And the worst off are taken to spend at least 75 µC more than the median** | 0 | 90 |
+| The same with 150 | 0 | 50 |
+
+With 150, a small mesh with hubs loaded them more in its first hour, and its projected life fell by about a tenth.
