@@ -27,7 +27,7 @@ Each row adds to those above it. Bytes are those that left the gateway.
 | A toll for a second sender; a relay does not listen just before its backlog's cell; broods are awaited for 10 rounds | 88,000 | 73 | Nine routes in ten had their receipts within 9 rounds |
 | Parcels for one neighbour are joined; the furthest go first; broods retry in odd rounds | not measured | 63 to 77 in four runs | |
 
-On `steady`, a schedule now costs the gateway's neighbours 46 µC a round over three shifts, where it cost 117 on another seed.
+On `steady`, a schedule now costs the gateway's neighbours about 20,500 µC each. That is 57 a round, where it was 117 on another seed.
 That includes a smaller backup in each route, and fragments without acknowledgements.
 
 ## What failed
@@ -43,4 +43,5 @@ That includes a smaller backup in each route, and fragments without acknowledgem
 ## What is left
 - Each sensor still listens once a round, for 22 µC. Listening in every second round would save 11, and delay each mend and hail by half a round. It was not tried.
 - Where the survey is wrong, hails and missing parents break the broods up, and `field`'s first schedule goes at about 170 routes a round. Its census also takes 20 rounds to report.
+  It starts in round 79, where it started in round 94.
 - After many deaths, mends take most of the downlink, and each dead aggregator makes the schedule start again.

@@ -53,8 +53,8 @@ and about 30 is noise. The fit was 55 µC for a child, 29 for each child at its 
 | Duty by place, the cheapest way at each depth, hop price 1 | 572 | 653 | 862 | 1,247 | 19.9 |
 | **The same, with a price for forks, and hop price 0.2** | 548 | 634 | 879 | not run | 21.1 |
 
-So the former planner was near what these moves can give. The new one was kept as it bounds the trunk's depth, and halves its poor links: 0.4 a shift over 1.5 tries, against 0.8.
-On `hot` its trunk is two hops lower, and its worst sensor spends 1,337 in place of 1,440. The third row also priced a parent's backup cells, which changed nothing and was dropped.
+So the former planner was near what these moves can give. The new one was kept as it bounds the trunk's depth, and takes fewer links of over 1.5 tries: about 0.5 a shift, against 0.8.
+On `hot` the second row's trunk is two hops lower, and its worst sensor spends 1,337 in place of 1,440. The third row also priced a parent's backup cells, which changed nothing and was dropped.
 
 | tried on paper | outcome |
 |---|---|
@@ -88,4 +88,4 @@ first rounds of that schedule lost up to 320 readings. Its cells had 132 slots, 
 | **And the worst off are taken to spend at least 75 µC more than the median** | 0 | 90 |
 | The same with 150 | 0 | 50 |
 
-With 150, a small mesh with hubs loaded them more in its first hour, and its projected life fell by about a tenth.
+With 150, a small mesh with hubs loaded them more in its first hour, and its projected life was 7% shorter over four seeds.
