@@ -142,7 +142,12 @@ def decode_own(sensor: int, payload: bytes, kinds: int) -> tuple[int, int]:
 
 
 def encode(values: Values, origin: int) -> bytes:
-    """Keys rise, as gaps; `origin` is a key near them. Gaps have one width, and values another."""
+    """`origin` is a key near them."""
+    return _encode_stamped(values, origin) if _any_stamped(values) else _encode_plain(values, origin)
+
+
+def _encode_plain(values: Values, origin: int) -> bytes:
+    """Keys rise, as gaps. Gaps have one width, and values another."""
     if not values:
         return b""
     keys = sorted(values)
@@ -154,8 +159,6 @@ def encode(values: Values, origin: int) -> bytes:
         max(gaps, default=0).bit_length(),
         max(codes).bit_length() or 1,
     )
-    if code_bits >= _STAMP_SHIFT:
-        return _encode_stamped(keys, values, origin)
     word, width = 1, gap_bits + code_bits
     for gap, code in zip(reversed(gaps), reversed(codes), strict=False):
         word = word << width | gap << code_bits | code
@@ -165,14 +168,15 @@ def encode(values: Values, origin: int) -> bytes:
     return word.to_bytes((word.bit_length() + 7) // 8)
 
 
-def _encode_stamped(keys: list[int], values: Values, origin: int) -> bytes:
+def _encode_stamped(values: Values, origin: int) -> bytes:
     """The distinct stamps, the plain values, and which stamp each has."""
+    keys = sorted(values)
     stamps, plain = zip(*(_unstamp(values[key]) for key in keys), strict=True)
     out, distinct = Writer(), sorted(set(stamps))
     out.number(len(distinct) - 1)
     for stamp in distinct:
         _write_stamp(out, stamp)
-    out.blob(encode(dict(zip(keys, plain, strict=True)), origin))
+    out.blob(_encode_plain(dict(zip(keys, plain, strict=True)), origin))
     for stamp in stamps:
         out.fixed(distinct.index(stamp), (len(distinct) - 1).bit_length())
     return _ESCAPE + out.to_bytes()
