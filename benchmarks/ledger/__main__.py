@@ -120,8 +120,9 @@ class Ledger:
         for node in self.sensors:
             for purpose, charge_uc in self.accounts.charge_uc[node].items():
                 table.setdefault(purpose, np.zeros(self.site.sensors))[node] += charge_uc
-        free = quick.FREE if self.options.quick else ()
-        return {name: table[name] / self.rounds for name in (REST, *sorted(table.keys() - {REST, *free}))}
+        for name in table.keys() & (quick.FREE if self.options.quick else ()):
+            table[name] *= 0
+        return {name: table[name] / self.rounds for name in (REST, *sorted(table.keys() - {REST}))}
 
     def _roofline_uc(self, ring, rest_uc):
         """The dearest leaf, or the gateways' neighbours if they share today's summaries in full frames."""

@@ -25,17 +25,20 @@ class RollCall:
     def move(self) -> None:
         """To other children. One that is silent from the start may only lack its route, or a working link."""
         self._silent: dict[Hashable, int] = {}
-        self._before = max(_LANES)
+        self._before = max(_LANES) + 1
         """For how many rounds a child that is silent in the next one is taken to have been so already."""
 
     def wake(self) -> None:
         self._silent, self._before = {}, 1
 
-    def lanes(self, silent: Collection[Hashable]) -> int:
-        """Call this once in each round, with the places of the children that it has not heard."""
+    def lanes(self, silent: Collection[Hashable], fading: bool = False) -> int:
+        """Call this once in each round, with the places of the children that it has not heard.
+
+        Where links are `fading`, two silent rounds are most often two fades, so it begins a round later.
+        """
         self._silent = {each: self._silent.get(each, self._before) + 1 for each in silent} if silent else {}
         self._before, self._trains = 0, min(_MOST_TRAINS, self._trains + 1 / _TRAIN_ROUNDS)
-        wanted = max(_LANES.get(rounds, 0) for rounds in self._silent.values()) if silent else 0
+        wanted = max(_LANES.get(rounds - fading, 0) for rounds in self._silent.values()) if silent else 0
         lanes = min(wanted, int(self._trains))
         self._trains -= lanes
         return lanes
