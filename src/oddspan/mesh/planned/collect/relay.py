@@ -247,6 +247,8 @@ class Relay:
                 if not call.question:
                     self._offers.end_by(max(free, link.now + soon))
                     yield from link.send(*self._offers.outgoing)
+                    if not (call.plan or call.notice):  # Escorts have it, and it brings no news.
+                        self._offers.end_by(link.now + detours.slots_needed(timetable))
                     return call
                 yield from self._answer(turn, call, call.question)
                 continue

@@ -142,7 +142,15 @@ def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
     to, rest, beat = envelope.onward[0], envelope.onward[1:], link.timetable.beat
     slots: Sequence[int]
     if rest or envelope.head == frames.CONFIRMATION:
-        slots = beats_of(to, ESCORT_BEAT * beat, start, link.end)[: _ESCORT_STARTS if rest else 3]
+        cells = beats_of(to, ESCORT_BEAT * beat, start, link.end)[: _ESCORT_STARTS if rest else 3]
+        # A copy and its receipt meet at one escort, and would collide in each of its cells.
+        idle = beats_of(to, IDLE_BEAT * beat, start, link.end)
+        thirds = 1 if envelope.head & frames.KIND == frames.CARGO else 2
+        slots = [
+            each
+            for at, each in enumerate(cells)
+            if not (at and rest) or each in idle or draw(3, link.node, link.base + each) < thirds
+        ]
     else:
         beats, kind = beats_of(to, beat, start, link.end), envelope.head & frames.KIND
         later = beats[1 : _LAST_HOP_BEATS * (1 + (kind == frames.CALL))]
