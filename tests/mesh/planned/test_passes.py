@@ -5,12 +5,15 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from harness.scenes import event, power, unreached
 from oddspan.detect.plan import Planner
 from oddspan.mesh.planned.collect.cargo import Topic
+from oddspan.mesh.planned.downlink import Heading
 from oddspan.mesh.planned.gateway.mends import Mends
 from oddspan.mesh.planned.sensor import Sensor
+from oddspan.mesh.planned.updates import Update
 from tests.mesh.planned.test_repairs import no_new_schedule
 from tests.mesh.planned.test_rounds import SENSORS, busiest_aggregator, cut, installed, long_strip, played
 
@@ -90,3 +93,11 @@ def test_an_aggregator_keeps_the_standing_plan_through_a_reboot(tmp_path, firmwa
     with no_new_schedule():
         played(site, *power(site, [node], 9, 28, "off"), *power(site, [node], 9, 29, "on"))
     assert firmware[node]._carrier.relay.plan.queries == firmware[SENSORS]._plan.queries
+
+
+def test_an_escort_takes_its_changed_route_though_the_schedule_has_started_meanwhile(tmp_path, firmware):
+    played(long_strip(tmp_path, 3))
+    sensor = firmware[17]
+    route = replace(sensor.held.route, mended=1, escorts=6)
+    sensor._apply(Update(route).encode(17), Heading(route.schedule, route.start))
+    assert sensor.held.route == route
