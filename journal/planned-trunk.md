@@ -15,9 +15,11 @@ The guess was failing links and reboots, as there are about 20 a day on the trun
 | Notes rode in front of the summaries. Every 120 rounds all sensors with a poor seat report at once, and a census does the same. The bad rounds 945, 1185, 2815 and 2935 are 120 and 240 apart | Messages of 35 frames in place of 4, at every hop. The pass split, and its larger part was still on its way when the nodes above stopped listening | Notes of over 400 bytes follow the report. A node that has been told that more will come waits for it |
 | The gateway called along its own model of the trunk, which it inferred from the receipts of mends | `storms`, rounds 35 to 55: reports came in by two new relays, while every call went out on the dead link. Ten verdicts in a row were `incomplete` | A call retraces the reports: each node passes it to those that handed it one |
 | A sender needed an acknowledgement of every fragment | One lost last acknowledgement meant seven more tries, a copy by the fallback, a call along that copy's way, and a *break* that switched detours on | One tally for a run of fragments |
-| An heir was named after three rounds | Most missing aggregators are rebooting. A hub's members cannot reach each other, so its heir counted under a quarter of them, and 100 to 300 were lost in each of 25 rounds | See Deaths |
+| An heir was named after three rounds | Most missing aggregators are rebooting. A hub's members cannot reach each other, so its heir counted under a quarter of them, and 100 to 300 were lost in each of 25 rounds | Heirs only while over 1% are dying. Otherwise the next schedule serves |
 | A rebooted aggregator had no standing plan | Its first round needed one more pass, which dear readings have no time for | The plan is in flash |
 | A plan that the final call brought too late reached half of the trunk | The next round needed a pass to even that out, ended late, and did the same | Such a plan goes with the next round's first call |
+| A child that was late three times was taken for dead | With 40 channels, a third of the mesh was lost from round 4 on, with no fault | A late report counts as present |
+| A sensor sent a receipt for a changed route of the schedule that it already served, and dropped the route | Detours that were added just before a start had no escorts for the whole shift: 0.95 with fades on 400 sensors, and now 0.9998 | It takes the route as a mend |
 
 Retracing removed the calls' trees, the reports' trails and the gateway's model of the trunk.
 
@@ -36,7 +38,17 @@ Three faults of mine showed in those seven rounds. A standing report that came l
 An empty last message overtook a detoured answer, so an answer now stays in the cargo until it is acknowledged. And needless copies drew calls through the
 fallback, which a trunk with detours now leaves out. That gave none in 220, and a coverage of 0.9997 against 0.9983.
 
-Detours are now taken away again by mends, once their reason has become three times rarer.
+## When detours are on
+Mends now take them away again, once their reason has become three times rarer. At first they kept themselves on: with detours, any report whose first two
+tries were lost counted as a break, and without them so did any needless copy. On `traffic` 4501 that gave 0.2 to 0.55 breaks a round for a whole shift.
+Only a link that never answers counts now, or a report that came by no other way, which gives 0.01 to 0.05. Fades give about one.
+A threshold of 0.4 for fades was too slow in a site's first minutes, and lost a verdict. It is 0.25, and the first rounds take the plain mean.
+
+With fades, 1.6 reports a round took the fallback though they had arrived. Sending each receipt as its report comes made that 1.1. Then a copy and its receipt
+met at one escort in each of its cells, and leaving cells out at random made it 0.7.
+
+## Heirs
+On `decay`, over rounds 20 to about 85, heirs after 3 rounds gave 0.995 and no heirs 0.979. On `steel` they did the harm above. So they stay, for when many die.
 
 ## Time for a second pass
 The standing pass is in by slot 950, and the first call waited for the fallback until 1,625. Where verdicts need calls, the trunk now listens from the
@@ -61,4 +73,10 @@ On `hot` a hub on the trunk pays 1,200 µC for the standing pass and 770 for cal
 
 ## Storms
 At 50% loss a hop takes 25 to 50 slots, and a call with its answer takes 1,500 on a trunk of 17 hops. So a round that needs a call is lost, and one that
-lacks a branch needs a call. The release before 0.4.0 likely did better on this seed because its slow rounds forced plans that decide alone.
+lacks a branch needs a call. The release before 0.4.0 likely did better on this seed because its slow rounds forced plans that decide alone. That was not traced.
+
+Letting a sender persist on a link that had answered saved nothing: over three storms, 0.61 and 0.66 against 0.68 and 0.63. While it persists it is deaf to its own
+child. The commit "Keep offering a report whose receiver has answered" has the better form.
+
+The dead zone costs as much as the storms. It silences an aggregator together with the escorts around it, and the fallback's ways lead to the same hub.
+A gateway knows no positions, so it cannot choose detours that jump such a zone.
