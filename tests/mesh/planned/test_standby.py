@@ -4,7 +4,6 @@ from unittest.mock import patch
 
 import pytest
 
-from harness.known import known_issue
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
 from oddspan.mesh.wire import Answer
@@ -161,10 +160,7 @@ def test_the_next_gateway_along_the_deck_takes_over_from_a_dead_one(tmp_path):
     assert not unreached(played(site, *away(site, 150, 8), protocol="planned").decisions[-1])
 
 
-NO_MEND = known_issue("no mend gets past them, so the far side limps until a new schedule")
-
-
-@pytest.mark.parametrize("rounds", [200, pytest.param(110, marks=NO_MEND)])
+@pytest.mark.parametrize("rounds", [200, 110])
 def test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long(tmp_path, rounds):
     grid(
         tmp_path,

@@ -48,7 +48,7 @@ TRANSITIONS: Final[dict[tuple[State, Outcome], tuple[int, State]]] = {
     # In this state, after this outcome:     in so many rounds running, to this state.
     (State.ATTACHED, Outcome.STUCK): (4, State.BLOCKED),
     (State.ATTACHED, Outcome.MISSED): (2, State.DETACHED),
-    (State.ATTACHED, Outcome.NO_CALL): (3, State.UNCALLED),
+    (State.ATTACHED, Outcome.NO_CALL): (5, State.UNCALLED),
     (State.ATTACHED, Outcome.TOLD_TO_REST): (1, State.RESTING),
     (State.BLOCKED, Outcome.REACHED): (6, State.ATTACHED),
     (State.BLOCKED, Outcome.MISSED): (1, State.DETACHED),

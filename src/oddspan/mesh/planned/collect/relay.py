@@ -198,7 +198,9 @@ class Relay:
         link = self._link
         link.errands += (self._offers,)
         self.members.keep(self._cargo.values)
-        times = Pass.between(link.timetable.backups.stop, link.timetable.trunk_end, role.span, self.stretch)
+        start = link.timetable.backups.stop
+        end = max(link.timetable.trunk_end, start + role.span)  # A deputy's trunk crosses several meshes.
+        times = Pass.between(start, end, role.span, self.stretch)
         if self._route.detours:
             times = times.extended(detours.slots_needed(link.timetable), role.span)
         turn = _Turn(role.parent, role.lead, role.gap, times)

@@ -17,7 +17,7 @@ from oddspan.mesh.post.layouts import Layout, homes_of
 from oddspan.mesh.wire import Custody, Mandate
 
 _UNINFORMED_ROUNDS: Final = 2
-_RUSHED_ROUNDS: Final = 4
+_RUSHED_ROUNDS: Final = 7
 """For so long a graft's mends go along the old trunk. If that has failed, it may be broken."""
 _PATIENT_ROUNDS: Final = 240
 """For so long a deputy keeps the schedules that it has found, unless they fail. Most gateways are back by
@@ -32,7 +32,7 @@ class Charge:
         self._surveys, self._layout, self._row = surveys, layout, row
         self._wards, self._depositor = Wards(ledger.wards, ledger.since), handover.Depositor(row)
         self._informed = -1
-        self._graft_due, self._grafted, self._waiting = False, 0, frozenset[int]()
+        self._graft_due, self._rushed_until, self._waiting = False, 0, frozenset[int]()
         self._wants: dict[int, frozenset[int]] = {}
         """By their former meshes, the sensors that a revision has given it, until it has asked for those."""
         self._survey(ledger, ledger.wards)
@@ -75,7 +75,7 @@ class Charge:
 
     def may_mend(self, number: int) -> bool:
         """A graft that is on its way would look like so many breaks."""
-        return self.may_write(number) and not (self.waiting(number) and self.shifts.ledger.unmended)
+        return self.may_write(number) and not self.waiting(number)
 
     def may_plan(self, number: int) -> bool:
         return self.may_write(number) and (self.shifts.resurveyed or not self._wards.on_trial(number))
@@ -85,8 +85,10 @@ class Charge:
         return frozenset[int]().union(*(self._meshes.get(row, ()) for row in self._wards.polite(number)))
 
     def waiting(self, number: int) -> frozenset[int]:
-        """Just after a graft, the sensors that were on a trunk, and so await calls."""
-        return self._waiting if number < self._grafted + _RUSHED_ROUNDS else frozenset()
+        """While a graft is on its way, the sensors that were on a trunk, and so await calls."""
+        if number >= self._rushed_until or not self.shifts.ledger.unmended:
+            self._waiting = frozenset()
+        return self._waiting
 
     def custody(self, number: int) -> Custody:
         retried = set(self._wards.served(number)).difference(self.shifts.ledger.wards)
@@ -156,7 +158,9 @@ class Charge:
         shifts, site = self.shifts, self._layout.site
         gateways = site.addresses(site.sensors + np.arange(site.gateways)).tolist()
         routes = shifts.ledger.current.routes
-        self._grafted, self._waiting = number, frozenset(node for node in routes if routes[node].role)
+        self._waiting = frozenset(node for node in routes if routes[node].role)
+        # Within its own mesh the downlink serves, and a deputy's final calls may keep the trunk from waiting.
+        self._rushed_until = number + (1 if surveyed and not shifts.ledger.wards else _RUSHED_ROUNDS)
         handover.regraft(shifts, gateways, self._gone(number, absent), traffic, number)
         shifts.not_before = number + _PATIENT_ROUNDS * bool(shifts.ledger.wards)
         current = shifts.ledger.current

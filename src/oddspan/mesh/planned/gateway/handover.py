@@ -107,12 +107,20 @@ def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number
     return {node: since for node, since in absent.items() if node in sensors}
 
 
+def _issue(ledger: Ledger, node: int, held: Route, route: Route, number: int) -> None:
+    ledger.current.routes[node] = route.issued_in(number)
+    if route == replace(held, role=route.role, mended=route.mended) and node not in ledger.unmended:
+        ledger.recast[node] = number
+    else:
+        ledger.recast.pop(node, None)
+    ledger.unmended.add(node)
+
+
 def _reinstate(ledger: Ledger, theirs: Ledger, changed: Iterable[int], number: int) -> None:
     """Its own schedule still serves, so it need only undo its deputy's mends."""
     routes = ledger.current.routes
     for node in sorted(changed):
-        routes[node] = routes[node].issued_in(number)
-        ledger.unmended.add(node)
+        _issue(ledger, node, theirs.current.routes[node], routes[node], number)
         if routes[node].cluster and routes[node].cluster != theirs.current.routes[node].cluster:
             ledger.heirs.add(node)
 
@@ -125,14 +133,13 @@ def regraft(
     before = ledger.current.routes
     routes = before | (orphans := gather_orphans(graph, shifts.tries, before, gateways, (graph.row, number)))
     routes = {node: route for node, route in routes.items() if node in graph.positions}
-    for node, route in graft(graph, shifts.tries, routes, absent, traffic).items():
+    ledger.current.routes = routes
+    for node, route in list(graft(graph, shifts.tries, routes, absent, traffic).items()):
         if route != before[node]:
-            routes[node] = route.issued_in(number)
-            ledger.unmended.add(node)
+            _issue(ledger, node, before[node], route, number)
     ledger.unmended.discard(graph.addresses[graph.root])
     ledger.unmended &= routes.keys()
     ledger.heirs |= {node for node, route in orphans.items() if route.cluster}
-    ledger.current.routes = routes
 
 
 def is_whole(schedule: Schedule, sensors: Set[int]) -> bool:

@@ -25,11 +25,13 @@ from oddspan.mesh.planned.routes import Neighbour
 Mask = NDArray[np.bool_]
 _HOP_SLOTS: Final = 15
 """To hand on a long parcel before the next sensor's cell."""
-_SOUND_TRIES: Final = 1.6
+_SOUND_TRIES: Final = 2.5
+"""No census measures the links across a border, so they seem poor."""
 _RISKS: Final = np.array([0.15, 1, 0.4, 0.15, 1])
 """Of a hop in each stage. In the downlink a receiver listens only once."""
 _LATE_RISK: Final = 5
-_MOST_BYTES: Final = 3000
+_MOST_BYTES: Final = 2200
+"""Of updates in a round. The nearest go first, as the others depend on them."""
 
 
 def stages(
@@ -63,13 +65,15 @@ def rush(
     costs: Floats,
     waiting: Collection[int],
     updates: Mapping[int, bytes],
+    urgent: Collection[int],
 ) -> tuple[list[Parcel], set[int]]:
     """Parcels that use the trunks as far as they can, and those of the sensors for which they have room."""
     stage, fits = stages(graph, ranks, costs, waiting, waiting)
     before = graph.search(costs**3 * _RISKS[stage[graph.heads]] + _LATE_RISK * ~fits, graph.root)[1]
     parcels, packed, size = {graph.root: Parcel(graph.neighbour(graph.root), b"", [])}, set[int](), 0
     ways = [graph.path(before, graph.positions[node])[::-1] for node in sorted(updates)]
-    for way in sorted((each for each in ways if each[0] == graph.root), key=len):
+    ways.sort(key=lambda way: (graph.addresses[way[-1]] not in urgent, len(way)))
+    for way in (each for each in ways if each[0] == graph.root):
         if size > _MOST_BYTES:
             break
         for parent, at in pairwise(way):

@@ -205,7 +205,7 @@ class Mends:
             shifts.latest.name,
             beats,
         )
-        if state != self._guarded_for and 2 * len(absent) < len(routes):
+        if state != self._guarded_for and 4 * len(absent) < len(routes):
             changed = finish(
                 escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, beats)
             )

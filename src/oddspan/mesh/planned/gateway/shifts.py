@@ -40,8 +40,8 @@ UPDATES_A_ROUND: Final = 350
 """What the downlink can be relied on to deliver. A schedule is made so long before it is due."""
 _TAIL_ROUNDS: Final = 8
 """More for the last few, which are sent twice."""
-_NOTICE_ROUNDS: Final = 11
-"""From the announcement to the start. It goes down a cluster by one level in each."""
+_NOTICE_ROUNDS: Final = 12
+"""From the decision to the start. The notice goes down a cluster by one level in each."""
 _COUNTED_PART: Final = 4
 """A first schedule needs the census of one sensor in so many."""
 _ORDER_ROUNDS: Final = 12
@@ -135,6 +135,8 @@ class Ledger(Struct, array_like=True):
     """The first round of the one that it has ordered, if it lacked the reports of the first."""
     unordered: set[int] = set()
     """The sensors that have sent no receipt for that order, and so may send no probes."""
+    recast: dict[int, int] = {}
+    """The sensors whose mends of these rounds change only their roles."""
     wards: tuple[int, ...] = ()
     since: int = 0
     """As in a Deposit."""
@@ -184,6 +186,8 @@ class Shifts:
         }
         self.tries = self.estimates.tries()
         self._planning: Generator[None, None, Draft] | None = None
+        self.undeposited = False
+        """A start is announced a round after it is set. By then a deputy could learn it from the stations."""
         self.not_before = 0
         """Until this round only strain ends a shift."""
         self._strained_rounds = 0
@@ -198,8 +202,9 @@ class Shifts:
 
     @property
     def notice(self) -> Notice | None:
-        coming = self.ledger.coming
-        return notice_of(coming.name, coming.start) if coming else None
+        """Of its own coming schedule, or else of one whose gateway may have died before it told anyone."""
+        schedules = (None if self.undeposited else self.ledger.coming, *self.ledger.adopted)
+        return next(filter(None, (notice_of(each.name, each.start) for each in schedules if each)), None)
 
     @property
     def resurveyed(self) -> bool:
@@ -309,7 +314,7 @@ class Shifts:
             ripe &= guests * _STRAINED_PART <= size or not resurveyed or overdue > _HOSTING_ROUNDS
             ripe &= len(self._gone(number - AWAY_ROUNDS, missing)) * _STRAINED_PART <= size
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
-                coming.start = number + _NOTICE_ROUNDS
+                coming.start, self.undeposited = number + _NOTICE_ROUNDS, True
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
 
     def _is_overtaken(self, number: int, missing: dict[int, int]) -> bool:

@@ -11,7 +11,7 @@ _TRIAL_ROUNDS: Final = 12
 _RETRY_ROUNDS: Final = 64
 _POLITE_ROUNDS: Final = 3
 """For so long a sensor stays with a gateway that it still hears. It may have the stations back soon."""
-_PARTING_ROUNDS: Final = 4
+_PARTING_ROUNDS: Final = 6
 """For so long it goes on collecting what it hears of a ward whose gateway is back."""
 
 

@@ -13,8 +13,11 @@ from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.routes import Cluster, Family, Route, ScheduleId, Seat
 
 _RISK_POWER: Final = 4
-_KEPT_HOP: Final = 0.3
-"""A hop that a trunk already has counts for so much of a new one, as it is known to work."""
+_KEPT_HOPS: Final = (0.3, 0.7, 1.0)
+"""A hop that a trunk already has counts for so much of a new one, as it is known to work and needs no relay.
+It counts for more if the trunk would then be too long."""
+_LONGEST_PART: Final = 1.6
+"""Of the standing pass's usual time."""
 _SEAT_TRIES: Final = 1.6
 _ABSENT_HOPS: Final = 50
 
@@ -98,21 +101,24 @@ def graft(
     graph: Graph, tries: Floats, routes: dict[int, Route], absent: Collection[int], traffic: Traffic
 ) -> dict[int, Route]:
     """The same routes, with one trunk from this graph's gateway to all their aggregators."""
-    positions, costs = graph.positions, tries**_RISK_POWER
     if _leads_home(graph, routes):
         return routes
-    sizes = np.zeros(graph.size, np.int64)
+    positions, timetable = graph.positions, graph.timetable
+    sizes, kept = np.zeros(graph.size, np.int64), np.zeros(len(tries), bool)
     for node, route in routes.items():
         sizes[positions[node]] = len(route.cluster.members) if route.cluster else 0
         above = positions.get(route.role.parent) if route.role else None
         if above is not None and (edge := graph.edge(positions[node], above)) is not None:
-            costs[[edge, graph.reverse[edge]]] = _KEPT_HOP * tries[edge]
-    unusable = [*absent, *(positions.keys() - routes.keys())]
-    costs[np.isin(graph.nodes, unusable)[graph.tails]] += _ABSENT_HOPS
-    before, parents = graph.search(costs, graph.root)[1].tolist(), dict[int, int]()
-    for at in np.flatnonzero(sizes).tolist():
-        while before[at] >= 0 and at not in parents:
-            parents[at] = before[at]
-            at = before[at]
-    roles = trunk.time(graph, parents, graph.root, sizes, tries, traffic).roles
+            kept[[edge, graph.reverse[edge]]] = True
+    tolls = _ABSENT_HOPS * np.isin(graph.nodes, [*absent, *(positions.keys() - routes.keys())])[graph.tails]
+    for part in _KEPT_HOPS:
+        costs = np.where(kept, part * tries, tries**_RISK_POWER) + tolls
+        before, parents = graph.search(costs, graph.root)[1].tolist(), dict[int, int]()
+        for at in np.flatnonzero(sizes).tolist():
+            while before[at] >= 0 and at not in parents:
+                parents[at] = before[at]
+                at = before[at]
+        roles = trunk.time(graph, parents, graph.root, sizes, tries, traffic).roles
+        if roles[graph.root].span <= _LONGEST_PART * (timetable.trunk_end - timetable.backups.stop):
+            break
     return {node: replace(route, role=roles.get(positions[node])) for node, route in routes.items()}
