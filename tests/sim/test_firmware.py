@@ -7,9 +7,9 @@ import pytest
 
 from harness.sites import edit_site, random_site, site_with_hubs
 from oddspan.cli.sites import check
+from oddspan.mesh.choice import is_planned
 from oddspan.net.life import projected_uc
 from oddspan.sim import installer
-from oddspan.sim.firmware import is_planned
 from oddspan.sim.host.checkpoint import Checkpoint
 from oddspan.sim.local import play
 from oddspan.sim.medium import Medium

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from oddspan.mesh.choice import is_planned
 from oddspan.mesh.install import Kit
 from oddspan.mesh.planned.install import VALUE_BYTES
 from oddspan.mesh.planned.install import Kit as PlannedKit
@@ -22,7 +23,6 @@ from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.settings import Settings
 from oddspan.net.health import hops_and_parents
 from oddspan.net.life import MOST_HOPS
-from oddspan.sim.firmware import is_planned
 from oddspan.site.model import Site
 
 FLASH_VERSION: Final = 3
