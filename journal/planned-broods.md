@@ -45,3 +45,7 @@ That includes a smaller backup in each route, and fragments without acknowledgem
 - Where the survey is wrong, hails and missing parents break the broods up, and `field`'s first schedule goes at about 170 routes a round. Its census also takes 20 rounds to report.
   It starts in round 79, where it started in round 94.
 - After many deaths, mends take most of the downlink, and each dead aggregator makes the schedule start again.
+
+## A schedule made in a bad round
+On `decay`, a schedule was made in a round that had lost one branch. Missing sensors could not be aggregators, so that half of the bridge got none:
+one cluster had 1,164 members and 18 levels, and lost 100 to 800 readings in each round. A region that has been missing for under 12 rounds now counts as present.

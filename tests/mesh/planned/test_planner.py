@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from harness.sites import random_site
-from oddspan.mesh.planned.gateway.shifts import Schedule
+from oddspan.mesh.planned.gateway.shifts import Ledger, Schedule, Shifts
 from oddspan.mesh.planned.planner import schedule
 from oddspan.mesh.planned.planner.estimates import Estimates
 from oddspan.mesh.planned.planner.graph import Graph
@@ -90,3 +90,13 @@ def test_a_sensor_that_lacks_its_route_harms_all_below_it(graph):
     leaf = next(node for node, route in planned.routes.items() if route.seat and not route.families)
     assert planned.harm([leaf]) == 1
     assert planned.harm([SENSORS]) == SENSORS + 1
+
+
+def test_a_branch_that_is_lost_for_a_round_keeps_its_part_of_the_next_trunk(tmp_path):
+    site = random_site(tmp_path, "strip", SENSORS, degree=12)
+    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+    shifts = Shifts(graph, Ledger(Schedule((0, 20), 40, {}, {}, graph.fingerprint()), {}, measured=True))
+    missing = dict.fromkeys(range(SENSORS // 3), 100) | {7: 50}
+    routes = schedule.finish(shifts._plan(100, missing, Traffic())).routes
+    assert sum(bool(routes[node].cluster) for node in missing) > 5
+    assert not (routes[7].seat or routes[7].role)

@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from oddspan.mesh.planned import census
 from oddspan.mesh.planned.notes import Trouble
@@ -161,6 +162,11 @@ def _load(dumped: bytes, keys: Ints, rows: Floats) -> None:
     records = np.frombuffer(dumped, _record(rows))
     _, now, then = np.intersect1d(keys, records["key"], return_indices=True)
     rows[now] = records["row"][then]
+
+
+def _in_region(graph: Graph, missing: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """By position: whether most of its neighbours are missing."""
+    return 2 * np.bincount(graph.tails, missing[graph.heads], graph.size) > np.diff(graph.starts)
 
 
 class Shifts:
@@ -377,9 +383,11 @@ class Shifts:
         since = np.array([missing.get(node, number + 1) for node in graph.addresses])
         # Before the first measured schedule, a sensor may be missing only because the survey was wrong.
         doubtful = (since <= number) & (ledger.measured and not self.resurveyed)
-        # So may one among many that are, as nothing shows whether a region is dead or cut off.
-        in_region = 2 * np.bincount(graph.tails, doubtful[graph.heads], graph.size) > np.diff(graph.starts)
-        alive = ~doubtful | (since > number - _DEAD_ROUNDS) | in_region
+        # A region that has only just gone has most likely lost one report, and will need its trunk.
+        lately = since > number - _DEAD_ROUNDS
+        doubtful &= ~(lately & _in_region(graph, doubtful))
+        # After that, nothing shows whether it is dead or cut off.
+        alive = ~doubtful | lately | _in_region(graph, doubtful)
         dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
         givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
         return schedule.draft(graph, self.wear.after(self._load_uc, self._lead), givens)
