@@ -22,7 +22,7 @@ for turn in range(3000):
     held[turn % 3] = [*held[turn % 3][-9:], bytes(2 + turn % 500)]
     arenas.leave()
 spans = [(min(map(id, own)), max(map(id, own))) for own in held]
-assert all(last - first < 12_288 for first, last in spans)
+assert all(last - first < 16_384 for first, last in spans)
 assert spans[0][1] < spans[1][0] and spans[1][1] < spans[2][0]
 """)
 

@@ -37,11 +37,11 @@ cdef extern from "Python.h":
 cdef enum:
     GRAIN_BYTES = 32
     BLOCK_BYTES = 64 * GRAIN_BYTES
-    BLOCKS = 6
+    BLOCKS = 8  # A sensor holds about 11 KB. Two more would save 4% of the CPU, for a seventh more memory.
     MOST_BYTES = 1024  # A larger object is left to Python.
     LINE_BYTES = 64
     SPARE_BYTES = 256  # Are fetched beyond the last object, for those that the turn will make.
-    STRIDE_LINES = 4  # Of the next sensor's, with each call. All at once would stall the processor.
+    STRIDE_LINES = 8  # Of the next sensor's, with each call. All at once would stall the processor.
 
 ctypedef struct Block:
     uint64_t used
@@ -62,7 +62,7 @@ cdef inline void fetch_on() noexcept:
     cdef int line
     if ahead < ahead_end:
         for line in range(STRIDE_LINES):
-            prefetch(ahead + line * LINE_BYTES, 1, 2)
+            prefetch(ahead + line * LINE_BYTES, 0, 3)
         ahead += STRIDE_LINES * LINE_BYTES
 
 
