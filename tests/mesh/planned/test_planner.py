@@ -6,13 +6,17 @@ import numpy as np
 import pytest
 
 from harness.sites import random_site
+from oddspan.mesh.planned.downlink import Heading
+from oddspan.mesh.planned.gateway.broods import Broods
 from oddspan.mesh.planned.gateway.shifts import Ledger, Schedule, Shifts
 from oddspan.mesh.planned.planner import schedule
 from oddspan.mesh.planned.planner.estimates import Estimates
 from oddspan.mesh.planned.planner.graph import Graph
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS, Wear
+from oddspan.mesh.planned.routes import NO_SCHEDULE
 from oddspan.mesh.planned.timetable import Timetable
+from oddspan.mesh.planned.updates import Update
 
 SENSORS = 900
 
@@ -100,3 +104,34 @@ def test_a_branch_that_is_lost_for_a_round_keeps_its_part_of_the_next_trunk(tmp_
     routes = schedule.finish(shifts._plan(100, missing, Traffic())).routes
     assert sum(bool(routes[node].cluster) for node in missing) > 5
     assert not (routes[7].seat or routes[7].role)
+
+
+def test_a_shift_ends_early_for_a_dead_aggregator_but_not_for_one_that_is_cut_off(tmp_path):
+    site = random_site(tmp_path, "strip", SENSORS, degree=12)
+    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+    routes = draft(graph).routes
+    shifts = Shifts(graph, Ledger(Schedule((0, 20), 40, routes, {}, graph.fingerprint()), {}, measured=True))
+    node = next(node for node, route in routes.items() if route.cluster and len(route.cluster.members) > 9)
+    assert shifts._is_bereft(100, {node: 88})
+    assert not shifts._is_bereft(100, {node: 95})
+    assert not shifts._is_bereft(100, dict.fromkeys(routes[node].cluster.members, 88))
+
+
+def test_most_routes_travel_in_broods_and_a_third_sending_goes_alone(graph):
+    planned, broods = Schedule((0, 20), 40, draft(graph).routes, {}, 0), Broods(graph)
+    everyone, heading = set(range(SENSORS)), Heading(NO_SCHEDULE, 0)
+    for _ in range(2):
+        broods.form(planned, everyone, ())
+        heads = everyone - broods.nestlings
+        assert len(heads) < SENSORS / 8
+        assert broods.note_sent(heads) == everyone
+    pending = [
+        (node, broods.update(node, lambda at: Update(planned.routes[at])).encode(node)) for node in heads
+    ]
+    for node, body in pending:
+        update = Update.decode(body, heading, node)
+        assert update.route == planned.routes[node]
+        pending += [(each.to.node, each.update) for each in update.parcels(0)]
+    assert len(pending) == SENSORS
+    broods.form(planned, everyone, ())
+    assert not broods.nestlings
