@@ -174,3 +174,11 @@ def test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long(tmp_path
     result = played(site, *away(site, 200, 5), *power(site, dead, 85, 0, "off"), protocol="planned")
     for decision in result.decisions[-10:]:
         assert not unreached(decision) & ({*site.members(1).tolist()} - {*dead})
+
+
+@pytest.mark.parametrize("asleep", ["at rest", "blind"])
+def test_a_deputy_wakes_a_mesh_that_has_lost_the_clock_and_takes_it_over(tmp_path, asleep):
+    site = random_site(tmp_path, "strip", 200, gateways=2, rounds=90, degree=14)
+    others, back = ([201], 50) if asleep == "at rest" else (site.members(0).tolist(), 34)
+    events = [each for node in others for each in away(site, node, 30, back)]
+    assert max(missing(site, *away(site, 200, 30), *events)[-5:]) <= 200 // 100

@@ -19,6 +19,9 @@ from oddspan.mesh.wire import Custody, Mandate
 _UNINFORMED_ROUNDS: Final = 2
 _RUSHED_ROUNDS: Final = 7
 """For so long a graft's mends go along the old trunk. If that has failed, it may be broken."""
+_ROUSING_ROUNDS: Final = 40
+"""Or for so long, while most of a ward is missing. It may be at rest, and is then woken hop by hop."""
+_AWAKE_ROUNDS: Final = 2
 _PATIENT_ROUNDS: Final = 240
 """For so long a deputy keeps the schedules that it has found, unless they fail. Most gateways are back by
 then, and can take their own schedules back far more easily than half of a joint one."""
@@ -32,6 +35,7 @@ class Charge:
         self._surveys, self._layout, self._row = surveys, layout, row
         self._wards, self._depositor = Wards(ledger.wards, ledger.since), handover.Depositor(row)
         self._informed = -1
+        self._grafted = 0
         self._graft_due, self._rushed_until, self._waiting = False, 0, frozenset[int]()
         self._wants: dict[int, frozenset[int]] = {}
         """By their former meshes, the sensors that a revision has given it, until it has asked for those."""
@@ -90,6 +94,10 @@ class Charge:
             self._waiting = frozenset()
         return self._waiting
 
+    def is_rousing(self, number: int) -> bool:
+        """Whether a graft has had its time, so that whoever does not take it may have lost the clock."""
+        return bool(self.shifts.ledger.wards) and number >= self._grafted + _AWAKE_ROUNDS
+
     def custody(self, number: int) -> Custody:
         retried = set(self._wards.served(number)).difference(self.shifts.ledger.wards)
         return self._depositor.custody(retried | self._wants.keys())
@@ -130,6 +138,9 @@ class Charge:
             self._depositor.forget()
         answered = {row for row, sensors in self._meshes.items() if not heard.isdisjoint(sensors)}
         self._wards.review(number, mandate.wards, answered)
+        lacks = (2 * len(heard & self._meshes[row]) < len(self._meshes[row]) for row in ledger.wards)
+        if any(lacks) and number < self._grafted + _ROUSING_ROUNDS:
+            self._rushed_until = max(self._rushed_until, number + _RUSHED_ROUNDS)
         wards, surveyed = self._wards.served(number), not self.shifts.resurveyed
         deposits = {
             row: each
@@ -158,7 +169,7 @@ class Charge:
         shifts, site = self.shifts, self._layout.site
         gateways = site.addresses(site.sensors + np.arange(site.gateways)).tolist()
         routes = shifts.ledger.current.routes
-        self._waiting = frozenset(node for node in routes if routes[node].role)
+        self._grafted, self._waiting = number, frozenset(node for node in routes if routes[node].role)
         # Within its own mesh the downlink serves, and a deputy's final calls may keep the trunk from waiting.
         self._rushed_until = number + (1 if surveyed and not shifts.ledger.wards else _RUSHED_ROUNDS)
         handover.regraft(shifts, gateways, self._gone(number, absent), traffic, number)

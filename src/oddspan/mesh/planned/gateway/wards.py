@@ -7,7 +7,7 @@ verdicts, so a ward that does not answer is set aside, and tried again now and t
 from collections.abc import Iterable, Set
 from typing import Final
 
-_TRIAL_ROUNDS: Final = 12
+_TRIAL_ROUNDS: Final = 16
 _RETRY_ROUNDS: Final = 64
 _POLITE_ROUNDS: Final = 3
 """For so long a sensor stays with a gateway that it still hears. It may have the stations back soon."""
