@@ -30,7 +30,7 @@ Retracing removed the calls' trees, the reports' trails and the gateway's model 
 | Escorts that pass cargo on by rank, with calls flooded among them | A shared escort would flood the whole trunk. Not built |
 | **Detours that skip a node**, beside those that end at it | A reboot between two passes then costs the cluster, not the branch. They reuse the envelopes |
 | Idle escorts, one listen in 168 slots | 290 µC in place of 1,100, but a call took 560 slots through four of them on lossy links |
-| **Idle, but quick while a first call may be passing** | 460 µC |
+| **Idle, but quick while a first call may be passing** | 480 µC |
 | A report from beyond a child ends the wait for that child altogether | With fades the child was often alive. Now it only ends the wait to merge, and the gateway decides |
 | Calls follow every copy of a report | With fades on 400 sensors where each verdict needs a call, 7 of 220 rounds were `incomplete`, against none. The causes were below |
 
@@ -65,7 +65,7 @@ One more fault of mine: the gateway held its first Answer while a late pass was 
 | change, by itself | gain |
 |---|---|
 | One tally in place of an acknowledgement for each fragment | By the meter's prices, 130 µC a hop for 6 frames and 410 for 14. On `hot` the worst-off fell from 4,228 to 3,998 µC, and the 20 worst from 3,098 to 2,942 |
-| The gateway gives the price of a pass: 350 µC, and on rough links an escort's 460 too | `storms`' lorries needed a call in 0.05 of the rounds in place of 0.8, with summaries a tenth longer, and so no escorts |
+| The gateway gives the price of a pass: 350 µC, and on rough links an escort's 480 too | `storms`' lorries needed a call in 0.05 of the rounds in place of 0.8, with summaries a tenth longer, and so no escorts |
 | A final call only with news | Not built. Silence would have to mean "sleep", and a call runs up to 40 slots late at the far end, so the listening costs as much as the call's 160 µC |
 | Beats that are timed by the child's due slot | Not built. The slack that it would remove is what absorbs a retry |
 
