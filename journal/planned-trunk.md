@@ -54,9 +54,11 @@ On `decay`, over rounds 20 to about 85, heirs after 3 rounds gave 0.995 and no h
 The standing pass is in by slot 950, and the first call waited for the fallback until 1,625. Where verdicts need calls, the trunk now listens from the
 standing pass's end, and is either called or told to sleep. On `hot` the verdict then comes in slot 1,560 in place of 2,080, in the rounds that lack nobody.
 
-On `hot`, an aggregator that dies between two passes still mostly leaves the round `incomplete`: 6 of 7 provoked ones did. The skip works, and the second pass
+On `hot`, an aggregator that dies between two passes still mostly leaves the round `incomplete`: most provoked ones did. The skip works, and the second pass
 brings all queries without its cluster. But 200 readings fewer open new doubts, and a third pass does not fit. That is about two rounds a day. The way out
 would be for the nodes above to keep their children's standing reports, so that the first pass can already answer everything without the lost cluster.
+A cheaper step would serve the commonest case. The gateway's neighbours reboot most and often count only themselves. If their one value went by name, their
+death would change no summary, and no second pass would be needed. Neither is built.
 
 One more fault of mine: the gateway held its first Answer while a late pass was still coming. The stations then planned for a slow mesh, with summaries of
 9 KB. It now answers first.
