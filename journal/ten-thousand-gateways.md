@@ -1,0 +1,78 @@
+# Ten thousand gateways at one station
+
+At a91ea8c1 a leader with 1,000 model gateways took 4.7 CPU-seconds a round and 929 MB. With 3,000 the pair broke for 12 s while they
+connected. With 10,000 the cold round overran, and left the next one cold. The summaries of 1,000 gateways are 200 KB, and their
+19,000 messages should cost about 0.2 s, so the design was not at fault. A tier of merging stations was therefore not built.
+
+All figures here are single runs on a 32-core EPYC at loads of 30 to 70, which inflate CPU times. The runs in one table had the same seed,
+but only the first two ran side by side. [docs/scale.md](../docs/scale.md) has the figures of the final code.
+
+## What each change gained
+
+`python -m benchmarks.scale_rehearsal --real 0 --rounds 7 --kill-rounds 2 99`, with 1,000 stand-ins. Each row adds to the one above.
+
+| change | leader's CPU-s a round | peak MB | cold round |
+|---|---|---|---|
+| Before, on a rehearsal that said about as much | 4.7 | 929 | 24 s |
+| "Compile the bit codes, and hold a summary's counts in arrays" | 4.4 | 664 | 17.5 s |
+| "Serve TLS on plain sockets, in short turns" | 3.0 | 391 | 17.5 s |
+| "Judge thousands of Answers in linear time, and wait little for stragglers" | 2.6 | 290 | 19.7 s |
+| "Let only ten hosts of a crowd keep the usual beat", with rarer collections and idle steps, and models that break off a repair | 1.7 | 291 | 16.6 s |
+
+The parts of the last row were not measured apart. By thread, the replica's idle steps fell from 0.67 to 0.33 s, and the sockets and the desk from 2.0 to 1.3 s.
+
+**The codes.** `bits.py`, `cells.py` and `summary.py` are plain Python with C types beside them. On random summaries, decoding became 3.4 times as fast,
+encoding 2.8 times, and merging 1.9 times. 20,000 damaged summaries decoded to the same result, or the same refusal, as before. Relays and the station share one
+form of counts, a sorted array. A second form for the station alone would have meant a second `merge`. Adding halves took 24 µs a summary, and one sweep over
+a dense array takes 7, so that is used where the cells are few.
+
+The old writer took a negative number without a word, and wrote garbage. The new one refuses it, and so found two callers that had passed a set with
+repeats: the cost model's drawn sensors, and the grown firmware's errands.
+
+**TLS.** asyncio keeps 256 KiB for each connection, and serves every ready socket before anything else. `net/tls.py` uses `ssl` on plain sockets, and gives the
+event loop a turn every 20 ms. Setting asyncio's private buffer size had saved the memory, and uvloop a fifth of the sockets' CPU, but neither paces handshakes.
+
+**Idle reports.** A lower rate for all was the plain way. But a cut shows only after three beats, which with 10,000 hosts was two minutes already. Ten
+sentinels at the usual beat show it in 4 s, and move the clock on. A gateway states its beat in its greeting, as a station may know of fewer gateways than it does.
+
+## What 10,000 showed
+
+| run | result | cause | change |
+|---|---|---|---|
+| First | Nothing worked | The stand-ins took 5 ms a summary | They use NumPy, and take 0.7 ms |
+| Second | The lead changed three times in 22 s | While gateways connect, the stations' counts pass each other by turns | The wait to give way begins again with every ten that the leader gains. It has still changed once since |
+| | Rounds 0 and 1 were `incomplete` | The third query went to 8,167 gateways, as only a gateway's first and coarsest summary could rule it out | Any summary can: 205 were asked |
+| | Round 1 was cold again | A fifth of the round is set aside for judging, so round 0 counted as overdue at 21 s, and its review was put off | Only the round's real last tenth puts it off |
+| | Round 2 kept the station busy for over 25 s, in 4.9 GB | Most of that went on names, so its plan must have named millions. Each mesh could afford its share | A plan that is likely to name over 500,000 takes only the values. No run has set this off since |
+| Third | Exact from round 0; warm rounds saved in 10.4 to 16.0 s, and 23.2 s with two queries | | The verdict goes to the log before the replies are made |
+
+## Slow gateways
+
+A held gateway used to hold up the others' next query too: once they had all answered, no step was taken until it came back. Their Answers now count as news.
+
+| a gateway that is mending | result |
+|---|---|
+| Ask it once it has mended | A repair that outlasts the round leaves it `incomplete` |
+| Ask it with the others | A short repair then ends just before the others' pass does, and starts on their last query as the next goes out. That costs a cold round a pass |
+| **Ask it once it has been mending for longer than a pass** | Chosen. It gains only where the firmware breaks off for the query, which the models do and the firmware does not yet |
+
+With 10,000 meshes, two a round answer between 8 and 14 s, and one that falls silent held the verdict until 19 s. Stragglers now get until 13.2 s. A mesh that
+misses that is unreached for one round, and is waited for in the next, so one that is always slow is lost only once.
+
+An overrun round cannot send its plan, as its gateways are in the next round and ignore its `Finish`. The plan goes out as that round's second query.
+
+## A second query still misses 15 s
+
+It came once in 18 warm rounds on a simulated clock, and was decided at 17.4 s. The first step must wait for the slowest first Answers, at 8.5 s, and a pass takes 3.3 s more.
+The guess was that the plan had worn out between reviews. But with a review in every round, the same round needed the same query. It asked every gateway for
+317 bytes of values, so most likely the top-n cut had fallen below the width of the plan's buckets. Finer buckets made the next plan's summaries 720 bytes in place of 421. To pay that in every round
+would cost the batteries more than a rare second pass, so it was left.
+
+## Memory and long lists
+
+- A lone station kept every pending verdict in memory, which is 135 MB a day with 10,000 gateways. It now keeps 32 MB, and 590 bytes for each further verdict. Paging those heads too would
+  make it flat, but numbering looks ahead through the whole queue, and that code must lose nothing.
+- A refused round of 6,000,000 sensors took 5.7 CPU-seconds and 345 MB to serve, and held the interpreter for up to 0.14 s. It now takes 0.56 s and 5 MB, and holds it for 0.004 s.
+  Names are spelt a span at a time, and only as the client takes them. With `ranges=true` it is 485 bytes.
+- Reading a roster of 10,000,000 had not ended after 170 s. Its table of names held tuples, so each young garbage collection walked all of it. It now takes 75 s.
+  A station then fell silent for 7 s once, spelling out the roster for a cache's key, and each gateway's neighbours took a sweep over all links.
