@@ -15,6 +15,7 @@ cluster that falls behind shows as late. Each station times that by its own cloc
 """
 
 import argparse
+import gc
 import gzip
 import multiprocessing
 import os
@@ -185,7 +186,15 @@ def serve(plan, name, data, out):
                 print(*row, f"{arrived_s:.2f}", sep=",", file=answers)
         return receive(desk, host, report, now_s)
 
-    Desk.receive = timed
+    def note_pause(phase, collection):
+        nonlocal collecting_s
+        if phase == "start":
+            collecting_s = time.monotonic()
+        elif (pause_s := time.monotonic() - collecting_s) > 0.25:
+            print(f"a collection of generation {collection['generation']} took {pause_s:.2f} s", flush=True)
+
+    Desk.receive, collecting_s = timed, 0
+    gc.callbacks.append(note_pause)
     with (out / f"{name}.answers.csv").open("a") as answers:
         print("round,gateway,slot,queries,missing,mending,last,arrived_s", file=answers)
         run_station(load_cluster(plan / "cluster.toml"), name, data, None)

@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from harness.known import known_issue
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS
@@ -122,3 +123,13 @@ def test_a_verdict_at_the_last_call_does_not_wait_for_the_plan_s_review():
         assert mend(mesh, [1500], 2 * ROUND_SLOTS).decided_slot >= 0.98 * ROUND_SLOTS
         mesh.conductor.drain()
     assert rounds == [number + 1]
+
+
+def test_with_many_gateways_even_a_repair_that_has_just_begun_is_sent_the_query():
+    steps = np.random.default_rng(0).normal(0, 3000, 60_000).round()
+    mesh = cold(np.arange(len(steps)) % 60, steps)
+    mesh.begin(steps)
+    for gateway in mesh.gateways:
+        mesh.conductor.receive(replace(gateway.answer(), mending=gateway.row == 2))
+    asked = {row for row, _, _ in mesh.conductor.drain()[0]}
+    assert asked - mesh.conductor.awaited() == {2}

@@ -392,6 +392,8 @@ class Clock:
             self._conductor.tick(min(self.slot + int(passed_s * SLOTS_PER_SECOND), last))
         judging = running or (self.state is not State.GATHERING and now_s >= self._return_s)
         words, decisions = self._judge() if judging else ([], [])
+        if era.last_name and era.last_name.clock == self.id:
+            self._conductor.forget(era.last_name.tick)
         ended, self._ended = self._ended, []
         return words, ended + decisions
 

@@ -181,6 +181,11 @@ class Conductor:
             while len(kept) > KEPT_ROUNDS:
                 del kept[min(kept)]
 
+    def forget(self, before: int) -> None:
+        """The Answers of those rounds, which are saved."""
+        for number in [each for each in self._reports if each < before]:
+            del self._reports[number]
+
     def _note(self, report: ParsedAnswer) -> None:
         """A leader decodes it now, while it waits for others. One that was held for is asked at once."""
         this, gateway = self._round, report.answer.gateway
@@ -451,13 +456,15 @@ class Conductor:
         return True
 
     def _interrupt(self, term: int, slot: int, mending: list[ParsedAnswer]) -> None:
-        """A shorter repair may end with the others' pass, and then one Ask brings their next query too."""
+        """A short repair may end with the others' pass, and then one Ask brings their next query too.
+
+        But among many gateways' repairs, one is sure to be long.
+        """
+        into_round = slot - self._round.number * self._round_slots
         for report in mending:
-            answer = report.answer
-            if slot - answer.round * self._round_slots > answer.slot + answer.pass_slots and self._behind(
-                report
-            ):
-                self._send_ask(term, answer.gateway, slot, None)
+            is_long = into_round > report.answer.slot + report.answer.pass_slots
+            if (is_long or self._roster.gateways > FEW_GATEWAYS) and self._behind(report):
+                self._send_ask(term, report.answer.gateway, slot, None)
 
     def _out_of_step(self, answers: dict[int, Answer], audience: Audience) -> set[int]:
         """The gateways that lack the round's first query, or must now leave out a sensor."""

@@ -12,6 +12,7 @@ import asyncio
 import gc
 import logging
 import sys
+import time
 from collections.abc import Callable, Coroutine
 from contextlib import closing
 from pathlib import Path
@@ -21,7 +22,8 @@ from oddspan.log.messages import ClockSample
 from oddspan.net.config import Address, Cluster, Role
 from oddspan.net.files import exclusive
 from oddspan.net.process import run_process, together
-from oddspan.net.transport import Endpoint, Handler
+from oddspan.net.transport import Endpoint, Handler, is_crowded
+from oddspan.site.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
 from oddspan.station.peer_clocks import PeerClocks
@@ -36,6 +38,8 @@ At Python's own 5 ms, a station with 1,000 hosts stops answering for as long as 
 """
 COLLECT_OBJECTS: Final = 50_000
 """At Python's own 700, the collector walks a round's Answers again and again while they come in."""
+COLLECT_S: Final = 3600.0
+"""How often a station with hundreds of peers collects all its garbage. With 10,000 that takes a second."""
 
 
 def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
@@ -93,6 +97,8 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         if cluster.lockstep and site.has_file:
             note_downloads(pair, site)
 
+    if is_crowded(cluster):
+        parts.append(lambda endpoint: _collect_between_rounds(pair))
     gc.freeze()
     endpoint = Endpoint(cluster, name, site.round_slots, handlers)
     with closing(pair.replica_node):
@@ -103,3 +109,15 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
             await together(*(part(endpoint) for part in parts))
         finally:
             await endpoint.close()
+
+
+async def _collect_between_rounds(pair: ReplicaThread) -> None:
+    """Left to itself, Python would do so amid a round's Answers. With 10,000 that pause breaks the pair."""
+    gc.set_threshold(COLLECT_OBJECTS, 10, 2**30)
+    while True:
+        await asyncio.sleep(COLLECT_S)
+        rounds, until_s = pair.replica_node.status.rounds, time.monotonic() + MAX_ROUND_SECONDS
+        while rounds == pair.replica_node.status.rounds and time.monotonic() < until_s:
+            await asyncio.sleep(1)
+        await asyncio.sleep(2)  # The desk forgets the round meanwhile, and the clients get it.
+        gc.collect()

@@ -94,6 +94,11 @@ class Succession:
         self._deputies.note(answer)
         self._pass_on(answer)
 
+    def forget(self, before: int) -> None:
+        for number in [each for each in self._heard if each < before]:
+            del self._heard[number]
+        self._conductor.forget(before)
+
     def _kept(self) -> list[Answer]:
         return [answer for _, heard in sorted(self._heard.items()) for answer in heard.values()]
 
