@@ -45,12 +45,67 @@ so every site got the longest; it is now 1.5.
 Limits twice as far out as sound readings went came to ±2, which would have paged beside every outlier and in every jam. They are now
 at least four thresholds out.
 
+## The result
+
+Five seeds that played no part in the choices, with July on the planned mesh. An outside checker found all 28,800 verdicts exact and complete.
+The threshold was 5 and the delay five rounds on each.
+
+| minutes to the first alarm | raw values, tuned the same way (one seed) | with baselines |
+|---|---|---|
+| break of 120, and of 64 | 1 and 1 | 0 and 0 |
+| break of 32 | missed | 1.5 to 2 |
+| break of 16 | missed | 2 |
+| loses 30 a day | missed | 285 to 304 |
+| drifts 10 a day | missed | 869 to 905 |
+| stuck, as an outlier | missed | 65 to 108 |
+| stuck, by its own report (one seed) | 16.5 | 16.5 |
+| false alarms in two days | 0 | 0 |
+
+## The cost
+
+| planned mesh | without | with baselines |
+|---|---|---|
+| 240 hangers, two days: the worst-off sensor's life | 17.58 years | 17.42 years |
+| their bytes, of raw | 14.9% | 15.1% |
+| the built-in 6,000, rounds 80 to 200: bytes, of raw | 9.5% | 9.4%, or 9.6% with `top` |
+| their hottest sensor, one-off costs included | 2,634 µC a round | the same |
+
+The hangers' loss comes from the lorries that a low threshold lists, about five readings a round. The thermometer's own charge is not counted.
+No whole day of 6,000 sensors with baselines was played.
+
+New baselines for 4,482 of those 6,000 left them `unreached` for up to 20 rounds, and half for 7. Those letters, 6,000 that closed a period of learning,
+and the reports after it cost the hardest-hit sensor 0.68 C, which is 0.01% of its battery.
+
+## Stuck gauges
+
+The compensated value of a stuck gauge goes on moving with the heat, so the rule reads the raw one.
+
+| a gauge is stuck after | |
+|---|---|
+| a fixed number of equal readings | not built: a coarse or quiet gauge stands still for hours |
+| ten times its longest earlier stillness | not built: one that flickers between two steps, and then settles on one, passes it |
+| 30 equal readings, straight after a mean change of two steps | chosen: no false report from 2,000 modelled gauges of all noises and swings in a day, nor from two sites of 6,000 |
+
+The report takes the two spare bits of the battery report, so it adds no byte, and is restated with each of those. It has three states, since
+after a reboot a stuck gauge does not know that it was ever lively, and must not clear its own alarm.
+
+## Learning in the mesh
+
+Revisions open and close the period, so it needed no route, no command and no new kind of letter. A sensor sends the figures of its line, not a `zero`,
+and `calibrate` turns those into baselines just as it does a file's. With April learned on the planned mesh, on two further seeds, July's backtest found all seven faults, each break within 2 minutes, and raised no false alarm.
+
+At first only 1,267 of 6,000 lines arrived, and the tests on 24 sensors showed nothing. Notes of over 400 bytes follow the reports up the trunk, and so reached the gateway
+after its Answer. They now go with the next round's. On 6,000 sensors with a wrong survey and reboots, 5,998 had then come within 120 rounds of the close.
+Over 150 rounds that took the bytes from 12.6% of raw to 16.6%, and cost no reading: 14,437 were unreached in the run, against 14,443.
+
+`tune` still needs a file of readings. A site that has only its mesh must choose its threshold from the scatter that `calibrate --from` prints.
+
 ## Speed
 
 | CPU seconds on a busy 32-core EPYC | before | after |
 |---|---|---|
 | `tune`, a week of the generated 6,000 sensors | 58 | 7.5 to 8.1 |
-| two days of 240 sensors | about 300, with the mesh | 8 to 9 |
+| two days of 240 sensors | about 300 of wall time, with the mesh | 7.8 to 8.5, and 9.2 with a cold cache |
 
 `tune` played the stations' rules once for each threshold and channel, and generated each round again for each. It now reads a round once,
 takes distances by sliding windows over sorted blocks, and runs the timers in arrays. A test holds those to the stations' rules.
