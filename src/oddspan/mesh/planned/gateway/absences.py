@@ -44,14 +44,15 @@ _PARENTS_ROUNDS: Final = 2
 """For so long a sensor is left to its parent, and one round less where a region is missing."""
 _REGION_PART: Final = 30
 """With one sensor in so many lately missing, whoever is woken passes that on."""
+_HANDOVER_ROUNDS: Final = 10
 _AWAKE_ROUNDS: Final = 8
 _EXPECTED_ROUNDS: Final = 2
 """A verdict waits for the fallback while it lacks a sensor that was heard so lately."""
 
 
 class Absences:
-    def __init__(self, graph: Graph) -> None:
-        self._graph = graph
+    def __init__(self, graph: Graph, number: int = 0) -> None:
+        self._graph, self._began = graph, number
         self.own = frozenset(graph.addresses[:-1])
         self.since: dict[int, int] = {}
         """The missing sensors, each with the first round that lacked it."""
@@ -77,9 +78,9 @@ class Absences:
         return self.since.keys() - self._elsewhere
 
     def expected(self, number: int) -> frozenset[int]:
-        return self.own.difference(
-            node for node, since in self.since.items() if since + _EXPECTED_ROUNDS <= number
-        )
+        """Just after a handover, those that another gateway still covers may come in any round."""
+        gone = {node for node, since in self.since.items() if since + _EXPECTED_ROUNDS <= number}
+        return self.own - (gone - self._elsewhere if number < self._began + _HANDOVER_ROUNDS else gone)
 
     def close_round(self, number: int, heard: Set[int], unreached: list[tuple[int, int]] | None) -> None:
         """`unreached` is as in a Finish. What another gateway has covered needs no trains."""

@@ -79,7 +79,8 @@ class Charge:
 
     def may_mend(self, number: int) -> bool:
         """A graft that is on its way would look like so many breaks."""
-        return self.may_write(number) and not self.waiting(number)
+        settled = number > self.shifts.ledger.since + handover.RETURN_ROUNDS or not self.shifts.ledger.since
+        return self.may_write(number) and settled and not self.waiting(number)
 
     def may_plan(self, number: int) -> bool:
         return self.may_write(number) and (self.shifts.resurveyed or not self._wards.on_trial(number))

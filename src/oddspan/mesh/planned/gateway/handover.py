@@ -7,7 +7,7 @@ last gateway is absent, retired or moved, or was only the deputy of one that is 
 
 import zlib
 from collections.abc import Collection, Iterable, Mapping, Set
-from typing import NamedTuple, TypeVar
+from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -20,6 +20,8 @@ from oddspan.mesh.planned.routes import UNDECIDED, Fallback, Route
 from oddspan.mesh.wire import Custody, Deposit
 
 T = TypeVar("T")
+RETURN_ROUNDS: Final = 3
+"""The mends that take a mesh back are dated so far ahead. Half of them would leave it to neither gateway."""
 
 
 class _Routes(NamedTuple):
@@ -90,8 +92,10 @@ def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number
     known, own = sensors & theirs.current.routes.keys(), ledger.current
     names = {theirs.current.routes[node].schedule for node in known}
     if own.name[0] == mesh and known <= own.routes.keys() and (own.name in names or mesh in unheard):
-        changed = (node for node in known if theirs.current.routes[node] != own.routes[node])
-        _reinstate(ledger, theirs, changed if own.name in names else known & theirs.unmended, number)
+        unsure = known & theirs.unmended
+        changed = {node for node in known if theirs.current.routes[node] != own.routes[node]}
+        changed = changed if own.name in names else unsure
+        _reinstate(ledger, theirs, changed, number + RETURN_ROUNDS * (2 * len(unsure) < len(changed)))
         return {}
     ledger.current.routes |= {node: theirs.current.routes[node] for node in sorted(known)}
     ledger.current.load_uc |= {node: theirs.current.load_uc.get(node, 0) for node in sorted(known)}
@@ -108,6 +112,7 @@ def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number
 
 
 def _issue(ledger: Ledger, node: int, held: Route, route: Route, number: int) -> None:
+    number = max(number, held.issued)  # Or a mend that is dated ahead would undo this one.
     ledger.current.routes[node] = route.issued_in(number)
     if route == replace(held, role=route.role, mended=route.mended) and node not in ledger.unmended:
         ledger.recast[node] = number
