@@ -27,12 +27,9 @@ _SPARED_EXCESS: Final = -3.0
 _LEAST_FAILING: Final = 0.005
 """Links and parents die."""
 _DOUBTED_FAILING: Final = 0.15
-_CELL_LOADS: Final = 0.8
-_FADING_CELL_LOADS: Final = 0.5
-"""Senders share a cell until so many loads are expected in it. Fewer would collide less, and listen more.
-Where links fade, collisions cost bytes that cannot be spared."""
+_CELL_LOADS: Final = 0.55
+"""Senders share a cell until so many loads are expected in it. Fewer would collide less, and listen more."""
 _FULL_SENSORS: Final = 6000
-_SPARE_POWER: Final = 1.25
 _SPARE_CELLS: Final = 4
 """A smaller mesh has shorter summaries. It spends what they save on more cells, up to so many."""
 _MOST_CELLS: Final = 16, 8, 4, 2, 1
@@ -98,12 +95,12 @@ def _cells(
 ) -> tuple[list[Backup], dict[tuple[int, int], int]]:
     """Each listener's cells, and the slots by sender and listener."""
     graph, phase = forest.graph, forest.graph.timetable.backups
-    spare, widths = (_FULL_SENSORS / graph.size) ** _SPARE_POWER, [0] * graph.size
+    spare, widths = _FULL_SENSORS / graph.size, [0] * graph.size
     # Without repeated tries, cells can follow each other, and a listener's stay after one is the next.
     stay, most_step = (_CELL_SLOTS - 1, 1) if fading else (0, _CELL_SLOTS)
     for most in _MOST_CELLS[not fading :]:
         for node, senders in loads.items():
-            needed = sum(senders.values()) / (_FADING_CELL_LOADS if fading else _CELL_LOADS)
+            needed = sum(senders.values()) / _CELL_LOADS
             widths[node] = min(most, len(senders), ceil(max(needed, min(_SPARE_CELLS, needed * spare))))
         widths[graph.root] = min(len(loads.get(graph.root, ())), phase.step // 2)
         spans = windows(forest, [each and each + stay for each in widths], phase.step, most_step, rng)
