@@ -67,6 +67,11 @@ class Ledger:
 
             return running
 
+        def _collect(sensor, *arguments, collect=Sensor._collect):
+            outcome = yield from collect(sensor, *arguments)
+            self.losses.note_collected(sensor)
+            return outcome
+
         def opening(meters, powered, open_round=Meters.open_round):
             open_round(meters, powered)
             self._powers.append(powered.copy())
@@ -78,6 +83,7 @@ class Ledger:
         yield patch.object(Sensor, "run", metering(Sensor.run, self.sensors, self.losses.note_sensor))
         yield patch.object(Gateway, "run", metering(Gateway.run, self.gateways, self.losses.note_gateway))
         yield patch.object(Sensor, "_is_quiet", lambda *_: False)  # A doze has several purposes.
+        yield patch.object(Sensor, "_collect", _collect)
         yield patch.object(Meters, "open_round", opening)
         yield patch.object(Meters, "close_round", closing)
 

@@ -12,15 +12,14 @@ class Losses:
 
     def note_sensor(self, sensor):
         """Its round is over."""
-        number, carrier, kinds = sensor.link.round, sensor._carrier, sensor._kinds
-        self._awake[number].add(sensor.link.node)
-        held = self._held[number]
-        if carrier.cargo.values:
-            fate = f"value stuck, holder {sensor.standing.state.name.lower()}"
-            for each in kinds.sensors(carrier.cargo.values):
-                held.setdefault(each, fate)
-        if carrier.relay.members.kept:
-            held.update(dict.fromkeys(kinds.sensors(carrier.relay.members.kept), "report never came"))
+        self._awake[sensor.link.round].add(sensor.link.node)
+
+    def note_collected(self, sensor):
+        """It has passed on all that it could."""
+        held, carrier, kinds = self._held[sensor.link.round], sensor._carrier, sensor._kinds
+        for each in kinds.sensors(carrier.cargo.values):
+            held.setdefault(each, f"value stuck, holder {sensor.standing.state.name.lower()}")
+        held.update(dict.fromkeys(kinds.sensors(carrier.relay.members.kept), "report never came"))
 
     def note_gateway(self, gateway):
         """It is about to answer."""
