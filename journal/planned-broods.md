@@ -44,8 +44,11 @@ That includes a smaller backup in each route, and fragments without acknowledgem
 - Each sensor still listens once a round, for 22 µC. Listening in every second round would save 11, and delay each mend and hail by half a round. It was not tried.
 - Where the survey is wrong, hails and missing parents break the broods up, and `field`'s first schedule goes at about 170 routes a round. Its census also takes 20 rounds to report.
   It starts in round 79, where it started in round 94.
-- After many deaths, mends take most of the downlink, and each dead aggregator makes the schedule start again.
+- After many deaths, mends take most of the downlink, and each dead aggregator makes the schedule start again. On `decay` the first starts in about round 170.
+- A change of schedule can still cost readings. On `traffic`, one new trunk broke at two hops from its first round, and lost 750 to 1,750 readings in four of its first eight.
+  I did not trace why. No hop of a new trunk is tried before it serves, so a link that has failed since the census goes unnoticed.
 
 ## A schedule made in a bad round
 On `decay`, a schedule was made in a round that had lost one branch. Missing sensors could not be aggregators, so that half of the bridge got none:
 one cluster had 1,164 members and 18 levels, and lost 100 to 800 readings in each round. A region that has been missing for under 12 rounds now counts as present.
+That run's new schedule then lost 14 to 31 a round.
