@@ -1,5 +1,7 @@
 # Second ways in the planned mesh: dedicated cells, then shared ones
 
+The forests have since given way to [sweeps over the usual tree](planned-safety-net.md).
+
 Figures are from runs of 12 to 20 rounds on 6,000 sensors, with a script outside the project that counted each hand-over by its fate.
 Such runs rank designs, and say nothing of a day. [The planned mesh](planned-mesh.md) has the scores.
 
