@@ -51,7 +51,7 @@ time over `steel`'s true links, by the firmware's own choice of ways. The cells 
 | Slots are drawn only after three failures, and a way counts the sweeps that it loses | 4 | 3% | 5% | 9% |
 | | 5 | 1% | 3% | 4% |
 
-Drawing a slot after every failure had wasted most tries. Five sweeps were played, and `field` lost 0.8 values a round and once a branch, all within
+Drawing a slot after every failure had wasted most tries. Five sweeps were played, with cells shared up to 0.8, and `field` lost 0.8 values a round and once a branch, all within
 three hops of the gateway. So rough sites have six. Two slots in each of two sweeps were best for values, but lost 20 to 35% of the reports.
 
 A rebooted hub cost 1,285 readings for nine rounds, as all four ways of its neighbours led to it. Each sensor now has one way that avoids its best.
@@ -62,7 +62,7 @@ In the model that took `field`'s loss at a cut from 3.4% to 0.1%, and did little
 - **That drawing is free.** With three draws at once, a lone sender wasted six tries in a row.
 - **That a small mesh behaves like a large one.** With one cell for each parent, meshes of 150 to 400 lost readings where the forests had lost none. They now
   spend their slack on up to four cells. With eight, a hub among 150 sensors paid 560 µC.
-- **That a silent child can ask its parent under fades.** Three in four still meet the fade. It is kept as it halves the hops of a copy elsewhere.
+- **That a silent child can ask its parent under fades.** Three in four still meet the fade. It is kept, as elsewhere it ends most copies after one hop.
 - **That a way is sooner known for dead in two rounds than in four.** With 15% of 1,000 sensors dying, four seeds lost 3, 936, 17 and 17 readings,
   against 29, 481, 13 and 12. That shows nothing. Two was kept as the test of that case passes with it.
 
