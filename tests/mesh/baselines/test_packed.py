@@ -10,6 +10,10 @@ from oddspan.mesh.baselines.packed import firmware
 from oddspan.mesh.baselines.packed.blocks import Chain
 from oddspan.mesh.baselines.packed.firmware import Unpacker
 from oddspan.mesh.planned.planner import spines
+from oddspan.mesh.planned.planner.estimates import Estimates
+from oddspan.mesh.planned.planner.graph import Graph
+from oddspan.mesh.planned.planner.schedule import finish
+from oddspan.mesh.planned.timetable import Timetable
 
 
 @pytest.fixture
@@ -114,3 +118,15 @@ def test_no_plan_of_the_stations_goes_on_the_air(tmp_path, monkeypatch):
     monkeypatch.setattr(firmware.Packer, "summaries", noting)
     assert statuses(played(strip(tmp_path, 8), protocol="packed")) == {"complete"}
     assert len(asked) == 1
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_trunk_is_dealt_out_though_most_sensors_are_missing(tmp_path):
+    site = strip(tmp_path, 1)
+    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent), firmware.VALUE_BYTES)
+    tries, free = Estimates(graph).tries(), np.zeros(graph.size)
+    alive = graph.search(np.ones(len(tries)), graph.root)[0] <= 4
+    parents = np.where(alive, graph.search(np.ones(len(tries)), graph.root)[1], -1).clip(-1)
+    assert alive.mean() < 0.5
+    dealt = finish(spines.spread(graph, tries, free, alive, parents))
+    assert ((dealt >= 0) == (parents >= 0)).all()

@@ -36,9 +36,9 @@ def spread(
     graph: Graph, tries: Floats, excess: Floats, alive: NDArray[np.bool_], parents: Ints
 ) -> Generator[None, None, Ints]:
     """Each aggregator's parent, as from `trunk.grow`. Those that were aggregators stay so."""
-    tries = np.where(alive[graph.tails] & alive[graph.heads], tries, np.inf)
     parents, rooted = parents.copy(), parents >= 0
     risk = np.maximum(1, tries / np.median(tries)) ** _RISK_POWER if rooted.any() else tries
+    tries = np.where(alive[graph.tails] & alive[graph.heads], tries, np.inf)
     for _ in range(_PASSES):
         depths = trunk.depths(parents)
         heads = np.flatnonzero(parents >= 0).tolist()
@@ -69,7 +69,7 @@ def _move(
     price = np.exp((excess * PRICE_UC + _LASTING * before) / scale)
     costs = _AIR_PRICE * added + price * np.expm1(np.minimum(30, _LASTING * added / scale)) * scale / _LASTING
     costs += _OVERFULL * np.maximum(0, load + moved - SPINE_BYTES) / SPINE_BYTES * on_trunk
-    costs[graph.root] = 0
+    costs[graph.root] = _AIR_PRICE
     # Edges lead from a child to its parent, and an aggregator has only one.
     usable = ~inside[graph.heads] & (~on_trunk[graph.tails] | (parents[graph.tails] == graph.heads))
     sending = np.maximum(costs, _AIR_PRICE * added)[graph.tails] * (tries * risk - 1) / 2
