@@ -40,6 +40,11 @@ before it, and each left the digest of decisions, airtime and meters as it was.
 | Seven hot firmware modules compiled without types | 2% less | no |
 | **The doze: one listen for backups, fallback and downlink, which lasts until the next sample** | 24% less | yes |
 | **Remembering a doze's slots, and a parent's cells within an attempt** | 17% less | yes |
+| **Arenas of 16 KB, fetched eight lines at a time,** once sensors held 11 KB | 7 and 13% less, for 20 MB more | yes |
+| Arenas of 20 KB; sixteen lines at a time | 4% less, for 20 MB more; 2% less | no |
+| Emptying Python's free lists before each turn, by public calls | 1% more | no |
+| Fewer comprehensions, more C types and a loop that overlaps the senders' misses | 1% less | no |
+| Not reopening a dozing sensor's relay | 2% less, for one more special case | no |
 | **No collections while a host sets up, or as it ends** | about 2 CPU-seconds less a run | yes |
 
 The slabs were prototypes outside the repository. The first three rows show that placing objects gains nothing, and knowing their place does. That is why
@@ -59,7 +64,25 @@ holds the trace of dozing sensors against that of sensors which never doze.
 
 A parent's cells could be one `LISTEN_ALL` too. But a child with a seat of several cells may use fewer, and the parent then stops listening for the rest.
 
+## All together
+
+`benchmarks/simulator_rivals.py` played `steel` at 91df9bd and at "Give each arena 16 KB, and fetch it faster". Rounds 20 to 139 took 0.874 and 0.525
+CPU-seconds each, or 0.60 times, and the first 20 with the start took 36 and 25. That includes the compiled bit codes, and a firmware that has gained duties.
+60,000 sensors now peak at 27 KB each, and no longer at 19.5.
+
+All processes of `oddspan run` on `steel`, as the difference between runs of 140 and 20 rounds, in CPU-seconds a round:
+
+| the new code | how | 91df9bd | new | ratio |
+|---|---|---|---|---|
+| With arenas of 12 KB | Side by side on the busy machine, seed 11 | 0.94 | 0.73 | 0.78 |
+| The same | In turn on an idle EPYC, seed 4242 | 1.00, 1.16, 1.33 | 1.10, 1.00, 0.87 | 0.86 |
+| With 16 KB, and the replicas' slower tick | Side by side on the busy machine, seed 11 | 1.09 | 0.61 | 0.56 |
+
+So the target of 0.6 is not shown. The only series on an idle machine misses it by far, and the last row is one noisy pair. The arenas cure waiting for memory,
+which is worst on a busy machine, so they may well gain less on an idle one. That was not checked, and nor was the other seed. The aim of 0.4 is missed.
+
 ## What is left
 
-The gateway's planner and the delivery of its plans take 15% of rounds 20 to 110, the station's choice of queries 5%, and the three stations'
-replicas about 0.07 CPU-seconds for each second of wall time. A fifth of a round's CPU goes to making and freeing objects.
+A sensor still has about four turns a round: its sample, its confirmation, and as a parent its children's frames and its broadcast. The radio could take the
+usual confirmation by itself and go on into the doze, which should save about 8%. The gateway takes 10 to 13% while it plans and delivers a schedule. The stations and
+the launcher took 0.2 CPU-seconds for each second of wall time, before a run's replicas were made to tick half as often.

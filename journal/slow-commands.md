@@ -1,0 +1,52 @@
+# Commands that grew with the log
+
+All figures are single runs on a 32-core virtual EPYC at loads of 40 to 65, which inflate CPU times.
+
+## `report` on one day
+
+It should cost what a day costs: 2,880 rounds at 0.1 ms, and 0.8 s of imports. Three things grew with the log.
+
+| what it read | cure |
+|---|---|
+| Every earlier event, to find the alarms that were active in the period | It asks for those with `open_in`, which the index answers from its tables |
+| Every note, to build that index, and up to 2,880 rounds since the last checkpoint | It loads the station's [copy of the index](derived-file.md), if that is sound and of this log |
+| Every round's time, as times can go back | The index keeps the span of each 1,024 rounds |
+
+A backup held only the log, so `backup` now takes the copy along. That is a tenth more bytes, and a restored station gains too.
+Finding the period by bisection was rejected: it gives wrong rounds where a clock was set back.
+
+On three years of the built-in bridge, 3,153,600 rounds with few events, a day took 2.5 and 2.8 CPU-seconds. Without the derived file it took 9.8,
+and wrote the same page. A station's own URL still costs it one pass over the rounds' times, at the first such request.
+
+## Catching up
+
+A record of 900 bytes may take 9 µs at 100 MB/s. Its two digests, two passes through TLS and two writes need about 5.
+
+| | wall µs a record | the receiver's CPU | the sender's |
+|---|---|---|---|
+| Before | 42 and 30 | 15.0 and 15.8 | 8.5 and 8.6 |
+| The next chunk is asked for before the last is written; rows go in a hundred at a time; no cache is cleared for each | 23 | 12.9 | 7.7 |
+
+The three changes were measured only together. The first cannot change CPU time, and the others can hardly change more than that.
+The two ends used to take turns, so their times added up. Now the receiver alone is the limit, and over a third of its time is the kernel's.
+A later run took 24 µs of wall time and 15 of the receiver's CPU, so the gain in CPU is within the noise.
+Three years, 2.9 GB, took 83 s. That is 35 MB/s on this busy machine, and misses the target. Each record is written twice, to the write-ahead log and then to the file.
+Copying the peer's file by pages would avoid that and all Python for each record, but needs a second way to catch up, with its own repairs.
+
+## Alarms after a start without the derived file
+
+Filing costs about 20 µs an event, of which reading and checking the notes is under 2. SQLite takes over half, mostly for keys that come in no order.
+
+| tried | gain |
+|---|---|
+| No cycle collector | none |
+| A hundred rows to a statement, in the order of their keys | 8%, and not kept |
+
+Only filing less would be quick: the open alarms from the last checkpoint first, and closed ones in the background. But the judge looks up closed
+alarms and earlier actions, so that needs a state in which it must not judge some notes. It was not built. A restore now brings the derived file along,
+which leaves a new or emptied station, and the others serve alarms meanwhile.
+
+## `check` on 6,000 sensors
+
+Its trial plays the real firmware for 24 rounds. It took 24 CPU-seconds on `steel` and 11.5 on `steady`. On `steel`, imports and tables take 3, the first plan 3,
+the census 8 and each further round 0.4. So it gains what [the simulator](simulator-locality.md) gains, and cannot reach 5 s while it plays rounds at all. `--quick` leaves the trial out.
