@@ -235,7 +235,7 @@ def test_sleep_is_charged_at_the_sites_own_current():
         ([(SAMPLE, 7)], "mid-round"),
         ([(TELL, 0, "secret")], "no wire"),
         ([(WAIT, 0, 5)], "no wire"),
-        ([(9, 0)], "unknown"),
+        ([(99, 0)], "unknown"),
     ],
 )
 def test_firmware_that_breaks_a_rule_is_refused(steps, fault):
