@@ -92,7 +92,7 @@ after a reboot a stuck gauge does not know that it was ever lively, and must not
 ## Learning in the mesh
 
 Revisions open and close the period, so it needed no route, no command and no new kind of letter. A sensor sends the figures of its line, not a `zero`,
-and `calibrate` turns those into baselines just as it does a file's. With April learned on the planned mesh, on two further seeds, July's backtest found all seven faults, each break within 2 minutes, and raised no false alarm.
+and `calibrate` turns those into baselines just as it does a file's. With April learned on the planned mesh, on four further seeds, July's backtest found all seven faults, each break within 2 minutes, and raised no false alarm.
 
 At first only 1,267 of 6,000 lines arrived, and the tests on 24 sensors showed nothing. Notes of over 400 bytes follow the reports up the trunk, and so reached the gateway
 after its Answer. They now go with the next round's. On 6,000 sensors with a wrong survey and reboots, 5,998 had then come within 120 rounds of the close.

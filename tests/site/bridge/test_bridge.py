@@ -10,7 +10,7 @@ from oddspan.cli.sites import new
 from oddspan.detect.exact import verdict
 from oddspan.detect.query import ChannelQuery
 from oddspan.errors import UserError
-from oddspan.site import write
+from oddspan.site import limits, write
 from oddspan.site.load import load_site
 from oddspan.site.model import hop_bytes
 from oddspan.site.settings import Bridge
@@ -142,7 +142,7 @@ def test_a_generated_bridge_takes_events_by_name(tmp_path):
 
 def test_new_overwrites_nothing_and_refuses_tables_that_could_not_be_read(tmp_path):
     with pytest.raises(UserError, match="--generated"):
-        new(tmp_path / "large", spans=1000)
+        new(tmp_path / "large", spans=limits.MAX_SENSORS // 6000 + 1)
     (tmp_path / "notes.txt").write_text("mine")
     with pytest.raises(UserError, match="exists already"):
         new(tmp_path)
