@@ -1,7 +1,7 @@
 # Scale runs: what each step showed
 
 The plan was 8, 32, 200 and 1,000 one-core virtual machines, in real time, fixing what each step showed before the
-next. [docs/scale.md](../docs/scale.md) has the latest run, and at a9fb253 the method of these. The request for 1,000 machines was refused after 11 minutes,
+next. [docs/scale.md](../docs/scale.md) has the latest figures, and at a9fb253 the method of these. The request for 1,000 machines was refused after 11 minutes,
 with none started, and was not repeated. So the fixes below that are meant for 1,000 have run on one machine only.
 [The first working version](first-working.md) was not run on separate machines, so there is no comparison with it here.
 

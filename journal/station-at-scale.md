@@ -94,7 +94,7 @@ The target of 4 CPU-seconds holds for the median, and not for a round with furth
 
 ## With 1,000 real meshes, on 53 machines
 
-One run, at 3c1e7f7 with seed 72. [docs/scale.md](../docs/scale.md) has every round. The runs of the first protocol on 32 and 200
+One run, at 3c1e7f7 with seed 72. docs/scale.md had every round at a91ea8c1. The runs of the first protocol on 32 and 200
 machines, which that page used to hold, are in its version of a9fb253. This run did not ask for 1,000 machines.
 
 | | 06183f1, 35 machines | rehearsal, d011c9c | this run | target |

@@ -45,6 +45,8 @@ sentinels at the usual beat show it in 4 s, and move the clock on. A gateway sta
 | | Round 1 was cold again | A fifth of the round is set aside for judging, so round 0 counted as overdue at 21 s, and its review was put off | Only the round's real last tenth puts it off |
 | | Round 2 kept the station busy for over 25 s, in 4.9 GB | Most of that went on names, so its plan must have named millions. Each mesh could afford its share | A plan that is likely to name over 500,000 takes only the values. No run has set this off since |
 | Third | Exact from round 0; warm rounds saved in 10.4 to 16.0 s, and 23.2 s with two queries | | The verdict goes to the log before the replies are made |
+| Fourth, another seed | Warm rounds in 10.1 to 14.8 s, but the leader fell silent for over 2 s twice, and lost the lead | Most likely full garbage collections amid the Answers. Between rounds they were later timed at 0.4 to 1.2 s | Saved rounds' Answers are forgotten, and a crowded station collects only between rounds |
+| Fifth, the same seed | 10.2 to 14.4 s, and no change of leader but the planned one | | It collected every two minutes. That is now once an hour |
 
 ## Slow gateways
 
@@ -54,7 +56,10 @@ A held gateway used to hold up the others' next query too: once they had all ans
 |---|---|
 | Ask it once it has mended | A repair that outlasts the round leaves it `incomplete` |
 | Ask it with the others | A short repair then ends just before the others' pass does, and starts on their last query as the next goes out. That costs a cold round a pass |
-| **Ask it once it has been mending for longer than a pass** | Chosen. It gains only where the firmware breaks off for the query, which the models do and the firmware does not yet |
+| Ask it once it has been mending for longer than a pass | Chosen for up to 50 gateways. Among 1,000, some repair has always just begun, and a round of two queries took 16.9 s |
+| Ask it with the others, if there are over 50 gateways | Chosen. The same round took 12.6 s |
+
+Both gain only where a gateway breaks off for the query, which the models do and the firmware does not yet.
 
 With 10,000 meshes, two a round answer between 8 and 14 s, and one that falls silent held the verdict until 19 s. Stragglers now get until 13.2 s. A mesh that
 misses that is unreached for one round, and is waited for in the next, so one that is always slow is lost only once.
@@ -72,6 +77,7 @@ would cost the batteries more than a rare second pass, so it was left.
 
 - A lone station kept every pending verdict in memory, which is 135 MB a day with 10,000 gateways. It now keeps 32 MB, and 590 bytes for each further verdict. Paging those heads too would
   make it flat, but numbering looks ahead through the whole queue, and that code must lose nothing.
+- Over 50,000 rounds with a dead host and 50 revisions, a station still gained 16 MiB after round 10,000, or 0.4 KB a round. A bounded cache of times explains half. The rest was not traced.
 - A refused round of 6,000,000 sensors took 5.7 CPU-seconds and 345 MB to serve, and held the interpreter for up to 0.14 s. It now takes 0.56 s and 5 MB, and holds it for 0.004 s.
   Names are spelt a span at a time, and only as the client takes them. With `ranges=true` it is 485 bytes.
 - Reading a roster of 10,000,000 had not ended after 170 s. Its table of names held tuples, so each young garbage collection walked all of it. It now takes 75 s.
