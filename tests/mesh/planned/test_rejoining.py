@@ -1,0 +1,42 @@
+"""Sensors that have lost the clock are back soon, and cost others nothing."""
+
+import numpy as np
+import pytest
+
+from harness.scenes import played, power, unreached
+from harness.sites import random_site
+from oddspan.mesh.planned.rollcall import RollCall
+
+
+@pytest.mark.parametrize("gateway_later", [0, 80])
+@pytest.mark.parametrize("mesh", [("strip", 140, 5), ("strip", 300, 12), ("disc", 300, 60), ("chain", 20, 2)])
+def test_99_in_100_are_back_within_ten_rounds_of_a_power_cut(tmp_path, mesh, gateway_later):
+    (shape, sensors, degree), back = mesh, 9 + gateway_later
+    site = random_site(tmp_path, shape, sensors, rounds=back + 14, degree=degree, seed=3)
+    events = power(site, range(sensors + 1), 8, 3, "off") + power(site, range(sensors), 9, 5, "on")
+    decisions = played(site, *events, *power(site, [sensors], back, 5, "on"), protocol="planned").decisions
+    assert max(sensors - each.covered for each in decisions[back + 10 :]) <= sensors // 100
+
+
+def test_a_crew_that_changes_a_twentieth_of_the_batteries_costs_only_those_readings(tmp_path):
+    site, rng = random_site(tmp_path, "strip", 600, rounds=60, degree=14), np.random.default_rng(0)
+    visits = dict(enumerate(np.sort(rng.choice(600, 30, replace=False)).tolist(), 20))
+    events = [
+        each
+        for number, node in visits.items()
+        for each in power(site, [node], number, 20, "off") + power(site, [node], number + 2, 10, "on")
+    ]
+    decisions = played(site, *events, protocol="planned").decisions
+    assert set().union(*map(unreached, decisions)) == {*visits.values()}
+    assert np.mean([node not in unreached(decisions[number + 4]) for number, node in visits.items()]) > 0.75
+    assert decisions[-1].status == "complete"
+
+
+def test_a_parent_hails_a_child_from_its_second_silent_round():
+    roll = RollCall()
+    assert [roll.lanes(silent) for silent in ([], [7], [7], [7], [])] == [0, 0, 2, 2, 0]
+
+
+def test_a_child_on_a_poor_link_costs_its_parent_few_hails():
+    roll = RollCall()
+    assert sum(roll.lanes([7] * bool(number % 3)) for number in range(3000)) <= 40
