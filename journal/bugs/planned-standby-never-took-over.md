@@ -1,5 +1,7 @@
 # On the planned mesh, a standby never took over from a dead gateway
 
+*This deputy has given way to [a takeover by any gateway](../planned-takeover.md).*
+
 **Found by** a model testing gateways that stand by.
 
 **How it showed.** With a second gateway beside the first, every round after the first one's death was refused, until it was back or a revision retired it.
@@ -7,7 +9,7 @@
 **Cause.** A gateway served only the sensors that the survey gave it, and they knew no way to another.
 
 **Fix.** The first attempt let a mesh change hands on the evidence of verdicts, which do not say who covered a sensor. Now it never does. The gateway beside it is a
-[*deputy*](../../docs/mesh-planned.md#a-dead-gateway): it writes no route, way or mend, and the mesh's own gateway takes no notice of it. The dead one's neighbours put the deputy in its place, in RAM only.
+*deputy*: it writes no route, way or mend, and the mesh's own gateway takes no notice of it. The dead one's neighbours put the deputy in its place, in RAM only.
 They decide by radio when that ends: at their gateway's first word, or when the deputy says so or falls silent.
 
 On `steel`, seed 11, with a standby on the same links, the gateway was off in rounds 110 to 174. Eight rounds were refused, and three more lacked 5,000.

@@ -1,0 +1,47 @@
+# Finding the clock after a power cut
+
+## The problem
+
+A rebooted sensor scanned three frequencies in every 40 slots, for 15,750 µC a round: two of its own for hails, and one for the wake-up of its first way.
+If that one neighbour was asleep or out of reach, it waited for the gateway to ask another. After 64 rounds it scanned in one round of seven, so each hop of a
+deep mesh took several rounds.
+
+## The flood
+
+Hails now use the same two frequencies on the whole site, and a blind sensor scans one at a time: 5,250 µC a round, and 1,300 after 64 rounds.
+A sensor that is woken scatters one beacon for each slot of its own stride and each frequency, in laps drawn at random. So each neighbour gets a chance from it,
+few beacons collide, and no link is special. That costs about 1,900 µC where a sensor has twelve neighbours, and up to three times that in a sparse mesh.
+
+The table gives the rounds from the gateway's return until 99% were back for good, in single runs. All sensors had lost power, and the gateway was back with them or 80 rounds later.
+
+| mesh | hops | with them: before | now | later: before | now |
+|---|---|---|---|---|---|
+| Strip of 100, 6 links each | 13 | 11 | 1 | 60 or more | 3 |
+| Another such strip | 11 | 3 | 1 | 60 or more | 3 |
+| Strip of 140, 5 links | 16 | 11 | 1 | 40 | 3 |
+| Strip of 300, 12 links | 14 | 6 | 1 | 48 | 3 |
+| Disc of 300, 60 links | 2 | 3 | 1 | 27 | 3 |
+| Chain of 20 | 20 | 6 | 2 | 27 | 4 |
+| 600 with hubs | 6 | 3 | 1 | 60 or more | 3 |
+
+The last sensor of all took 11 rounds.
+
+A mesh that only rests keeps its timed wake-up. By arithmetic, a flood for it would take three times the scanning or ten times the beacons.
+Its trains are now as short as the clocks' error allows, which is 5 slots after half an hour in place of 40.
+
+## Hails by parents
+
+The gateway's request for a hail is a parcel. Parcels stop in a census and queue behind a schedule, so one sensor waited five rounds for its first hail.
+A parent knows sooner. It hails from a child's second silent round, as one is most often a fade. A child on a poor link would then cost its parent a hail in
+most rounds, so a parent can afford one in 100 rounds, and saves up to nine.
+
+## What failed
+
+- The scanner and the hails both changed frequency with each round, so half of the sensors never met a hail with an odd period. The scanner now draws its frequency.
+- The gateway always asked a sensor's best neighbours, whose links were those that had failed. It now asks them in turn.
+- A sensor that had rested took no time from its parent, because it had bypassed that parent before the rest. It rejoined a millisecond out, and passed that on.
+- Sensors that sent wake-ups left out the downlink for four rounds, which held up the mends that a returning gateway needs. The train now ends before their cell.
+
+## Still open
+
+A sensor that is off for under two rounds misses one round more than it would with a hail in its first silent round. That would cost a hail for every fade.

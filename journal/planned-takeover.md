@@ -1,0 +1,70 @@
+# Taking over from an absent gateway
+
+## The problem
+
+On the planned mesh, only a gateway beside a dead one stood in for it, with no mends. None stood in for one that had only lost the stations.
+On `outage-2`, where one of two gateways is off for 160 rounds, it covered 0.634 against 0.995 for grown trees.
+
+Grown trees lose two or three rounds of that mesh. A schedule for 3,000 sensors takes over 15 rounds to deliver, so no design that sends one can match them.
+[An earlier attempt](bugs/planned-standby-never-took-over.md) did send one, and had 57% of the mesh after 200 rounds.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Treat the absence as a revision that retires the gateway | Too slow, as above |
+| Plan a spare trunk in advance | Not built. Both gateways would have to agree on it at every change of schedule, and it wears relays that are seldom needed |
+| Tunnel the dead gateway's traffic through a chain of relays | Not built. A whole mesh's summary would cross 20 more hops, and the chain needs mends of its own |
+| Learn the running trunk by radio | Not built. It takes a further round trip, and gives no link estimates |
+| **Pass the routes on by wire, and change only the trunk** | 50 to 115 mends. It also serves a return, a retirement and a move |
+
+## Getting the mends there
+
+A sensor listens for parcels once in a round, those near its gateway first. So a parcel from the far side lost a round at each hop.
+The rows are single runs of 2,400 sensors with two gateways, and each adds to the one before.
+
+| parcels go | rounds until the ward was whole |
+|---|---|
+| Inward in the fallback's cells, which come in the opposite order | 5, with relapses |
+| By ways that turn inward only once | 3 for most of it. A branch was still out after 7 |
+| Along both trunks, whose nodes listen all the while for a call | 2 |
+
+I had assumed that the downlink was reliable. Its receiver listens in one slot, so twelve hops at 5% loss succeed in about half of the rounds.
+
+## On links that follow distance
+
+That design failed on `steel` with two gateways, where the joined trunk has 60 to 70 hops. Seven tenths of the ward were still out after 40 rounds.
+
+| cause | change |
+|---|---|
+| A parcel covers about 20 hops a round, and whole routes took 58 bytes each | A mend can give a role alone, in 13 bytes |
+| I sent the furthest first, as they have furthest to go. The trunk then joined up last, after the clocks had parted | The nearest go first |
+| A trunk node that awaited a late child acknowledged a parcel, and dropped it | It takes parcels from the standing pass on |
+| The old hops made a trunk of 997 slots. Its pass ran into the calls, and cost the deputy's own mesh too | Old hops are preferred only while the trunk fits 1.6 times the usual time. This one then took 811 |
+
+With all four, that ward was whole in the seventh round, at a cost of 3.3 rounds of its readings and 940 of the deputy's own. I did not measure them singly.
+
+## What else failed
+
+- **An aggregator for each child of the dead gateway.** About a dozen under one parent jammed each other, and lost half of the ward in two rounds of twelve.
+  Now they keep their cells, and one of them, or the deputy, listens there.
+- **A joint schedule at once.** It was in mid-delivery when the gateway came back, and its clusters straddled the border. A deputy now waits 240 rounds.
+- **Handing back as the mends arrive.** With half of them in place, a branch belonged to neither gateway: three of three bridges lost 770 to 1,600 readings in a round.
+  I first blamed the returning gateway for not waiting, which cured none. With mends dated three rounds ahead, one of the three still did.
+- **Announcing a schedule before it was deposited.** A gateway that died in the next round left a start that its deputy could not know.
+- **A graft for a mesh that was asleep** reached nobody. Whoever cannot hand it on now hails, which wakes about one hop a round: 18 and 23 rounds on a strip of 400.
+
+## Why nothing is counted twice
+
+A label names its schedule, and reports merge only within one. A graft keeps every cluster and its name. The few clusters that it makes bear a new name,
+and no schedule is made in that round. Two gateways may still both hear a sensor, and the stations then have one of them leave it out.
+
+## Scores
+
+SCORES
+
+## Still open
+
+- The fallback cannot cross two deep meshes in one sweep, so a distant ward has none. A break in its trunk then costs the branch for that round.
+- One deputy takes all of a mesh. Sharing it between two neighbours would shorten the trunk by a third, and reach a part that is cut off from the first.
+- A deposit is held in the stations' memory. If they all restart while its gateway is dead and has no deputy, the mesh needs a whole schedule: 45 rounds on a strip of 400.
