@@ -61,10 +61,22 @@ and no schedule is made in that round. Two gateways may still both hear a sensor
 
 ## Scores
 
-SCORES
+Single runs on seed 4401. Cells are the settled coverage, the share of raw, and the worst-off sensor's years. No verdict was wrong.
+Other work on this mesh came between the two columns for it, so the differences are not the takeover's alone.
+
+| site | grown trees | planned, before | now |
+|---|---|---|---|
+| `outage`, one gateway | 0.9798, 16.4%, 4.9 | 0.9965, 19.0%, 6.1 | 0.9999, 14.5%, 5.9 |
+| `outage-2` | 0.9955, 14.5%, 1.5 | 0.634, 15.5%, 4.3 | 0.9930, 11.9%, 3.1 |
+| `storms-2` | | 0.914, 20.9%, 2.7 | 0.972, 21.0%, 2.3 |
+
+`outage` and `storms-2` were played before the last two changes, for sleeping wards and dated mends. `outage-2` gave 0.9955 and 0.9884 on two earlier versions.
+Each time the takeover cost two rounds. The rest is single rounds in which the ward lost a branch.
 
 ## Still open
 
+- In five of ten runs on bridges, the hand-back still lost 580 to 1,600 readings in one round, most likely as a mend was late. Sending them in every round did not help.
+  A way that needs no downlink would: the deputy could name the round in its final call, with roles that were sent long before.
 - The fallback cannot cross two deep meshes in one sweep, so a distant ward has none. A break in its trunk then costs the branch for that round.
 - One deputy takes all of a mesh. Sharing it between two neighbours would shorten the trunk by a third, and reach a part that is cut off from the first.
 - A deposit is held in the stations' memory. If they all restart while its gateway is dead and has no deputy, the mesh needs a whole schedule: 45 rounds on a strip of 400.

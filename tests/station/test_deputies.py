@@ -41,7 +41,9 @@ def test_a_mesh_beyond_a_ward_goes_with_it(deputies, site):
 
 
 def test_a_gateway_that_is_still_connected_may_be_silent_for_two_rounds(deputies, site):
-    said = [mandates(deputies, site, number, {1: Custody(0), 2: Custody(0)}, {0, 1, 2}) for number in (1, 2, 3)]
+    said = [
+        mandates(deputies, site, number, {1: Custody(0), 2: Custody(0)}, {0, 1, 2}) for number in (1, 2, 3)
+    ]
     assert [each[1].wards for each in said] == [[], [], [0]]
 
 

@@ -4,12 +4,15 @@ from unittest.mock import patch
 
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
 from oddspan.mesh.wire import Answer
 from oddspan.net.hostlink import Outage
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
 from oddspan.station.turns import Turns
 from tests.mesh.test_new_gateways import grid, twinned
 
@@ -182,3 +185,12 @@ def test_a_deputy_wakes_a_mesh_that_has_lost_the_clock_and_takes_it_over(tmp_pat
     others, back = ([201], 50) if asleep == "at rest" else (site.members(0).tolist(), 34)
     events = [each for node in others for each in away(site, node, 30, back)]
     assert max(missing(site, *away(site, 200, 30), *events)[-5:]) <= 200 // 100
+
+
+@known_issue("a mend that comes late leaves a branch to neither gateway")
+def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_path):
+    write_generated(tmp_path / "bridge", Bridge(3, 2000, None, 644))
+    site = load_site(tmp_path / "bridge")
+    events = power(site, [6001], 4, 6, "off") + power(site, [6001], 16, 6, "on")
+    decisions = played(site, *events, protocol="planned", seed=644, rounds=23).decisions
+    assert max(len(unreached(each)) for each in decisions[17:]) <= 6000 // 100
