@@ -82,3 +82,17 @@ child. The commit "Keep offering a report whose receiver has answered" has the b
 
 The dead zone costs as much as the storms. It silences an aggregator together with the escorts around it, and the fallback's ways lead to the same hub.
 A gateway knows no positions, so it cannot choose detours that jump such a zone.
+
+## With all of this release's changes to the mesh
+The first three rows had every verdict checked, and none was wrong. All are single runs on seed 5521.
+
+| site | rounds | coverage | of raw | |
+|---|---|---|---|---|
+| `storms` | 120 to 599 | 0.944, and 0.869 before | 23%, and 30% before | |
+| `decay` | all 360 | 0.993 | 16% | |
+| `faults` | 120 to 599 | 0.9964 | 13% | One round was not exact, and that is not traced |
+| `steel` | 240 to 1,249 | 0.99993 | 15% | No round lost a branch. Round 945 had lost 1,880 |
+| `hot` | 240 to 839 | 0.9963 | 19% | Two rounds were `incomplete` |
+
+In both of `hot`'s, a trunk link had been out for 7 and 20 rounds. Detours served it, so it was not mended, and in the one that was traced the next hop failed too.
+That rule dates from when escorts were always quick and calls could not follow a mend that had arrived in part. Mending such a break is the next thing to try.
