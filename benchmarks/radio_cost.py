@@ -46,7 +46,7 @@ PURPOSES = {
 }
 MOST_READINGS = {"detector": math.inf, "packed": math.inf, "classic": 150_000, "raw": 150_000}
 """Sensors times rounds."""
-SLOWNESS = {"detector": 1, "packed": 2, "classic": 10, "raw": 1}
+SLOWNESS = {"detector": 1, "packed": 2, "classic": 2, "raw": 1}
 """To simulate. The slowest jobs start first."""
 LEAST_ROUNDS = 4
 WARMUP = 30
@@ -74,7 +74,9 @@ class Job(NamedTuple):
 
     def run(self, seed):
         started_s = time.process_time()
-        outcome = measure(load_site(self.folder), self.protocol, seed, self.rounds, self.warmup)
+        outcome = measure(
+            load_site(self.folder), self.protocol, seed, self.rounds, self.warmup, by_purpose=True
+        )
         print(
             f"{self.folder.name}, {self.protocol}: {time.process_time() - started_s:.0f} CPU-s",
             file=sys.stderr,

@@ -107,8 +107,11 @@ if __name__ == "__main__":
     parser.add_argument("--revisions", type=int, default=0, help="of each site, during its faults")
     parser.add_argument("--protocol", help="in place of the one that each seed draws")
     parser.add_argument("--upsets", action="store_true", help="restores and cuts, timed to the revisions")
+    parser.add_argument("--bridges", action="store_true", help="uneven links, and several of their troubles")
     options = parser.parse_args()
-    fixed = {"revisions": options.revisions} | ({"protocol": options.protocol} if options.protocol else {})
+    fixed = {"revisions": options.revisions, "bridge": options.bridges} | (
+        {"protocol": options.protocol} if options.protocol else {}
+    )
     fixed |= EVERYTHING if options.upsets else {}
     if options.seed is not None:
         describe([simulate(options.seed, tell=print, **fixed)])

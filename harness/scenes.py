@@ -1,5 +1,8 @@
 """Playing a small site with the real firmware, and holding every round against a centralized computation."""
 
+from collections import defaultdict
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 
@@ -15,11 +18,29 @@ from oddspan.site.model import Event
 from oddspan.station.setup import settings_for
 
 
+class Place(NamedTuple):
+    """A node's in the planned mesh, under the names of a grown tree's `Route`."""
+
+    parent: int | None
+    children: list[int]
+    spine: bool
+    ring: int
+
+
 def routes_of(site, protocol="detector"):
-    """The first tree: the `Route` in the flash of each gateway, and of each sensor with a path to one."""
+    """The first tree: the `Route` or `Place` of each gateway, and of each sensor with a way to one."""
     installer = Installer(site, settings_for(site, protocol), np.arange(site.sensors + site.gateways))
-    flash = installer.commission()
-    return {node: msgspec.msgpack.decode(data, type=Flash).route for node, data in flash.items() if data}
+    if not installer.planned:
+        flash = installer.commission()
+        return {node: msgspec.msgpack.decode(data, type=Flash).route for node, data in flash.items() if data}
+    routes, children = schedule_of(site), defaultdict(list)
+    for node, route in routes.items():
+        children[route.parent if node < site.sensors else None].append(node)
+    tree, pending = {}, [(gateway, None, 0) for gateway in routes if gateway >= site.sensors]
+    for node, parent, ring in pending:
+        tree[node] = Place(parent, children[node], bool(routes[node].role), ring)
+        pending += [(child, node, ring + 1) for child in children[node]]
+    return tree
 
 
 def schedule_of(site, protocol="planned"):

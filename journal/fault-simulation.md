@@ -167,3 +167,15 @@ that are traced in [replanting.md](replanting.md).
   because it is busy.
 - While faults last it checks that rounds are right, not how much they cover.
 - Meshes have at most 150 sensors. It found none of the faults of a gateway's return, which cost rounds and then heal.
+
+## Bridges
+
+Each seed used to have links that all lost the same, and the mesh failed where two difficulties met. `--bridges` draws
+links that follow distance, and two to five of eight traits: hubs, a gateway inside a tower with three ways out, two
+gateways on a shallow site, a poor survey, links that wander to the end of the run, dear queries, lorries, and a crew
+that changes 300 batteries. The usual faults come on top. Such a site has 120 to 450 sensors, and runs the planned mesh.
+
+The traits have random streams of their own, so every earlier seed still means the run that it meant.
+Of the first 11 seeds, one did not end whole: seed 10, with fades of 3 s, a poor survey and a crew, left five sensors out.
+That was before blind sensors were woken by a flood. A later run was cut short after ten minutes, with no failure so far. It
+found that `packed`'s prices became NaN when most sensors were missing. No long run has been made.

@@ -80,3 +80,61 @@ within a few steps of. By that measure the four spines took 17.8 KB.
 Its pulls do not shrink as they merge either. With one spine it decided none of 4 rounds of `drift`. With two,
 one of the first two rounds of a shift was still too late. It now takes one for each 1,500 sensors, and decided
 all of 33 rounds, across a change of shift.
+
+## On the planned firmware
+
+All of the above was on grown trees. On links that follow distance those collapse, so `packed` could not be the rival
+there. It and `classic` now run on the planned firmware, through three hooks, and get every change to it unasked.
+
+| hook | the detector | `packed` |
+|---|---|---|
+| An aggregator's `Digest` | merges summaries | adds its block to its children's |
+| The gateway's `Files` | file summaries | open blocks, and ask again only for those that are lacking or unreadable |
+| `Graph.value_bytes` | 0 | 0.75, so `planner/spines.py` deals the trunk out among several ways |
+
+`classic` needs only the third. Its queries now reach only the aggregators, where they flooded every sensor, which
+makes it stronger than the 2007 scheme. `raw` never shared any firmware, and is unchanged.
+
+### Clusters
+
+Bits a value, with the real coder on a first schedule's clusters. More and smaller blocks cost 5%.
+
+| site | clusters | first round | later |
+|---|---|---|---|
+| `steady`, the detector's trunk | 22 | 18.8 | 5.50 |
+| `steady`, dealt out | 57 | 20.1 | 5.77 |
+| `steel` with lorries, the detector's trunk | 27 | 17.4 | 6.18 |
+| `steel` with lorries, dealt out | 91 | 19.1 | 6.47 |
+
+The detector's trunk is no option all the same. A shift's first blocks are 14 KB, and a sensor has room for 7.
+
+### Prices
+
+These are paper days: eight schedules from the real planner, on the survey, with charge by its own reckoning and no
+backups or faults. Cells are the worst-off sensor's µC a round.
+
+| how slowly prices rise | price of air | duty, µC | most bytes on a way | `steady` | `steel` with lorries |
+|---|---|---|---|---|---|
+| 3 | 0.02 | 450 | 1,600 | 1,983 | 927, with up to 255 aggregators and no time for them |
+| 10 | 0.02 | 450 | 1,600 | 1,901 | 1,205 |
+| 10 | 0.02 | 900 | 2,500 | 1,778, but its first blocks do not fit | |
+| 4 | 0.3 | 900 | 1,700 | 1,937 | 1,045 |
+| 3 | 1 | 900 | 1,700 | 1,858 | 1,058 |
+
+We took 4, 0.5, 900 and 1,700, between the last two rows. On `steady` the worst-off is within 12% of the mean of the
+gateway's six neighbours in all but one trial, so prices have little left to give there. The bytes decide. Taking the
+gateway's own neighbours off the fixed trunk changed nothing, which was a wrong guess.
+
+### Played
+
+Each is one run of 480 rounds, metered from round 120, on seed 1301. That is one shift and one change of schedule, so the
+worst-off sensor is one that is on duty throughout, and a day gives more. No whole day has been played.
+
+| site | coverage | of raw | the worst-off sensor | the sixth worst | the median |
+|---|---|---|---|---|---|
+| `steady` | 1 | 12.5% | 2,166 µC | 1,771 | 343 |
+| `steel` with lorries | 0.9993 | 18.8% | 4,743 µC | 3,439 | 393 |
+
+An earlier run on `steady`, before the prices above and before a run of fragments had one acknowledgement, gave 2,400 µC over
+420 rounds. On grown trees `packed` lasted 5.05 years on `steady`, which is 1,356 µC. It has not been shown to be as strong
+there on this firmware, so on even links that figure remains the one to beat.

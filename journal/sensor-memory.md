@@ -26,7 +26,7 @@ message gives way. Readings that it has taken stay.
 Half of the first figures was one report counted twice: as held, and as the frames into which it had been cut. A real
 firmware cuts frames as it sends. So the measure now leaves out those frames, and messages that a step has already
 unpacked. Frames that a sensor carries for others are all counted. The old and new figures are therefore not comparable:
-by the new measure the runs of `tests/mesh/planned/test_memory.py` peak at 6.7 to 9.8 KB, and `packed` at under 11.
+by the new measure the threshold of one step peaks at 7.4 KB, and `packed` on `steady` at 10.8 KB.
 So the pool changed little in those runs. What it adds is the bound.
 
 ## What is not enforced

@@ -6,10 +6,13 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import dijkstra
 
+from harness.soak.bridges import CREW_BATTERIES, SOUND_LOSS
 from oddspan.mesh.radio import FREQUENCIES
 
 _BATTERY_ROUNDS = 2
 """Once the faults are over, small batteries are changed this often."""
+_WANDERING_PART = 50
+"""One spare link in so many changes in each round."""
 
 
 class MeshFaults:
@@ -23,7 +26,7 @@ class MeshFaults:
         self._random = rng = random.Random(f"mesh faults {scenario.seed}")
         self._round_slots = 100 * scenario.round_seconds
         self._calm = scenario.stormy_rounds * self._round_slots
-        self._spare = self._spare_links() if scenario.lasting else set()
+        self._spare = self._spare_links() if scenario.lasting or "wandering" in scenario.traits else set()
         if scenario.wrong_survey:
             self._wrong_survey()
         kinds = [
@@ -37,6 +40,10 @@ class MeshFaults:
             kind = rng.choice(kinds)
             kind(*self._spell())
             self.kinds.append(kind.__name__)
+        if "wandering" in scenario.traits:
+            self._wander()
+        if "crew" in scenario.traits:
+            self._crew()
         if scenario.capacity_mah:
             self._keep_batteries_full()
         self.events.sort(key=lambda event: event[0])
@@ -68,10 +75,10 @@ class MeshFaults:
     def _spare_links(self):
         """Those outside a random forest that leaves each sensor a way to a gateway."""
         scenario = self._scenario
-        size, costs = (
-            scenario.sensors + scenario.gateways,
-            [self._random.uniform(1, 3) for _ in scenario.links],
-        )
+        size = scenario.sensors + scenario.gateways
+        costs = [
+            self._random.uniform(1, 3) + size * 3 * (loss > SOUND_LOSS) for loss in scenario.losses.values()
+        ]
         graph = coo_array((costs, np.array(scenario.links, np.int32).T), (size, size))
         via = dijkstra(graph, False, range(scenario.sensors, size), True, min_only=True)[1]
         return {(a, b) for a, b in scenario.links if via[a] != b and via[b] != a}
@@ -79,12 +86,40 @@ class MeshFaults:
     def _lossy(self, start, stop, pairs, losses=(0.3, 0.5, 0.8, 1, 1), action="link_loss", frequencies=()):
         """If the scenario allows it, half of the spells never end on the spare links."""
         loss, lasts = self._random.choice(losses), self._random.random() < 0.5
+        lasts &= self._scenario.lasting
         for a, b in pairs:
             self.events.append((start, action, a, b, loss, frequencies))
             if not (lasts and self._spare.intersection([(a, b), (b, a)])):
-                self.events.append(
-                    (stop, action, a, b, 0 if frequencies else self._scenario.loss, frequencies)
-                )
+                mended = [(a, b, 0)] if frequencies else self._as_surveyed(a, b)
+                self.events += [(stop, action, *each, frequencies) for each in mended]
+
+    def _as_surveyed(self, a, b):
+        """The links that these ends name, with their losses."""
+        losses = self._scenario.losses
+        if not self._scenario.bridge:
+            return [(a, b, self._scenario.loss)]
+        if b is not None:
+            return [(a, b, losses[min(a, b), max(a, b)])]
+        return [(*link, loss) for link, loss in losses.items() if a is None or a in link]
+
+    def _wander(self):
+        """To the end of the run, some of the spare links get better or worse in every round."""
+        rng, losses, spare = self._random, self._scenario.losses, sorted(self._spare)
+        for number in range(self._scenario.rounds):
+            for link in rng.sample(spare, len(spare) // _WANDERING_PART):
+                loss = min(1, losses[link] * rng.lognormvariate(0, 1.2))
+                slot = number * self._round_slots + rng.randrange(self._round_slots)
+                self.events.append((slot, "link_loss", *link, round(loss, 3)))
+
+    def _crew(self):
+        """It walks along the deck. Each sensor is without a battery for up to four rounds."""
+        rng, slots = self._random, self._round_slots
+        first = rng.randrange(self._scenario.sensors - CREW_BATTERIES)
+        for place in range(CREW_BATTERIES):
+            start = self._calm * place // CREW_BATTERIES
+            stop = min(self._calm, start + rng.randrange(slots // 3, 4 * slots))
+            self._off(start, stop, [first + place])
+            self.events.append((stop, "battery_change", first + place))
 
     def _wrong_survey(self):
         for link in self._scenario.links:

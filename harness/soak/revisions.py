@@ -33,7 +33,7 @@ class Plan:
         self.positions = [tuple(each) for each in scenario.positions.tolist()]
         self.numbers = {node: node for node in nodes}
         """The address that each node should have: the next free one, when it is first listed."""
-        self.links = dict.fromkeys(scenario.links, scenario.loss)
+        self.links = dict(scenario.losses)
 
     @property
     def sensors(self):

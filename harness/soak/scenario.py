@@ -8,12 +8,15 @@ from unittest.mock import patch
 import numpy as np
 
 from harness.sites import random_mesh, write_site
+from harness.soak import bridges
 from harness.soak.mesh_faults import MeshFaults
 from harness.soak.revisions import KINDS, Revisions
 from oddspan.detect import cost, plan, refine
 from oddspan.mesh import timeline
 from oddspan.mesh.collect import relay
 from oddspan.mesh.gateway import absence
+from oddspan.mesh.planned.gateway import shifts
+from oddspan.mesh.planned.planner import trunk
 from oddspan.mesh.routing import commission
 from oddspan.site.load import load_site
 
@@ -60,13 +63,24 @@ class Scenario:
         self.revisions, self.revision_kinds = 0, KINDS
         self.upsets = ()
         """Faults that are timed to the revisions, from `upsets.KINDS`."""
+        self.bridge = fixed.get("bridge", False)
+        """Its links follow distance, and it has some of a real bridge's `traits`."""
+        self.traits = fixed.get("traits", bridges.draw_traits(seed)) if self.bridge else ()
+        if self.bridge:
+            bridges.reshape(self)
         vars(self).update(fixed)
         if self.revisions:
             # A revision may take away the very links that lasting faults have left sound.
             self.protocol, self.lasting = "planned" if self.protocol == "planned" else "detector", False
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
-        self.channels = {f"c{index}": _query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
-        self.positions, self.links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)
+        query = bridges.dear_query if "dear_queries" in self.traits else _query
+        self.channels = {f"c{index}": query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
+        if self.bridge:
+            self.positions, self.losses = bridges.mesh(self)
+        else:
+            self.positions, links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)
+            self.losses = dict.fromkeys(links, self.loss)
+        self.links = list(self.losses)
         self.readings = _readings(self)
         self.script = Revisions(self)
         self.faults = MeshFaults(self)
@@ -80,7 +94,7 @@ class Scenario:
             f"restless {self.restless}, stations {self.stations}, "
             f"hosts {self.hosts}, speed {self.speed:.3g}; {self.stormy_rounds} rounds with "
             f"{self.mesh_faults} mesh and {self.process_faults} cluster faults each"
-            + "".join(f"; {kind}" for kind in self.upsets)
+            + "".join(f"; {kind}" for kind in (*self.traits, *self.upsets))
             + "".join(f"; in round {plan.round} {' '.join(plan.kinds)}" for plan in self.script.plans[1:])
         )
 
@@ -89,9 +103,8 @@ class Scenario:
         write_site(
             folder,
             self.readings,
-            self.links,
+            [(*link, loss) for link, loss in self.losses.items()],
             gateways=self.gateways,
-            loss=self.loss,
             channels=self.channels,
             events=[
                 (slot // round_slots, slot % round_slots / 100, *rest) for slot, *rest in self.faults.events
@@ -128,6 +141,9 @@ class Scenario:
         ]
         if self.short_shifts:
             limits += [(timeline, "SHIFT_ROUNDS", 4, 1), (timeline, "_GROWTH_ROUNDS", 4, 1)]
+        if self.bridge:
+            limits += [(trunk, "CLUSTER_SENSORS", self.scale, 12)]
+            limits += [(shifts, "SHIFT_ROUNDS", 6, 1)] * self.short_shifts
         with ExitStack() as patches:
             for module, name, factor, least in limits:
                 patches.enter_context(patch.object(module, name, max(least, getattr(module, name) // factor)))
@@ -168,5 +184,6 @@ def _readings(scenario):
                 values[when, who] += rng.normal(0, 10 ** rng.uniform(2, 8), values[when, who].shape)
             case "limit":
                 values[when, who] = rng.choice([-(2**31), 2**31 - 1], values[when, who].shape)
+    values += bridges.lorries(scenario) if "lorries" in scenario.traits else 0
     coarseness = rng.choice([1, 1, 1, 5, 40])
     return (np.rint(values / coarseness) * coarseness).clip(-(2**31), 2**31 - 1)

@@ -28,6 +28,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.record import Note
 from oddspan.log.revisions import revision_id
 from oddspan.mesh.collect.relay import Counts, Relay
+from oddspan.mesh.planned.collect.digest import Digest
 from oddspan.mesh.timeline import Timeline
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.sim.host.paced import NewLogError
@@ -182,7 +183,10 @@ class World:
             self.step()
         self.heal()
         self._tell("no more cluster faults")
-        return sum((each.counts for each in faults), Counter(scenario.faults.kinds) + upsets.counts)
+        return sum(
+            (each.counts for each in faults),
+            Counter([*scenario.faults.kinds, *scenario.traits]) + upsets.counts,
+        )
 
     def recover(self):
         """Returns how many rounds after the last fault the complete ones began."""
@@ -270,19 +274,25 @@ def honest_gateways():
 @contextmanager
 def _matching_summaries():
     """A summary seldom decodes under another query, so a mix-up would mostly pass for a damaged frame."""
-    made, answer = set(), Counts.answer
+    made, answer, summarize = set(), Counts.answer, Digest.summaries
 
-    def checked(counts, queries, kept, parts):
+    def checked(queries, parts, make):
         for part in parts:
             require(
                 made.issuperset(zip(queries, part, strict=False)),
                 "a summary was merged under the wrong query",
             )
-        summaries = answer(counts, queries, kept, parts)
+        summaries = make()
         made.update(zip(queries, summaries, strict=False))
         return summaries
 
-    with patch.object(Counts, "answer", checked):
+    def grown(counts, queries, kept, parts):
+        return checked(queries, parts, partial(answer, counts, queries, kept, parts))
+
+    def planned(digest, kept, queries, parts):
+        return checked(queries, parts, partial(summarize, digest, kept, queries, parts))
+
+    with patch.object(Counts, "answer", grown), patch.object(Digest, "summaries", planned):
         yield
 
 

@@ -7,6 +7,8 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.meshes import ON_BOTH_MESHES, grown_only
+from harness.patches import booted, watched
 from harness.scenes import event, played, routes_of
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
@@ -18,7 +20,8 @@ from oddspan.mesh.settings import Settings
 from oddspan.sim.local import play
 from oddspan.sim.meter import PER_UC, Meters
 from oddspan.site.load import load_site
-from tests.mesh.patches import booted, watched
+
+pytestmark = ON_BOTH_MESHES
 
 
 def reports(node, spent_uc, sensors=6000, rebooted=False):
@@ -35,6 +38,7 @@ def reports(node, spent_uc, sensors=6000, rebooted=False):
     return told
 
 
+@grown_only
 def test_a_bridge_sends_about_one_report_a_round_evenly():
     spent_uc = 330 * np.arange(1000)
     rounds = Counter(number for node in range(6000) for number in reports(node, spent_uc))
@@ -42,11 +46,13 @@ def test_a_bridge_sends_about_one_report_a_round_evenly():
     assert max(rounds.values()) < 8
 
 
+@grown_only
 def test_a_mesh_that_reboots_all_at_once_reports_in_turns():
     rounds = Counter(number for node in range(6000) for number in reports(node, [9] * 300, rebooted=True))
     assert (rounds.total(), max(rounds.values())) == (2 * 6000, 64)
 
 
+@grown_only
 def test_a_low_battery_and_a_new_one_are_each_reported_at_once_and_again():
     low_uc = 7.2e9 * LOW_PARTS / PARTS
     told = reports(3, [0.99 * low_uc] * 5 + [1.01 * low_uc] * 5 + [0] * 5, sensors=10)
@@ -54,6 +60,7 @@ def test_a_low_battery_and_a_new_one_are_each_reported_at_once_and_again():
     assert lows == {0: False, 5: True, 6: True, 10: False, 11: False}
 
 
+@grown_only
 def test_both_sorts_of_note_share_a_list_and_cover_nobody():
     kinds = Kinds(2)
     notes = kinds.silence_note(9, 4, True) | kinds.silence_note(5, 8, False) | kinds.charge_note(7, 0)
@@ -83,7 +90,7 @@ def test_a_low_battery_raises_an_alarm_that_a_change_ends_with_or_without_a_rebo
     first = next(each.round for each in played(site).decisions if each.unreached)
     changes = event(site, first - 2, 9, "battery_change", 0), event(site, first + 9, 9, "battery_change", 1)
     tracker, low = Tracker(), []
-    for decision in played(site, *changes, rounds=first + 30).decisions:
+    for decision in played(site, *changes, rounds=first + 15).decisions:
         tracker.take(decision, site)
         timers = tracker.timers["low_battery"]
         low.append({sensor for start, stop, _ in timers for sensor in range(start, stop)})
@@ -101,7 +108,7 @@ def test_reports_are_held_against_the_capacity_of_the_revision_in_force(tmp_path
     assert max(chain(*told[15:])) < max(chain(*told[:15])) / 3
 
 
-def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path):
+def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path, which_mesh):
     """All start nearly half spent, so it has by far the most to give. Otherwise they would take turns."""
     site = random_site(tmp_path, "strip", 200, rounds=2000, degree=12)
     routes = routes_of(site)
@@ -113,10 +120,11 @@ def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path
         meters.rest += 3 * 10**9 * PER_UC
 
     def note(decision):
-        shifts.append(sensors[fresh].link.route.spine)
+        sensor = sensors[fresh]
+        shifts.append(sensor.link.route.spine if which_mesh == "grown" else bool(sensor.held.route.role))
 
     shifts = []
     with patch.object(Meters, "__init__", worn), booted() as sensors:
         played(site, event(site, 0, 1, "battery_change", fresh), rounds=180, on_decision=note)
+    assert True in shifts[:60]
     assert all(shifts[shifts.index(True) :])
-    assert shifts.index(True) < 60

@@ -4,6 +4,8 @@ from unittest.mock import patch
 
 import pytest
 
+from harness.meshes import ON_BOTH_MESHES, grown_only
+from harness.patches import booted, rewritten, watched
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 from oddspan.mesh.collect import relay, sweeps
@@ -17,7 +19,8 @@ from oddspan.mesh.routing import growth
 from oddspan.mesh.routing.offers import Neighbourhood, Request
 from oddspan.mesh.timeline import Timeline
 from oddspan.station.setup import settings_for
-from tests.mesh.patches import booted, rewritten, watched
+
+pytestmark = ON_BOTH_MESHES
 
 SENSORS = 400
 FADES = {"degree": 14, "burst_slots": 500}
@@ -29,7 +32,7 @@ def site(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def routes(site):
+def routes(site, which_mesh):
     return routes_of(site)
 
 
@@ -60,6 +63,7 @@ def lost(site, *events):
         return [unreached(decision) for decision in played(site, *events).decisions]
 
 
+@grown_only
 def test_13_a_value_that_waits_for_a_link_holds_up_no_other(site, routes, branch):
     head, leaf = branch[0], branch[-1]
     events = fade(site, leaf, routes[leaf].parent, 0, 25) + fade(site, head, routes[head].parent, 5, 25)
@@ -68,6 +72,7 @@ def test_13_a_value_that_waits_for_a_link_holds_up_no_other(site, routes, branch
         assert lost(site, *events)[2] == set(branch)
 
 
+@grown_only
 def test_13_values_outlast_two_spells_in_a_row(site, routes, branch):
     head = branch[0]
     events = fade(site, head, routes[head].parent, 0, 10) + fade(site, routes[head].parent, head, 0, 10)
@@ -76,6 +81,7 @@ def test_13_values_outlast_two_spells_in_a_row(site, routes, branch):
         assert lost(site, *events)[2] == set(branch)
 
 
+@grown_only
 def test_13_a_report_is_repeated_though_the_parent_is_not_heard(site, routes, branch):
     leaf, parent = branch[-1], routes[branch[-1]].parent
     events = fade(site, leaf, parent, 0, 4) + fade(site, parent, leaf, 0, 25)
@@ -84,6 +90,7 @@ def test_13_a_report_is_repeated_though_the_parent_is_not_heard(site, routes, br
         assert lost(site, *events)[2] == {leaf}
 
 
+@grown_only
 def test_13_a_child_is_heard_though_its_cell_falls_on_its_parents_in_every_sweep(site):
     usual, sweep = Timeline.child_slot, timeline_of(site).sweep
 
@@ -101,6 +108,7 @@ def test_13_a_child_is_heard_though_its_cell_falls_on_its_parents_in_every_sweep
             assert node in lost(site, *events)[2]
 
 
+@grown_only
 def test_13_a_forwarder_that_becomes_an_aggregator_keeps_nothing_that_it_has_passed_on(site, branch):
     with patch.object(relay, "MOST_FORWARDED", len(branch) - 1), booted() as sensors:
         assert not any(lost(site))
@@ -108,6 +116,7 @@ def test_13_a_forwarder_that_becomes_an_aggregator_keeps_nothing_that_it_has_pas
 
 
 @pytest.mark.parametrize("ring", [1, 2, 3])
+@grown_only
 def test_14_reports_and_calls_go_round_a_dead_link_of_the_spine(site, routes, ring):
     node = next(node for node in range(SENSORS) if routes[node].spine and routes[node].ring == ring)
     link = node, routes[node].parent
@@ -120,6 +129,7 @@ def test_14_reports_and_calls_go_round_a_dead_link_of_the_spine(site, routes, ri
         assert node in lost(site, dead)[2]
 
 
+@grown_only
 def test_14_a_call_that_a_later_one_has_overtaken_is_dropped():
     tags = [frames.CALL | frames.called_pass(number) for number in range(1, 12)]
     for at in range(3, 9):
@@ -129,6 +139,7 @@ def test_14_a_call_that_a_later_one_has_overtaken_is_dropped():
     assert not any(frames.is_later(frames.BRIEFING, tag) for tag in tags)
 
 
+@grown_only
 def test_14_a_new_spines_briefing_goes_round_a_dead_link(tmp_path):
     site = random_site(tmp_path, "strip", SENSORS, rounds=40, loss=0, **FADES)
     first = next(filter(timeline_of(site).opens_shift, range(site.rounds)))
@@ -148,6 +159,7 @@ def test_14_a_new_spines_briefing_goes_round_a_dead_link(tmp_path):
         assert not briefed()
 
 
+@grown_only
 def test_14_the_spine_takes_a_slightly_shorter_stride_that_has_ways_round_it():
     requests = {1: Request(0, 0, 100, (40,)), 2: Request(1, 0, 100, (44,)), 3: Request(2, 0, 100, (60,))}
 

@@ -5,6 +5,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.meshes import ON_BOTH_MESHES, grown_only
 from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_site, write_site
 from oddspan.mesh.mac.link import Route
@@ -12,6 +13,8 @@ from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.routing.offers import Request, adopt
 from oddspan.mesh.timeline import Timeline
 from oddspan.station.setup import settings_for
+
+pytestmark = ON_BOTH_MESHES
 
 
 def test_sensors_that_three_gateways_hear_are_woken_although_all_three_call_them(tmp_path):
@@ -53,6 +56,7 @@ def test_a_gateway_that_reboots_while_a_tree_grows_joins_no_sensor(tmp_path):
     assert played(site, *reboot).decisions[-1].status == "complete"
 
 
+@grown_only
 def test_a_sensor_never_adopts_its_own_parent():
     route = Route(0, parent=7, port=0, slot=100, ring=2)
     adopt(route, {7: Request(0, 80), 8: Request(1, 79)})

@@ -5,14 +5,17 @@ from unittest.mock import patch
 import pytest
 
 from harness.known import known_issue
+from harness.meshes import ON_BOTH_MESHES, grown_only
+from harness.patches import booted, watched
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 from oddspan.mesh.collect.messages import Errand, Means
 from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.routing import search
 from oddspan.net.life import projected_uc
-from tests.mesh.patches import booted, watched
 from tests.mesh.test_limits import THREE_YEARS_UC
+
+pytestmark = ON_BOTH_MESHES
 
 
 @known_issue("some cuts of the spine are not wholly mended within the round")
@@ -24,6 +27,7 @@ def test_whichever_sensor_of_the_spine_dies_costs_only_its_own_reading(tmp_path)
 
 
 @known_issue("a wave goes down in the order of the slots, so such a sensor has had its turn")
+@grown_only
 def test_an_errand_passes_a_sensor_that_reports_after_its_parent(tmp_path):
     """A search leaves such sensors on its path. Behind them a later cut takes many rounds to mend."""
     site = random_site(tmp_path, "strip", 400, rounds=8, degree=14, loss=0)

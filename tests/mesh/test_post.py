@@ -8,6 +8,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from harness.log.stations import BrokenPromise
+from harness.meshes import ON_BOTH_MESHES, grown_only
+from harness.patches import booted, rewritten, watched
 from harness.scenes import event, power, unreached
 from harness.sites import edit_site, random_mesh, random_readings, write_site
 from harness.soak.checks import check_round
@@ -24,7 +26,8 @@ from oddspan.sim.local import play
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from tests.mesh.patches import booted, rewritten, watched
+
+pytestmark = ON_BOTH_MESHES
 
 CALM = {"shape": "strip", "sensors": 90, "gateways": 1, "degree": 8, "loss": 0.02, "scale": 10}
 CALM |= {"mesh_faults": 0, "wrong_survey": 0, "capacity_mah": None, "burst_slots": None, "round_seconds": 30}
@@ -40,7 +43,7 @@ def revised(folder, kind, seed=1, events=lambda site, scenario: [], fixed=(), **
     site, first = scenario.write(folder), scenario.script.plans[1].round
     assert scenario.script.plans[1].kinds
     with scenario.as_if_large():
-        result = play(site, rounds=first + 14, events=events(site, scenario), purpose=purpose, **options)
+        result = play(site, rounds=first + 14, events=events(site, scenario), **options)
     for decision in result.decisions:
         check_round(scenario, decision)
         assert decision.revision == (decision.round >= first)
@@ -99,6 +102,7 @@ def test_a_sensor_that_was_away_gets_its_letter_from_a_gateway_that_has_rebooted
     assert min(touched(scenario)) in unreached(decisions[3]) and decisions[-1].status == "complete"
 
 
+@grown_only
 def test_outdated_readings_are_removed_before_a_rescue_can_use_up_the_round(tmp_path):
     def events(site, scenario):
         return power(site, [0], scenario.script.plans[1].round, 0, "off")
@@ -116,6 +120,7 @@ def test_outdated_readings_are_removed_before_a_rescue_can_use_up_the_round(tmp_
         assert least_covered(tmp_path / "without") < 45
 
 
+@grown_only
 def test_a_letter_reaches_a_sensor_whose_parent_has_a_wrong_slot_for_it(tmp_path):
     """As after a change of tree that only one of them made. Polls still fetch its reports."""
     misplaced = []
@@ -133,20 +138,24 @@ def test_a_letter_reaches_a_sensor_whose_parent_has_a_wrong_slot_for_it(tmp_path
     assert {each.status for each in decisions[PROMISED_ROUNDS:]} == {"complete"}
 
 
+@grown_only
 def test_a_reboot_keeps_the_letter(tmp_path):
     def events(site, scenario):
         number, sensor = scenario.script.plans[1].round + 4, min(touched(scenario))
         return [event(site, number, 25, "sensor_off", sensor), event(site, number, 26, "sensor_on", sensor)]
 
-    _, result, decisions = revised(tmp_path, "new_zeros", events=events)
+    _, result, decisions = revised(tmp_path, "new_zeros", events=events, purpose=purpose)
     posted = [air.round for air in result.meters.airtime if "post" in air.purposes]
     assert decisions[0].round == posted[0] and posted[-1] < decisions[4].round
     assert decisions[-1].status == "complete"
 
 
 @pytest.mark.parametrize("kind", AT_THE_STATIONS)
+@grown_only
 def test_a_change_at_the_stations_sends_no_letter(tmp_path, kind):
-    assert not any("post" in air.purposes for air in revised(tmp_path, kind)[1].meters.airtime)
+    assert not any(
+        "post" in air.purposes for air in revised(tmp_path, kind, purpose=purpose)[1].meters.airtime
+    )
 
 
 @pytest.mark.parametrize("kind", ["add_sensors", "move_sensor", "add_gateway"])
@@ -156,6 +165,7 @@ def test_the_number_of_hosts_changes_nothing(tmp_path, kind):
     assert np.array_equal(one.meters.total_uc, three.meters.total_uc)
 
 
+@grown_only
 def test_a_new_gateway_gets_its_sensors_with_the_next_change_of_tree(tmp_path):
     chain = [(sensor, other) for sensor in range(60) for other in range(sensor + 1, min(sensor + 7, 60))]
     write_site(tmp_path, random_readings(60, 80), [*chain, *((60, sensor) for sensor in range(6))])
@@ -208,6 +218,7 @@ stamps = st.tuples(st.integers(0, 5000), st.integers(0, 63), readings)
 
 
 @given(st.integers(1, 4), st.dictionaries(st.integers(0, 70_000), stamps, min_size=1))
+@grown_only
 def test_stamped_values_keep_their_versions_channels_and_readings(channels, sensors):
     kinds, named = values.Kinds(channels), {}
     sensors = {
@@ -226,6 +237,7 @@ def test_stamped_values_keep_their_versions_channels_and_readings(channels, sens
 
 
 @given(st.floats(allow_nan=False, allow_infinity=False), st.floats(1e-30, 1e30))
+@grown_only
 def test_a_letter_carries_any_zero_and_resolution_exactly(zero, resolution):
     letter = Letter(Calibration(3, 1, zero, resolution), {"hops": 4, "landmarks": (7, 9), "nodes": b"abcd"})
     letters, last = parcels.decode(parcels.encode({5: letter.encode()}, True))
@@ -233,6 +245,7 @@ def test_a_letter_carries_any_zero_and_resolution_exactly(zero, resolution):
 
 
 @given(*[st.dictionaries(st.integers(0, 300), st.sampled_from([0, 2, 2, 2, 7]))] * 2, st.booleans())
+@grown_only
 def test_a_report_keeps_its_contributors_versions(before, now, known):
     def contributors(versions):
         marks = {version << values.SENSOR_BITS | sensor for sensor, version in versions.items() if version}

@@ -1,12 +1,13 @@
 """A revised capacity reaches the sensors, which report by it."""
 
-import pytest
-
+from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import power, unreached
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
+
+pytestmark = ON_BOTH_MESHES
 
 
 def test_sensors_report_a_low_battery_by_a_revised_capacity_and_lose_no_reading_for_it(tmp_path):
@@ -20,13 +21,12 @@ def test_sensors_report_a_low_battery_by_a_revised_capacity_and_lose_no_reading_
     )
 
 
-@pytest.mark.parametrize("protocol", ["detector", "planned"])
-def test_a_sensor_that_awaits_its_letter_still_reports_its_battery(tmp_path, protocol):
+def test_a_sensor_that_awaits_its_letter_still_reports_its_battery(tmp_path):
     site = random_site(tmp_path, "star", 8, rounds=12, loss=0)
     zeros = with_cells("zero", **{f"S{sensor}": "1" for sensor in range(4)})
     for number in range(1, 12, 2):
         edit_site(tmp_path, tmp_path / f"revisions/{number}", sensors=zeros if number % 4 == 1 else None)
     reboots = [*power(site, [0], 2, 20, "off"), *power(site, [0], 2, 21, "on")]
-    decisions = play(load_site(tmp_path), protocol, events=reboots).decisions
+    decisions = play(load_site(tmp_path), events=reboots).decisions
     waiting = [each.round for each in decisions if 0 in unreached(each) and 0 in dict(each.charges)]
     assert waiting

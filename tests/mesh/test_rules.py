@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue
+from harness.patches import booted, rewritten, watched
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh import timeline
@@ -24,7 +25,6 @@ from oddspan.mesh.routing import beacons, doors, growth, offers, search
 from oddspan.mesh.routing.growth import Growth
 from oddspan.mesh.sensor import Sensor
 from oddspan.sim.local import play
-from tests.mesh.patches import booted, rewritten, watched
 
 SENSORS = 400
 

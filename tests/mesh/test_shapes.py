@@ -2,10 +2,13 @@
 
 import pytest
 
+from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 from oddspan.mesh.install import Kit
 from oddspan.station.setup import settings_for
+
+pytestmark = ON_BOTH_MESHES
 
 
 def timeline_of(site):
@@ -53,7 +56,7 @@ def test_a_dead_relay_is_routed_round_in_rounds_of_any_length(
         tmp_path, "disc", sensors, rounds=12, degree=5 if sensors < 20 else 8, round_seconds=round_seconds
     )
     routes = routes_of(site)
-    relay = max(range(sensors), key=lambda node: len(subtree(routes, node)))
+    relay = max(routes.keys() - {sensors}, key=lambda node: len(subtree(routes, node)))
     assert routes[relay].children
     decisions = played(site, *power(site, [relay], 3, 0, "off")).decisions
     assert all(unreached(decision) == {relay} for decision in decisions[3 + rounds_to_mend :])

@@ -9,6 +9,7 @@ from types import FunctionType, GeneratorType, MethodType
 import numpy as np
 import pytest
 
+from harness.patches import booted
 from harness.scenes import event, played, routes_of, subtree, wrong_survey
 from harness.sites import edit_site
 from oddspan.detect.bits import Writer
@@ -20,7 +21,6 @@ from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated, write_tables
-from tests.mesh.patches import booted
 
 LIMIT_BYTES = 16 * 1024
 _FEW_VALUES = 50

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.patches import watched
 from harness.scenes import played, unreached
 from oddspan.net import health
 from oddspan.net.health import Gauge
@@ -11,7 +12,6 @@ from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-from tests.mesh.patches import watched
 
 SHIFT, IDLE_UC, SHIFT_UC, REST_UC = 50, 100, 3100, 100
 RINGS = np.array([1] * 6 + [2] * 40)

@@ -5,7 +5,8 @@ from collections import Counter
 import pytest
 
 from harness.log.stations import BrokenPromise
-from harness.soak import planted
+from harness.soak import planted, planted_planned
+from harness.soak.bridges import TRAITS
 from harness.soak.revisions import KINDS
 from harness.soak.simulation import simulate
 
@@ -15,6 +16,7 @@ MESH_ONLY |= {"degree": 8, "hosts": 1, "mesh_faults": 1, "process_faults": 0}
 HARD_PRESSED = MESH_ONLY | {"sensors": 80, "scale": 40, "byte_cost": 100, "restless": True, "loss": 0.15}
 HARD_PRESSED |= {"round_seconds": 20, "mesh_faults": 3, "stormy_rounds": 24}
 MISCOUNT = "counts do not match|miscounted|wrong|outside"
+PLANNED = {"protocol": "planned"}
 CLUSTER_ONLY = {"sensors": 6, "hosts": 1, "stations": "abc", "mesh_faults": 0, "process_faults": 3}
 
 
@@ -43,6 +45,12 @@ def test_revisions_that_once_stranded_sensors(seed, fixed):
     assert simulate(seed, **fixed).statuses["complete"]
 
 
+@pytest.mark.parametrize("seed", [0, 2, 5, 11])
+def test_a_bridge_with_several_troubles_breaks_no_promise_and_is_whole_again(seed):
+    result = simulate(seed, **QUICK | {"bridge": True})
+    assert len(result.faults.keys() & set(TRAITS)) >= 2
+
+
 def test_hosts_that_meet_again_never_wait_for_each_other():
     fixed = QUICK | CLUSTER_ONLY | {"sensors": 40, "hosts": 3}
     assert sum(simulate(seed, **fixed).faults["kill_host"] for seed in range(8)) >= 8
@@ -64,6 +72,15 @@ def test_a_seed_repeats_its_run():
         (planted.dropped_subtree, MESH_ONLY, MISCOUNT + "|no power"),
         (planted.counted_by_both_gateways, HARD_PRESSED | {"gateways": 3}, MISCOUNT + "|do not add up"),
         (planted.silence_means_unchanged, MESH_ONLY, "miscounted|wrong|no power|outside|without a reading"),
+        (planted.double_count, HARD_PRESSED | PLANNED, MISCOUNT),
+        (planted_planned.stale_contributors, HARD_PRESSED | PLANNED, MISCOUNT + "|no power"),
+        (planted_planned.stale_plan_merged, HARD_PRESSED | PLANNED, MISCOUNT),
+        (planted_planned.dropped_subtree, HARD_PRESSED | PLANNED, MISCOUNT + "|no power"),
+        (
+            planted_planned.silence_means_unchanged,
+            MESH_ONLY | PLANNED,
+            MISCOUNT + "|no power|without a reading",
+        ),
         (planted.always_certain, MESH_ONLY, "not as certain"),
         (planted.gives_up_on_the_absent, MESH_ONLY | {"sensors": 20}, "not complete"),
         (planted.replayed_slots, CLUSTER_ONLY | {"hosts": 3}, "but was heard in slot"),

@@ -40,7 +40,7 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
 
 def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
     channels = queries_of(site)
-    # The classic scheme floods each plan to every sensor, so a watch list would be unfair to it.
+    # The classic scheme had no watch list, so paying for one would be unfair to it.
     watcher = None if settings.protocol == "classic" else Watcher(site)
     lane_of, home = site.channel_of, site.home
     if site.lanes != list(range(site.lane_count)):

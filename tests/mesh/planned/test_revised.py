@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from harness.log.stations import BrokenPromise
+from harness.patches import watched
 from harness.scenes import power, unreached
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.soak.checks import check_round
@@ -13,7 +14,6 @@ from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.planned.gateway.collector import Collector
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from tests.mesh.patches import watched
 from tests.mesh.test_new_gateways import moved, twinned
 from tests.mesh.test_post import AT_THE_STATIONS, BY_LETTER, CALM, touched
 

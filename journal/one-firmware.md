@@ -1,0 +1,59 @@
+# One firmware
+
+Two firmwares double the cost of every change. Grown trees last long on even links and collapse on a bridge's, and the
+planned mesh works on both. So grown trees should go, once the planned mesh covers as much and keeps the same promises.
+It does not yet, so both remain.
+
+## The deletion
+
+The commit "Delete grown trees: the planned mesh is the only firmware" does it, and the next commit reverts it. It takes
+`mesh/` from about 16,400 lines to 10,900. `planned` stays as another name for `detector`, and hosts install their nodes afresh.
+It passes the linters, and its tests are collected. Its suite was not run, and three things are left to do in it:
+
+- Grown trees' `known_issue` marks must go where the planned mesh passes.
+- It drops a kind from each value's key, which changes frames' lengths and may flip marginal tests.
+- The README's figures and known issues, and `docs/measurements.md`, are still grown trees'.
+
+Little outside the mesh depends on the choice. With the planned mesh as the default, 3 of about 3,800 other tests needed a change,
+beside those of the choice itself and of dead relays and gateways.
+
+## How it is judged
+
+Each of grown trees' tests that states a behaviour now runs on both meshes, with the same assertions. Those that test a
+mechanism have successors in `tests/mesh/planned/test_single_faults.py`. At first about 60 of 340 cases failed on the planned mesh.
+Now 24 do that grown trees pass, and `harness/planned_gaps.py` lists all but two. No verdict was wrong in any.
+
+| what stands against it | cases | next step |
+|---|---|---|
+| A relay that dies after confirming its children costs them that round | 10 | Accept it as a limit. Asking again needs a further listen, 22 µC a round for every sensor |
+| A trunk that keeps breaking. A moving dead zone costs 10% of the sound readings, where grown trees lose under 0.5% | 6 | Trace the moving zone; it has not been |
+| Repair waits for the gateway. 53% of rebooted sensors are back in their first whole round, against over 75% | 6 | Have a parent hail a silent child sooner |
+| A census round takes 32% of raw, and a sensor that keeps rebooting costs its neighbour 3,457 µC a round | 2 | Spread the census, and ration hails |
+
+`python -m benchmarks.unlike_sites --protocol planned` compares shapes. These were measured while the firmware was changing,
+and not again at the end. Cells are coverage and share of raw.
+
+| case | grown | planned |
+|---|---|---|
+| 50 sensors | 1, 41% | 1, 68% |
+| 300 sensors | 1, 17.8% | 1, **25.7%** |
+| star of 1,000 | 0.9996, 92% | 1, 55% |
+| disc, 500 neighbours | 0.9962, 120% | 0.9958, 149% |
+| loss 30% | 0.33, 223% | 0.986, 18% |
+| bursts of 500 slots | 0.972, 8.5% | **0.942, 34%** |
+
+The strip of 300 breaks the promise of 20%, which grown trees keep there. Confirmations take 7 points, as its families are
+small, and summaries 6, although its values would be shorter. Larger families, and no trunk for so few sensors, are untried.
+
+## What the comparison found
+
+| found | cause | change |
+|---|---|---|
+| A chain of 100 hops, and a strip and a disc with 8 neighbours, each lost one or two of their first verdicts | The census ended the calls at 23.4 s, just when the installer's plan needs them | A sparse mesh's census takes less time. By itself, that made all their first five rounds complete |
+| A sensor that awaited its letter did not report a low battery | Grown trees' fix had never been carried over | The same fix |
+| A dear query took a sensor past 16 KiB | No bound on the buffers' sum | [One pool](sensor-memory.md) |
+| Damaged frames crashed a sensor in two ways | A value, and a start, out of range | Both are bounded |
+
+Letters took over 40 rounds to cross 75 hops. Our guess was that parcels were too long or repeated too soon. Parcels of 300 or 400
+bytes, and repeats after 10 or 14 rounds, still left 68 to 164 of 289 waiting, against 139, so neither was taken. Later changes to
+the downlink made those tests pass.
