@@ -42,5 +42,5 @@ def test_a_mesh_that_proves_to_last_three_years_gets_no_battery_warning_at_first
         meters = played(site, *wrong_survey(site), protocol="planned", rounds=rounds).meters
         return is_too_short(rule(meters.loads, meters.basis).max(), site)
 
-    assert not falls_short(cautious_uc, 70)
+    assert not falls_short(cautious_uc, 200)
     assert not any(falls_short(hopeful_uc, rounds) for rounds in (1, 4, 8, 20))
