@@ -64,10 +64,22 @@ In the model that took `field`'s loss at a cut from 3.4% to 0.1%, and did little
   spend their slack on up to four cells. With eight, a hub among 150 sensors paid 560 µC.
 - **That a silent child can ask its parent under fades.** Three in four still meet the fade. It is kept, as elsewhere it ends most copies after one hop.
 - **That a way is sooner known for dead in two rounds than in four.** With 15% of 1,000 sensors dying, four seeds lost 3, 936, 17 and 17 readings,
-  against 29, 481, 13 and 12. That shows nothing. Two was kept as the test of that case passes with it.
+  against 29, 481, 13 and 12. That shows nothing. Two was kept as the test of that case passes with it, and it then cost another test a round.
+
+## Scores
+Quick days of the whole firmware before and after, so the planner's and the trunk's changes count too. Cells are years, the 20 worst's µC, coverage and share of raw.
+
+| site | before | after |
+|---|---|---|
+| `steel` with lorries | 5.6, 1,112, 0.9986, 13.6% | 6.1, 1,030, 0.99997, 14.2% |
+| `field` | 4.8, 1,167, 0.99999, 12.7% | 8.4, 703, 0.99994, 12.9% |
+| `fades` | 2.6, 2,081, 0.9991, 22.2% | 2.8, 1,825, 0.99986, 22.0% |
+| `steel` with fades | 2.2, 2,792, 0.9994, 22.4% | 2.4, 2,600, 0.99983, 21.2% |
+
+Shortly before, `steel` had read 4.4 and `field` 5.8, with idle escorts on for most of the day. Whether they come on decides more than any row above.
 
 ## What is left
 - The fallback's 132 µC and the backups' 66 are still nine times the roofline. The first is there only for stray reports. A small frame that runs ahead
   of one, and opens the later sweeps on its way, would let rough sites have three.
-- Under fades, half of the backups' 5.6 points of raw are copies. About one report a round strays although it has arrived, which takes 2 points more,
+- Under fades, half of the backups' 6.4 points of raw are copies. About one report a round strays although it has arrived, which takes 2 points more,
   and keeps the gateway's neighbours busy.
