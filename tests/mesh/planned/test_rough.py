@@ -34,7 +34,6 @@ def test_a_deep_strip_is_whole_again_within_150_rounds_of_heavy_faults():
     simulate(3, protocol="planned", shape="strip", sensors=140, degree=5, process_faults=0, mesh_faults=2)
 
 
-@known_issue("a short record takes the cost of the first trunk's poor links for a lasting one")
 def test_a_mesh_that_proves_to_last_three_years_gets_no_battery_warning_at_first(tmp_path):
     site = site_with_hubs(tmp_path, 150, 200)
 
