@@ -177,5 +177,5 @@ that changes 300 batteries. The usual faults come on top. Such a site has 120 to
 
 The traits have random streams of their own, so every earlier seed still means the run that it meant.
 Of the first 11 seeds, one did not end whole: seed 10, with fades of 3 s, a poor survey and a crew, left five sensors out.
-That was before blind sensors were woken by a flood. A later run was cut short after ten minutes, with no failure so far. It
+It now ends whole, as does seed 32 with `--protocol planned`. A later run was cut short after ten minutes, with no failure so far. It
 found that `packed`'s prices became NaN when most sensors were missing. No long run has been made.

@@ -8,7 +8,8 @@ It does not yet, so both remain.
 
 The commit "Delete grown trees: the planned mesh is the only firmware" does it, and the next commit reverts it. It takes
 `mesh/` from about 16,400 lines to 10,900. `planned` stays as another name for `detector`, and hosts install their nodes afresh.
-It passes the linters, and its tests are collected. Its suite was not run, and three things are left to do in it:
+It passes the linters, and its tests are collected. Of 49 that were run, one fails: the port of
+`test_gateways_that_mean_other_sensors_than_the_station_cost_only_coverage`. Three more things are left to do in it:
 
 - Grown trees' `known_issue` marks must go where the planned mesh passes.
 - It drops a kind from each value's key, which changes frames' lengths and may flip marginal tests.
@@ -30,20 +31,20 @@ Now 24 do that grown trees pass, and `harness/planned_gaps.py` lists all but two
 | Repair waits for the gateway. 53% of rebooted sensors are back in their first whole round, against over 75% | 6 | Have a parent hail a silent child sooner |
 | A census round takes 32% of raw, and a sensor that keeps rebooting costs its neighbour 3,457 µC a round | 2 | Spread the census, and ration hails |
 
-`python -m benchmarks.unlike_sites --protocol planned` compares shapes. These were measured while the firmware was changing,
-and not again at the end. Cells are coverage and share of raw.
+`python -m benchmarks.unlike_sites --protocol planned` compares shapes. The first three planned cells are of the final firmware, over
+rounds 60 to 149. The others were measured while it was changing. Cells are coverage and share of raw.
 
 | case | grown | planned |
 |---|---|---|
-| 50 sensors | 1, 41% | 1, 68% |
-| 300 sensors | 1, 17.8% | 1, **25.7%** |
+| 50 sensors | 1, 41% | 1, 43% |
+| 300 sensors | 1, 17.8% | 1, 19.9% |
+| chain, 100 hops | 1, 9.4% | 1, 10.7% |
 | star of 1,000 | 0.9996, 92% | 1, 55% |
 | disc, 500 neighbours | 0.9962, 120% | 0.9958, 149% |
 | loss 30% | 0.33, 223% | 0.986, 18% |
 | bursts of 500 slots | 0.972, 8.5% | **0.942, 34%** |
 
-The strip of 300 breaks the promise of 20%, which grown trees keep there. Confirmations take 7 points, as its families are
-small, and summaries 6, although its values would be shorter. Larger families, and no trunk for so few sensors, are untried.
+At first the strip of 300 took 28%, and the one of 50 took 101%. The strip of 300 is still at the very edge of the promise.
 
 ## What the comparison found
 
