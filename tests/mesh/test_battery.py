@@ -78,10 +78,8 @@ def test_saved_rounds_hold_what_each_sensor_has_spent(tmp_path, protocol):
     told = [(sensor, each.round, parts) for each in saved for sensor, parts in each.charges]
     assert len({sensor for sensor, _, _ in told}) > 0.95 * site.sensors
     for sensor, number, parts in told:
-        # A report that finds no room in its round goes with the next.
-        recent = np.array([each[sensor] for each in spent_uc[max(0, number - 1) : number + 1]])
-        true_parts = recent * PARTS / site.battery.capacity_uc
-        assert (abs(parts - true_parts) < 1 + 0.002 * true_parts).any()
+        true_parts = spent_uc[number][sensor] * PARTS / site.battery.capacity_uc
+        assert abs(parts - true_parts) < 1 + 0.002 * true_parts
 
 
 def test_a_low_battery_raises_an_alarm_that_a_change_ends_with_or_without_a_reboot(tmp_path):
@@ -90,7 +88,7 @@ def test_a_low_battery_raises_an_alarm_that_a_change_ends_with_or_without_a_rebo
     first = next(each.round for each in played(site).decisions if each.unreached)
     changes = event(site, first - 2, 9, "battery_change", 0), event(site, first + 9, 9, "battery_change", 1)
     tracker, low = Tracker(), []
-    for decision in played(site, *changes, rounds=first + 15).decisions:
+    for decision in played(site, *changes, rounds=first + 30).decisions:
         tracker.take(decision, site)
         timers = tracker.timers["low_battery"]
         low.append({sensor for start, stop, _ in timers for sensor in range(start, stop)})

@@ -53,12 +53,20 @@ def test_the_bridges_first_rounds_stay_under_a_tenth_of_raw(tmp_path):
     assert np.mean([row.air_bytes / row.raw_bytes for row in radio]) < 0.1
 
 
-@pytest.mark.parametrize("sensors", [pytest.param(200, marks=known_issue("it spends a tenth more")), 600])
+@pytest.mark.parametrize(
+    ("mesh", "sensors"),
+    [
+        ("detector", 200),
+        ("detector", 600),
+        pytest.param("planned", 200, marks=known_issue("it spends a tenth more")),
+        ("planned", 600),
+    ],
+)
 @grown_only
-def test_a_small_bridge_lasts_as_long_as_under_packed(tmp_path, sensors):
+def test_a_small_bridge_lasts_as_long_as_under_packed(tmp_path, mesh, sensors):
     write_generated(tmp_path / "site", Bridge(1, sensors, 20, 5))
     site = load_site(tmp_path / "site")
-    ours, rival = (played(site, protocol=each, warmup=4).meters.total_uc for each in ("planned", "packed"))
+    ours, rival = (played(site, protocol=each, warmup=4).meters.total_uc for each in (mesh, "packed"))
     assert ours.max() < 1.02 * rival.max()
 
 

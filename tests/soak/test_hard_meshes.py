@@ -37,5 +37,6 @@ def test_a_rebooted_sensor_with_one_working_link_rejoins():
 
 
 @grown_only
-def test_a_long_round_whose_repairs_always_run_out_of_time():
-    assert simulate(35, protocol="packed", degree=3, shape="disc", mesh_faults=1).statuses["complete"]
+@pytest.mark.parametrize("protocol", ["detector", "packed"])
+def test_a_long_round_whose_repairs_always_run_out_of_time(protocol):
+    assert simulate(35, protocol=protocol, degree=3, shape="disc", mesh_faults=1).statuses["complete"]

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.mesh.wire import Answer
@@ -93,6 +94,12 @@ def test_a_host_that_never_comes_is_not_awaited_for_ever(desk, slot):
     tell(desk, 0, 0, slot, running=False)
     assert tell(desk, 0, GATHER_S - 0.1, slot, running=False)[0][0].clock is None
     assert tell(desk, 0, GATHER_S + 0.1, slot, running=False)[0][0].clock == slot
+
+
+@known_issue("a host that misses the start loses the clock, so the others wait 30 s for it")
+def test_a_host_that_stays_down_after_a_standstill_holds_up_the_others_for_three_seconds(desk):
+    tell(desk, 0, 0, ROUND, running=False)
+    assert tell(desk, 0, REGATHER_S + 0.1, ROUND, running=False)[0][0].clock == ROUND
 
 
 def test_a_host_that_never_came_does_not_delay_the_first_query(desk):

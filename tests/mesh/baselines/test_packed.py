@@ -4,16 +4,20 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from harness.scenes import played, power, schedule_of, unreached
+from harness.scenes import event, played, power, schedule_of, unreached
 from harness.sites import random_readings, random_site
 from oddspan.mesh.baselines.packed import firmware
 from oddspan.mesh.baselines.packed.blocks import Chain
 from oddspan.mesh.baselines.packed.firmware import Unpacker
+from oddspan.mesh.planned.gateway import shifts
 from oddspan.mesh.planned.planner import spines
 from oddspan.mesh.planned.planner.estimates import Estimates
 from oddspan.mesh.planned.planner.graph import Graph
 from oddspan.mesh.planned.planner.schedule import finish
 from oddspan.mesh.planned.timetable import Timetable
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
 
 
 @pytest.fixture
@@ -58,19 +62,22 @@ def test_missing_and_extreme_readings_arrive_as_they_are(tmp_path):
     assert [decision.covered for decision in result.decisions] == (~np.isnan(readings)).sum(axis=1).tolist()
 
 
-def test_a_gateway_that_has_lost_its_references_asks_again_within_the_round(tmp_path, monkeypatch, seen):
+@pytest.mark.parametrize("lost", [3, 5])
+def test_a_gateway_that_has_lost_its_references_asks_again_within_the_round(
+    tmp_path, monkeypatch, seen, lost
+):
     begin = Unpacker.__init__
 
     def forgetful(files, link, kinds, chains):
-        if link.round == 5:
+        if link.round == lost:
             chains.clear()
         begin(files, link, kinds, chains)
 
     monkeypatch.setattr(Unpacker, "__init__", forgetful)
-    assert statuses(played(strip(tmp_path, 8), protocol="packed")) == {"complete"}
-    assert [seen.queries[number] for number in range(8)] == [0, 0, 0, 0, 0, 1, 0, 0]
-    assert {block.base for block in seen.blocks[5]} == {0, None}
-    assert None not in {block.base for block in seen.blocks[6]}
+    assert statuses(played(strip(tmp_path, lost + 3), protocol="packed")) == {"complete"}
+    assert [seen.queries[number] for number in range(lost + 3)] == [0] * lost + [1, 0, 0]
+    assert {block.base for block in seen.blocks[lost]} == {0, None}
+    assert None not in {block.base for block in seen.blocks[lost + 1]}
 
 
 def test_a_gateways_reboot_costs_no_more_than_its_own_round(tmp_path):
@@ -92,6 +99,24 @@ def test_the_branch_of_a_dead_aggregator_is_covered_again(tmp_path):
     victim = routes[routes[site.sensors].role.children[0].node].role.children[0].node
     result = played(site, *power(site, [victim], 2, 0, "off"), protocol="packed")
     assert [unreached(decision) for decision in result.decisions[4:]] == [{victim}] * 4
+
+
+def test_changes_of_shift_lose_under_one_reading_in_a_thousand(tmp_path, monkeypatch):
+    monkeypatch.setattr(shifts, "SHIFT_ROUNDS", 96)
+    result = played(strip(tmp_path, 2 * 96 + 4), protocol="packed")
+    assert np.mean([decision.covered for decision in result.decisions]) > 0.999 * 400
+
+
+@pytest.mark.parametrize(("dead_share", "number"), [(0, 0), (0.15, 1)])
+def test_a_bridge_is_covered_at_once_or_in_round_1_if_its_survey_has_dead_links(tmp_path, dead_share, number):
+    write_generated(tmp_path, Bridge(spans=1, sensors_per_span=3000, rounds=2, seed=3))
+    site = load_site(tmp_path)
+    links = site.links(np.arange(site.sensors))
+    dead = links.where(np.random.default_rng(0).random(len(links.a)) < dead_share)
+    events = [
+        event(site, 0, 0, "link_loss", a, b, 1) for a, b in zip(dead.a.tolist(), dead.b.tolist(), strict=True)
+    ]
+    assert played(site, *events, protocol="packed").decisions[number].covered > 0.98 * site.sensors
 
 
 def test_no_way_to_the_gateway_carries_more_than_a_sensor_has_room_for(tmp_path, monkeypatch):

@@ -148,10 +148,19 @@ def test_a_sensors_state_fits_while_the_busiest_relays_reboot(tmp_path):
     assert_fits(site, *events, rounds=12)
 
 
+@pytest.fixture(scope="module")
+def on_a_wrong_survey(tmp_path_factory):
+    site = bridge(tmp_path_factory.mktemp("wrong") / "site")
+    return peak_bytes(site, *wrong_survey(site), rounds=6)
+
+
+def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(on_a_wrong_survey):
+    assert 2000 < on_a_wrong_survey[0] < LIMIT_BYTES
+
+
 @known_issue("the first six rounds cover 0.86")
-def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
-    site = bridge(tmp_path / "site")
-    assert_fits(site, *wrong_survey(site), rounds=6)
+def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(on_a_wrong_survey):
+    assert on_a_wrong_survey[1] > 0.95
 
 
 def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path):

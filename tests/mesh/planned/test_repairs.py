@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import numpy as np
 
+from harness.known import known_issue
 from harness.scenes import event, power, unreached
 from oddspan.detect.plan import Planner
 from oddspan.mesh.planned.gateway import mends
@@ -76,6 +77,30 @@ def test_while_many_die_an_aggregator_s_cluster_gets_an_heir_and_takes_it_back_a
     assert 4 * counts[20] < counts[8]
     assert [unreached(each) for each in result.decisions[8:22]] == [{dead, *others}] * 14
     assert unreached(result.decisions[-1]) == set(others)
+
+
+def lone_death(tmp_path, firmware):
+    """The aggregator that dies, its cluster, the verdicts, and how many values came by name for each."""
+    site, counts = long_strip(tmp_path, 40), []
+    dead = largest_cluster(routes := installed(site))
+    events = power(site, [dead], 6, 0, "off") + power(site, [dead], 22, 0, "on")
+    with no_new_schedule():
+        result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
+    return dead, routes[dead].cluster, result.decisions, counts
+
+
+def test_an_aggregator_that_dies_alone_costs_only_its_own_reading_until_it_is_back(tmp_path, firmware):
+    dead, _, decisions, _ = lone_death(tmp_path, firmware)
+    assert [unreached(each) for each in decisions[8:22]] == [{dead}] * 14
+    assert decisions[-1].status == "complete"
+
+
+@known_issue("heirs are named only while many die, so its members come by name until the next schedule")
+def test_an_aggregator_that_dies_alone_gets_an_heir(tmp_path, firmware):
+    dead, cluster, _, counts = lone_death(tmp_path, firmware)
+    (heir,) = (node for node in range(SENSORS) if firmware[node].held.route.cluster == cluster)
+    assert heir != dead
+    assert 4 * counts[20] < counts[8]
 
 
 def test_an_aggregator_that_reboots_keeps_its_cluster(tmp_path, firmware):

@@ -7,6 +7,7 @@ import pytest
 from harness.known import known_issue
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
+from oddspan.mesh.planned.routes import Neighbour
 from oddspan.mesh.wire import Answer
 from oddspan.net.hostlink import Outage
 from oddspan.sim.local import play
@@ -119,6 +120,21 @@ def test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh(tmp_path, firmware):
     )
     helpers = {helper.node for node in own if (helper := firmware[node]._helper)}
     assert helpers <= {*own}
+
+
+@known_issue("only a parent or a new schedule ends the way that a hail gave it")
+def test_a_sensor_that_overheard_the_standbys_hail_leaves_it_for_its_own_gateway(tmp_path, firmware):
+    def overhear(decision):
+        if decision.round == 30:
+            sensor = next(
+                each
+                for node, each in firmware.items()
+                if node < 150 and Neighbour(150, 0) in each.held.fallback.ways and not each.held.route.seat
+            )
+            sensor._helper = Neighbour(151, 0)
+
+    play(with_a_standby(tmp_path, 35), "planned", on_decision=overhear)
+    assert Neighbour(151, 0) not in [firmware[node]._helper for node in range(150)]
 
 
 def test_one_of_two_gateways_that_share_a_mesh_serves_all_of_it(tmp_path):
