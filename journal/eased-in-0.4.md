@@ -32,6 +32,44 @@ judged by their names against their successors; only their seeded sites were pla
 | Redated or undated downloads were placed unasked | A question, whose offered answer must play each record once | Guessing skipped records |
 | A hanger that hid others got an alarm | It gets none, unless its channel has limits | That went with the guessing of homes |
 
+## After the new transport, the work on scale and the takeover
+
+A model that wrote none of those changes read the whole diff of `tests/` and `harness/` since a91ea8c1, and played the old forms of the doubtful tests on the new code.
+The soak's first 150 seeds still draw the same links, readings and mesh faults.
+
+| what had been eased or deleted | outcome |
+|---|---|
+| A saved charge could be that of the round before | Back, and passes |
+| The scene of a low battery ended 15 rounds sooner | Back, and passes on both meshes |
+| The further pass for outdated readings had moved from 500 sensors to 700 | Both are played, and pass |
+| `packed` lost its references in round 5, not 3 | Both are played, and pass |
+| `packed`'s coverage through two changes of shift, and on a survey with dead links, went with the tests of its grown spines | The bounds are back, and pass |
+| A small bridge was held against `packed` only as `planned`, no longer as the default | Both are played. The default passes, also at 200 sensors |
+| The soak's long round of late repairs had left grown trees with `packed` | It is played with the detector too, and passes |
+| A mark for low coverage on a wrong survey also hid the bound on a sensor's memory there | They are two tests. The bound holds |
+| The aggregator that gets an heir no longer died alone | It still costs only its own reading, but gets no heir. A known issue, [by choice](planned-trunk.md#heirs) |
+| The test that a sensor leaves the standby whose hail it overheard was deleted | Back, and fails: 60 rounds later it had not left. No reading was lost. A known issue |
+| After a standstill, hosts waited 3 s for one that stayed down, and now wait 30 s | Back, and fails. A known issue, by choice, as a late host would lose records |
+
+These stay as their authors left them.
+
+| test | now | judgement |
+|---|---|---|
+| A sensor's state on the planned mesh | Its limit is 12 KiB, not 16. It is measured at fewer frames, and without frames that are cut from what it holds | A lower limit by a kinder measure. The hub's old test still passes |
+| A hopeless life is a warning at once | After 500 rounds | Weaker. The old test demanded the early warning that was a bug. Nothing bounds the delay more closely |
+| No early warning for a mesh that lasts | It must last by a record of 200 rounds, not 70, and is judged at four times | Stricter. The old form passes whenever its premise fails |
+| Under `classic`, only the gateway's leaves send values | Deleted | `classic` now runs on the planned mesh's clusters. Its exactness is tested, and its bytes are not |
+| Fault tests that name `packed` or `classic`, such as half of the seeds of damaged frames | They play the planned mesh | Grown trees get fewer seeds |
+| Actions on elapsed times are the same without the readings, before conversion (expected to fail) | Deleted | No code could pass it, as 0.2.0's log lacks the interval. The conversion's warning is tested |
+| An idle host among 1,000 reports every 4 s | Every 30 s, but for ten hosts | A cut shows as soon, and one dead host later |
+| A host far behind jumps to the log's end | To the end of its saved rounds | As strict. Jumping for pending rounds lost readings, which two cases now forbid |
+| The conductor's stub answered a query amid a repair | It answers afterwards | As strict, and nearer to the firmware |
+| A round is `partial` though the spine's end dies after its report | Or `complete` | As strict: both are exact |
+| Peers with other source code are refused | Peers go by a protocol version, whose wire is recorded | Another rule, with its own tests |
+
+Two tests of the planned mesh that passed at a91ea8c1 are now known issues, with their assertions unchanged: the worst clocks in rounds of 120 s, and a schedule
+that arrives though every pass is late. The other changes follow new names or signatures, or demand more.
+
 ## Requests of 0.3.0
 
 Unknown parameters now get 422. Every parameter that 0.3.0's manual, client and dashboard use is still taken. Its `watch`, `report`, seven exports and
