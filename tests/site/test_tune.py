@@ -138,6 +138,15 @@ def test_the_shortest_delay_that_lets_the_lorries_pass_is_written_with_its_thres
     assert -300 < low_low < low <= -4 * channel.threshold_steps < high < 300 < 600 <= high_high
 
 
+@pytest.mark.parametrize(("high", "added"), [(7, {"high_high"}), (900, set())])
+def test_a_limit_from_the_design_stays_and_the_others_are_written_where_they_fit(tmp_path, high, added):
+    busy_day(tmp_path, f"high = {high}  # from the design\n")
+    before = dict(load_site(tmp_path).channels[0].limits)
+    tuning.tune(tmp_path, out=tmp_path / "site.toml")
+    after = dict(load_site(tmp_path).channels[0].limits)
+    assert after["high"] == before["high"] and after.keys() == {"low_low", "low", "high", *added}
+
+
 def test_no_delay_is_tried_that_is_longer_than_allowed(tmp_path):
     busy_day(tmp_path)
     tuning.tune(tmp_path, out=tmp_path / "site.toml", delay_minutes=2)

@@ -265,7 +265,7 @@ def tune(
             if are != "compensated":
                 print("  If the seasons move these values, widen the limits by as much.")
             if channel.limits not in ((), limits):
-                print(f"  site.toml has {_limit_words(channel, channel.limits)}. Keep any from the design.")
+                print(f"  site.toml has {_limit_words(channel, channel.limits)}, which --out keeps.")
     if out:
         write_advice(site, advice, out)
         print(f"\nWrote {out}")

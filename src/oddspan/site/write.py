@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
+from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.site import BridgeSite
@@ -100,7 +101,7 @@ def write_csv(
 
 
 def write_advice(site: Site, advice: "Advice", path: Path) -> None:
-    """The site's site.toml with these settings. Its comments and its other settings stay."""
+    """The site's site.toml with these settings. Its comments, its limits and its other settings stay."""
     import tomlkit
 
     def own_key(table: Any, key: str) -> str:
@@ -108,7 +109,7 @@ def write_advice(site: Site, advice: "Advice", path: Path) -> None:
 
     document = tomlkit.parse(site.files.content("site.toml").decode("utf-8-sig"))
     for channel, tuning, fixed in zip(site.channels, advice.tunings, advice.limits, strict=True):
-        values: dict[str, str] = {name: channel.in_units(steps) for name, steps in fixed}
+        values: dict[str, str] = {name: channel.in_units(steps) for name, steps in _beside(channel.limits, fixed)}
         if best := tuning and tuning.suggestion:
             values = {"k": str(best.k), "threshold": channel.in_units(best.threshold_steps)} | values
         table: Any = document[own_key(document, "channels")]
@@ -119,6 +120,14 @@ def write_advice(site: Site, advice: "Advice", path: Path) -> None:
         alarms[own_key(alarms, "on_rounds")] = advice.on_rounds
     with written_whole(path) as scratch:
         scratch.write_bytes(tomlkit.dumps(document).encode())
+
+
+def _beside(own: Limits, suggested: Limits) -> Iterator[Limit]:
+    """Those that the channel lacks, and that keep its limits in order."""
+    rank = LIMIT_NAMES.index
+    for each in suggested:
+        if all((rank(each.name) - rank(name)) * (each.steps - steps) > 0 for name, steps in own):
+            yield each
 
 
 def write_tables(folder: Path, bridge: Bridge, by_member: bool = False) -> None:
