@@ -96,6 +96,25 @@ def test_gauges_that_lack_readings_or_temperatures_are_named_and_get_what_can_be
         assert name in line(said, words)
 
 
+@pytest.mark.parametrize("failed", [[2], ALL], ids=["one", "all"])
+def test_a_period_without_temperatures_takes_no_slope_away(calibrated, failed):
+    hangers = Hangers()
+    site, _ = calibrated(hangers)
+    before = site.zeros(ALL), site.per_kelvin(ALL)
+    roster = (site.folder / "sensors.csv").read_bytes()
+    hangers.celsius[1440:, failed] = np.nan
+    hangers.write(site.folder)
+    (site.folder / "sensors.csv").write_bytes(roster)
+    if len(failed) == len(ALL):
+        with pytest.raises(UserError, match="nothing to go by"):
+            calibrated(None, sound_from="1440")
+    else:
+        assert "S2" in line(calibrated(None, sound_from="1440")[1], "keep the baselines")
+    site = load_site(site.folder)
+    for old, new in zip(before, (site.zeros(ALL), site.per_kelvin(ALL)), strict=True):
+        assert (old[failed] == new[failed]).all() and new[failed].all()
+
+
 def test_temperatures_on_another_clock_are_suspected(calibrated):
     hangers = Hangers()
     hangers.celsius = np.roll(hangers.celsius, 600, axis=0)

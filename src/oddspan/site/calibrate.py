@@ -96,7 +96,8 @@ def fits_of(site: Site, sensors: Sensors, lines: Lines) -> list[Fit]:
 
 
 def _fit(site: Site, channel: Channel, sensors: Sensors, lines: Lines) -> Fit:
-    read = ~np.isnan(lines.level)
+    # Without temperatures, the readings of a sensor that has a slope say nothing of its baseline.
+    read = ~np.isnan(lines.level) & ~(np.isnan(lines.span_k) & (site.per_kelvin(sensors) != 0))
     unread, sensors, lines = sensors[~read], sensors[read], lines.where(read)
     sloped, warm = lines.span_k >= LEAST_SPAN_K, ~np.isnan(lines.span_k)
     # Its twins' slope is nearer to the truth than none. Without a thermometer it can use none.
@@ -105,7 +106,7 @@ def _fit(site: Site, channel: Channel, sensors: Sensors, lines: Lines) -> Fit:
     slope = np.where(sloped, lines.per_kelvin, np.where(warm, otherwise, 0)).round(digits + 2)
     zero = (lines.level - baselines(0, slope, lines.middle_c)).round(digits + 1)
     middle = np.median(lines.middle_c[warm]) if warm.any() else 0
-    level = zero + slope * middle - baselines(site.zeros(sensors), site.per_kelvin(sensors) * warm, middle)
+    level = zero + slope * middle - baselines(site.zeros(sensors), site.per_kelvin(sensors), middle)
     return Fit(channel, sensors, lines, zero, slope, level, unread)
 
 
