@@ -9,8 +9,9 @@ from functools import partial
 import pytest
 
 from harness.deployment import HOST, Deployment
+from harness.known import known_issue
 from harness.processes import assert_refused, kill, oddspan, until
-from harness.sites import edit_site, random_site
+from harness.sites import edit_site, random_site, with_cells
 from oddspan.errors import UserError
 from oddspan.launch.cluster import earlier_cluster
 from oddspan.launch.download import answer_for
@@ -75,6 +76,43 @@ def up_to(tmp_path, processes, site):
     return lambda time, answer=None: play(
         processes, site, tmp_path / "data", lambda last: date_of(last) >= time, answer
     )
+
+
+def temperatures(site, records, heading="time"):
+    rows = (f"\n{record}{',0' * site.sensors}" for record in records)
+    (site.folder / "temperatures.csv").write_text(
+        ",".join([heading, *site.names[: site.sensors]]) + "".join(rows)
+    )
+    edit_site(site.folder, site.folder, sensors=with_cells("per_kelvin", **{site.names[0]: 3}))
+
+
+def test_a_next_download_waits_for_its_temperatures(tmp_path, site, up_to):
+    download(site, first := times(DAY, 3))
+    temperatures(site, first)
+    up_to(first[-1])
+    download(site, records := times(first[-1], 4))
+    refused = pytest.raises(UserError, match="no temperature for any record that is yet to be played")
+    with refused, serving(load_site(site.folder, lenient=True), tmp_path / "data", UpOptions(), print):
+        pass
+    temperatures(site, records)
+    assert judged(site, up_to(records[-1])) == times(DAY, 6)
+
+
+@known_issue("no bookmark covers the temperatures", raises=pytest.fail.Exception)
+def test_a_next_download_without_dates_is_not_played_with_the_last_ones_temperatures(
+    tmp_path, processes, site
+):
+    def undated(start):
+        download(site, records := times(start, 3), records.index, "round")
+
+    undated(DAY)
+    temperatures(site, range(3), "round")
+    play(processes, site, tmp_path / "data", lambda last: last["round"] >= 2)
+    undated(NEXT_DAY)
+    options = UpOptions(from_record="0")
+    refused = pytest.raises(UserError, match="temperatures")
+    with refused, serving(load_site(site.folder, lenient=True), tmp_path / "data", options, print):
+        pass
 
 
 def test_a_misspelt_name_in_the_next_download_is_refused_by_up(tmp_path, site, up_to):
