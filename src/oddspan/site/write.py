@@ -109,7 +109,8 @@ def write_advice(site: Site, advice: "Advice", path: Path) -> None:
 
     document = tomlkit.parse(site.files.content("site.toml").decode("utf-8-sig"))
     for channel, tuning, fixed in zip(site.channels, advice.tunings, advice.limits, strict=True):
-        values: dict[str, str] = {name: channel.in_units(steps) for name, steps in _beside(channel.limits, fixed)}
+        added = _beside(channel.limits, fixed)
+        values: dict[str, str] = {name: channel.in_units(steps) for name, steps in added}
         if best := tuning and tuning.suggestion:
             values = {"k": str(best.k), "threshold": channel.in_units(best.threshold_steps)} | values
         table: Any = document[own_key(document, "channels")]
