@@ -62,6 +62,14 @@ def test_gauges_that_would_have_their_damage_learned_away_are_named(calibrated):
     assert "," not in line(said, "stand out").partition(": ")[2]
 
 
+def test_a_gauge_that_was_always_stuck_is_named_though_it_has_no_slope_to_compare(calibrated, tmp_path):
+    hangers = Hangers()
+    hangers.strain[:, 20] = np.median(hangers.strain)
+    hangers.write(tmp_path)
+    next(tmp_path.glob("temperatures.*")).unlink()
+    assert line(calibrated(None)[1], "Stood still").endswith(": S20.")
+
+
 def test_only_the_sound_period_counts_and_a_second_calibration_names_what_has_moved(calibrated):
     hangers = Hangers(rounds=5760)
     hangers.strain[2880:, 9] -= 16

@@ -173,6 +173,8 @@ def _fit_lines(fit: "Fit", site: "Site") -> Iterator[str]:
             "Warning: readings without a temperature will be lost", lacking, fit.lines.lacking, ".0%"
         )
     yield from named("Fit badly, with their scatter", fit.misfits, fit.lines.scatter, ".3g")
+    if names := listed(fit.still.tolist(), site.names, NAMED):
+        yield f"Stood still while their twins moved, so they may be stuck: {names}."
     level = fit.level - np.median(fit.level)
     yield from named("Already stand out among their twins, by so much", fit.odd_levels, level, "+.4g")
     yield from named("Unlike their twins in per_kelvin", fit.odd_slopes, fit.per_kelvin, ".3g")

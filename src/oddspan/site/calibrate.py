@@ -61,6 +61,12 @@ class Fit:
         return _ranked(self.lines.scatter, self.lines.scatter >= MISFIT * usual)
 
     @property
+    def still(self) -> Sensors:
+        """Those that did not move while their twins did. No `stuck` alarm rises for one that never has."""
+        scatter = self.lines.raw_scatter
+        return np.compress((scatter == 0) & (np.median(scatter) >= self.channel.resolution), self.sensors)
+
+    @property
     def odd_levels(self) -> Sensors:
         return standing_out(self.level, max(float(np.median(self.lines.scatter)), self.channel.resolution))
 
