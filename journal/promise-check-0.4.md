@@ -92,7 +92,28 @@ By reading, it found that holding back a round that was cut short could deadlock
 download waited for their place. The placing waited for that round, and the round waited for a gateway, because a waiting host's gateways did not count as reached.
 They now do. No row was run after that fix.
 
+## After the new transport, the work on scale and the takeover
+
+A model that wrote none of those changes ran each row once, on a fresh seed, at a load of about 40 to 50. **None broke a promise.**
+The site is `oddspan new bridge --spans 3 --sensors 500 --rounds 400 --no-baselines --seed 9501`, with `--speed 6 --clients 20`.
+For the planned mesh, `[learning]` with `all = true` was added to it. The check cannot judge a site with baselines, as it does not compensate readings.
+
+| run | seed | commit | what it held |
+|---|---|---|---|
+| `drive failover hosts partitions` | 9511 | f515a22 | 21 faults, 148 rounds and 6,589 confirmed acknowledgements. Saving stopped for at most 1.93 s at the loss of one station |
+| `drive middle_host`, planned | 9513 | eb5fffc | 80 rounds. A lost host cost the others 3 sensors, and was whole within 2 rounds of its return |
+| `drive after_long_kill`, planned | 9515 | eb5fffc | 31 rounds, with the same cost, and whole within 3 |
+| `storms storm by_turns storm two_clocks missed_revision without_one --repeat 2` | 9512 | f515a22 | 77 faults, 298 rounds and 76 late verdicts. Without one station, the others once took 43.7 s to resume, of 120 s allowed |
+| `storms storm by_turns storm storm --restore --gateways 3` | 9514 | eb5fffc | 32 faults, 113 rounds and 6 late verdicts |
+| `benchmarks.soak --protocol planned` | 951000 to 951052 | f515a22 | 3,008 rounds, with recovery within 13 |
+| The same with `--revisions 2 --upsets` | 954000 to 954021 | eb5fffc | 1,241 rounds, with recovery within 38 |
+| `benchmarks.replica_faults` | 952000 to 952399 | half on each | 59,096 rounds, with recovery within 2.05 s |
+| `benchmarks.wired_faults` | 953000 to 953199 | half on each | 6,752 rounds and 700 late verdicts |
+
+A lost host takes its sensors along, so no run on real processes gave a deputy a mesh to take over. Only the soak switched gateways off.
+No run had a crowd of hosts or gateways, so none used the code that serves only those. None was in real time, so no deadline was judged by the wall clock.
+
 ## Not covered
 
-Several machines, power loss, wrong clocks, partitions between hosts, the planned mesh, a next download, the `after_` scenarios on one gateway, and any commit after those named.
+Several machines, power loss, wrong clocks, partitions between hosts, a next download, the `after_` scenarios on one gateway, and any commit after those named.
 [Real gateways](promise-check-real-gateways.md) were checked apart.
