@@ -1,0 +1,36 @@
+# Whole days, before and after the new trunk, safety net and delivery
+
+The changes in planned-trunk.md, planned-safety-net.md, planned-broods.md and planned-prices.md were each judged by short runs and quick days. This is what they gave together
+on seeds that nobody had seen, with every verdict checked. None was wrong. "Before" is the commit "Let the checker's receiver end quietly while it dawdles", and "after" is
+"Give the figures of the simulator, the report and catching up". Both play the planned mesh, once each.
+
+Cells are settled coverage, share of raw, the worst-off sensor's years, and the rounds that are not exact. The storms, `faults`, `decay` and the outages are 240 to 600 rounds, which understates life.
+
+| site and seed | before | after |
+|---|---|---|
+| `traffic` 7101 | 0.9943, 14.8%, 3.2, 11 | 0.9994, 15.7%, 3.1, 1 |
+| `traffic` 7102 | 0.9979, 15.4%, 3.0, 1 | 0.9998, 15.8%, 2.8, 0 |
+| `traffic` 7103 | 0.9978, 16.0%, 3.1, 3 | 0.9993, 17.0%, 3.6, 1 |
+| `hot` 7101 | 0.9768, 18.3%, 2.9, 24 | 0.9949, 18.0%, 2.8, 15 |
+| `hot` 7102 | 0.9408, 20.9%, 2.4, 108 | 0.9809, 21.3%, 2.3, 52 |
+| `storms` 7101 | 0.9419, 21.6%, 1.8, 62 | 0.9547, 20.4%, 2.3, 64 |
+| `storms-2` 7101 | 0.8860, 19.1%, 2.2, 18 | 0.9312, 20.5%, 1.8, 15 |
+| `field` 7101 | 0.9995, 13.9%, 4.2, 0 | 0.9946, 15.0%, 4.4, 4 |
+| `field` 7102 | 0.9986, 14.0%, 4.0, 4 | 0.9992, 14.8%, 5.3, 4 |
+| `steel` 7101 | 0.9915, 15.3%, 3.0, 5 | 0.9998, 15.3%, 3.3, 0 |
+| `steady` 7101 | 1, 10.9%, 9.8, 0 | 1, 10.9%, 10.7, 0 |
+| `drift` 7101 | 1, 12.3%, 4.4, 1 | 1, 12.0%, 7.4, 1 |
+| `faults` 7101 | 0.9882, 13.0%, 3.5, 2 | 0.9976, 13.2%, 3.1, 1 |
+| `decay` 7101 | 0.9936, 19.5%, 1.6, 0 | 0.9953, 20.4%, 2.0, 2 |
+| `outage` 7101 | 0.9998, 18.7%, 5.8, 241 | 0.9999, 14.3%, 5.3, 241 |
+| `outage-2` 7101 | 0.6322, 15.5%, 4.3, 0 | 0.9845, 12.0%, 3.2, 0 |
+
+Grown trees gave 0.99998 on `faults`, 1 on `decay`, 0.9896 on `outage` and 0.9932 on `outage-2`, with the same seed.
+
+## What the quick days got wrong
+
+Quick days gave `traffic` 6.1 years and `field` 8.4. Real days give about 3 and 5, so on links that follow distance the work bought coverage and no life.
+The cost is spread widely: on `steel` the 50th worst sensor spends four fifths of what the worst does. Quick days had themselves fallen to 4.4 and 5.8 years while idle escorts were
+switched on, which is the first thing to look at. Keep no further change for its quick day alone.
+
+`field` 7101 lost coverage, and both its seeds now have four rounds that are not exact. That is not traced.
