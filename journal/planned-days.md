@@ -18,9 +18,11 @@ Cells are settled coverage, share of raw, the worst-off sensor's years, and the 
 | `field` 7101 | 0.9995, 13.9%, 4.2, 0 | 0.9946, 15.0%, 4.4, 4 |
 | `field` 7102 | 0.9986, 14.0%, 4.0, 4 | 0.9992, 14.8%, 5.3, 4 |
 | `steel` 7101 | 0.9915, 15.3%, 3.0, 5 | 0.9998, 15.3%, 3.3, 0 |
+| `steel-fades` 7101 | 0.9175, 34.7%, 1.6, 21 | 0.9964, 20.9%, 2.3, 7 |
 | `steady` 7101 | 1, 10.9%, 9.8, 0 | 1, 10.9%, 10.7, 0 |
 | `drift` 7101 | 1, 12.3%, 4.4, 1 | 1, 12.0%, 7.4, 1 |
 | `faults` 7101 | 0.9882, 13.0%, 3.5, 2 | 0.9976, 13.2%, 3.1, 1 |
+| `fades` 7101 | 0.9988, 21.1%, 2.2, 2 | 0.9994, 19.8%, 3.0, 3 |
 | `decay` 7101 | 0.9936, 19.5%, 1.6, 0 | 0.9953, 20.4%, 2.0, 2 |
 | `outage` 7101 | 0.9998, 18.7%, 5.8, 241 | 0.9999, 14.3%, 5.3, 241 |
 | `outage-2` 7101 | 0.6322, 15.5%, 4.3, 0 | 0.9845, 12.0%, 3.2, 0 |
