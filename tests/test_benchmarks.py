@@ -15,8 +15,7 @@ def test_every_benchmark_finds_the_code_that_it_measures(pytestconfig):
     subprocess.run([sys.executable, "-c", f"import {', '.join(modules)}"], cwd=root, check=True)
 
 
-@pytest.mark.parametrize("options", [(), ("--quick",)])
-def test_the_ledger_accounts_for_all_that_the_meters_charge(pytestconfig, tmp_path, options):
+def test_the_ledger_accounts_for_all_that_the_meters_charge(pytestconfig, tmp_path):
     site_with_hubs(tmp_path, 80, 40)
     command = [
         sys.executable,
@@ -27,7 +26,6 @@ def test_the_ledger_accounts_for_all_that_the_meters_charge(pytestconfig, tmp_pa
         "40",
         "--warmup",
         "32",
-        *options,
     ]
     shown = subprocess.run(
         command, cwd=pytestconfig.rootpath, check=True, capture_output=True, text=True

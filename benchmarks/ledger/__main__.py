@@ -1,10 +1,8 @@
 """Where a planned mesh's charge, bytes and lost readings go, in one process.
 
 python -m benchmarks.ledger SITE                  all of its rounds, after 240 of warm-up
-python -m benchmarks.ledger SITE --quick          a day in 270 rounds: see quick.py
     --rounds N, --warmup N
     --every N                                     also print the tables so far, every N rounds
-    --fading                                      a quick day's first schedule expects fades
 
 It checks no verdict.
 """
@@ -18,7 +16,6 @@ from unittest.mock import patch
 
 import numpy as np
 
-from benchmarks.ledger import quick
 from benchmarks.ledger.accounts import Accounts
 from benchmarks.ledger.losses import Losses
 from benchmarks.tables import print_table
@@ -39,6 +36,30 @@ _FULL_FRAME_UC = radio.SEND_UC + radio.AWAIT_ACK_UC + radio.RECEIVE_UC + radio.S
 _RELAYED_BYTE_UC = radio.SEND_BYTE_UC + radio.RECEIVE_BYTE_UC + _FULL_FRAME_UC / radio.MAX_PAYLOAD
 
 
+class Shift:
+    def __init__(self, start, sensors):
+        self.start, self.rounds, self.escorts, self.sweeps = start, 0, 0, 0
+        self.spent_uc = np.zeros(sensors)
+
+    def add(self, spent_uc, routes):
+        self.rounds, self.spent_uc = self.rounds + 1, self.spent_uc + spent_uc
+        self.escorts += sum(bool(each.escorts) for each in routes)
+        self.sweeps += np.mean([each.sweeps for each in routes])
+
+    def row(self, earlier):
+        spent_uc, worn_uc = self.spent_uc / self.rounds, sum(each.spent_uc for each in earlier)
+        rested = f"{spent_uc[np.argsort(worn_uc)[-WORST:]].mean():.0f}" if earlier else ""
+        return {
+            "shift from": self.start,
+            "rounds": self.rounds,
+            "escorts": f"{self.escorts / self.rounds:.0f}",
+            "sweeps": f"{self.sweeps / self.rounds:.0f}",
+            "median µC": f"{np.median(spent_uc):.0f}",
+            f"its {WORST} worst": f"{np.sort(spent_uc)[-WORST:].mean():.0f}",
+            f"the {WORST} worst before it": rested,
+        }
+
+
 class Ledger:
     def __init__(self, site, options):
         self.site, self.options = site, options
@@ -49,10 +70,12 @@ class Ledger:
         self._powers, self._decisions = [], {}
         self._raw_bytes = site.raw_bytes(np.arange(site.sensors))
         self._rest_uc, self._metered_uc, self._trunk_rounds = np.zeros((3, site.sensors))
+        self.shifts = {}
+        """By the schedule that most sensors follow."""
 
     def play(self):
         with ExitStack() as stack:
-            for each in *self._patches(), *(quick.patches() if self.options.quick else ()):
+            for each in self._patches():
                 stack.enter_context(each)
             local.play(self.site, "planned", rounds=self.options.rounds, on_decision=self._decided)
         self.show()
@@ -62,7 +85,7 @@ class Ledger:
             def running(firmware, slot):
                 nodes[node := firmware.link.node] = firmware
                 return self.accounts.metered(
-                    run(firmware, slot), node, nodes is self.gateways, partial(note, firmware)
+                    run(firmware, slot), node, nodes is self.gateways, partial(note, firmware), firmware
                 )
 
             return running
@@ -102,11 +125,11 @@ class Ledger:
             self._rest_uc += total_uc - radio_uc
             self._metered_uc += total_uc
             self._trunk_rounds[[node for node, each in self.sensors.items() if each.held.route.role]] += 1
+            routes = [each.held.route for each in self.sensors.values()]
+            schedule = Counter(each.schedule for each in routes).most_common(1)[0][0]
+            self.shifts.setdefault(schedule, Shift(number - 1, self.site.sensors)).add(total_uc, routes)
             if options.every and not self.rounds % options.every and number < options.rounds:
                 self.show()
-        for gateway in self.gateways.values() if options.quick else ():
-            own = [self.sensors[each] for each in gateway.shifts.graph.addresses[:-1] if each in self.sensors]
-            quick.turn(number, gateway, own, options.fading)
 
     def _judge(self, decision):
         number, exact = decision.round, decision.status in ("complete", "partial")
@@ -126,8 +149,6 @@ class Ledger:
         for node in self.sensors:
             for purpose, charge_uc in self.accounts.charge_uc[node].items():
                 table.setdefault(purpose, np.zeros(self.site.sensors))[node] += charge_uc
-        for name in table.keys() & (quick.FREE if self.options.quick else ()):
-            table[name] *= 0
         return {name: table[name] / self.rounds for name in (REST, *sorted(table.keys() - {REST}))}
 
     def _roofline_uc(self, ring, rest_uc):
@@ -168,6 +189,8 @@ class Ledger:
                 if spent[order[:WORST]].mean() >= 0.5 or air_bytes[name] > raw_bytes / 10_000
             ]
         )
+        shifts = list(self.shifts.values())
+        print_table([each.row(shifts[:at]) for at, each in enumerate(shifts)])
         links = {node: len(each.held.links.neighbours) for node, each in self.sensors.items()}
         print_table(
             [
@@ -197,14 +220,11 @@ class Ledger:
 def options_of(argv=None):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("site", type=lambda folder: load_site(Path(folder)))
-    parser.add_argument("--quick", action="store_true")
-    parser.add_argument("--fading", action="store_true")
-    for name in "--rounds", "--warmup", "--every":
+    parser.add_argument("--warmup", type=int, default=240)
+    for name in "--rounds", "--every":
         parser.add_argument(name, type=int)
     options = parser.parse_args(argv)
-    options.rounds = options.rounds or (quick.ROUNDS if options.quick else options.site.rounds)
-    if options.warmup is None:
-        options.warmup = quick.WARMUP_ROUNDS if options.quick else 240
+    options.rounds = options.rounds or options.site.rounds
     if not 0 <= options.warmup < options.rounds:
         parser.error("the warm-up must be shorter than the run")
     return options
