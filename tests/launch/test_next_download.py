@@ -9,7 +9,6 @@ from functools import partial
 import pytest
 
 from harness.deployment import HOST, Deployment
-from harness.known import known_issue
 from harness.processes import assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.errors import UserError
@@ -98,7 +97,6 @@ def test_a_next_download_waits_for_its_temperatures(tmp_path, site, up_to):
     assert judged(site, up_to(records[-1])) == times(DAY, 6)
 
 
-@known_issue("no bookmark covers the temperatures", raises=pytest.fail.Exception)
 def test_a_next_download_without_dates_is_not_played_with_the_last_ones_temperatures(
     tmp_path, processes, site
 ):
@@ -113,6 +111,35 @@ def test_a_next_download_without_dates_is_not_played_with_the_last_ones_temperat
     refused = pytest.raises(UserError, match="temperatures")
     with refused, serving(load_site(site.folder, lenient=True), tmp_path / "data", options, print):
         pass
+    path = site.folder / "temperatures.csv"
+    path.write_text(path.read_text().replace("0,0\n", "0,1\n"))
+    rounds = play(
+        processes, site, tmp_path / "data", lambda last: max([DAY, *judged(site, [last])]) > NEXT_DAY, 0
+    )
+    assert judged(site, rounds)[:5] == times(DAY, 3) + times(NEXT_DAY, 2)
+
+
+def test_a_grown_file_without_dates_goes_on_once_its_temperatures_have_grown(tmp_path, processes, site):
+    download(site, records := times(DAY, 3), records.index, "round")
+    temperatures(site, range(3), "round")
+    play(processes, site, tmp_path / "data", lambda last: last["round"] >= 2)
+    download(site, records := times(DAY, 6), records.index, "round")
+    refused = pytest.raises(UserError, match="no temperature for any record that is yet to be played")
+    with refused, serving(load_site(site.folder, lenient=True), tmp_path / "data", UpOptions(), print):
+        pass
+    temperatures(site, range(6), "round")
+    assert judged(site, play(processes, site, tmp_path / "data", lambda last: last["round"] >= 5)) == records
+
+
+def test_a_host_refuses_to_start_on_a_next_download_without_its_temperatures(tmp_path, processes, site):
+    download(site, records := times(DAY, 3))
+    temperatures(site, records)
+    _, cluster = processes.up(site, tmp_path / "data", "--no-spare", "--speed", 60)
+    processes.rounds(cluster["a"]["url"], at_least=3)
+    kill(cluster["host-0"])
+    download(site, times(NEXT_DAY, 3))
+    host = subprocess.run(cluster["host-0"]["argv"], capture_output=True, text=True, timeout=120)
+    assert_refused(host, "put the next download's temperatures in its place")
 
 
 def test_a_misspelt_name_in_the_next_download_is_refused_by_up(tmp_path, site, up_to):

@@ -5,7 +5,6 @@ from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
-import numpy as np
 from msgspec import structs
 
 from oddspan.api.times import unix_ms
@@ -19,7 +18,6 @@ from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.sim.host.joining import Checksums, Joining
 from oddspan.site.bookmarks import Records
 from oddspan.site.history import History
-from oddspan.site.model import Site
 from oddspan.station.downloads import PlacingNotes
 
 
@@ -34,7 +32,9 @@ def answer_for(
         if not joining.is_placed():
             _require_own_settings(history, joining, end)
             first_round, stated = _answer(joining, named, tell)
-            _require_temperatures(history.site, range(max(end.rounds - first_round, 0), len(joining.records)))
+            joining.require_temperatures(first_round)
+        elif end.placing and joining.has_grown(end.placing):
+            joining.require_temperatures(end.placing.first_round)
     if named is not None and stated.first_round is None:
         tell("Note: --from is not used, as it is not in doubt which record comes next")
     return stated
@@ -51,19 +51,6 @@ def _answer(joining: Joining, named: str | None, tell: Callable[[str], None]) ->
     place = joining.going_on_with(_record(named, joining.records, joining.dated))
     tell(f"Note: {place.note}")
     return place.first_round, Stated(place.first_round, joining.used.answer + 1)
-
-
-def _require_temperatures(site: Site, records: range) -> None:
-    """Records are played once, so with the last download's temperatures they would be lost."""
-    sensors = np.arange(site.sensors)
-    sensors = sensors[site.in_use(sensors) & (site.per_kelvin(sensors) != 0)]
-    if site.thermometers and len(sensors) and records:
-        celsius = site.temperatures(sensors)
-        if all(np.isnan(celsius(site.first_round + record)).all() for record in records):
-            raise UserError(
-                f"{site.thermometers.path} has no temperature for any record that is yet to be played;"
-                " put the next download's temperatures in its place"
-            )
 
 
 def _require_own_settings(history: History, joining: Joining, end: LogEnd) -> None:

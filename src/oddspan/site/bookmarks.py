@@ -16,7 +16,7 @@ from oddspan.site.model import Site
 _CHECKSUM_BYTES: Final = 8
 
 
-class Bookmark(Struct, frozen=True, array_like=True):
+class Bookmark(Struct, frozen=True, array_like=True, omit_defaults=True):
     count: Annotated[int, Meta(ge=1)]
     """Its record is the last of so many in the file."""
     running: int
@@ -29,6 +29,8 @@ class Bookmark(Struct, frozen=True, array_like=True):
     """The offset or zone that gave that time. It is empty if none did, and None without a date of its own."""
     roster: Annotated[int, Meta(ge=0)]
     """The revision whose sensors the checksums cover, so that a column for a later one changes nothing."""
+    temperatures: tuple[Annotated[int, Meta(ge=0)], int] | None = None
+    """The size and checksum of the temperatures file that it was played with."""
 
 
 class Records:
@@ -41,6 +43,7 @@ class Records:
         assert site.recording and roster.gauges
         contents, dating = site.recording.contents(site.reads_by), site.file_dating
         self.roster, self._zones = roster.revision, contents.zones
+        self._temperatures = site.thermometers.fingerprint() if site.thermometers else None
         self._start_ms = 1000 * dating.start.timestamp() if dating.start else 0
         self.interval_ms = 1000 * dating.interval_s
         checksums, running, so_far = bytearray(), bytearray(), sha256()
@@ -66,7 +69,8 @@ class Records:
 
     def bookmark(self, record: int) -> Bookmark:
         running, checksum = int(self._running[record]), int(self._checksums[record])
-        return Bookmark(record + 1, running, checksum, self.time_ms(record), self.zone(record), self.roster)
+        time_ms, zone = self.time_ms(record), self.zone(record)
+        return Bookmark(record + 1, running, checksum, time_ms, zone, self.roster, self._temperatures)
 
     def begins_with(self, count: int, running: int) -> bool:
         """Whether its first so many records have that running checksum."""

@@ -5,6 +5,8 @@ It is read like a readings file, for a site whose sensors are all thermometers.
 
 import logging
 import re
+import sys
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
@@ -63,6 +65,21 @@ class Thermometers:
             log.error("%s; sensors lack temperatures until that is mended and this host is restarted", error)
             return no_readings(len(names))
         return lambda number: plausible(read(number))
+
+    def fingerprint(self, most_bytes: int = sys.maxsize) -> tuple[int, int] | None:
+        """The size and checksum of the file's beginning. None if it cannot be read, which `values` logs."""
+        size = checksum = 0
+        try:
+            with self.path.open("rb") as file:
+                while block := file.read(min(most_bytes - size, 1 << 20)):
+                    size, checksum = size + len(block), zlib.crc32(block, checksum)
+        except OSError:
+            return None
+        return size, checksum
+
+    def go_by_date(self, gauges: Gauges, rounds: Contents) -> bool:
+        """Otherwise only its place in the file says which record a temperature belongs to."""
+        return bool(rounds.timeline and self._copy(gauges, rounds).contents.zones)
 
     def check(
         self, gauges: Gauges, rounds: Contents, readings: Copy, passes_over: Callable[[str], bool]

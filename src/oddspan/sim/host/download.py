@@ -62,7 +62,7 @@ class Download:
         return end.placing is None or end.placing.place != self.placing.place
 
     def seek(self, history: History, ends: Iterable[LogEnd]) -> bool:
-        """Returns whether it has news for the stations. Raises UserError if new records may be misspelt."""
+        """Returns whether it has news for the stations. Raises UserError if new records would be misread."""
         end = max(ends, key=lambda each: (each.leads, each.placings, each.rounds), default=None)
         if end is None or (end.placing and end.placing.file.revision > history.site.revision):
             return False
@@ -70,8 +70,9 @@ class Download:
         if end.placing and joining.is_placed():
             self._found = end.placing
             self._records = {history.site.revision: self._checksums.of(history, end.placing.roster)}
-            if len(self._records[history.site.revision]) > end.placing.file.records:
+            if joining.has_grown(end.placing):
                 history.unknown_names()
+                joining.require_temperatures(end.placing.first_round)
             self.follow(history)
             if self._note:
                 log.info("%s", self._note)
@@ -90,6 +91,7 @@ class Download:
                 stated.first_round, f"the readings file begins in round {stated.first_round}, as stated"
             )
         if place:
+            joining.require_temperatures(place.first_round)
             self._note = place.note
             return Waiting(offer=joining.placing(place.first_round, stated))
 

@@ -5,8 +5,10 @@ from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec import structs
 
+from oddspan.errors import UserError
 from oddspan.net.downloads import File, LogEnd, Placing, Stated
 from oddspan.sim.host.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
 from oddspan.site.bookmarks import Bookmark, Records
@@ -107,6 +109,34 @@ class Joining:
             if missing and self._mark.zone is not None:
                 note += f"; there is a gap from {_shown(self._mark.time_ms)} to {self._time_of(0)}"
         return Place(first_round, note)
+
+    def require_temperatures(self, first_round: int) -> None:
+        """Raises UserError if a new or grown file has come without its own. Records are played only once."""
+        site, mark = self._history.site, self._mark
+        records = range(max(self._end.rounds - first_round, 0), len(self.records))
+        if not ((file := site.thermometers) and site.recording and site.gauges and records and mark):
+            return
+        sensors = np.arange(site.sensors)
+        if not len(sensors := sensors[site.in_use(sensors) & (site.per_kelvin(sensors) != 0)]):
+            return
+        celsius = site.temperatures(sensors)
+        if all(np.isnan(celsius(site.first_round + record)).all() for record in records):
+            fault = "has no temperature for any record that is yet to be played"
+        elif (
+            mark.temperatures
+            and records.start != mark.count
+            and file.fingerprint(mark.temperatures[0]) == mark.temperatures
+            and not file.go_by_date(
+                site.gauges.read_by(site.reads_by), site.recording.contents(site.reads_by)
+            )
+        ):
+            fault = "was played with the last readings file, and no dates tie its temperatures to this one"
+        else:
+            return
+        raise UserError(f"{file.path} {fault}; put the next download's temperatures in its place")
+
+    def has_grown(self, placing: Placing) -> bool:
+        return len(self._checksums.of(self._history, placing.roster)) > placing.file.records
 
     @property
     def used(self) -> Stated:
