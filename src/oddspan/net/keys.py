@@ -13,6 +13,7 @@ import os
 import secrets
 import ssl
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
@@ -26,6 +27,8 @@ if TYPE_CHECKING:
 _AUTHORITY: Final = "oddspan cluster authority"
 REVOKED: Final = "revoked"
 _PRIVATE: Final = 0o600
+_WRITERS: Final = 64
+"""A key waits for four syncs, and a disk commits those that wait together at once."""
 
 
 def make_keys(folder: Path, names: Iterable[str]) -> list[str]:
@@ -49,8 +52,7 @@ def make_keys(folder: Path, names: Iterable[str]) -> list[str]:
     if not isinstance(authority, Ed25519PrivateKey):
         raise UserError(f"{folder / 'authority.key'} is not a key made by `oddspan keys`")
 
-    made = [name for name in names if not (folder / name / "identity.pem").exists()]
-    for name in made:
+    def make(name: str) -> None:
         own = folder / name
         own.mkdir(mode=0o700, exist_ok=True)
         write_whole(own / "authority.crt", (folder / "authority.crt").read_bytes())
@@ -60,6 +62,10 @@ def make_keys(folder: Path, names: Iterable[str]) -> list[str]:
             write_whole(own / REVOKED, (folder / REVOKED).read_bytes())
         key = Ed25519PrivateKey.generate()
         write_whole(own / "identity.pem", _pem(key) + _certificate(name, key, authority), _PRIVATE)
+
+    made = [name for name in names if not (folder / name / "identity.pem").exists()]
+    with ThreadPoolExecutor(_WRITERS) as pool:
+        list(pool.map(make, made))
     return made
 
 
