@@ -145,9 +145,7 @@ class Port:
         steps = to_steps(valid, baselines(zeros, per_kelvin, celsius), resolutions)
         known = ~np.isnan(steps)
         if (self.clock, round) != self._taken:
-            raw = np.full((2, site.sensors), np.nan)
-            raw[0, heard], raw[1, heard] = valid, celsius
-            self._taken, self._reports = (self.clock, round), self._wired.take(round, *raw)
+            self._taken, self._reports = (self.clock, round), self._wired.take(round, heard, valid, celsius)
         triples = np.column_stack([heard, site.lanes_of(heard), steps])[known].astype(np.int64).tolist()
         decoded = map(Query.decode, queries)
         return Answer(

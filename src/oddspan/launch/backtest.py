@@ -124,7 +124,7 @@ class _Judge:
 
     def __init__(self, site: Site, explained: range, wired: WiredSensors) -> None:
         self._explained, self._wired = explained, wired
-        sensors = np.arange(site.sensors)
+        self._sensors = sensors = np.arange(site.sensors)
         self._site, self._read, self._in_use = site, site.readings(sensors), site.in_use(sensors)
         wired.revise(site, sensors[self._in_use])
         self._raw = site.values(sensors)
@@ -151,7 +151,7 @@ class _Judge:
         listed = {entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)}
         kept = [sensor for sensor in watched if sensor not in listed and covered[sensor]]
         gaps = [None if gap != gap else int(gap) for gap in distance[kept].tolist()]
-        reports = self._wired.take(number, self._raw(number), self._celsius(number))
+        reports = self._wired.take(number, self._sensors, self._raw(number), self._celsius(number))
         blank = self._in_use & ~covered
         return Decision(
             number,

@@ -21,28 +21,50 @@ class Reports(NamedTuple):
 
 
 class WiredSensors:
+    """It holds a row for each sensor whose value it has been given, however large the site is."""
+
     def __init__(self) -> None:
         self._motions, self._learners = Motions(), dict[int, Learner]()
+        self._row_of: dict[int, int] = {}
 
     def revise(self, site: Site, own: NDArray[np.int64]) -> None:
         """Call this before the first round too."""
-        sensors = np.arange(site.sensors)
-        self._resolutions, self._turns = site.resolutions(sensors), sensors % TURN_ROUNDS
+        self._site = site
+        self._seat(own[:0])
         told = zip(own.tolist(), site.learning_changes(own).tolist(), strict=True)
         learners = ((sensor, Learner.after(self._learners.get(sensor), changes)) for sensor, changes in told)
         self._learners = {sensor: learner for sensor, learner in learners if learner}
+
+    def _seat(self, sensors: NDArray[np.int64]) -> None:
+        rows = [self._row_of.setdefault(sensor, len(self._row_of)) for sensor in sensors.tolist()]
+        self._given, self._rows = sensors, np.array(rows, np.int64)
+        self._sensors = np.fromiter(self._row_of, np.int64)
+        self._resolutions, self._turns = np.ones(len(self._sensors)), self._sensors % TURN_ROUNDS
+        self._resolutions[self._rows] = self._site.resolutions(sensors)
 
     @property
     def is_learning(self) -> bool:
         return bool(self._learners)
 
-    def take(self, round: int, values: NDArray[np.float64], celsius: NDArray[np.float64]) -> Reports:
-        """Both go by sensor. Only those that learn need `celsius`."""
-        due = self._motions.take(values, self._resolutions) | (self._turns == round % TURN_ROUNDS)
+    def take(
+        self,
+        round: int,
+        sensors: NDArray[np.int64],
+        values: NDArray[np.float64],
+        celsius: NDArray[np.float64],
+    ) -> Reports:
+        """The raw `values` of these sensors. Only those that learn need `celsius`."""
+        if not np.array_equal(sensors, self._given):
+            self._seat(sensors)
+        raw = np.full((2, len(self._sensors)), np.nan)
+        raw[0, self._rows], raw[1, self._rows] = values, celsius
+        due = self._motions.take(raw[0], self._resolutions) | (self._turns == round % TURN_ROUNDS)
         lines = []
         for sensor, learner in self._learners.items():
             if learner.is_open:
-                learner.take(values[sensor], celsius[sensor])
+                row = self._row_of.get(sensor)
+                learner.take(*(np.nan, np.nan) if row is None else raw[:, row].tolist())
             elif line := learner.report(has_turn=True):
                 lines.append((sensor, line))
-        return Reports(self._motions.reports(due & ~np.isnan(values)), lines)
+        motions = self._motions.reports(due & ~np.isnan(raw[0]))
+        return Reports(sorted((self._sensors.item(row), stuck) for row, stuck in motions), lines)
