@@ -21,12 +21,13 @@ from oddspan.detect.summary import decode_summary, encode_summary, summarize
 from oddspan.log.decision import Decision
 from oddspan.log.messages import ClockSample, Message
 from oddspan.net.admission import PROTOCOL_VERSION
+from oddspan.net.holdings import Borrowing, Lending
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.port import GatewayToStation, StationToGateway
 
 RECORDS = Path(__file__).parents[1] / "tests/net/wire"
 KINDS = {
-    "between stations": Message | ClockSample,
+    "between stations": Message | ClockSample | Borrowing | Lending,
     "gateway to station": GatewayToStation,
     "station to gateway": StationToGateway,
     "host to station": HostToStation,

@@ -45,6 +45,7 @@ from oddspan.log.record import Tip
 from oddspan.log.revisions import notes_of
 from oddspan.log.values import Value, encode_values
 from oddspan.migration.convert import Conversion
+from oddspan.net.holdings import Holding
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.services import run_services
@@ -133,6 +134,7 @@ class Log:
         self.id, self.tip = secrets.token_hex(8), Tip()
         self.saving, self.leader = True, "a"
         self.late = ()
+        self.holding = lambda mesh: Holding()
         self.listeners = []
         self._lock = threading.RLock()
 
@@ -315,6 +317,9 @@ class FakeBackend:
 
     def health(self):
         return list(self.log.health)
+
+    async def holdings(self, meshes):
+        return {mesh: self.log.holding(mesh) for mesh in meshes}
 
     def set_wanted(self, wanted):
         self.wanted = wanted

@@ -10,6 +10,7 @@ from oddspan.api.models import Status
 from oddspan.log.decision import Decision
 from oddspan.log.record import Entry, Note
 from oddspan.net.health import HostHealth
+from oddspan.net.holdings import Holding
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, Revision
 from oddspan.site.load import Site
@@ -108,6 +109,9 @@ class Backend(Protocol):
 
     def health(self) -> Sequence[HostHealth]:
         """The latest report of each host."""
+
+    async def holdings(self, meshes: Sequence[int]) -> dict[int, Holding]:
+        """What the gateways in these rows have deposited, here or at another station."""
 
     def set_wanted(self, wanted: Wanted) -> None:
         """Whom the saved alarms and pins want watched."""

@@ -27,7 +27,7 @@ def roll_of(sensors: Collection[int]) -> int:
 
 
 class Deposit(Struct, frozen=True):
-    """What another gateway needs in order to serve a mesh. The stations keep it, and do not read it."""
+    """What another gateway needs in order to serve a mesh. No verdict depends on it."""
 
     gateway: int
     meshes: list[int]

@@ -19,11 +19,13 @@ from oddspan.log.notes import OPENING
 from oddspan.log.record import Entry, Note
 from oddspan.net.config import Address, Cluster
 from oddspan.net.health import HostHealth
+from oddspan.net.holdings import Holding
 from oddspan.net.keys import token_for
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
 from oddspan.station.desk_thread import DeskThread
+from oddspan.station.lender import Lender
 from oddspan.station.peer_clocks import PeerClocks
 from oddspan.station.replica_thread import ReplicaThread
 
@@ -73,9 +75,11 @@ class StationBackend:
         desk: DeskThread,
         troubles: Callable[[], list[str]] = list,
         clocks: PeerClocks | None = None,
+        lender: Lender | None = None,
     ) -> None:
         """`troubles` is the endpoint's."""
         self._troubles = troubles
+        self._lender = lender or Lender(())
         self._clocks = clocks or PeerClocks(())
         self._clocks.shown_error_s = lambda: desk.clock_error_s()
         self._pair = pair
@@ -188,6 +192,9 @@ class StationBackend:
 
     def health(self) -> Sequence[HostHealth]:
         return list(self._desk.desk.peers.health.values())
+
+    async def holdings(self, meshes: Sequence[int]) -> dict[int, Holding]:
+        return await self._lender.holdings(meshes)
 
     def subscribe(self, wake: Callable[[], None]) -> None:
         self._pair.subscribers.append(wake)

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import structs
 
 from oddspan.mesh.wire import Answer, Custody, Deposit, Finish, Mandate
+from oddspan.net.holdings import Holding
 from oddspan.site.model import Site
 from oddspan.station.conductor import Word
 
@@ -60,6 +61,12 @@ class Deputies:
             # One that is back knows nothing of its deputy's work until it has taken that one's deposit.
             if held.gateway == row or held.since < deposit.since:
                 self._deposits[mesh] = deposit
+
+    def holding(self, mesh: int) -> Holding:
+        """For any thread."""
+        deposit, own = self._deposits.get(mesh), self._answered.get(mesh)
+        current = deposit is not None and self._answered[deposit.gateway][1].deposited == deposit.round
+        return Holding(deposit, own[0] if own else -1, current)
 
     def instruct(self, words: list[Word], site: Site, up: Set[int]) -> list[Word]:
         """Adds a Mandate to each Finish for a gateway that takes one."""

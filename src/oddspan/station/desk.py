@@ -14,6 +14,7 @@ from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.net.config import Cluster
+from oddspan.net.holdings import Holding
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.port import LEAD_ROUNDS, REPORT_S, GatewayToStation, StationToGateway, Words
 from oddspan.site.history import History
@@ -90,6 +91,10 @@ class Desk:
         """Any thread may call this. In lockstep the wall clock would decide in which round it counts."""
         if not self._turns:
             self._conductor.wanted = wanted
+
+    def holding(self, mesh: int) -> Holding:
+        """Any thread may ask."""
+        return self._conductor.deputies.holding(mesh)
 
     # From the log
 

@@ -21,11 +21,13 @@ from typing import Any, Final
 from oddspan.log.messages import ClockSample
 from oddspan.net.config import Address, Cluster, Role
 from oddspan.net.files import exclusive
+from oddspan.net.holdings import Borrowing, Lending
 from oddspan.net.process import run_process, together
 from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.site.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
+from oddspan.station.lender import Lender
 from oddspan.station.peer_clocks import PeerClocks
 from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
@@ -69,16 +71,21 @@ async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | Non
 async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None, site: Site) -> None:
     names = cluster.station_names
     pair = ReplicaThread(cluster, name, folder, site)
-    clocks = PeerClocks([each for each in names if each != name])
+    others = [each for each in names if each != name]
+    clocks, lender = PeerClocks(others), Lender(others)
 
     def from_station(peer: str, message: object) -> None:
         if isinstance(message, ClockSample):
             clocks.receive(peer, message)
+        elif isinstance(message, Borrowing | Lending):
+            lender.receive(peer, message)
         else:
             pair.handler.message(peer, message)
 
     handlers: dict[Role, Handler] = {
-        "station": Handler(pair.handler.message_type | ClockSample, from_station, clocks.ask)
+        "station": Handler(
+            pair.handler.message_type | ClockSample | Borrowing | Lending, from_station, clocks.ask
+        )
     }
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run, clocks.run]
     # In lockstep the other stations only keep the log, and the rest would be most of their cost.
@@ -88,10 +95,12 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         from oddspan.station.services import run_services
 
         desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
-        handlers[cluster.peer_role] = desk.handler
+        handlers[cluster.peer_role], lender.own = desk.handler, lambda mesh: desk.desk.holding(mesh)
         parts += [
             desk.run,
-            lambda endpoint: run_services(StationBackend(pair, desk, endpoint.troubles, clocks), options),
+            lambda endpoint: run_services(
+                StationBackend(pair, desk, endpoint.troubles, clocks, lender), options
+            ),
         ]
         note_start(pair, name, bool(cluster.webhook))
         if cluster.lockstep and site.has_file:
@@ -100,7 +109,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     if is_crowded(cluster):
         parts.append(lambda endpoint: _collect_between_rounds(pair))
     gc.freeze()
-    endpoint = Endpoint(cluster, name, site.round_slots, handlers)
+    endpoint = lender.endpoint = Endpoint(cluster, name, site.round_slots, handlers)
     with closing(pair.replica_node):
         try:
             await endpoint.listen(listen)

@@ -32,7 +32,7 @@ class Succession:
         self._site = history.sites[0]
         self._conductor = conductor_for(self._site, settings, lockstep)
         self._up = set(range(self._site.gateways))
-        self._deputies = Deputies()
+        self.deputies = Deputies()
         self._lead: int | None = None
         self._now = self._judged = 0
         self._heard: dict[int, dict[tuple[int, int, bytes], Answer]] = defaultdict(dict)
@@ -66,7 +66,7 @@ class Succession:
     def rewind(self) -> None:
         """Forget the clock and all its Answers, and go back to tick 0."""
         self._heard.clear()
-        self._deputies = Deputies()
+        self.deputies = Deputies()
         self._begun, self._now, self.answered = {}, 0, 0
         self._hand_over(self._judged, 0)
 
@@ -91,7 +91,7 @@ class Succession:
             del self._heard[min(self._heard)]
         self.answered = max(self.answered, answer.round * self._settings.round_slots + answer.slot)
         self._note(answer)
-        self._deputies.note(answer)
+        self.deputies.note(answer)
         self._pass_on(answer)
 
     def forget(self, before: int) -> None:
@@ -133,7 +133,7 @@ class Succession:
             if self._conductor.watcher:
                 self._conductor.watcher.told = self.wanted
             said, decided = self._conductor.drain(until=min(later, default=None))
-            words += self._deputies.instruct(said, self._site, self._up)
+            words += self.deputies.instruct(said, self._site, self._up)
             decisions += map(self._published, decided)
             if (revision := self._in_force()) <= self._site.revision:
                 return words, decisions

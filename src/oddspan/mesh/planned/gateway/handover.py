@@ -35,6 +35,7 @@ class _Links(NamedTuple):
     fallbacks: dict[int, Fallback]
     estimates: bytes
     wear: bytes
+    census: int
 
 
 def _pack(value: object) -> bytes:
@@ -46,6 +47,10 @@ def _unpack(packed: bytes, kind: type[T]) -> T:
         return msgspec.msgpack.decode(zlib.decompress(packed), type=kind)
     except (zlib.error, msgspec.DecodeError) as error:
         raise DecodeError(f"damaged deposit: {error}") from error
+
+
+def opened(deposit: Deposit) -> tuple[_Routes, _Links]:
+    return _unpack(deposit.routes, _Routes), _unpack(deposit.links, _Links)
 
 
 class Depositor:
@@ -64,12 +69,12 @@ class Depositor:
         """Call this at a round's end, so that no verdict waits for it."""
         ledger, latest = shifts.ledger, shifts.latest
         coming = ledger.coming if latest.start != UNDECIDED else None
-        links = latest.name, ledger.wards, ledger.since
-        routes = links, ledger.current.name, latest.start, {*ledger.unmended}, {*absent}, unheard
+        links = latest.name, ledger.wards, ledger.since, (book := ledger.logbook).census
+        routes = links, ledger.current.name, latest.start, {*ledger.unmended}, {*absent}, unheard, book.news
         if routes != self._routes:
             bare = replace(ledger, coming=coming, fallbacks={}, estimates=b"", wear=b"", spent=b"")
             known = (
-                _pack((ledger.fallbacks, shifts.save().estimates, ledger.wear))
+                _pack((ledger.fallbacks, shifts.save().estimates, ledger.wear, book.census))
                 if links != self._links
                 else b""
             )
@@ -87,8 +92,9 @@ class Depositor:
 
 def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number: int) -> dict[int, int]:
     """Take over what it says of these sensors of that mesh. Returns since when the missing have been."""
-    theirs, absent, unheard = _unpack(deposit.routes, _Routes)
-    fallbacks, estimates, wear = _unpack(deposit.links, _Links)
+    (theirs, absent, unheard), (fallbacks, estimates, wear, _) = opened(deposit)
+    ledger.logbook.partings |= {n: each for n, each in theirs.logbook.partings.items() if n in sensors}
+    ledger.logbook.seats |= theirs.logbook.seats
     known, own = sensors & theirs.current.routes.keys(), ledger.current
     names = {theirs.current.routes[node].schedule for node in known}
     if own.name[0] == mesh and known <= own.routes.keys() and (own.name in names or mesh in unheard):

@@ -10,11 +10,12 @@ from collections.abc import Container, Generator, Iterable, Mapping, Set
 from typing import Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from oddspan.mesh.planned import census
+from oddspan.mesh.planned.gateway.logbook import Logbook
 from oddspan.mesh.planned.notes import Trouble
 from oddspan.mesh.planned.planner import schedule
 from oddspan.mesh.planned.planner.estimates import Estimates
@@ -145,21 +146,27 @@ class Ledger(Struct, array_like=True):
     """Those that other gateways had announced for sensors which it has taken over."""
     spent: bytes = b""
     """From each battery, by address."""
+    logbook: Logbook = field(default_factory=Logbook)
 
 
-def _record(rows: Floats) -> np.dtype[np.void]:
-    return np.dtype([("key", "<i8"), ("row", "<f4", rows.shape[1:])])
+def _record(shape: tuple[int, ...]) -> np.dtype[np.void]:
+    return np.dtype([("key", "<i8"), ("row", "<f4", shape)])
+
+
+def records_in(dumped: bytes, shape: tuple[int, ...]) -> NDArray[np.void]:
+    """Each has a `key`, and a `row` of that shape."""
+    return np.frombuffer(dumped, _record(shape))
 
 
 def _dump(keys: Ints, rows: Floats) -> bytes:
-    records = np.empty(len(keys), _record(rows))
+    records = np.empty(len(keys), _record(rows.shape[1:]))
     records["key"], records["row"] = keys, rows
     return records.tobytes()
 
 
 def _load(dumped: bytes, keys: Ints, rows: Floats) -> None:
     """Into those of the rows whose keys it has."""
-    records = np.frombuffer(dumped, _record(rows))
+    records = records_in(dumped, rows.shape[1:])
     _, now, then = np.intersect1d(keys, records["key"], return_indices=True)
     rows[now] = records["row"][then]
 

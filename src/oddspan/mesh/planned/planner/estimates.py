@@ -8,6 +8,8 @@ import numpy as np
 from oddspan.mesh.planned.census import GRADES
 from oddspan.mesh.planned.planner.graph import Floats, Graph
 
+COUNTS: Final = 5
+"""For each edge. The last is for engineers alone: its grade in the latest report, counted from 1."""
 _SURVEY_PROBES: Final = 6
 """The survey counts as so many probes."""
 _REVERSE_WEIGHT: Final = 0.5
@@ -25,7 +27,7 @@ _TROUBLE_MEMORY: Final = 0.6
 class Estimates:
     def __init__(self, graph: Graph) -> None:
         self._graph = graph
-        self.counts: Floats = np.zeros((4, len(graph.heads)))
+        self.counts: Floats = np.zeros((COUNTS, len(graph.heads)))
         """By edge: probes and those lost, then the same for the tries of a seat."""
 
     def note_census(self, listener: int, probes: int, grades: list[int]) -> None:
@@ -33,12 +35,13 @@ class Estimates:
         tried = probes * (np.array(grades) < len(GRADES))
         lost = tried * np.array([*GRADES, 0])[grades] / 16
         self.counts[:2, edges] = _CENSUS_MEMORY * self.counts[:2, edges] + [tried, lost]
+        self.counts[-1, edges] = np.where(tried, np.add(grades, 1), self.counts[-1, edges])
 
     def note_trouble(self, child: int, parent: int, failing: float) -> None:
         """`failing` is the part of its first tries that were not confirmed."""
         if (edge := self._graph.edge(child, parent)) is not None:
             each_way = 1 - (1 - min(1, failing)) ** 0.5
-            self.counts[2:, [edge, self._graph.reverse[edge]]] = [
+            self.counts[2:4, [edge, self._graph.reverse[edge]]] = [
                 [_TROUBLE_TRIES],
                 [_TROUBLE_TRIES * each_way],
             ]
@@ -49,10 +52,10 @@ class Estimates:
         return set(graph.nodes[np.bincount(graph.heads, self.counts[0], graph.size) == 0].tolist())
 
     def age(self) -> None:
-        self.counts[2:] *= _TROUBLE_MEMORY
+        self.counts[2:4] *= _TROUBLE_MEMORY
 
     def loss(self) -> Floats:
-        graph, (probes, lost, tries, failures) = self._graph, self.counts
+        graph, (probes, lost, tries, failures, _) = self._graph, self.counts
         tried = _SURVEY_PROBES + probes + _REVERSE_WEIGHT * probes[graph.reverse] + tries
         lost = _SURVEY_PROBES * graph.surveyed + lost + _REVERSE_WEIGHT * lost[graph.reverse] + failures
         # Probes that nearly all failed overrule the survey and the other direction.
