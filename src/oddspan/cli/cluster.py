@@ -63,6 +63,19 @@ KeysOverride = Annotated[Path | None, typer.Option(help="The keys' folder, in pl
 ListenOverride = Annotated[
     str | None, typer.Option(help="MACHINE:PORT to listen on, if the others reach it at another address.")
 ]
+Temperatures = Annotated[
+    list[str] | None,
+    typer.Option(metavar="SOURCE", help="A source of the sensors' own temperatures, for their baselines."),
+]
+PasswordFile = Annotated[
+    Path | None, typer.Option(help="It holds the MQTT user's password. Default: $ODDSPAN_MQTT_PASSWORD.")
+]
+CaFile = Annotated[
+    Path | None, typer.Option(help="The authority of an MQTT broker's certificate. Default: the system's.")
+]
+ClientCertificate = Annotated[
+    Path | None, typer.Option(help="A PEM file with a certificate and its key, if the broker asks for one.")
+]
 
 
 def demo(
@@ -115,7 +128,9 @@ def run(
         )
     _stop_on_signals()
     loaded = _checked_site(site)
-    if no_radio and loaded.events:
+    if not no_radio:
+        _require_mesh(loaded)
+    elif loaded.events:
         _tell("Note: events.csv is left out, as no mesh is played")
     for note in firmware_note(loaded, protocol.value):
         _tell(f"Note: {note}")
@@ -166,13 +181,36 @@ def up(
         typer.Option(
             "--from",
             metavar="RECORD",
-            help="If `up` has asked: the record of the readings file to go on with, by its number or time.",
+            help="If `up` has asked: the record of the readings file to go on with, by its number or time."
+            " With --feed: the time before which records are passed over.",
         ),
     ] = None,
+    feed: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="SOURCE",
+            help="Live readings: a growing file, a folder, or mqtt://HOST/TOPIC. Repeat this for several.",
+        ),
+    ] = None,
+    temperatures: Temperatures = None,
+    password_file: PasswordFile = None,
+    ca_file: CaFile = None,
+    client_certificate: ClientCertificate = None,
 ) -> None:
     """Play a site on a local cluster by the wall clock, and serve its rounds until stopped."""
+    from oddspan.feed.sources import FeedOptions
     from oddspan.launch.up import UpOptions
 
+    fed = None
+    if feed:
+        if hosts or seed or speed != 1:
+            raise UserError("--feed plays no mesh, so it takes no --hosts, --seed or --speed")
+        fed = FeedOptions(
+            tuple(feed), tuple(temperatures or ()), from_record, password_file, ca_file, client_certificate
+        )
+        fed.check()
+    elif temperatures or password_file or ca_file or client_certificate:
+        raise UserError("--temperatures, --password-file, --ca-file and --client-certificate need --feed")
     options = UpOptions(
         speed,
         hosts,
@@ -185,6 +223,7 @@ def up(
         webhook,
         from_record,
         tuple(alertmanager or ()),
+        fed,
     )
     with _until_stopped(), _serving(site, data, options):
         while True:
@@ -264,15 +303,25 @@ def _tell(line: str) -> None:
     print(printable(line), file=sys.stderr, flush=True)
 
 
-def _checked_site(folder: Path, need_readings: bool = True, lenient: bool = False) -> "Site":
+def _checked_site(
+    folder: Path, need_readings: bool = True, lenient: bool = False, live: bool = False
+) -> "Site":
     from oddspan.site.history import History
     from oddspan.site.load import load_site
 
-    site = load_site(folder, need_readings, lenient=lenient)
+    site = load_site(folder, need_readings, live, lenient)
     History.played(site)
     for notice in site.check():
         _tell(f"Note: {notice}")
     return site
+
+
+def _require_mesh(site: "Site") -> None:
+    if site.wired:
+        raise UserError(
+            f"{site.paths['site.toml']}: without links.csv, [radio] needs range_m and loss; or if the sensors"
+            " are wired, use `run --no-radio` or `up --feed`"
+        )
 
 
 def _stop_on_signals() -> None:
@@ -293,8 +342,12 @@ def _serving(site_folder: Path, folder: Path, options: "UpOptions") -> Iterator[
     from oddspan.launch.up import serving
     from oddspan.sim.firmware import firmware_note
 
-    site = _checked_site(site_folder, lenient=(begun := (folder / "site.txt").exists()))
-    for note in () if begun else firmware_note(site):
+    site = _checked_site(
+        site_folder, lenient=(begun := (folder / "site.txt").exists()), live=bool(options.feed)
+    )
+    if not options.feed:
+        _require_mesh(site)
+    for note in () if begun or options.feed else firmware_note(site):
         _tell(f"Note: {note}")
     pace_s = site.round_seconds / options.speed
     _tell(f"Starting {site.name}: {site.sensors:,} sensors, a round every {pace_s:g} s")

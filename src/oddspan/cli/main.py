@@ -9,7 +9,7 @@ from typing import Annotated, Final
 
 import typer
 
-from oddspan.cli import alarms, client, cluster, host, operate, sites, store, tuning, users
+from oddspan.cli import alarms, client, cluster, feed, host, operate, sites, store, tuning, users
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
 from oddspan.launch import lifeline
@@ -26,7 +26,7 @@ COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
         alarms.reset,
     ],
     "Users": [users.add_user, users.users, users.revoke_user],
-    "Several machines": [cluster.keys, cluster.init, cluster.station, host.host],
+    "Several machines": [cluster.keys, cluster.init, cluster.station, host.host, feed.feed],
     "Look after a store": [store.verify, store.backup, store.replace_station],
 }
 

@@ -12,37 +12,32 @@ from tempfile import TemporaryDirectory
 from typing import Final, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec import structs
 
 from oddspan.alarms.index import AlarmIndex
 from oddspan.api.times import readings_ms
 from oddspan.api.trends import with_histograms
-from oddspan.detect.exact import Outlier, Verdict, ranked
-from oddspan.detect.limits import Breach, breach_of, excess_of
 from oddspan.errors import UserError
+from oddspan.feed.judge import Floats, Judge
 from oddspan.launch.run import START_TIME, publish
 from oddspan.launch.summary import summarize
-from oddspan.log.decision import Band, Decision, Explanation
+from oddspan.log.decision import Decision
 from oddspan.log.record import Entry, Identity, LogRecord, Note, Tip
 from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
 from oddspan.log.store import Store, StoreError, Write
-from oddspan.log.values import Value, encode_values
 from oddspan.net.files import exclusive
-from oddspan.site.distances import distance_table
 from oddspan.site.history import History
-from oddspan.site.model import Channel, Site, no_readings, ranges_of
+from oddspan.site.model import Site, no_readings
 from oddspan.site.wired import WiredSensors
 from oddspan.web.sources import write_run
 from oddspan.web.stored import StoreSource
 
 BLOCK_READINGS: Final = 2**18
 BLOCK_ROUNDS: Final = 512
-BANDS: Final = 96
 WATCH_ROUNDS: Final = 10
 """How often the list of watched sensors is made anew while no alarm changes."""
 
-Floats = NDArray[np.float64]
 Record = TypeVar("Record", Entry, Note)
 
 
@@ -85,16 +80,24 @@ class _Log:
 
     def play(self, rounds: int, progress: Callable[[int], None]) -> Iterator[Decision]:
         starts, watched = [each.scripted or 0 for each in self._history.revisions], tuple[int, ...]()
-        wired = WiredSensors()
+        wired, explained = WiredSensors(), with_histograms(range(rounds))
         for revision, site in enumerate(self._history.sites):
             for note_id, body in notes_of(self._history.revisions[revision]):
                 if note_id not in self._notes:
                     self._notes[note_id] = self._append(self._tip.next_note(note_id, body))
-            judge = _Judge(site, with_histograms(range(rounds)), wired)
-            for number, steps, distance in judge.rows(
-                range(starts[revision], [*starts, rounds][revision + 1])
+            judge, sensors = Judge(site), np.arange(site.sensors)
+            wired.revise(site, sensors[site.in_use(sensors)])
+            raw = site.values(sensors)
+            celsius = site.temperatures(sensors) if wired.is_learning else no_readings(site.sensors)
+            for number, steps, distance in _rows(
+                site, judge, range(starts[revision], [*starts, rounds][revision + 1])
             ):
-                yield (decision := judge.decision(number, steps, distance, watched))
+                decision = structs.replace(
+                    judge.decision(number, steps, distance, watched, explained=number in explained),
+                    time_ms=readings_ms(site, number),
+                    **wired.take(number, sensors, raw(number), celsius(number))._asdict(),
+                )
+                yield decision
                 self._entries[number] = self._append(self._tip.next_round(decision.encode()))
                 if self._has_news() or number % WATCH_ROUNDS == 0:
                     watched = self.index.wanted().sensors
@@ -119,78 +122,9 @@ class _Log:
         return self._tip.rounds
 
 
-class _Judge:
-    """The rounds of one revision."""
-
-    def __init__(self, site: Site, explained: range, wired: WiredSensors) -> None:
-        self._explained, self._wired = explained, wired
-        self._sensors = sensors = np.arange(site.sensors)
-        self._site, self._read, self._in_use = site, site.readings(sensors), site.in_use(sensors)
-        wired.revise(site, sensors[self._in_use])
-        self._raw = site.values(sensors)
-        self._celsius = site.temperatures(sensors) if wired.is_learning else no_readings(site.sensors)
-        self._order = sensors if site.order is None else site.order
-        self._members = [sensors[self._in_use & (site.channel_of == n)] for n in range(len(site.channels))]
-
-    def rows(self, numbers: range) -> Iterator[tuple[int, Floats, Floats]]:
-        """Each round with every sensor's steps and distance."""
-        size = BLOCK_READINGS // self._site.sensors + 1
-        for block in (numbers[first : first + size] for first in range(0, len(numbers), size)):
-            steps = np.array([self._read(number) for number in block])
-            distance = np.full_like(steps, np.nan)
-            for channel, members in zip(self._site.channels, self._members, strict=True):
-                distance[:, members] = distance_table(steps[:, members], channel.k)
-            yield from zip(block, steps, distance, strict=True)
-
-    def decision(self, number: int, steps: Floats, distance: Floats, watched: tuple[int, ...]) -> Decision:
-        site, covered = self._site, ~np.isnan(steps)
-        verdicts = [
-            self._verdict(channel, members[covered[members]], steps, distance)
-            for channel, members in zip(site.channels, self._members, strict=True)
-        ]
-        listed = {entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)}
-        kept = [sensor for sensor in watched if sensor not in listed and covered[sensor]]
-        gaps = [None if gap != gap else int(gap) for gap in distance[kept].tolist()]
-        reports = self._wired.take(number, self._sensors, self._raw(number), self._celsius(number))
-        blank = self._in_use & ~covered
-        return Decision(
-            number,
-            "complete",
-            None,
-            0,
-            int(np.count_nonzero(covered)),
-            [],
-            ranges_of(blank) if blank.any() else [],
-            verdicts,
-            Explanation([_bands(steps[each]) for each in self._members if number in self._explained]),
-            time_ms=readings_ms(site, number),
-            revision=site.revision,
-            motions=reports.motions,
-            lines=reports.lines,
-            values=encode_values(map(Value, kept, map(int, steps[kept].tolist()), gaps)),
-        )
-
-    def _verdict(
-        self, channel: Channel, sensors: NDArray[np.int64], steps: Floats, distance: Floats
-    ) -> Verdict:
-        values, beyond = steps[sensors].astype(np.int64), list[Breach]()
-        for limit in channel.limits:
-            if len(over := np.flatnonzero((values - limit.steps) * limit.sign > 0)):
-                excess = excess_of(limit, zip(sensors[over].tolist(), values[over].tolist(), strict=True))
-                beyond.append(breach_of(limit, excess, sensors[over]))
-        if len(sensors) <= channel.k:
-            return Verdict(True, [], [], tuple(beyond))
-        gaps = distance[sensors].astype(np.int64)
-        threshold, top = (
-            list(map(Outlier, sensors[rows].tolist(), values[rows].tolist(), gaps[rows].tolist()))
-            for rows in ranked(gaps, self._order[sensors], channel.threshold_steps, channel.top)
-        )
-        return Verdict(False, threshold, top, tuple(beyond))
-
-
-def _bands(steps: Floats) -> list[Band]:
-    ordered, width = np.sort(steps[~np.isnan(steps)]).astype(np.int64), 1
-    while len(starts := np.unique(ordered // width, return_index=True)[1]) > BANDS:
-        width *= 2
-    parts = np.split(ordered, starts)[1:]
-    return [Band(int(each[0]), int(each[-1]), len(each), False, "pulled") for each in parts]
+def _rows(site: Site, judge: Judge, numbers: range) -> Iterator[tuple[int, Floats, Floats]]:
+    """Each round with every sensor's steps and distance."""
+    read, size = site.readings(np.arange(site.sensors)), BLOCK_READINGS // site.sensors + 1
+    for block in (numbers[first : first + size] for first in range(0, len(numbers), size)):
+        steps = np.array([read(number) for number in block])
+        yield from zip(block, steps, judge.distances(steps), strict=True)

@@ -5,7 +5,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,7 +29,7 @@ class Child:
     def exit_reason(self) -> str:
         """How it ended, with its own last words if it had any."""
         status = self.process.returncode
-        title = f"station {self.name}" if role_of(self.name) == "station" else self.name
+        title = {"station": f"station {self.name}", "feed": "the feed"}.get(command_of(self.name), self.name)
         if status < 0:
             return f"{title} was killed by signal {-status} ({signal.strsignal(-status)})"
         if status == 0:
@@ -39,21 +39,28 @@ class Child:
         return f"{title} failed: {last} (see {self.log})"
 
 
-def argv(cluster_file: Path, name: str) -> list[str]:
-    which = ["--name", name] if role_of(name) == "station" else ["--index", str(host_index(name))]
+def command_of(name: str) -> str:
+    """The only gateway that a launcher starts is a feed."""
+    return "feed" if role_of(name) == "gateway" else role_of(name)
+
+
+def argv(cluster_file: Path, name: str, feed: Sequence[str] = ()) -> list[str]:
+    which = ["--name", name] if role_of(name) == "station" else feed or ["--index", str(host_index(name))]
     # -P: a folder named like a module in the working directory must not be imported in its place.
-    return [sys.executable, "-P", "-m", "oddspan", role_of(name), "--cluster", str(cluster_file), *which]
+    return [sys.executable, "-P", "-m", "oddspan", command_of(name), "--cluster", str(cluster_file), *which]
 
 
 @contextmanager
-def started(cluster: Cluster, cluster_file: Path, logs: Path) -> Iterator[list[Child]]:
-    """Start every process of the cluster, and stop them all on the way out."""
+def started(
+    cluster: Cluster, cluster_file: Path, logs: Path, feed: Sequence[str] = ()
+) -> Iterator[list[Child]]:
+    """Start every process, and stop them all on the way out. `feed` has the arguments of that command."""
     logs.mkdir(exist_ok=True)
     children: list[Child] = []
     reading, writing = os.pipe()
     try:
-        for name in cluster.addresses:
-            command, log = argv(cluster_file, name), logs / f"{name}.log"
+        for name in cluster.names if feed else cluster.addresses:
+            command, log = argv(cluster_file, name, feed), logs / f"{name}.log"
             with log.open("ab") as output:
                 process = subprocess.Popen(
                     command,

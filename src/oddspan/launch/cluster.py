@@ -17,14 +17,15 @@ from typing import Final
 
 import httpx
 import msgspec
+from msgspec import structs
 
 from oddspan.api.models import Status
 from oddspan.errors import UserError
-from oddspan.launch.children import Child, started
+from oddspan.launch.children import Child, command_of, started
 from oddspan.launch.ports import Ports
 from oddspan.log.record import Identity
 from oddspan.log.store import initialise
-from oddspan.net.config import Address, Cluster, Hosts, Station, load_cluster, role_of
+from oddspan.net.config import Address, Cluster, Hosts, Station, load_cluster
 from oddspan.net.files import write_whole
 from oddspan.net.keys import make_keys, token_for
 from oddspan.site.model import Site
@@ -45,15 +46,16 @@ class Running:
     def describe(self) -> bytes:
         """The content of cluster.json."""
         urls = {station.name: station.public_url for station in self.cluster.stations}
+        addresses = {name: str(address) for name, address in self.cluster.addresses.items()}
         processes = [
             {
                 "name": child.name,
-                "role": role_of(child.name),
+                "role": command_of(child.name),
                 "pid": child.process.pid,
                 "argv": child.argv,
                 "data": str(self.cluster.folder(child.name)),
                 "url": urls.get(child.name),
-                "address": str(self.cluster.addresses[child.name]),
+                "address": addresses.get(child.name),
                 "log": str(child.log),
             }
             for child in self.children
@@ -72,17 +74,20 @@ def earlier_cluster(folder: Path) -> Cluster | None:
 
 
 def place(ports: Ports, site: Site, http: Sequence[Address | None], hosts: int) -> Cluster:
-    """A cluster with a station for each of `http`. Its processes reach each other on free loopback ports."""
+    """A cluster on free loopback ports, with a station for each of `http`. Without hosts it has a feed."""
     stations = tuple(
         Station(name, str(ports.prefer(LOOPBACK)), str(address or ports.prefer(LOOPBACK)))
         for name, address in zip(STATIONS, http, strict=False)
     )
     addresses = tuple(str(ports.prefer(LOOPBACK)) for _ in range(hosts))
-    return Cluster(str(site.folder.absolute()), stations, Hosts(addresses), data=".")
+    cluster = Cluster(str(site.folder.absolute()), stations, data=".")
+    return structs.replace(cluster, hosts=Hosts(addresses)) if hosts else structs.replace(cluster, gateways=1)
 
 
 @contextmanager
-def launched(folder: Path, site: Site, cluster: Cluster, start_time: datetime) -> Iterator[Running]:
+def launched(
+    folder: Path, site: Site, cluster: Cluster, start_time: datetime, feed: Sequence[str] = ()
+) -> Iterator[Running]:
     """Run `cluster` in `folder`, which the caller has locked. `start_time` is used only for a new log."""
     cluster_file = folder.absolute() / "cluster.toml"
     stores = [folder / name for name in cluster.station_names]
@@ -94,7 +99,7 @@ def launched(folder: Path, site: Site, cluster: Cluster, start_time: datetime) -
                 initialise(draft, identity)
     if not (folder / "site.txt").exists():
         write_whole(folder / "site.txt", f"{site.fingerprint}\n".encode())
-    make_keys(folder / cluster.keys, cluster.addresses)
+    make_keys(folder / cluster.keys, cluster.names)
     write_whole(cluster_file, msgspec.toml.encode(cluster))
     cluster = load_cluster(cluster_file)
     token = token_for(cluster, cluster.stations[0].name)
@@ -109,7 +114,7 @@ def launched(folder: Path, site: Site, cluster: Cluster, start_time: datetime) -
             return None
         return msgspec.json.decode(response.content, type=Status)
 
-    with client, started(cluster, cluster_file, cluster_file.parent / "logs") as children:
+    with client, started(cluster, cluster_file, cluster_file.parent / "logs", feed) as children:
         yield Running(cluster, children, status)
 
 

@@ -11,6 +11,7 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.feed.sources import FeedOptions
 from oddspan.launch.children import Child, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.download import answer_for
@@ -45,6 +46,8 @@ class UpOptions:
     webhook: str | None = None
     from_record: str | None = None
     alertmanagers: tuple[str, ...] = ()
+    feed: FeedOptions | None = None
+    """It takes the place of the hosts."""
 
 
 @contextmanager
@@ -53,7 +56,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
     with exclusive(folder), Ports() as ports:
         earlier = earlier_cluster(folder)
         cluster, history = _plan(site, folder, earlier, options, ports), _longest_history(site, folder)
-        for each in History.played(site).sites:
+        for each in () if options.feed else History.played(site).sites:
             require_learners(each.settings, history.site if history else site, cluster.protocol)
         if history and (revision := _edits(history, folder, tell)):
             history = history.then(revision)
@@ -66,12 +69,14 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             tell(warning)
         for note in history.unknown_names():
             tell(f"Note: {note}")
-        stated = answer_for(history, folder, cluster, options.from_record, tell)
-        cluster = structs.replace(cluster, first_round=stated.first_round, answer=stated.answer)
+        feed = options.feed.arguments(folder / "mqtt-password") if options.feed else []
+        if not feed:
+            stated = answer_for(history, folder, cluster, options.from_record, tell)
+            cluster = structs.replace(cluster, first_round=stated.first_round, answer=stated.answer)
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:
-            with launched(folder, site, cluster, datetime.now(UTC)) as running:
+            with launched(folder, site, cluster, datetime.now(UTC), feed) as running:
                 _await_stations(running, tell)
                 write_whole(description, running.describe())
                 with _watch_exits(running.children, tell):
@@ -123,6 +128,9 @@ def _plan(site: Site, folder: Path, earlier: Cluster | None, options: UpOptions,
     hosts, seed = options.hosts or 1, options.seed or 0
     http_ports = [USUAL_PORT + index for index in range(2 if options.no_spare else 3)]
     if earlier:
+        if bool(earlier.gateways) != bool(options.feed):
+            made = "with" if earlier.gateways else "without"
+            raise UserError(f"{folder} was made {made} --feed; go on {made} it, or name a new folder")
         hosts, seed = len(earlier.host_addresses), earlier.seed if options.seed is None else options.seed
         http_ports = [Address.parse(station.http).port for station in earlier.stations]
         if options.hosts not in (None, hosts):
@@ -134,7 +142,7 @@ def _plan(site: Site, folder: Path, earlier: Cluster | None, options: UpOptions,
     else:
         http = [ports.take(Address(options.listen, options.port + index)) for index in range(len(http_ports))]
 
-    cluster = place(ports, site, http, hosts)
+    cluster = place(ports, site, http, 0 if options.feed else hosts)
     certificate, private_key = (
         path and str(path.absolute()) for path in (options.certificate, options.private_key)
     )

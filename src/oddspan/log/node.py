@@ -34,6 +34,7 @@ from oddspan.log.numbering import foreseen, propose
 from oddspan.log.order import End
 from oddspan.log.poll import Polls
 from oddspan.log.queue import Queue
+from oddspan.log.receipts import Receipts
 from oddspan.log.record import Identity, Tip
 from oddspan.log.repair import Repair
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
@@ -101,6 +102,8 @@ class ReplicaNode:
         self._gateways, self._fitness = deque([0], maxlen=1), deque([True], maxlen=1)
         self._unplayed = deque[int | None]([None], maxlen=1)
         """Of these three inputs, only the latest counts."""
+        self.receipts = Receipts()
+        """In place of `decide`, for a feed's verdicts."""
         self._notes, self._polls = WaitingNotes(store), Polls()
         self._lags_s = deque([0.0] * 3, maxlen=3)
         self._wrote_s: float | None = None
@@ -317,7 +320,9 @@ class ReplicaNode:
             self._rounds.popleft()
         else:
             self._dating_s = float("inf")
+        self.receipts.take(queue.add)
         queue.settle(self._ledger.end, self._ledger.settles)
+        self.receipts.settle(queue.drafts, self._ledger.settles)
 
     def _awaits_sighting(self, decision: Decision, now_s: float) -> bool:
         """A wired round is decided within milliseconds, before a third clock can settle a dispute."""

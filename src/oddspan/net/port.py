@@ -10,6 +10,7 @@ from typing import Annotated, Final
 from msgspec import Meta, Struct
 
 from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.net.fed import Fed, Receipt
 from oddspan.net.health import HostHealth
 from oddspan.net.names import FIRST_CLOCK, Clock, Names, RoundName, Tick
 from oddspan.site.history import Revision
@@ -69,6 +70,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """Those that it knows of now. A round that gets no Answer comes after them."""
     sent_ms: Milliseconds | None = None
     """By its own steady clock. Replies echo it."""
+    fed: Fed | None = None
+    """From a feed, which has no slot clock and tells no Answers."""
 
     def furthest(self, round_slots: int) -> int:
         """The last slot that it speaks of."""
@@ -120,6 +123,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """Only one log can have a leader, so a peer that serves another goes over to this station's."""
     borrows: bool = False
     """It conducts by a revision that its log lacks."""
+    receipt: Receipt | None = None
+    """For a feed."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""

@@ -5,7 +5,7 @@ Its program may block while it reads its loggers, and the stations must not take
 
 import asyncio
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 
@@ -38,10 +38,10 @@ class Uplink:
         self._loop.call_soon_threadsafe(self._closing.set)
         await asyncio.to_thread(self._thread.join)
 
-    def send(self, report: GatewayToStation) -> None:
-        """To every station, from either thread."""
+    def send(self, report: GatewayToStation, stations: Sequence[str] = ()) -> None:
+        """To these stations, or else to all, from either thread."""
         self.running = report.running
-        _soon(self._loop, self._endpoint.send_all, self._cluster.station_names, report)
+        _soon(self._loop, self._endpoint.send_all, stations or self._cluster.station_names, report)
 
     async def _run(self) -> None:
         self._loop = asyncio.get_running_loop()

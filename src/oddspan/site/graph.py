@@ -46,6 +46,14 @@ def read_links(
     return Links(key >> 32, key & 0xFFFFFFFF, loss).where(~repeat), unread + table.notices, table.doubts
 
 
+def wires(positions: NDArray[np.float64], sensors: int) -> Links:
+    """From each sensor to its nearest gateway."""
+    from scipy.spatial import KDTree
+
+    nearest = np.asarray(KDTree(positions[sensors:]).query(positions[:sensors])[1], np.int64)
+    return Links(np.arange(sensors), sensors + nearest, np.zeros(sensors))
+
+
 def links_in_range(settings_path: Path, positions: NDArray[np.float64], radio: Radio) -> Links:
     from scipy.spatial import KDTree
 

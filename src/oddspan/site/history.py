@@ -130,6 +130,10 @@ class History:
         """The next revision, which may have no changes. Raises UserError if the files cannot be one."""
         site = RevisedSite(files, self.site, self.local, open_files(files, saved=False))
         self.require_round(site)
+        if site.wired and not self.site.wired:
+            raise UserError(
+                "site.toml: without links.csv, [radio] needs range_m and loss, as this log has links"
+            )
         site.check()
         _require_temperatures(site, self.site)
         if scripted is None:

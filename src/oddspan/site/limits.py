@@ -5,6 +5,7 @@ from typing import Final
 MIN_ROUND_SECONDS: Final = 1
 MAX_ROUND_SECONDS: Final = 120
 """Two clocks at 5 ppm can drift out of step in 110 s, so even this takes more than one frame a round."""
+MAX_WIRED_ROUND_SECONDS: Final = 3600
 MAX_CHANNELS: Final = 64
 MAX_K: Final = 1_000
 MAX_TOP: Final = 100_000

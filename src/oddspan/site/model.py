@@ -185,6 +185,12 @@ class Site(ABC):
         return SiteFiles.read(self.folder.resolve().name, self.paths)
 
     @cached_property
+    def wired(self) -> bool:
+        """Whether it has neither links.csv nor [radio]. Each sensor is then wired to its nearest gateway."""
+        radio, tables = self.settings.radio, self.paths or self.files.packed
+        return not (self.settings.bridge or "links.csv" in tables) and radio.range_m is radio.loss is None
+
+    @cached_property
     def events_file(self) -> Path | None:
         """As it was when first read, so that no later revision depends on the folder."""
         try:

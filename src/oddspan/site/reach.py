@@ -59,7 +59,7 @@ def require_linked_gateways(site: Site) -> None:
 
 def wired_gateways(site: Site) -> list[int]:
     """The rows of those whose sensors are wired: links.csv joins them only to gateways, with no loss."""
-    if "links.csv" not in site.paths:
+    if "links.csv" not in site.paths and not site.wired:
         return []
     links = site.links(np.arange(site.sensors))
     by_radio = links.where((links.loss > 0) | (links.b < site.sensors))

@@ -112,6 +112,13 @@ class AlarmSettings(Struct, frozen=True):
     watched_neighbours: int = 3
 
 
+class FeedSettings(Struct, frozen=True):
+    late_seconds: float | None = None
+    """How long after its time a round waits for records that it lacks."""
+    save_values: bool = True
+    """Otherwise a round keeps only the values of listed and watched sensors, as on a mesh."""
+
+
 class Learning(Struct, frozen=True):
     """Whose periods of learning their baselines are open."""
 
@@ -171,6 +178,7 @@ class SiteSettings:
     bridge: Bridge | None
     battery: Battery
     readings: ReadingsSettings
+    feed: FeedSettings
     learning: Learning | None = None
 
 
@@ -266,9 +274,14 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
     except (ValueError, ArithmeticError, RecursionError) as error:
         raise UserError(f"{path} is not valid TOML: {error}") from None
     top = _Section(
-        f"{path}:", table, "name round_seconds radio battery channels alarms readings bridge learning"
+        f"{path}:", table, "name round_seconds radio battery channels alarms readings feed bridge learning"
     )
-    seconds = top.exact("round_seconds", limits.MIN_ROUND_SECONDS, limits.MAX_ROUND_SECONDS) or Fraction(30)
+    most_s = (
+        limits.MAX_ROUND_SECONDS
+        if top.values.keys() & {"radio", "bridge"}
+        else limits.MAX_WIRED_ROUND_SECONDS
+    )
+    seconds = top.exact("round_seconds", limits.MIN_ROUND_SECONDS, most_s) or Fraction(30)
     if (seconds * SLOTS_PER_SECOND).denominator != 1:
         raise UserError(f"{path}: round_seconds must be a whole number of 10 ms slots")
     channels = top.values.get("channels")
@@ -290,6 +303,7 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
         ),
         battery=_battery(path, top.values.get("battery", {})),
         readings=readings_settings(f"{path}: [readings]", top.values.get("readings", {})),
+        feed=_feed(path, top.values.get("feed", {})),
         alarms=_alarms(path, top.values.get("alarms", {})),
         bridge=_bridge(path, top.values["bridge"]) if "bridge" in top.values else None,
         learning=_learning(path, top.values["learning"], channels) if "learning" in top.values else None,
@@ -361,6 +375,13 @@ def _alarms(path: Path, table: Any) -> AlarmSettings:
     bounds = {"watched_sensors": (0, limits.MAX_WATCHED), "watched_neighbours": (0, limits.MAX_NEIGHBOURS)}
     given = {key: section.whole(key, *bounds.get(key, (1, limits.MAX_ROUNDS))) for key in section.values}
     return AlarmSettings(**{key: value or 0 for key, value in given.items()})
+
+
+def _feed(path: Path, table: Any) -> FeedSettings:
+    section = _Section(f"{path}: [feed]", table, "late_seconds save_values")
+    if not isinstance(save_values := section.values.get("save_values", True), bool):
+        raise UserError(f"{section.where} save_values must be true or false, without quotes")
+    return FeedSettings(section.number("late_seconds", 0, 10**6), save_values)
 
 
 def _learning(path: Path, table: Any, known: Iterable[str]) -> Learning:

@@ -31,6 +31,11 @@ class TableSite(Site):
     def __init__(self, folder: Path, settings: SiteSettings, files: dict[str, Path], lenient: bool) -> None:
         super().__init__(folder, settings, files)
         self._radio, self._encoding, self._lenient = settings.radio, settings.readings.encoding, lenient
+        if self.round_seconds > limits.MAX_ROUND_SECONDS and not self.wired:
+            raise UserError(
+                f"{files['site.toml']}: round_seconds is {self.round_seconds}; it must be from"
+                f" {limits.MIN_ROUND_SECONDS} to {limits.MAX_ROUND_SECONDS}, unless the site has no links.csv"
+            )
         self._roster = read_roster(files["sensors.csv"], files["gateways.csv"], settings)
         self.names = self._roster.names
         self.sensors = len(self._roster.channel_of)
@@ -67,6 +72,8 @@ class TableSite(Site):
             links, notices, doubts = graph.read_links(
                 paths["links.csv"], Index(self.names, "node", _LISTED_IN).find, self._encoding
             )
+        elif self.wired:
+            links = graph.wires(self._roster.positions, self.sensors)
         else:
             links = graph.links_in_range(paths["site.toml"], self._roster.positions, self._radio)
         home, raw_bytes = graph.cheapest_paths(links, self.sensors, self.gateways)
@@ -248,7 +255,7 @@ class TableSite(Site):
         depth = f"the furthest sensor is {hops} hops out, retries included"
         if hops > limits.ROOMY_HOPS:
             notices.append(f"{depth}, so lost frames can delay verdicts and cost coverage. Add a gateway")
-        elif hops * limits.HOP_SLOTS > self.round_slots:
+        elif hops * limits.HOP_SLOTS > self.round_slots and not self.wired:
             notices.append(
                 f"{depth}, so a round seldom has time to both rescue missing sensors and ask a second query. "
                 "Add a gateway, or make the rounds longer"

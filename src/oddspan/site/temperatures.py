@@ -86,13 +86,13 @@ class Thermometers:
     ) -> list[str]:
         """Raises UserError for a fault, and returns what the user should be told."""
         with self._worded():
-            _require_celsius(self._source(gauges))
+            require_celsius(self._source(gauges))
         copy = self._copy(gauges, rounds)
-        notices = [_reworded(each) for each in copy.contents.notices if not each.startswith(_OF_GAPS)]
+        notices = [reworded(each) for each in copy.contents.notices if not each.startswith(_OF_GAPS)]
         for cell, (names, refusal) in copy.contents.passed.items():
             if not any(map(passes_over, names)):
                 if refusal:
-                    raise UserError(_reworded(refusal))
+                    raise UserError(reworded(refusal))
                 notices.append(f"not read, as no sensor has this name: {shown(cell)}")
         if (lacking := _lacking(gauges, readings, copy)).any():
             notices.append(
@@ -112,7 +112,7 @@ class Thermometers:
         with self._worded():
             columns = self._source(gauges).columns
             alike = bool(columns.clock or columns.by_rows) == bool(rounds.timeline)
-            copy = Copy(self.path, _as_thermometers(gauges), within=rounds if alike else None)
+            copy = Copy(self.path, as_thermometers(gauges), within=rounds if alike else None)
         own = copy.contents
         if not alike and own.rounds != rounds.rounds:
             raise UserError(
@@ -132,23 +132,23 @@ class Thermometers:
         try:
             yield
         except UserError as error:
-            raise type(error)(_reworded(str(error))) from None
+            raise type(error)(reworded(str(error))) from None
 
 
-def _reworded(text: str) -> str:
+def reworded(text: str) -> str:
     for words, own in _REWORDED.items():
         text = text.replace(words, own)
     return text
 
 
-def _as_thermometers(gauges: Gauges) -> Gauges:
+def as_thermometers(gauges: Gauges) -> Gauges:
     settings, roster, retired = gauges
     settings = replace(settings, channels=[_CHANNEL], readings=settings.readings.of_temperatures)
     roster = replace(roster, channel_of=np.zeros_like(roster.channel_of), zero=np.zeros_like(roster.zero))
     return Gauges(settings, roster, retired)
 
 
-def _require_celsius(source: Source) -> None:
+def require_celsius(source: Source) -> None:
     next(source.batches(), None)  # A long file's units come with its rows.
     labels = [label for _, label in source.units()]
     for column in source.columns.values if source.columns.long else ():

@@ -108,6 +108,7 @@ class StationBackend:
         }
         if len(troubles := self._troubles()) > MOST_TROUBLES:
             troubles[MOST_TROUBLES:] = [f"{len(troubles) - MOST_TROUBLES:,} more peers are refused"]
+        of_feed = fed.warning if (fed := self._desk.desk.intake.fed) else None
         return Status(
             name=status.name,
             leader=status.leader,
@@ -122,7 +123,7 @@ class StationBackend:
             late=status.late,
             awaiting=status.awaiting,
             reason=hung or status.reason or standstill,
-            warning="; ".join(filter(None, (self._pair.revisions.warning, *troubles))) or None,
+            warning="; ".join(filter(None, (self._pair.revisions.warning, of_feed, *troubles))) or None,
             stalls={part: cause for part, cause in stalls.items() if cause},
         )
 

@@ -23,6 +23,7 @@ from oddspan.site.model import Site
 from oddspan.station.clock import Clock
 from oddspan.station.config_sync import ConfigSync
 from oddspan.station.downloads import Placer
+from oddspan.station.intake import Intake
 from oddspan.station.pacing import Pacer
 from oddspan.station.peers import Era, Peers
 from oddspan.station.setup import settings_for
@@ -53,6 +54,7 @@ class Desk:
         self.peers = Peers(cluster, history.site)
         self.config = ConfigSync(history, self.peers, conductor)
         self.clock = Clock(cluster, settings.round_slots, self.peers, conductor)
+        self.intake = Intake(self.config)
         self.placer = Placer(len(cluster.host_addresses))
         slots_per_s = cluster.speed * settings.round_slots / site.round_seconds
         self._pacer = Pacer(slots_per_s, cluster.speed > 1, self.peers, self.clock, conductor)
@@ -75,6 +77,8 @@ class Desk:
         """Why no round is made, if the peers are the cause. Any thread may ask."""
         if self._turns:
             return None
+        if fed := self.intake.fed:
+            return fed.standstill
         if held := self.placer.standstill:
             return held
         if self.clock.latest >= self._rounds * self._round_slots:
@@ -129,6 +133,14 @@ class Desk:
             return False
         self._check_gateways(peer, report)
         logged = self.config.logged.has(report.revision, report.digest)
+        if report.fed:
+            self.peers.note(peer, report, logged)
+            self.peers.due.add(peer)
+            self.config.hear(peer, report, self.era, now_s)
+            self.intake.hear(peer, report.fed)
+            if report.fed.verdicts and self.clock.term is not None:
+                self.first_new = min(self.first_new, self.clock.expected)
+            return False
         if isinstance(report, HostToStation) and not self._turns and self._holds_back(peer, report, logged):
             if not report.running:
                 # Placing awaits its revisions, and the saving of a last round that awaits a gateway.
@@ -208,6 +220,7 @@ class Desk:
     def peer_down(self, peer: int) -> None:
         self._forget(peer)
         self.placer.drop(peer)
+        self.intake.drop(peer)
 
     def _forget(self, peer: int) -> None:
         if not self._turns:
@@ -240,6 +253,8 @@ class Desk:
         if self._cluster.gateways:
             self._mind_change_of_clock()
             reply.saved = self.era.last
+            self.peers.due.update(self.intake.owed(self._conductor.wanted))
+            reply.receipt = self.intake.receipt
         else:
             self._follow_placing()
             self.peers.due.update(self.placer.owed())

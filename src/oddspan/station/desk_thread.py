@@ -147,6 +147,8 @@ class DeskThread(Worker):
         replica_node.set_gateways(desk.gateways_up, desk.clock.unplayed)
         if desk.placer.tend(replica_node.submit, status.term, now_s):
             self._pair.wake()
+        if desk.intake.tend(replica_node.receipts.offer):
+            self._pair.wake()
         for decision in decisions:
             replica_node.decide(decision)
             self._pair.wake()

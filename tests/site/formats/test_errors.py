@@ -89,6 +89,11 @@ def test_a_faulty_cell_or_setting_is_named(site_with, clean, file, old, new, mes
         site_with(**{file: clean[file].replace(old, new, 1)}).check()
 
 
+HALF_A_RADIO = "[radio]\nloss = 0.1\n" + "".join(
+    f"[channels.{name}]\nresolution = 0.1\nk = 1\n" for name in ("strain", "vibration")
+)
+
+
 def parquet(**columns):
     return {"readings_csv": None, "readings_parquet": pl.DataFrame(columns)}
 
@@ -100,7 +105,7 @@ def parquet(**columns):
         ({"gateways_csv": None}, "has no gateways.csv"),
         ({"readings_csv": None}, "has no readings.csv or readings.parquet"),
         ({"readings_parquet": b""}, "has both"),
-        ({"links_csv": None}, "without links.csv, [radio] needs range_m and loss"),
+        ({"links_csv": None, "site_toml": HALF_A_RADIO}, "without links.csv, [radio] needs range_m and loss"),
         ({"events_csv": None, "event_csv": ""}, "event.csv would not be read; name it events.csv"),
         ({"gateways_csv": "gateway,x,y,z\n"}, "lists no gateway"),
         ({"sensors_csv": ""}, "has no header row"),

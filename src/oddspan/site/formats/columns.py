@@ -32,6 +32,10 @@ def holds_temperatures(path: Path) -> bool:
     return path.stem.lower() == "temperatures"
 
 
+def is_temperature(cell: str) -> bool:
+    return bool(_TEMPERATURE.fullmatch(heading(cell)))
+
+
 def role(cell: str) -> str:
     name = heading(cell)
     return next((role for role, spellings in _ROLES.items() if spellings.fullmatch(name)), name)
@@ -132,7 +136,7 @@ class Columns:
 
     def _take_temperatures(self) -> None:
         """A long file may head them with their name. A `value` beside them is then the reading."""
-        if own := [column for column, role in enumerate(self._roles) if _TEMPERATURE.fullmatch(role)]:
+        if own := [column for column, role in enumerate(self._roles) if is_temperature(role)]:
             self._roles = ["aside" if role == "value" else role for role in self._roles]
             for column in own:
                 self._roles[column] = "value"

@@ -3,6 +3,7 @@
 import re
 from array import array
 from collections.abc import Iterable
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import cache
 from typing import Final
@@ -62,6 +63,18 @@ def read_dates(cells: Iterable[str], label: list[str], settings: ReadingsSetting
     return lettered(
         in_zone(whole, UTC)._replace(zones=list(zones), zone_of=np.asarray(zone_numbers)), settings
     )
+
+
+def proved_order(cells: list[str], settings: ReadingsSettings) -> str | None:
+    """The only `date_order` that fits these cells, which have been read as times."""
+    if settings.time_format or _ISO.fullmatch(cells[0]):
+        return None
+    texts, fitting = {text: 0 for cell in cells if (text := _parts(cell, settings)[0])}, []
+    for order in DATE_ORDERS:
+        with suppress(BadStamp):
+            _days(texts, order)
+            fitting.append(order)
+    return fitting[0] if len(fitting) == 1 else None
 
 
 def _parts(cell: str, settings: ReadingsSettings) -> tuple[str | None, datetime, str]:

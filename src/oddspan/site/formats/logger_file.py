@@ -57,6 +57,17 @@ class LoggerFile:
         return "".join(letter if letter.isprintable() else "?" for letter in letters)[:40].strip()
 
 
+def logger_of(title: list[str]) -> tuple[str, str]:
+    """Its station's name and its serial number, from a file's first row."""
+    _, station, _, serial, *_ = (cell.strip() for cell in [*title, "", "", "", ""])
+    return station, serial
+
+
+def field_names(station: str, serial: str, name: str) -> tuple[str, str, str]:
+    """Those of the sensors that a field may feed. The first that the roster has counts."""
+    return f"{station}-{serial}.{name}", f"{station}.{name}", name
+
+
 def read_logger_file(path: Path, stated: ReadingsSettings) -> LoggerFile:
     kind = logger_format(path)
     if kind is None:
@@ -69,8 +80,7 @@ def read_logger_file(path: Path, stated: ReadingsSettings) -> LoggerFile:
         stated.decimal_mark, encoding=stated.encoding, missing=stated.missing, uneven_rows="cut"
     )
     table = Records(path, own, lambda cells: (True,) if {*map(heading, cells)} & {*CLOCKS} else ())
-    _, station, _, serial, *_ = (cell.strip() for cell in [*table.title, "", "", "", ""])
-    file, clock = LoggerFile(table, station, serial), next(filter(table.has, CLOCKS))
+    file, clock = LoggerFile(table, *logger_of(table.title)), next(filter(table.has, CLOCKS))
     skipped = (*CLOCKS, *COUNTERS, "")
     parts: dict[int, list[NDArray[np.float64]]] = {
         column: [np.empty(0)] for column, name in enumerate(table.headings) if name not in skipped

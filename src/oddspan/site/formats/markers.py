@@ -45,7 +45,7 @@ class Markers:
         large = np.abs(values) >= (1 - AROUND) * min(map(abs, USUAL_MARKERS))
         values, sensors, rows = values[large].round(3), sensors[large], rows[large]
         channels = self._channel_of[sensors]
-        for marker in self._stated.doubted:
+        for marker in self._stated.doubted if len(values) else ():
             gaps = np.abs(values - marker)
             (near,) = np.nonzero(gaps <= max(NEAR, abs(marker) / 1000))
             for channel in np.unique(channels[near]).tolist():
@@ -56,17 +56,21 @@ class Markers:
             around = around[~np.isin(values[around], USUAL_MARKERS)]
             self._sides[marker][sensors[around], (values[around] > marker).astype(int)] = True
 
-    def refuse_doubted(self, error: Callable[[int, str], UserError]) -> None:
-        doubted: dict[float, int] = {}
+    def in_doubt(self) -> dict[tuple[float, int], int]:
+        """By marker and channel, the first row of each that is in doubt so far."""
+        doubted: dict[tuple[float, int], int] = {}
         for (marker, sensor), row in sorted(self._first_rows.items(), key=lambda each: each[1]):
-            counts = self._counts[marker, self._channel_of[sensor]]
+            counts = self._counts[key := (marker, int(self._channel_of[sensor]))]
             passes_through = int(self._sides[marker][sensor].all())
             usual = max((counts[each] for each in counts.keys() - USUAL_MARKERS), default=passes_through)
             if counts[marker] > 2 * usual:
-                doubted.setdefault(marker, row)
-        for marker, row in doubted.items():
-            cures = (
-                how_to_add(self._stated, missing=[*doubted]),
-                how_to_add(self._stated, not_missing=[marker]),
-            )
-            raise error(row, f"{marker:g} may mark no value; {cures[0]}; if it is a reading, {cures[1]}")
+                doubted.setdefault(key, row)
+        return doubted
+
+    def doubt(self, marker: float, doubted: list[float]) -> str:
+        cures = how_to_add(self._stated, missing=doubted), how_to_add(self._stated, not_missing=[marker])
+        return f"{marker:g} may mark no value; {cures[0]}; if it is a reading, {cures[1]}"
+
+    def refuse_doubted(self, error: Callable[[int, str], UserError]) -> None:
+        for (marker, _), row in (doubted := self.in_doubt()).items():
+            raise error(row, self.doubt(marker, [*dict(doubted.keys())]))

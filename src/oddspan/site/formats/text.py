@@ -44,11 +44,11 @@ def headed(path: Path, header: Sequence[str], stated: ReadingsSettings) -> list[
     return [headings.get(column, cell.strip()) for column, cell in enumerate(header, 1)]
 
 
-def as_text(raw: BinaryIO, encoding: str | None) -> TextIO:
+def as_text(raw: BinaryIO, encoding: str | None, errors: str = "strict") -> TextIO:
     """A byte-order mark overrules `encoding`, which is UTF-8 by default."""
     marked = json.detect_encoding(raw.read(4))
     raw.seek(0)
-    return io.TextIOWrapper(raw, encoding if encoding and marked == "utf-8" else marked, newline="")
+    return io.TextIOWrapper(raw, encoding if encoding and marked == "utf-8" else marked, errors, newline="")
 
 
 @contextmanager

@@ -22,7 +22,7 @@ from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import role
 from oddspan.site.formats.dates import NOT_A_TIME
 from oddspan.site.formats.interval import NoGrid, Series
-from oddspan.site.formats.logger_file import FP2_LIMIT, LoggerFile, read_logger_file
+from oddspan.site.formats.logger_file import FP2_LIMIT, LoggerFile, field_names, read_logger_file
 from oddspan.site.formats.numerals import is_number
 from oddspan.site.formats.outline import write_outline
 from oddspan.site.formats.roster import TOTALS, Index, read_roster
@@ -312,5 +312,4 @@ def _runs(files: list[LoggerFile], records: NDArray[np.int64], times: Times) -> 
 
 
 def _names(file: LoggerFile, column: int) -> tuple[str, str, str]:
-    name = file.table.header[column]
-    return f"{file.station}-{file.serial}.{name}", f"{file.station}.{name}", name
+    return field_names(file.station, file.serial, file.table.header[column])

@@ -1,0 +1,178 @@
+"""A made-up logger, a feed without stations on a clock that stands still, and a real broker on loopback."""
+
+import os
+import re
+import shutil
+import socket
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+import numpy as np
+from paho.mqtt.client import Client
+from paho.mqtt.enums import CallbackAPIVersion
+
+from harness.processes import until
+from oddspan.client import verdict
+from oddspan.feed.process import Feed
+from oddspan.feed.sources import FeedOptions
+from oddspan.feed.spool import Spool
+from oddspan.launch.cluster import LOOPBACK
+from oddspan.launch.ports import Ports
+from oddspan.log.decision import Decision
+from oddspan.log.values import values_of
+from oddspan.net.port import StationToGateway
+from oddspan.site.history import History
+from oddspan.site.load import load_site
+
+MOSQUITTO = shutil.which("mosquitto", path=f"{os.environ['PATH']}:/usr/sbin")
+_OWN = "user root\nlog_type error\nlog_type subscribe"
+"""Started by root, it would otherwise become a user who cannot read the test's folder."""
+K, THRESHOLD, TOP = 2, 50, 2
+
+
+def wired_site(folder, sensors=8, round_seconds=30, more="", columns=None):
+    """Hangers H1, H2 and so on, in whole steps. `columns` gives further ones of sensors.csv."""
+    folder.mkdir(exist_ok=True)
+    channel = f"[channels.strain]\nresolution = 1\nk = {K}\nthreshold = {THRESHOLD}\ntop = {TOP}\n"
+    (folder / "site.toml").write_text(f"round_seconds = {round_seconds}\n{channel}{more}\n")
+    head, cells = ("".join(f",{each}" for each in part) for part in (columns or {}, (columns or {}).values()))
+    rows = "".join(f"H{n},strain,{n},0,0{cells}\n" for n in range(1, sensors + 1))
+    (folder / "sensors.csv").write_text(f"sensor,channel,x,y,z{head}\n{rows}")
+    (folder / "gateways.csv").write_text("gateway,x,y,z\nlogger,0,0,0\n")
+    return load_site(folder, live=True)
+
+
+class Logger:
+    """Record N is taken N rounds after `start_s`. H4 is overloaded in those of `overloads`."""
+
+    def __init__(self, site, start_s, overloads=()):
+        self.names, self.step_s = list(site.names[: site.sensors]), site.round_seconds
+        self.start_s, self._overloads = start_s, overloads
+        self.header = f"time,{','.join(self.names)}\n"
+
+    def values(self, record):
+        values = np.random.default_rng(record + 10**6).integers(580, 620, len(self.names))
+        values[3] += 300 * (record in self._overloads)
+        return values.tolist()
+
+    def stamp(self, record):
+        return datetime.fromtimestamp(self.start_s + record * self.step_s, UTC).isoformat()
+
+    def lines(self, records):
+        return "".join(f"{self.stamp(n)},{','.join(map(str, self.values(n)))}\n" for n in records)
+
+    def covered(self, verdicts):
+        """Checks served verdicts against a centralized one. By record, the sensors that each has covered."""
+        found = {}
+        for each in verdicts:
+            if each["status"] == "refused":
+                continue
+            record, rest = divmod(
+                datetime.fromisoformat(each["time"]).timestamp() - self.start_s, self.step_s
+            )
+            assert not rest and not each["no_reading"]
+            heard = ~np.isin(self.names, each["unreached"])
+            true = verdict(np.where(heard, self.values(int(record)), np.nan), K, threshold=THRESHOLD, top=TOP)
+            for query in "threshold", "top":
+                listed = [(e["sensor"], e["value"], e["distance"]) for e in each["channels"]["strain"][query]]
+                assert listed == [(self.names[e.row], e.value, e.distance) for e in getattr(true, query)]
+            found.setdefault(int(record), []).append(each["covered"])
+        return found
+
+
+def append(path, text):
+    with path.open("ab") as file:
+        file.write(text if isinstance(text, bytes) else text.encode())
+
+
+class Bench:
+    def __init__(self, folder, site, *sources, now_s, **options):
+        self.history, self.now_s, self._folder = History.begin(site), now_s, Path(folder)
+        self._options = FeedOptions(tuple(map(str, sources)), **options)
+        self._folder.mkdir(exist_ok=True)
+        self._open()
+
+    def _open(self):
+        self.spool = Spool(self._folder)
+        self.feed = Feed(self._options, self.spool, lambda: None)
+
+    def close(self):
+        self.feed.close()
+        self.spool.close()
+
+    def restart(self):
+        self.close()
+        self._open()
+
+    def revise(self, site):
+        self.history = self.history.then(self.history.draft(site.files))
+
+    def run(self, seconds=0):
+        """Does all that it can now, and again after so long. Returns the verdicts that this has added."""
+        first, feed = self.spool.state.serial, self.feed
+        voice = StationToGateway(0, leads=True, log="log", digest=self.history.digests[-1])
+        for step_s in 0, seconds:
+            self.now_s += step_s
+            feed.follow(self.history, voice, self.now_s)
+            while feed.gather(at_once=True) | feed.read(self.now_s) or feed.judge(self.now_s, (), (), 256):
+                pass
+        return self.verdicts(first)
+
+    def verdicts(self, first=0):
+        rows = self.spool.db.execute("SELECT body FROM outbox WHERE serial >= ? ORDER BY serial", (first,))
+        return [Decision.decode(body) for (body,) in rows]
+
+    @property
+    def warning(self):
+        return self.feed.notices.summary or ""
+
+
+def readings(decision):
+    """Those that it has saved, by rising sensor."""
+    return [each.value for _, each in sorted(values_of(decision).items())]
+
+
+class Mosquitto:
+    """It writes each message to its disk as it comes. `settings` are further lines of its configuration."""
+
+    def __init__(self, processes, folder, settings="allow_anonymous true"):
+        self._processes, self._file = processes, Path(folder, "mosquitto.conf")
+        self.port = processes.enter_context(Ports()).prefer(LOOPBACK).port
+        saving = f"persistence true\npersistence_location {folder}/\n"
+        saving += "autosave_interval 1\nautosave_on_changes true"
+        self._file.write_text(f"{_OWN}\n{saving}\nlistener {self.port} {LOOPBACK}\n{settings}\n")
+        self.start()
+
+    def start(self):
+        self.process = self._processes.spawn([MOSQUITTO, "-c", self._file])
+
+        def listens():
+            assert self.process.poll() is None, self._processes.log.read_text()
+            with suppress(OSError), socket.create_connection((LOOPBACK, self.port)):
+                return True
+
+        until(listens)
+
+    def await_subscription(self):
+        until(lambda: re.search(r"oddspan\w{16} 1 ", self._processes.log.read_text()))
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def publish(self, messages, user=None, ca_file=None):
+        """Returns once the broker has saved these pairs of a topic and a payload."""
+        client = Client(CallbackAPIVersion.VERSION2)
+        client.username_pw_set(*user or (None,))
+        if ca_file:
+            client.tls_set(str(ca_file))
+        client.connect(LOOPBACK, self.port)
+        client.loop_start()
+        # It saves only after it has acknowledged, and a further exchange shows that it has.
+        for batch in messages, [("other", "")]:
+            for sent in [client.publish(topic, payload, qos=1) for topic, payload in batch]:
+                sent.wait_for_publish(60)
+                assert sent.is_published()
+        client.disconnect()
+        client.loop_stop()

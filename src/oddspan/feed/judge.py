@@ -1,0 +1,102 @@
+"""The verdict on a round whose values are all at hand, as in a feed or a backtest."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.detect.exact import Outlier, Verdict, ranked
+from oddspan.detect.limits import Breach, breach_of, excess_of
+from oddspan.log.decision import Band, Decision, Explanation
+from oddspan.log.values import Value, encode_values
+from oddspan.site.distances import distance_table
+from oddspan.site.model import Channel, Site, ranges_of
+
+BANDS: Final = 96
+
+Floats = NDArray[np.float64]
+
+
+class Judge:
+    """For one revision. Arrays go by sensor, with NaN where there is no reading."""
+
+    def __init__(self, site: Site) -> None:
+        sensors = np.arange(site.sensors)
+        self._site, self._in_use = site, site.in_use(sensors)
+        self._order = sensors if site.order is None else site.order
+        self._members = [sensors[self._in_use & (site.channel_of == n)] for n in range(len(site.channels))]
+
+    def distances(self, steps: Floats) -> Floats:
+        """Of many rounds at once."""
+        distance = np.full_like(steps, np.nan)
+        for channel, members in zip(self._site.channels, self._members, strict=True):
+            distance[:, members] = distance_table(steps[:, members], channel.k)
+        return distance
+
+    def decision(
+        self,
+        number: int,
+        steps: Floats,
+        distance: Floats,
+        watched: Sequence[int] | None,
+        unreached: NDArray[np.bool_] | None = None,
+        explained: bool = True,
+    ) -> Decision:
+        """It keeps the values of the `watched` sensors, or with None of all."""
+        site, covered = self._site, ~np.isnan(steps)
+        unreached = np.zeros_like(covered) if unreached is None else unreached
+        verdicts = [
+            self._verdict(channel, own[covered[own]], steps, distance, int(np.count_nonzero(unreached[own])))
+            for channel, own in zip(site.channels, self._members, strict=True)
+        ]
+        listed = {entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)}
+        wanted = range(site.sensors) if watched is None else (each for each in watched if each < site.sensors)
+        kept = [sensor for sensor in wanted if sensor not in listed and covered[sensor]]
+        gaps = [None if gap != gap else int(gap) for gap in distance[kept].tolist()]
+        blank, is_partial = self._in_use & ~covered & ~unreached, unreached.any()
+        return Decision(
+            number,
+            "partial" if is_partial else "complete",
+            None,
+            0,
+            int(np.count_nonzero(covered)),
+            ranges_of(unreached) if is_partial else [],
+            ranges_of(blank) if blank.any() else [],
+            verdicts,
+            Explanation([_bands(steps[each]) for each in self._members if explained]),
+            revision=site.revision,
+            values=encode_values(map(Value, kept, map(int, steps[kept].tolist()), gaps)),
+        )
+
+    def _verdict(
+        self, channel: Channel, sensors: NDArray[np.int64], steps: Floats, distance: Floats, unreached: int
+    ) -> Verdict:
+        values, beyond = steps[sensors].astype(np.int64), list[Breach]()
+        for limit in channel.limits:
+            if len(over := np.flatnonzero((values - limit.steps) * limit.sign > 0)):
+                excess = excess_of(limit, zip(sensors[over].tolist(), values[over].tolist(), strict=True))
+                beyond.append(breach_of(limit, excess, sensors[over]))
+        if len(sensors) <= channel.k:
+            return Verdict(True, [], [], tuple(beyond))
+        gaps = distance[sensors].astype(np.int64)
+        lists = ranked(gaps, self._order[sensors], channel.threshold_steps, channel.top)
+        threshold, top = (
+            list(map(Outlier, sensors[rows].tolist(), values[rows].tolist(), gaps[rows].tolist()))
+            for rows in lists
+        )
+        if unreached and threshold:
+            # At worst, every unreached sensor reads the same as the outlier.
+            others = channel.k - unreached
+            least = distance_table(steps[None, sensors], others)[0] if others > 0 else np.zeros(len(sensors))
+            sure = (least[lists[0]] >= (channel.threshold_steps or 0)).tolist()
+            threshold = [entry._replace(certain=each) for entry, each in zip(threshold, sure, strict=True)]
+        return Verdict(False, threshold, top, tuple(beyond))
+
+
+def _bands(steps: Floats) -> list[Band]:
+    ordered, width = np.sort(steps[~np.isnan(steps)]).astype(np.int64), 1
+    while len(starts := np.unique(ordered // width, return_index=True)[1]) > BANDS:
+        width *= 2
+    parts = np.split(ordered, starts)[1:]
+    return [Band(int(each[0]), int(each[-1]), len(each), False, "pulled") for each in parts]

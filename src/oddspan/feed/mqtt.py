@@ -1,0 +1,147 @@
+"""Following an MQTT topic into the spool.
+
+The session outlasts the connection, and a message is acknowledged only once the spool has synced it. So the
+broker keeps what the feed has not, and what comes twice counts once.
+"""
+
+import ssl
+import sys
+import zlib
+from collections import deque
+from collections.abc import Callable
+from typing import Any, Final
+
+from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
+from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
+from paho.mqtt.reasoncodes import ReasonCode
+
+from oddspan.errors import UserError
+from oddspan.feed.notices import Notices
+from oddspan.feed.sources import Broker, FeedOptions
+from oddspan.feed.spool import Layer, Piece, Spool
+
+KEEPALIVE_S: Final = 15
+RETRY_S: Final = 1, 5
+STEP_MESSAGES: Final = 20_000
+_FOR_EVER: Final = 2**32 - 1
+_MOST_IN_FLIGHT: Final = 2**16 - 1
+"""A broker drops what it can neither send nor queue, and a large site's round is one burst."""
+
+
+def tls_context(options: FeedOptions) -> ssl.SSLContext:
+    path = options.ca_file
+    try:
+        context = ssl.create_default_context(cafile=path)
+        if path := options.client_certificate:
+            context.load_cert_chain(path, password="")
+    except ssl.SSLError:
+        needs = "certificates" if path == options.ca_file else "a certificate and its unencrypted key"
+        raise UserError(f"{path} must be a PEM file with {needs}") from None
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from None
+    return context
+
+
+class MqttSource:
+    """The client's thread only queues messages and notes troubles. `wake` is called there."""
+
+    due_s = 0.0
+
+    def __init__(
+        self,
+        broker: Broker,
+        options: FeedOptions,
+        layer: Layer,
+        spool: Spool,
+        notices: Notices,
+        wake: Callable[[], None],
+    ) -> None:
+        self._broker, self._options, self._layer = broker, options, layer
+        self._spool, self._notices, self._wake = spool, notices, wake
+        self._arrived: deque[tuple[int, MQTTMessage]] = deque()
+        self._connection = 0
+        """A message's number means nothing on a later connection than the one that brought it."""
+        self._trouble: str | None = None
+        self._too_new = False
+        self._client = self._connect(MQTTProtocolVersion.MQTTv5)
+
+    def _connect(self, version: MQTTProtocolVersion) -> Client:
+        broker, is_5 = self._broker, version == MQTTProtocolVersion.MQTTv5
+        # Each topic has a session of its own, or an earlier one's subscription would live on in it.
+        topic = zlib.crc32(broker.topic.encode(), self._layer)
+        name = f"oddspan{self._spool.state.name << 16 ^ topic:016x}"
+        client = Client(
+            CallbackAPIVersion.VERSION2, name, None if is_5 else False, None, version, manual_ack=True
+        )
+        client.on_connect, client.on_connect_fail = self._on_connect, self._on_connect_fail
+        client.on_subscribe, client.on_disconnect = self._on_subscribe, self._on_disconnect
+        client.on_message = self._on_message
+        client.reconnect_delay_set(*RETRY_S)
+        if broker.user:
+            client.username_pw_set(broker.user, broker.password or self._options.password)
+        if broker.scheme == "mqtts":
+            client.tls_set_context(tls_context(self._options))
+        session: dict[str, Any] = {}
+        if is_5:
+            properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
+            properties.SessionExpiryInterval, properties.ReceiveMaximum = _FOR_EVER, _MOST_IN_FLIGHT
+            session = {"clean_start": False, "properties": properties}
+        client.connect_async(broker.host, broker.port, KEEPALIVE_S, **session)
+        client.loop_start()
+        return client
+
+    def poll(self) -> bool:
+        """Returns whether it has more to give at once."""
+        if self._too_new:
+            self.close()
+            self._too_new, self._trouble = False, None
+            self._client = self._connect(MQTTProtocolVersion.MQTTv311)
+        self._notices.state(self, self._trouble and f"{self._broker}: {self._trouble}")
+        arrived = [self._arrived.popleft() for _ in range(min(len(self._arrived), STEP_MESSAGES))]
+        with self._spool.transaction():
+            for _, message in arrived:
+                self._spool.add(Piece(self._layer, message.topic, 0, 1, bytes(message.payload)))
+        for connection, message in arrived:
+            if connection == self._connection:
+                self._client.ack(message.mid, message.qos)
+        return len(arrived) == STEP_MESSAGES
+
+    def close(self) -> None:
+        self._client.disconnect()
+        self._client.loop_stop()
+
+    def _on_message(self, client: Client, _: object, message: MQTTMessage) -> None:
+        self._arrived.append((self._connection, message))
+        if len(self._arrived) == 1:
+            self._wake()
+
+    def _on_connect(
+        self, client: Client, _: object, flags: ConnectFlags, reason: ReasonCode, __: object
+    ) -> None:
+        self._too_new = (
+            reason == "Unsupported protocol version" and client.protocol == MQTTProtocolVersion.MQTTv5
+        )
+        if reason.is_failure:
+            self._trouble = f"the broker refuses the connection: {str(reason).lower()}"
+        else:
+            client.subscribe(self._broker.topic, qos=1)
+
+    def _on_subscribe(
+        self, client: Client, _: object, mid: int, reasons: list[ReasonCode], __: object
+    ) -> None:
+        refusals = (str(reason).lower() for reason in reasons if reason.is_failure)
+        self._trouble = next((f"the broker refuses the topic: {each}" for each in refusals), None)
+
+    def _on_connect_fail(self, client: Client, _: object) -> None:
+        """The client calls this while it handles the error."""
+        error = sys.exception()
+        if isinstance(error, ssl.SSLCertVerificationError):
+            self._trouble = f"the broker's certificate is not trusted: {error.verify_message}; see --ca-file"
+        else:
+            self._trouble = f"cannot reach the broker: {getattr(error, 'strerror', None) or error}"
+
+    def _on_disconnect(self, client: Client, *_: object) -> None:
+        self._connection += 1
+        self._trouble = self._trouble or "the connection to the broker was lost"

@@ -1,0 +1,48 @@
+"""What a feed tells its operator, in its log and through the stations' status."""
+
+import logging
+import re
+import time
+from typing import Final
+
+log = logging.getLogger(__name__)
+
+SHOWN_S: Final = 3600.0
+"""A warning stays in the status for so long, and its like is not logged again meanwhile."""
+MOST_SHOWN: Final = 3
+MOST_KEPT: Final = 200
+
+
+class Notices:
+    def __init__(self) -> None:
+        self._lasting: dict[object, str] = {}
+        self._recent: dict[str, tuple[float, str]] = {}
+
+    def warn(self, text: str) -> None:
+        """Of something that has happened. Those that differ only in their figures count as one."""
+        now_s, gist = time.monotonic(), re.sub(r"\d+", "", text)
+        if gist not in self._recent or now_s - self._recent[gist][0] > SHOWN_S:
+            log.warning("%s", text)
+            self._recent.pop(gist, None)
+            self._recent = dict([*self._recent.items(), (gist, (now_s, text))][-MOST_KEPT:])
+
+    def state(self, subject: object, trouble: str | None) -> None:
+        """Of something that lasts until it is stated as None."""
+        before = self._lasting.pop(subject, None)
+        if trouble:
+            self._lasting[subject] = trouble
+        if trouble != before:
+            log.warning("%s", trouble or f"no longer so: {before}")
+
+    def forget(self) -> None:
+        """The warnings, as new settings may have ended their causes."""
+        self._recent = {}
+
+    @property
+    def summary(self) -> str | None:
+        oldest_s = time.monotonic() - SHOWN_S
+        recent = (text for at_s, text in reversed(self._recent.values()) if at_s >= oldest_s)
+        texts = [*self._lasting.values(), *recent]
+        if len(texts) > MOST_SHOWN:
+            texts[MOST_SHOWN:] = [f"{len(texts) - MOST_SHOWN:,} more warnings are in its log"]
+        return f"the feed says: {'. '.join(texts)}" if texts else None

@@ -1,0 +1,112 @@
+"""What a feed is asked to follow, as its command line says it."""
+
+import os
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+from typing import Final, NamedTuple
+from urllib.parse import quote, unquote, urlsplit
+
+from oddspan.errors import UserError
+from oddspan.net.files import write_whole
+
+PASSWORD: Final = "ODDSPAN_MQTT_PASSWORD"
+_PORTS: Final = {"mqtt": 1883, "mqtts": 8883}
+
+
+class Broker(NamedTuple):
+    scheme: str
+    host: str
+    port: int
+    topic: str
+    user: str | None
+    password: str | None
+
+    @classmethod
+    def of(cls, source: str) -> "Broker | None":
+        """None for a path. A `#` in the topic is MQTT's wildcard."""
+        if "://" not in source:
+            return None
+        unfit = UserError(
+            "a source is a file, a folder, mqtt://[USER@]HOST[:PORT]/TOPIC, or mqtts:// for TLS"
+        )
+        try:
+            url = urlsplit(source.replace("#", "%23").replace("?", "%3F"))
+            port, topic = url.port or _PORTS[url.scheme], unquote(url.path[1:])
+        except (ValueError, KeyError):
+            raise unfit from None
+        if url.scheme not in _PORTS or not url.hostname or not topic:
+            raise unfit
+        levels = topic.split("/")
+        if "#" in topic[:-1] or any(len(level) > 1 and {"#", "+"} & set(level) for level in levels):
+            raise UserError(f"in the topic {topic!r}, + and # must each be a whole level, and # the last")
+        user, password = (each and unquote(each) for each in (url.username, url.password))
+        return cls(url.scheme, url.hostname, port, topic, user, password)
+
+    def __str__(self) -> str:
+        """Without the password."""
+        user = f"{quote(self.user, safe='')}@" if self.user else ""
+        host = f"[{self.host}]" if ":" in self.host else self.host
+        return f"{self.scheme}://{user}{host}:{self.port}/{self.topic.replace('%', '%25')}"
+
+
+@dataclass(frozen=True)
+class FeedOptions:
+    readings: tuple[str, ...]
+    temperatures: tuple[str, ...] = ()
+    since: str | None = None
+    password_file: Path | None = None
+    ca_file: Path | None = None
+    client_certificate: Path | None = None
+
+    @property
+    def brokers(self) -> list[Broker]:
+        return list(filter(None, map(Broker.of, self.readings + self.temperatures)))
+
+    @property
+    def since_time(self) -> datetime | None:
+        """A time without a zone is this machine's."""
+        try:
+            return datetime.fromisoformat(self.since).astimezone() if self.since else None
+        except ValueError:
+            raise UserError(f"--from {self.since!r} must be a time, such as 2027-03-02T08:00Z") from None
+
+    @property
+    def password(self) -> str | None:
+        """For a broker whose URL has none."""
+        if self.password_file:
+            return self.password_file.read_text("utf-8-sig", "replace").rstrip("\r\n")
+        return os.environ.get(PASSWORD)
+
+    def check(self) -> None:
+        """Raises UserError. A file may be yet to come, but its folder must be there."""
+        from oddspan.feed.mqtt import tls_context
+
+        for source in self.readings + self.temperatures:
+            if not Broker.of(source) and not Path(source).parent.is_dir():
+                raise UserError(f"cannot follow {source}: there is no folder {Path(source).parent}")
+        if self.password_file and not any(broker.user for broker in self.brokers):
+            raise UserError("--password-file needs a broker with a user, as in mqtts://USER@HOST/TOPIC")
+        if any(broker.scheme == "mqtts" for broker in self.brokers):
+            tls_context(self)
+        elif self.ca_file or self.client_certificate:
+            raise UserError("--ca-file and --client-certificate need a source that begins with mqtts://")
+        _ = self.since_time, self.password
+
+    def arguments(self, secret: Path) -> list[str]:
+        """For `oddspan feed`. Any user can read a command line, so a password goes into the file `secret`."""
+
+        def named(source: str) -> str:
+            return str(Broker.of(source) or Path(source).absolute())
+
+        passwords = {each.password or self.password for each in self.brokers if each.user} - {None}
+        if len(passwords) > 1:
+            raise UserError("the brokers of `up` must have the same password; see `oddspan feed`")
+        password_file = self.password_file
+        if passwords and not (password_file and passwords == {self.password}):
+            write_whole(password_file := secret, f"{passwords.pop()}\n".encode(), 0o600)
+        arguments = [*map(named, self.readings), *(f"--temperatures={named(x)}" for x in self.temperatures)]
+        paths = password_file, self.ca_file, self.client_certificate
+        for option, path in zip(("password-file", "ca-file", "client-certificate"), paths, strict=True):
+            arguments += [f"--{option}={path.absolute()}"] if path else []
+        return arguments + [f"--from={self.since}"] * bool(self.since)

@@ -1,0 +1,36 @@
+"""Telling the source of a verdict that the log holds it, so that the source may forget it."""
+
+from collections import deque
+from collections.abc import Callable, Container
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+
+from msgspec import structs
+
+from oddspan.log.decision import Decision
+from oddspan.log.draft import Draft, draft_of
+
+
+class Receipts:
+    def __init__(self) -> None:
+        self._offered: deque[tuple[Draft, Future[bool]]] = deque()
+        self._owed: deque[tuple[Draft, Future[bool]]] = deque()
+
+    def offer(self, decision: Decision) -> Future[bool]:
+        """For any thread, and a verdict that has its time. The result is false if the queue has lost it."""
+        saved: Future[bool] = Future()
+        self._offered.append((draft_of(decision), saved))
+        return saved
+
+    def take(self, add: Callable[[Draft], None]) -> None:
+        for _ in range(len(self._offered)):
+            draft, saved = self._offered.popleft()
+            add(draft)
+            # The log finds a verdict by its digest, and a long queue keeps no bodies in memory.
+            self._owed.append((structs.replace(draft, body=b"") if draft.is_verdict else draft, saved))
+
+    def settle(self, queued: Container[bytes], settles: Callable[[Draft], bool]) -> None:
+        while self._owed and (self._owed[0][1].done() or self._owed[0][0].digest not in queued):
+            draft, saved = self._owed.popleft()
+            with suppress(InvalidStateError):
+                saved.set_result(not saved.done() and settles(draft))

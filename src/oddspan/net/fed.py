@@ -1,0 +1,40 @@
+"""What a feed and a station add to the messages of the gateway port.
+
+A feed has every value, so it sends verdicts in place of Answers. It numbers them, and repeats each until a
+station says that the log holds it. The log saves a verdict once, however often it comes.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+Serial = Annotated[int, Meta(ge=0, le=2**62)]
+
+
+class FedVerdict(Struct, frozen=True, array_like=True):
+    serial: Serial
+    digest: bytes
+    """Of all revisions up to the one that it was judged under."""
+    body: bytes
+    """An encoded `Decision`, with its name and its time."""
+
+
+class Fed(Struct, frozen=True, omit_defaults=True):
+    start: int
+    """Drawn at each start of the feed. Serials count only within it."""
+    first: Serial
+    """The first verdict that it does not know to be saved."""
+    verdicts: list[FedVerdict] = []
+    standstill: str | None = None
+    """Why it makes no rounds."""
+    warning: str | None = None
+
+
+class Receipt(Struct, frozen=True, omit_defaults=True):
+    start: int
+    wanted: Serial
+    """The station takes verdicts only in order, and this is the next."""
+    unsaved: Serial
+    """All before this one are saved."""
+    watched: tuple[int, ...] = ()
+    """The sensors whose values a round must keep."""

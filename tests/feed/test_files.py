@@ -1,0 +1,131 @@
+"""Whatever a logger does to its files, each whole record is judged once."""
+
+import random
+import shutil
+
+import pytest
+
+from harness.feeds import append, readings
+from oddspan.feed import files
+
+
+def assert_all_judged(bench, logger, count):
+    bench.run(20)
+    assert [readings(each) for each in bench.verdicts()] == [logger.values(n) for n in range(count)]
+    assert [each.time_ms / 1000 for each in bench.verdicts()] == [
+        logger.start_s + 30 * n for n in range(count)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("end", "encoding"), [("\n", "utf-8"), ("\r\n", "utf-8-sig"), ("\r", "utf-8"), ("\r\n", "utf-16")]
+)
+def test_a_file_that_grows_a_byte_at_a_time_gives_only_whole_records(begin, path, end, encoding):
+    bench, logger = begin(at=3)
+    text = f"Pier 3\n{logger.header}UTC{',ue' * 8}\n{logger.lines(range(3))}"
+    for index, byte in enumerate(text.replace("\n", end).encode(encoding)):
+        append(path, bytes([byte]))
+        bench.run()
+        assert not bench.warning
+        if index % 7 == 0:
+            bench.restart()
+    assert_all_judged(bench, logger, 3)
+
+
+def test_a_half_written_line_waits_however_long_it_takes(begin, path, monkeypatch):
+    monkeypatch.setattr(files, "SETTLED_S", 0)
+    bench, logger = begin(at=2)
+    append(path, logger.header + logger.lines(range(2))[:-2])
+    assert len(bench.run(100)) == 1
+    append(path, logger.lines([1])[-2:])
+    assert_all_judged(bench, logger, 2)
+
+
+def rename(path, number):
+    path.rename(path.with_name(f"pier.csv.{number}"))
+
+
+def copy_and_truncate(path, number):
+    shutil.copy(path, path.with_name(f"pier-2027-03-0{number}.csv"))
+    path.write_text("")
+
+
+@pytest.mark.parametrize("rotate", [rename, copy_and_truncate])
+@pytest.mark.parametrize("rotations", [1, 2])
+def test_records_that_were_rotated_away_unread_are_found(begin, path, rotate, rotations):
+    bench, logger = begin(at=20)
+    append(path, logger.header + logger.lines(range(2)))
+    bench.run()
+    append(path, logger.lines(range(2, 4)))
+    append(path.with_name("pier-temperatures.csv"), f"{logger.header}{logger.stamp(19)}{',20' * 8}\n")
+    for number in range(1, rotations + 1):
+        rotate(path, number)
+        append(path, logger.header + logger.lines(range(4 * number, 4 * number + 4)))
+    bench.restart()
+    assert_all_judged(bench, logger, 4 * rotations + 4)
+
+
+def test_a_logger_that_writes_on_in_its_renamed_file_is_followed_there(begin, path):
+    bench, logger = begin(at=4)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    old = path.rename(path.with_name("yesterday"))
+    for file, text in (old, logger.lines([1])), (path, logger.header), (old, logger.lines([2])):
+        append(file, text)
+        bench.run()
+    append(path, logger.lines([3]))
+    assert_all_judged(bench, logger, 4)
+
+
+@pytest.mark.parametrize("rotate", [rename, copy_and_truncate])
+def test_a_logger_that_writes_no_header_after_a_rotation_keeps_its_columns(begin, path, rotate):
+    bench, logger = begin(at=6)
+    append(path, logger.header)
+    for number in range(3):
+        append(path, logger.lines([2 * number, 2 * number + 1]))
+        bench.run()
+        rotate(path, number)
+        bench.run()
+        bench.restart()
+    assert_all_judged(bench, logger, 6)
+
+
+def test_a_file_that_is_written_anew_with_its_last_records_repeats_none(begin, path):
+    bench, logger = begin(at=9)
+    for stop in range(3, 10):
+        path.write_text(logger.header + logger.lines(range(stop - 3, stop)))
+        bench.run()
+    assert_all_judged(bench, logger, 9)
+
+
+def test_dropped_files_may_overlap_and_come_in_any_order(begin, path, monkeypatch):
+    monkeypatch.setattr(files, "STEP_BYTES", 100)
+    bench, logger = begin(path.parent, at=30)
+    for first in random.Random(1).sample(range(0, 25, 5), 5):
+        path.with_name(f"{first}.csv").write_text(logger.header + logger.lines(range(first, first + 7)))
+    path.with_name("next.csv.part").write_text(logger.header + logger.lines([28]))
+    path.with_name("photo.jpg").write_bytes(b"\xff\xd8")
+    assert_all_judged(bench, logger, 27)
+    assert "photo.jpg is not read" in bench.warning and "part" not in bench.warning
+
+
+@pytest.mark.parametrize(("cut", "whole"), [(1, 3), (2, 2)])
+def test_a_dropped_file_s_unended_line_counts_if_the_reader_finds_it_whole(
+    begin, path, monkeypatch, cut, whole
+):
+    bench, logger = begin(path.parent, at=3)
+    path.write_text(logger.header + logger.lines(range(3))[:-cut])
+    assert len(bench.run()) == 2
+    monkeypatch.setattr(files, "SETTLED_S", 0)
+    assert_all_judged(bench, logger, whole)
+    assert ("row 4: the last line has no line end" in bench.warning) == (whole == 2)
+
+
+def test_lines_are_kept_though_their_file_goes_before_any_station_is_up(begin, path):
+    bench, logger = begin(at=3)
+    append(path, logger.header + logger.lines(range(3)))
+    bench.feed.gather()
+    path.unlink()
+    bench.restart()
+    assert_all_judged(bench, logger, 3)
+    assert "pier.csv: No such file" in bench.warning

@@ -1,0 +1,192 @@
+"""`up --feed` with real stations, a real feed and a real broker."""
+
+import json
+import os
+import signal
+import time
+
+import pytest
+
+from harness.feeds import MOSQUITTO, Logger, Mosquitto, append, wired_site
+from harness.processes import assert_refused, kill, oddspan, until
+
+needs_a_broker = pytest.mark.skipif(not MOSQUITTO, reason="needs mosquitto")
+
+
+class Fed:
+    def __init__(self, processes, site, *options):
+        self._processes, self.data = processes, site.folder.parent / "data"
+        self.launcher, self.members = processes.up(site, self.data, *options)
+        self.url = self.members["a"]["url"]
+
+    def get(self, what, **query):
+        until(lambda: self.status.get("serving"))
+        return self._processes.http.get(f"{self.url}/api/{what}", params=query).raise_for_status().json()
+
+    @property
+    def status(self):
+        return self._processes.status(self.url)
+
+    def verdicts(self):
+        return self.get("rounds", limit=1000) + self.get("late", limit=1000)
+
+    def await_records(self, logger, count):
+        def whole():
+            covered = logger.covered(self.verdicts())
+            return all(len(logger.names) in covered.get(record, ()) for record in range(count)) and covered
+
+        return until(whole)
+
+    def kill(self, *names):
+        for name in names:
+            kill(self.members[name])
+
+    def start(self, *names):
+        for name in names:
+            self.members[name]["pid"] = self._processes.spawn(self.members[name]["argv"]).pid
+
+
+FEED = "gateway_0"
+
+
+def test_each_line_of_a_growing_file_is_judged_once_through_kills(processes, tmp_path, path):
+    site = wired_site(tmp_path / "site")
+    logger, fed = Logger(site, int(time.time()) - 300 * 30), Fed(processes, site, "--feed", path)
+    until(lambda: "no record has reached the feed" in (fed.status["reason"] or ""))
+    append(path, logger.header + logger.lines(range(50))[:-2])
+    fed.await_records(logger, 49)
+    fed.kill(FEED)
+    append(path, logger.lines([49])[-2:] + logger.lines(range(50, 80)))
+    path.rename(path.with_name("pier.csv.1"))
+    append(path, logger.header + logger.lines(range(70, 100)))
+    fed.start(FEED)
+    fed.await_records(logger, 100)
+
+    fed.kill(leader := until(lambda: fed.status["leader"]))
+    fed.url = fed.members[other := min({*"abc"} - {leader})]["url"]
+    path.write_text(logger.header + logger.lines(range(100, 150)))
+    fed.await_records(logger, 150)
+
+    # A lone station queues verdicts, and the feed dies before it hears that any is saved.
+    fed.kill(*{*"abc"} - {leader, other})
+    append(path, logger.lines(range(150, 200)))
+    until(lambda: fed.status["pending"] == 50)
+    fed.kill(FEED, other)
+    fed.start(FEED)
+    append(path, logger.lines(range(200, 250)))
+    fed.start(*"abc")
+    fed.await_records(logger, 250)
+
+    os.kill(fed.members[FEED]["pid"], signal.SIGSTOP)
+    append(path, logger.lines(range(250, 300)))
+    until(lambda: "no running gateway" in (fed.status["reason"] or ""))
+    os.kill(fed.members[FEED]["pid"], signal.SIGCONT)
+    assert fed.await_records(logger, 300) == {record: [8] for record in range(300)}
+    assert (len(fed.get("rounds", limit=1000)), fed.get("late")) == (300, [])
+    values = until(lambda: (found := fed.get("sensor/values", name="H7", limit=1000))[299:] and found)
+    assert [each["value"] for each in values] == [logger.values(record)[6] for record in range(300)]
+
+
+def test_an_overload_that_was_buffered_in_an_outage_raises_a_late_alarm(processes, tmp_path, path):
+    site = wired_site(
+        tmp_path / "site", round_seconds=1, more="[feed]\nlate_seconds = 1\n[alarms]\nunreached_rounds = 3"
+    )
+    fed = Fed(processes, site, "--feed", path.parent)
+    logger = Logger(site, int(time.time()), overloads=range(2, 6))
+    append(path, logger.header + logger.lines([0]))
+    processes.rounds(fed.url, 8)
+    append(path.with_name("backlog.csv"), logger.header + logger.lines(range(8)))
+    assert fed.await_records(logger, 8) == {record: [8] for record in range(8)}
+    assert [each["tick"] for each in fed.get("late")] == list(range(1, 8))
+    assert {each["status"] for each in fed.get("rounds")[1:]} == {"refused"}
+    outage, overload = until(lambda: (events := fed.get("events"))[1:] and events)
+    assert (outage["kind"], overload["kind"], overload["late"]) == ("unreached", "outlier", True)
+    assert overload["sensors"]["names"] == ["H4"]
+
+
+def test_hourly_records_go_by_each_revision_s_baselines(processes, tmp_path, path):
+    site = wired_site(tmp_path / "site", round_seconds=3600)
+    logger, warmth = Logger(site, int(time.time()) - 3 * 3600), path.with_name("air.csv")
+    options = "--feed", path, "--temperatures", warmth
+    append(warmth, logger.header + "".join(f"{logger.stamp(n)}{',20' * 8}\n" for n in range(3)))
+    append(path, logger.header + logger.lines([0]))
+    processes.rounds((fed := Fed(processes, site, *options)).url, 1)
+    fed.kill(FEED)
+    wired_site(tmp_path / "revised", round_seconds=3600, columns={"zero": 100})
+    assert oddspan("revise", tmp_path / "revised", "--to", fed.url, "--yes").returncode == 0
+    append(path, logger.lines([1]))
+    fed.start(FEED)
+    processes.rounds(fed.url, 2)
+    fed.kill(FEED)
+    fed.launcher.terminate()
+    fed.launcher.wait()
+    wired_site(site.folder, round_seconds=3600, columns={"zero": 100, "per_kelvin": 5})
+    append(path, logger.lines([2]))
+    rounds = processes.rounds((fed := Fed(processes, site, *options)).url, 3)
+    assert [each["revision"] for each in rounds] == [0, 1, 2]
+    values = until(lambda: (found := fed.get("sensor/values", name="H1"))[2:] and found)
+    assert [each["value"] for each in values] == [logger.values(n)[0] - 100 * n for n in range(3)]
+
+
+def messages(logger, records):
+    for record in records:
+        for name, value in zip(logger.names, logger.values(record), strict=True):
+            yield f"bridge/{name}", json.dumps({"value": value, "time": logger.stamp(record)})
+
+
+@needs_a_broker
+def test_each_message_is_judged_once_through_kills(processes, tmp_path):
+    site = wired_site(tmp_path / "site", more="[feed]\nlate_seconds = 3600")
+    broker = Mosquitto(processes, tmp_path)
+    fed = Fed(processes, site, "--feed", f"mqtt://127.0.0.1:{broker.port}/bridge/#")
+    logger = Logger(site, int(time.time()) - 40 * 30)
+    sent = list(messages(logger, range(40)))
+    broker.await_subscription()
+    broker.publish(sent[:83])
+    fed.kill(FEED)
+    broker.publish(sent[70:165])
+    broker.kill()
+    fed.start(FEED)
+    until(lambda: "cannot reach the broker" in (fed.status["warning"] or ""))
+    broker.start()
+    fed.await_records(logger, 20)
+    fed.kill(*"abc")
+    broker.publish(sent[165:250])
+    broker.kill()
+    broker.start()
+    broker.publish(sent[250:] + sent[:16])
+    fed.kill(FEED)
+    fed.start(*"abc", FEED)
+    assert fed.await_records(logger, 40) == {record: [8] for record in range(40)}
+    assert fed.get("late") == [] and not fed.status["warning"]
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ([], "has no readings.csv"),
+        (["--feed", "/no/such/folder/pier.csv"], "there is no folder /no/such/folder"),
+        (["--feed", "http://127.0.0.1/bridge"], "a source is a file, a folder, mqtt://"),
+        (["--feed", "mqtt://127.0.0.1"], "a source is a file, a folder, mqtt://"),
+        (["--feed", "mqtt://127.0.0.1/a/#/b"], "and # the last"),
+        (["--feed", "mqtts://127.0.0.1/a", "--ca-file", __file__], "must be a PEM file"),
+        (["--feed", "pier.csv", "--speed", "2"], "takes no --hosts, --seed or --speed"),
+        (["--feed", "pier.csv", "--from", "noon"], "must be a time"),
+        (["--temperatures", "air.csv"], "need --feed"),
+    ],
+)
+def test_an_unfit_source_is_refused_before_anything_starts(tmp_path, options, cause):
+    assert_refused(oddspan("up", wired_site(tmp_path).folder, "--data", tmp_path / "data", *options), cause)
+    assert not (tmp_path / "data").exists()
+
+
+def test_a_wired_site_can_be_checked_and_backtested_but_has_no_mesh_to_play(tmp_path):
+    site = wired_site(tmp_path / "site", round_seconds=600)
+    append(site.folder / "readings.csv", (logger := Logger(site, 1.8e9)).header + logger.lines(range(5)))
+    assert "No trial is played" in oddspan("check", site.folder).stdout
+    assert_refused(oddspan("run", site.folder, "--out", tmp_path), "[radio] needs range_m and loss")
+    assert oddspan("run", site.folder, "--out", tmp_path / "out", "--no-radio").returncode == 0
+    rounds = map(json.loads, (tmp_path / "out/rounds.jsonl").read_text().splitlines())
+    assert logger.covered(rounds) == {record: [8] for record in range(5)}
+    (site.folder / "links.csv").write_text("a,b,loss\nH1,logger,0.1\n")
+    assert_refused(oddspan("check", site.folder), "it must be from 1 to 120")
