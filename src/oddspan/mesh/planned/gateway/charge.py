@@ -8,6 +8,7 @@ import numpy as np
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.gateway import handover
+from oddspan.mesh.planned.gateway.deposits import Depositor
 from oddspan.mesh.planned.gateway.shifts import Ledger, Shifts
 from oddspan.mesh.planned.gateway.wards import Wards
 from oddspan.mesh.planned.planner.trunk import Traffic
@@ -33,7 +34,7 @@ _GONE_PART: Final = 4
 class Charge:
     def __init__(self, surveys: Surveys, layout: Layout, row: int, ledger: Ledger) -> None:
         self._surveys, self._layout, self._row = surveys, layout, row
-        self._wards, self._depositor = Wards(ledger.wards, ledger.since), handover.Depositor(row)
+        self._wards, self._depositor = Wards(ledger.wards, ledger.since), Depositor(row)
         self._informed = -1
         self._grafted = 0
         self._graft_due, self._rushed_until, self._waiting = False, 0, frozenset[int]()
@@ -105,7 +106,8 @@ class Charge:
 
     def deposit(self, number: int, absent: Mapping[int, int]) -> None:
         if not (self._wants or self._wards.parting):
-            self._depositor.prepare(self.shifts, self._gone(number, absent), self._wards.unheard(), number)
+            gone, gateways = self._gone(number, absent), self._layout.site.gateways
+            self._depositor.prepare(self.shifts, gone, self._wards.unheard(), number, gateways)
 
     def _gone(self, number: int, absent: Mapping[int, int]) -> dict[int, int]:
         gone = {node: since for node, since in absent.items() if number - since >= _GONE_ROUNDS}

@@ -6,7 +6,7 @@ import numpy as np
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.census import GRADES
-from oddspan.mesh.planned.gateway.handover import opened
+from oddspan.mesh.planned.gateway.deposits import opened
 from oddspan.mesh.planned.gateway.logbook import Parting, SeatLoss
 from oddspan.mesh.planned.gateway.shifts import records_in
 from oddspan.mesh.planned.planner.estimates import COUNTS

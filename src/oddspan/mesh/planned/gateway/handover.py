@@ -5,89 +5,20 @@ over, and grafts their trunk on to its own. Clusters and seats stay as they are.
 last gateway is absent, retired or moved, or was only the deputy of one that is now back.
 """
 
-import zlib
 from collections.abc import Collection, Iterable, Mapping, Set
-from typing import Final, NamedTuple, TypeVar
+from typing import Final
 
-import msgspec
 from msgspec.structs import replace
 
-from oddspan.errors import DecodeError
+from oddspan.mesh.planned.gateway.deposits import opened
 from oddspan.mesh.planned.gateway.shifts import Ledger, Schedule, Shifts
 from oddspan.mesh.planned.planner.graft import gather_orphans, graft
 from oddspan.mesh.planned.planner.trunk import Traffic
-from oddspan.mesh.planned.routes import UNDECIDED, Fallback, Route
-from oddspan.mesh.wire import Custody, Deposit
+from oddspan.mesh.planned.routes import Route
+from oddspan.mesh.wire import Deposit
 
-T = TypeVar("T")
 RETURN_ROUNDS: Final = 3
 """The mends that take a mesh back are dated so far ahead. Half of them would leave it to neither gateway."""
-
-
-class _Routes(NamedTuple):
-    ledger: Ledger
-    absent: dict[int, int]
-    unheard: list[int]
-    """The wards that have never answered it."""
-
-
-class _Links(NamedTuple):
-    fallbacks: dict[int, Fallback]
-    estimates: bytes
-    wear: bytes
-    census: int
-
-
-def _pack(value: object) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode(value), 1)
-
-
-def _unpack(packed: bytes, kind: type[T]) -> T:
-    try:
-        return msgspec.msgpack.decode(zlib.decompress(packed), type=kind)
-    except (zlib.error, msgspec.DecodeError) as error:
-        raise DecodeError(f"damaged deposit: {error}") from error
-
-
-def opened(deposit: Deposit) -> tuple[_Routes, _Links]:
-    return _unpack(deposit.routes, _Routes), _unpack(deposit.links, _Links)
-
-
-class Depositor:
-    def __init__(self, row: int) -> None:
-        self._row, self._round = row, -1
-        self._routes: object = None
-        self._links: object = None
-        """These two tell whether either part has changed since the last deposit."""
-        self._unsent: Deposit | None = None
-
-    def forget(self) -> None:
-        """The next deposit is a whole one."""
-        self._routes = self._links = None
-
-    def prepare(self, shifts: Shifts, absent: dict[int, int], unheard: list[int], number: int) -> None:
-        """Call this at a round's end, so that no verdict waits for it."""
-        ledger, latest = shifts.ledger, shifts.latest
-        coming = ledger.coming if latest.start != UNDECIDED else None
-        links = latest.name, ledger.wards, ledger.since, (book := ledger.logbook).census
-        routes = links, ledger.current.name, latest.start, {*ledger.unmended}, {*absent}, unheard, book.news
-        if routes != self._routes:
-            bare = replace(ledger, coming=coming, fallbacks={}, estimates=b"", wear=b"", spent=b"")
-            known = (
-                _pack((ledger.fallbacks, shifts.save().estimates, ledger.wear, book.census))
-                if links != self._links
-                else b""
-            )
-            known = known or (self._unsent.links if self._unsent else b"")
-            meshes = [self._row, *ledger.wards]
-            self._unsent = Deposit(
-                self._row, meshes, ledger.since, number, _pack((bare, absent, unheard)), known
-            )
-            self._round, self._routes, self._links = number, routes, links
-
-    def custody(self, wants: Iterable[int]) -> Custody:
-        deposit, self._unsent = self._unsent, None
-        return Custody(self._round, deposit, sorted(wants))
 
 
 def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number: int) -> dict[int, int]:
