@@ -174,7 +174,7 @@ def test_a_repair_that_never_ends_leaves_its_readings_in_doubt_and_its_mesh_cove
     assert (decision.status, decision.unreached) == ("incomplete", [(1500, 1501)])
 
 
-def test_a_repair_that_ends_during_the_others_pass_is_asked_at_once():
+def test_a_repair_that_has_just_begun_is_asked_with_the_others_and_awaited_once_it_ends():
     mesh = warm()
     for gateway in mesh.gateways:
         gateway.plan = next(iter(gateway.known))
@@ -183,11 +183,11 @@ def test_a_repair_that_ends_during_the_others_pass_is_asked_at_once():
     for gateway in mesh.gateways:
         conductor.receive(replace(gateway.answer(), mending=gateway is late))
     words, _ = conductor.drain()
-    assert [gateway for gateway, _, _ in words] == [0, 1]
+    assert {gateway: ask for gateway, _, ask in words} == dict.fromkeys(range(3), words[0][2])
+    assert conductor.awaited() == {0, 1}
     late.slot += 10
     conductor.receive(late.answer())
-    ((gateway, _, ask),), _ = conductor.drain()
-    assert (gateway, ask.queries) == (2, words[0][2].queries)
+    assert (conductor.drain(), conductor.awaited()) == (([], []), {0, 1, 2})
 
 
 @pytest.mark.parametrize("breaks_off", [False, True])
@@ -209,7 +209,7 @@ def test_a_long_repair_is_asked_with_the_others_and_only_once(breaks_off):
     assert conductor.awaited() == ({0, 1} if breaks_off else {0, 1, 2})
 
 
-def test_a_repair_that_ends_just_before_the_others_pass_gets_their_next_query_in_the_same_ask():
+def test_a_repair_that_ends_just_before_the_others_pass_gets_each_query_when_they_do():
     steps = np.rint(np.random.default_rng(0).normal(0, 3000, 60_000))
     mesh = cold(np.arange(len(steps)) % 12, steps)
     gateway, early = mesh.gateways[2], []
@@ -220,7 +220,9 @@ def test_a_repair_that_ends_just_before_the_others_pass_gets_their_next_query_in
 
     decision, said = paced(mesh, before=before, early=early, steps=steps)
     assert decision.status == "complete"
-    assert next(len(word.queries) for row, _, word in said if row == 2) == 3
+    own, others = ([word for row, _, word in said if row == each] for each in (2, 3))
+    assert own == others
+    assert [len(word.queries) for word in own[:2]] == [2, 3]
 
 
 def test_a_repair_that_leaves_time_for_a_pass_is_refined_with_the_other_gateways():

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS
 from oddspan.detect.plan import Planner
+from oddspan.station.latecomers import LATE_ROUNDS
 from tests.station.test_conductor import STEPS, cold, mend, paced, warm
 
 
@@ -56,14 +56,6 @@ def test_a_verdict_near_the_deadline_does_not_wait_for_the_next_plan(monkeypatch
         gateway.plan = next(iter(gateway.known))
     mend(mesh, [1500], round(0.95 * ROUND_SLOTS))
     assert order == ["verdict", "review"]
-
-
-@known_issue("the firmware breaks off no repair for a query, so its doubts leave the round incomplete")
-def test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact():
-    mesh = warm()
-    for gateway in mesh.gateways:
-        gateway.plan = next(iter(gateway.known))
-    assert mend(mesh, [1500], 2 * ROUND_SLOTS).status == "partial"
 
 
 def test_a_gateway_that_breaks_off_a_long_repair_for_a_query_leaves_the_round_exact():
@@ -133,3 +125,12 @@ def test_with_many_gateways_even_a_repair_that_has_just_begun_is_sent_the_query(
         mesh.conductor.receive(replace(gateway.answer(), mending=gateway.row == 2))
     asked = {row for row, _, _ in mesh.conductor.drain()[0]}
     assert asked - mesh.conductor.awaited() == {2}
+
+
+def test_among_many_gateways_a_sensor_that_always_needs_a_repair_is_soon_waited_for():
+    mesh, covered = large(), []
+    for _ in range(LATE_ROUNDS + 3):
+        covered.append(mend(mesh, [102], 1600).status == "complete")
+    assert covered == [False] * LATE_ROUNDS + [True] * 3
+    paced(mesh)
+    assert mend(mesh, [202], 1600).decided_slot < 1600

@@ -6,10 +6,15 @@ over at any point.
 """
 
 from collections.abc import Collection
+from typing import Final
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
+
+FEW_GATEWAYS: Final = 50
+"""With more, nearly every round has a repair somewhere. A verdict then does not wait for a few sensors, so a
+gateway tells what it has before it looks for any."""
 
 
 def rolls_of_ranges(starts: ArrayLike, stops: ArrayLike) -> NDArray[np.uint64]:
@@ -116,6 +121,8 @@ class Ask(Struct, frozen=True, tag="ask"):
     """Every query of the round so far. Only those without a current summary cost radio bytes."""
     exclude: list[int] = []
     """Sensors that another gateway has counted, to be treated as not heard."""
+    until: int | None = None
+    """The slot of the round after which the station will not wait for the Answer."""
 
 
 class Finish(Struct, frozen=True, tag="finish"):

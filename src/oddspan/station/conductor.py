@@ -11,8 +11,8 @@ A step depends on the latest Answers alone, so a new leader carries on from thos
 
 In lockstep it waits for as long as it takes. When paced, no step waits for a gateway that is mending its
 mesh, or that is past its cut-off on the slot clock. Only the verdict may, and only if that gateway matters to
-it: its mesh would be left out, or it holds readings in doubt, or its repair is worth the wait. A repair that
-takes longer than a pass is sent the queries all the same, and may be broken off for them.
+it: its mesh would be left out, or it holds readings in doubt, or its repair is worth the wait. It is sent
+the queries all the same, and breaks off its repair for them.
 """
 
 from collections import Counter, defaultdict
@@ -28,11 +28,12 @@ from oddspan.detect.query import ChannelQuery, Query
 from oddspan.log.decision import Decision, refused
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.settings import Settings
-from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.mesh.wire import FEW_GATEWAYS, Answer, Ask, Finish
 from oddspan.station.audience import Audience
 from oddspan.station.beyond import with_limits
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluation, Evaluator, ParsedAnswer
+from oddspan.station.latecomers import Latecomers
 from oddspan.station.watcher import Watcher
 
 KEPT_ROUNDS: Final = 8
@@ -59,10 +60,9 @@ JUDGING_SLOTS: Final = 0.4
 """For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""
 MOST_JUDGING: Final = 0.2
 """The part of a round beyond which no more is set aside for that."""
-FEW_GATEWAYS: Final = 50
 REPAIR_PART: Final = 1000
-"""With more gateways nearly every round has a repair. A paced verdict then waits for repairs only while they
-could add one in so many of the site's sensors, and plans get wide margins."""
+"""Beyond FEW_GATEWAYS, a paced verdict waits for all repairs only while they could add one in so many of the
+site's sensors."""
 SLOW_PART: Final = 10
 """While fewer than one gateway in so many is slow, queries and plans are made without regard to them."""
 MOST_STEPS: Final = 48
@@ -135,6 +135,7 @@ class Conductor:
         """For each round, how far into it each gateway's first Answer came."""
         self._judged: list[ParsedAnswer] = []
         """Those of the rounds that it has left, until their verdicts are on their way."""
+        self._latecomers = Latecomers()
         self._round = self._open(0)
         self._words: list[Word] = []
 
@@ -171,6 +172,7 @@ class Conductor:
             self.tick(slot)
         report = ParsedAnswer(answer, len(self._channels), self._roster, before)
         self._reports[answer.round][gateway] = report
+        self._latecomers.note(answer)
         self._arrivals[answer.round].setdefault(gateway, max(slot, self._now) - start)
         if answer.round == self._round.number:
             self._note(report)
@@ -216,7 +218,8 @@ class Conductor:
     def _send_ask(self, term: int, gateway: int, slot: int, cut_off: int | None) -> None:
         """With no `cut_off`, no step waits for the Answer."""
         this = self._round
-        ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())))
+        until = None if self._lockstep else self.last_call - this.number * self._round_slots
+        ask = Ask(this.number, term, this.queries, sorted(this.exclude.get(gateway, ())), until)
         if this.sent.pop(gateway, None) != ask:
             self._words.append((gateway, slot, ask))
         if cut_off is None:
@@ -409,14 +412,14 @@ class Conductor:
         evaluation = this.evaluator.evaluate(this.queries, reports)
         if not evaluation or not (evaluation.decided or evaluation.owing):
             return busy
-        sought = sum(len(reports[gateway].answer.missing) for gateway in mending & busy)
+        sought = sum(self._latecomers.sought(reports[gateway].answer) for gateway in mending & busy)
         worthwhile = self._roster.gateways <= FEW_GATEWAYS or sought * REPAIR_PART >= self._roster.sensors
         return {
             gateway
             for gateway in busy
             if gateway not in evaluation.answers
             or (gateway in evaluation.owing and not evaluation.decided)
-            or (gateway in mending and worthwhile)
+            or (gateway in mending and (worthwhile or self._latecomers.lacks_a_regular(gateway)))
         }
 
     def _slow(self, evaluation: Evaluation) -> bool:
@@ -446,7 +449,8 @@ class Conductor:
         if len(asked) * SLOW_PART <= len(answers):
             asked |= self._in_doubt(reports, audience)
         if asked or not ((known := this.evaluator.evaluate(this.queries, reports)) and known.decided):
-            self._interrupt(term, slot, [reports[gateway] for gateway in sorted(audience.mending)])
+            for gateway in sorted(each for each in audience.mending if self._behind(reports[each])):
+                self._send_ask(term, gateway, slot, None)
         if not asked:
             return False
         this.slot, this.steps = slot, this.steps + 1
@@ -454,17 +458,6 @@ class Conductor:
         for gateway in sorted(asked):
             self._send_ask(term, gateway, slot, cut_off)
         return True
-
-    def _interrupt(self, term: int, slot: int, mending: list[ParsedAnswer]) -> None:
-        """A short repair may end with the others' pass, and then one Ask brings their next query too.
-
-        But among many gateways' repairs, one is sure to be long.
-        """
-        into_round = slot - self._round.number * self._round_slots
-        for report in mending:
-            is_long = into_round > report.answer.slot + report.answer.pass_slots
-            if (is_long or self._roster.gateways > FEW_GATEWAYS) and self._behind(report):
-                self._send_ask(term, report.answer.gateway, slot, None)
 
     def _out_of_step(self, answers: dict[int, Answer], audience: Audience) -> set[int]:
         """The gateways that lack the round's first query, or must now leave out a sensor."""

@@ -36,6 +36,8 @@ _PASS_UC: Final = 350
 about two idle beats."""
 _PRIOR_ROUNDS: Final = 8
 """It starts as if it had seen so many without a break."""
+_GLANCE_SLOTS: Final = 25
+"""While it mends, it looks at the wire so often."""
 _TRAFFIC_MEMORY: Final = 0.97
 """The weight that earlier rounds keep."""
 
@@ -97,10 +99,14 @@ class Collector:
         self._bytes = self._longest = 0
         self.direct = frozenset[int]()
         """The keys of the values that came from its own cluster."""
+        self.is_asked: Callable[[], Steps[bool]] | None = None
+        """While it mends: whether a query has come. That ends any wait, once the trunk can be called."""
+        self.until: int | None = None
+        """As in the last Ask."""
 
     @property
     def deadline(self) -> int:
-        return min(self._link.timetable.deadline, self._link.end)
+        return min(self._link.timetable.deadline, self._link.end, self.until or self._link.end)
 
     @property
     def detoured(self) -> set[int]:
@@ -126,6 +132,14 @@ class Collector:
         self.stretch = self._stretch(self.stretch)
 
     def listen(self, until: int, enough: Callable[[], bool] = lambda: False) -> Steps[None]:
+        link = self._link
+        while self.is_asked and (glance := max(link.now + _GLANCE_SLOTS, self.call_due)) < until:
+            yield from self._listen(glance, enough)
+            if enough() or link.now >= until or (yield from self.is_asked()):
+                return
+        yield from self._listen(until, enough)
+
+    def _listen(self, until: int, enough: Callable[[], bool]) -> Steps[None]:
         """Mains power lets it listen in every slot."""
         link = self._link
         while not enough() and (messages := (yield from link.receive(range(link.now, until)))):
@@ -292,12 +306,13 @@ class Collector:
                 overrun()
                 yield from self.listen(until, enough)
 
+        self.call_due = times.top
         yield from wait(end, lambda: is_over() or is_got_round())
         self.orderly = is_over() or is_got_round()
         # They may be alive after all, and just behind.
         yield from wait(min(end, link.now + detours.slots_needed(link.timetable)), is_over)
         self._given_up |= lacking() & self._passed(self.cargo.reports)
-        self.call_due, self._call_stretch = times.top, self._stretch(self._call_stretch)
+        self._call_stretch = self._stretch(self._call_stretch)
         self.file()
 
     def _passed(self, reports: Iterable[Report]) -> set[int]:

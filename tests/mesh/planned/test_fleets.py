@@ -1,0 +1,59 @@
+"""What one gateway's troubles cost the verdict of many, and what they all cost the stations."""
+
+from collections import Counter
+from unittest.mock import patch
+
+import numpy as np
+
+from harness.paced import played_by_the_clock
+from harness.scenes import event, schedule_of, unreached
+from harness.sites import random_site
+from oddspan.detect.plan import Planner
+from oddspan.mesh.planned.gateway.deposits import opened
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
+from oddspan.station.deputies import Deputies
+from tests.mesh.planned.test_repairs import no_new_schedule
+from tests.mesh.planned.test_rounds import SENSORS, busiest_parent, installed, long_strip
+
+
+def test_among_many_gateways_a_lost_sensor_delays_no_verdict_and_whole_deposits_take_turns(tmp_path):
+    write_generated(tmp_path, Bridge(51, 100, 5, 3))
+    site = load_site(tmp_path)
+    leaf = next(node for node, route in schedule_of(site).items() if not (route.families or route.role))
+    decisions, answers = played_by_the_clock(site, event(site, 4, 0, "sensor_off", leaf))
+    assert decisions[4].status == "partial"
+    assert leaf in unreached(decisions[4])
+    assert len(unreached(decisions[4])) <= site.sensors // 1000
+    assert decisions[4].decided_slot < decisions[3].decided_slot + 200
+    whole = [each for each in answers if each.custody.deposit and each.custody.deposit.links]
+    assert {each.gateway for each in whole} == set(range(51))
+    assert max(Counter(each.round for each in whole).values()) <= 32
+
+
+def test_a_query_breaks_off_a_repair_so_that_one_pass_serves_both(tmp_path):
+    readings = np.random.default_rng(0).integers(0, 10**6, (8, 1200))
+    site = random_site(tmp_path, "strip", 1200, degree=12, gateways=2, readings=readings)
+    routes = schedule_of(site)
+    aggregators = (node for node in range(site.sensors) if routes[node].cluster)
+    node = max(aggregators, key=lambda each: routes[each].role.lead)
+    with patch.object(Planner, "_review"), no_new_schedule():
+        (*_, usual, mended), _ = played_by_the_clock(site, event(site, 7, 5, "sensor_off", node))
+    assert (mended.status, len(mended.explanation.passes)) == ("partial", 2)
+    assert unreached(mended) <= routes[node].cluster.members
+    assert mended.decided_slot < usual.decided_slot + 300
+
+
+def test_a_mend_s_deposit_is_small_and_gives_all_routes(tmp_path, firmware):
+    site, station = long_strip(tmp_path, 22), Deputies()
+    with no_new_schedule():
+        answers = played_by_the_clock(
+            site, event(site, 12, 0, "sensor_off", busiest_parent(installed(site)))
+        )[1]
+    for answer in answers:
+        station.note(answer)
+    deposit = station.holding(0).deposit
+    assert 10 * len(deposit.routes) < len(deposit.links)
+    routes = opened(deposit)[0].ledger.current.routes
+    assert routes == firmware[SENSORS].shifts.ledger.current.routes != installed(site)
