@@ -112,6 +112,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     lines: list[tuple[int, bytes]] = []
     """This round's reports of what sensors have learned, as `site.learning` packs them."""
     custody: Custody | None = None
+    passes: int | None = None
+    """How many it has time for, if it can tell better than `pass_slots` does."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

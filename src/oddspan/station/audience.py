@@ -23,4 +23,6 @@ class Audience(NamedTuple):
         able = {g for g, a in present.items() if not a.last and a.pass_slots // 2 < slots_left}
         able -= (mending := {gateway for gateway in able if present[gateway].mending})
         pass_slots = max((answers[gateway].pass_slots for gateway in able), default=0) + EXCHANGE_SLOTS
-        return cls(able, mending, pass_slots, max(1, slots_left * 3 // 4 // max(1, pass_slots)))
+        fitting = slots_left * 3 // 4 // max(1, pass_slots)
+        passes = min((answers[gateway].passes or fitting for gateway in able), default=fitting)
+        return cls(able, mending, pass_slots, max(1, passes))

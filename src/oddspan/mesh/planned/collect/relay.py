@@ -79,8 +79,8 @@ class Relay:
         self._link, self._kinds, self.members = link, kinds, Members(kinds)
         self.plan, self.stretch = UNASKED, EVEN
         """Those of the standing pass."""
-        self.eager = False
-        """As its last final call said."""
+        self.eager = True
+        """As its last final call said. The first round has no plan, and so is sure to need calls."""
         self.detoured = False
         """Whether its last standing report went by a detour, while its parent never answered directly."""
         self.absent: dict[int, int] = {}

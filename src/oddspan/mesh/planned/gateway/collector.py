@@ -324,10 +324,22 @@ class Collector:
         """The aggregators that have not reported, and may well be alive."""
         return self.aggregators.unheard(self.reports) - self._passed(self.reports)
 
+    @property
+    def _is_prompt(self) -> bool:
+        return not (self.unfinished or self.feeders.all - self.feeders.prompt)
+
+    def early_calls(self, query_bytes: int) -> tuple[int, int] | None:
+        """For an eager trunk that lacks nobody: `pass_slots`, and how many passes fit with some slack."""
+        now, start = self._link.now, max(self._link.now, self._link.timetable.trunk_end)
+        slots = self.pass_slots(query_bytes) - max(0, self.call_due - now)
+        if not (self.eager and self._is_prompt and slots > 0) or self._number:
+            return None
+        return start - now + slots, (self.deadline - start) * 3 // 4 // slots
+
     def call_early(self, ready: bool) -> None:
         """An eager trunk is called now, or is told to sleep until the fallback is over."""
         due, self.call_due = self.call_due, self._link.now
-        if not ready or self.unfinished or self.feeders.all - self.feeders.prompt:
+        if not (ready and self._is_prompt):
             self._offer_hold(due)
 
     def hold(self, until: int) -> Steps[None]:
