@@ -12,6 +12,7 @@ from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from fractions import Fraction
 from itertools import cycle
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Final, NamedTuple, TypeVar
 
 import httpx
@@ -297,6 +298,12 @@ class StationSource:
 
     def _page(self, client: httpx.Client, path: str, kind: type[T], **query: int | str) -> T:
         return self._send(client, client.build_request("GET", f"{self._url}/api/{path}", params=query), kind)
+
+    def _download(self, path: str, file: Path) -> None:
+        with self._reading() as client, client.stream("GET", f"{self._url}/api/{path}") as response:
+            _require_success(response, self._url)
+            with file.open("wb") as out:
+                out.writelines(response.iter_bytes())
 
     def _send(self, client: httpx.Client, request: httpx.Request, kind: type[T]) -> T:
         until_s = time.monotonic() + self._patience_s

@@ -1,21 +1,26 @@
-"""What an operator saves at a running cluster."""
+"""What an operator saves at a running cluster, and asks about its mesh."""
 
+import os
 import secrets
 from collections.abc import Iterable
-from typing import Final, TypeVar
+from pathlib import Path
+from typing import Final, Literal, TypeVar
 
 import msgspec
 
+from oddspan.api.mesh import BatteryForecasts, MeshLinks, MeshRoutes, Missing
 from oddspan.api.models import MOST_RESET, Alarm, AlarmList, Preview, Revision, Works
 from oddspan.api.users import NewUser, Role, User
 from oddspan.client import StationSource
 from oddspan.site.files import SiteFiles
+from oddspan.web.export import write_whole
 
 T = TypeVar("T")
 
 PATIENCE_S: Final = 20.0
 """Long enough for a change of leader."""
 _LISTED: Final = 1000
+_MESH_ROWS: Final = 100_000
 
 
 class Remote(StationSource):
@@ -82,6 +87,50 @@ class Remote(StationSource):
 
     def revoke_user(self, name: str) -> User:
         return self._post("users/revoke", User, name=name)
+
+    def links(
+        self,
+        *,
+        sensor: str | None = None,
+        gateway: str | None = None,
+        poor: bool = False,
+        offset: int = 0,
+        limit: int = _MESH_ROWS,
+    ) -> MeshLinks:
+        """The site's, or one sensor's or one gateway's mesh's, the poor ones first."""
+        return self._get(
+            "links", MeshLinks, sensor=sensor, gateway=gateway, poor=poor, offset=offset, limit=limit
+        )
+
+    def routes(self, *, sensor: str | None = None, gateway: str | None = None) -> MeshRoutes:
+        return self._get("routes", MeshRoutes, sensor=sensor, gateway=gateway)
+
+    def missing(
+        self, *, sensor: str | None = None, gateway: str | None = None, limit: int = _MESH_ROWS
+    ) -> Missing:
+        return self._get("missing", Missing, sensor=sensor, gateway=gateway, limit=limit)
+
+    def batteries(
+        self,
+        *,
+        sensor: str | None = None,
+        gateway: str | None = None,
+        offset: int = 0,
+        limit: int = _MESH_ROWS,
+    ) -> BatteryForecasts:
+        return self._get(
+            "batteries", BatteryForecasts, sensor=sensor, gateway=gateway, offset=offset, limit=limit
+        )
+
+    def export(self, what: Literal["links", "batteries"], path: str | os.PathLike[str]) -> None:
+        """Writes all of them as CSV. The links can serve as a site's `links.csv`."""
+        write_whole(Path(path), lambda draft: self._download(f"{what}.csv", draft))
+
+    def _get(self, path: str, kind: type[T], **query: int | str | None) -> T:
+        with self._reading() as client:
+            return self._page(
+                client, path, kind, **{key: each for key, each in query.items() if each is not None}
+            )
 
     def _post(self, path: str, kind: type[T], **body: object) -> T:
         headers = {"Content-Type": "application/json", "Idempotency-Key": secrets.token_hex(16)}

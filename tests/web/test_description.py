@@ -60,7 +60,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 25
+    assert checked == 29
 
 
 def test_the_manual_names_every_route_and_metric(url):

@@ -23,6 +23,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.late import is_late, verdict_of
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.revisions import revision_id
+from oddspan.mesh.battery import PARTS
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
@@ -46,6 +47,23 @@ class Charge(NamedTuple):
     sensor: int
     round: int
     parts: int
+    earliest: tuple[int, int] | None = None
+    """The round and the parts of this battery's first report, if that was another."""
+    changed: bool = False
+    """An earlier battery had reported."""
+
+    @property
+    def first(self) -> tuple[int, int]:
+        return self.earliest or (self.round, self.parts)
+
+    @property
+    def left_share(self) -> float:
+        return (PARTS - self.parts) / PARTS
+
+    def then(self, round: int, parts: int) -> "Charge":
+        if parts < self.parts:
+            return Charge(self.sensor, round, parts, None, True)
+        return Charge(self.sensor, round, parts, self.first, self.changed)
 
 
 class Memory(Struct, omit_defaults=True):
@@ -118,7 +136,8 @@ class Judge:
                 memory.works[works_id] = memory.works[works_id]._replace(booking=booking)
         memory.inexact += decision.status in ("incomplete", "refused")
         for sensor, parts in decision.charges:
-            memory.charges[sensor] = Charge(sensor, decision.round, parts)
+            last, report = memory.charges.get(sensor), (decision.round, parts)
+            memory.charges[sensor] = last.then(*report) if last else Charge(sensor, *report)
         self._go_past(Finding(events), rounds=1)
 
     def take_note(self, note: Note) -> None:

@@ -285,13 +285,15 @@ class AlarmViews(Views):
         )
 
     def battery(self, charge: Charge, episodes: Episodes) -> models.Battery:
-        share = (PARTS - charge.parts) / PARTS
-        left_mah = round(share * self._site.battery.capacity_mah, 9)
-        place = self.places([charge.sensor])[0]
         firsts = (
             first for start, stop, first in self._fallen_silent(episodes) if start <= charge.sensor < stop
         )
-        since = next(map(self.time, firsts), None)
+        return self.battery_at(self.places([charge.sensor])[0], charge, next(map(self.time, firsts), None))
+
+    def battery_at(self, place: models.Place, charge: Charge, since: str | None) -> models.Battery:
+        """Its sensor has been unreached `since` then."""
+        share = charge.left_share
+        left_mah = round(share * self._site.battery.capacity_mah, 9)
         dead = since is not None and charge.parts >= LOW_PARTS
         return models.Battery(place, share, left_mah, charge.round, self.time(charge.round), since, dead)
 

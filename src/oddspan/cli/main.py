@@ -9,7 +9,7 @@ from typing import Annotated, Final
 
 import typer
 
-from oddspan.cli import alarms, client, cluster, feed, host, operate, sites, store, tuning, users
+from oddspan.cli import alarms, client, cluster, feed, host, mesh, operate, sites, store, tuning, users
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
 from oddspan.launch import lifeline
@@ -18,6 +18,7 @@ COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Play a site": [cluster.demo, cluster.run, cluster.up],
     "Prepare a site": [sites.new, sites.check, sites.import_toa5, tuning.calibrate, tuning.tune],
     "Read results": [client.watch, client.export, client.report],
+    "Look into the mesh": [mesh.links, mesh.routes, mesh.missing, mesh.batteries],
     "Change a running site": [
         operate.revise,
         operate.plan_works,

@@ -53,6 +53,16 @@ def parts_of(spent_uc: int, capacity_uc: float) -> int:
     return min(PARTS, int(spent_uc * PARTS / capacity_uc))
 
 
+def spent_between(parts: int, capacity_uc: float) -> tuple[float, float]:
+    """The least and the most µC that a saved report can stand for."""
+    error = exp2(0.5 / _OCTAVE)
+    return parts * capacity_uc / PARTS / error, (parts + 1) * capacity_uc / PARTS * error
+
+
+def report_step_uc(capacity_uc: float) -> float:
+    return min(_STEP_UC, capacity_uc / _LEAST_STEPS)
+
+
 class Reporter:
     __slots__ = ("_capacity_uc", "_motion", "_node", "_owed", "_spent_uc", "_turns")
 
@@ -89,4 +99,4 @@ class Reporter:
 
     def _step(self, spent_uc: int) -> int:
         """Sensors that spend alike are spread evenly over a step."""
-        return int(spent_uc / min(_STEP_UC, self._capacity_uc / _LEAST_STEPS) + self._node * _GOLDEN % 1)
+        return int(spent_uc / report_step_uc(self._capacity_uc) + self._node * _GOLDEN % 1)

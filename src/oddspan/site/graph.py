@@ -15,6 +15,8 @@ from oddspan.site.model import Links, hop_bytes
 from oddspan.site.settings import Radio
 
 _COLUMNS: Final = ("a", "b", "loss")
+_EXPORTED: Final = ("basis", "measured", "surveyed", "a_to_b", "b_to_a", "in_use", "poor")
+"""What a station's export of the measured links adds for the reader."""
 TIE_BYTES: Final = 1e-7
 """Added for each gateway row, so that equal paths lead to the same gateway on every machine."""
 
@@ -42,7 +44,11 @@ def read_links(
             second,
             f"row {first} gives this link the loss {loss[index - 1]:g}; a link has one loss, both ways",
         )
-    unread = [f"not read: the column {shown(name)}" for name in table.headings if name not in ("", *_COLUMNS)]
+    unread = [
+        f"not read: the column {shown(name)}"
+        for name in table.headings
+        if name not in ("", *_COLUMNS, *_EXPORTED)
+    ]
     return Links(key >> 32, key & 0xFFFFFFFF, loss).where(~repeat), unread + table.notices, table.doubts
 
 

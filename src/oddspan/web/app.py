@@ -20,6 +20,7 @@ from oddspan.log.store import StoreError
 from oddspan.net.tasks import background
 from oddspan.web import (
     routes_alarms,
+    routes_mesh,
     routes_revisions,
     routes_rounds,
     routes_site,
@@ -75,6 +76,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         routes_works,
         routes_users,
         routes_site,
+        routes_mesh,
     ):
         app.include_router(routes.router)
     app.mount("/static", StaticFiles(directory=STATIC))

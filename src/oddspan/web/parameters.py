@@ -12,7 +12,8 @@ _LONGEST_NAME: Final = 60
 
 
 async def require_known_parameters(request: Request) -> None:
-    known = [each.alias for each in request.scope["route"].dependant.query_params]
+    route = request.scope["route"].dependant
+    known = [each.alias for part in (*route.dependencies, route) for each in part.query_params]
     for name in request.query_params:
         if name not in (*known, _OF_THE_GUARD):
             takes = ", ".join(known) or "none"

@@ -24,6 +24,7 @@ from oddspan.api.periods import Periods
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
+from oddspan.diagnostics.atlas import ChartCache
 from oddspan.net.health import HostHealth
 from oddspan.net.process import together
 from oddspan.site.history import History, Revision
@@ -61,6 +62,7 @@ class Service:
         self.trends = Trends(backend, self.views, self.downloads)
         self.sensor_values = SensorValues(backend, self.watch, self.views, options.folder)
         self.users = Users(backend, self.watch)
+        self.charts = ChartCache()
         self.previews = Previews()
         self.revisions = RevisionViews(self.views, backend.rounds)
         self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)

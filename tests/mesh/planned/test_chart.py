@@ -22,8 +22,8 @@ def deposit_after(site, rounds, *events):
 
 
 def leaf_of(chart):
-    parents = {hop.parent for hop in chart.hops.values()}
-    return next(n for n, hop in sorted(chart.hops.items()) if n not in parents and hop.parent in chart.hops)
+    above = {node for parents in chart.parents.values() for node in parents}
+    return min(chart.parents.keys() - above)
 
 
 def loss_of(chart, a, b):
@@ -42,14 +42,14 @@ def test_the_census_tells_links_that_lose_most_frames_from_the_rest(site):
 
 def test_a_link_in_use_that_turns_poor_is_known_before_the_next_census(site):
     before = chart_of(deposit_after(site, 40))
-    parent = before.hops[leaf := leaf_of(before)].parent
+    parent = before.parents[leaf := leaf_of(before)].seat
     after = chart_of(deposit_after(site, 260, event(site, 40, 0, "link_loss", leaf, parent, 0.6)))
     assert loss_of(before, leaf, parent) < POOR_LOSS < loss_of(after, leaf, parent)
 
 
 def test_a_parents_spell_without_power_is_not_held_against_its_links(site):
     before = chart_of(deposit_after(site, 40))
-    parent = before.hops[leaf := leaf_of(before)].parent
+    parent = before.parents[leaf := leaf_of(before)].seat
     spell = event(site, 40, 0, "sensor_off", parent), event(site, 200, 0, "sensor_on", parent)
     assert loss_of(chart_of(deposit_after(site, 260, *spell)), leaf, parent) < POOR_LOSS
 
@@ -59,8 +59,8 @@ def test_a_dead_sensors_last_parent_outlasts_its_schedule_and_a_reboot_of_the_ga
     leaf, gateway = leaf_of(before), site.sensors
     reboot = event(site, 60, 0, "gateway_off", gateway), event(site, 61, 0, "gateway_on", gateway)
     after = chart_of(deposit_after(site, 460, event(site, 40, 0, "sensor_off", leaf), *reboot))
-    assert min(hop.since for hop in after.hops.values()) > 40
-    assert after.parent_in(leaf, 39) == before.hops[leaf].parent
+    assert min(after.issued.values()) > 40
+    assert after.parents_in(leaf, 39) == before.parents[leaf]
 
 
 def test_a_damaged_deposit_gives_no_chart(site):

@@ -1,8 +1,8 @@
 // The structure seen from the side. It never pans or zooms, so a place on the screen is always the same
 // place on the structure.
 //
-// Two canvases lie on each other. The lower holds every sensor and is painted only when its size changes.
-// The upper holds the round's marks. The pointer's ring is an element, so moving it paints neither.
+// Three canvases lie on each other. The lowest holds every sensor and is painted only when its size changes.
+// The others hold the mesh's lines and the round's marks. The pointer's ring is an element, and paints none.
 
 import { axis, begin, colour, line, scale, stamp, tag, text, ticks, whenLookChanges } from "./canvas.js";
 import { byId, fill, h } from "./dom.js";
@@ -22,6 +22,13 @@ const LAYERS = {
   beyond: "warning",
   standing: "strong",
   new: "alarm",
+};
+// From the lowest to the highest: colour, width, opacity and dashes.
+const LINES = {
+  route: ["sensor", 0.6, 0.35, []],
+  trunk: ["strong", 2, 1, []],
+  poor: ["warning", 1.5, 1, [6, 3]],
+  way: ["ink", 3, 1, []],
 };
 const MOST_NAMED = 6;
 // A name keeps this far from the middle of another sensor's alarm.
@@ -93,6 +100,7 @@ export class Elevation {
   #symbols = [];
   #marks = {};
   #selected;
+  #lines;
 
   /** `describe(place)` gives the words at the pointer; `pick` gets clicks. Call `place` at once. */
   constructor(describe, pick) {
@@ -121,6 +129,24 @@ export class Elevation {
     this.#marks = marks;
     this.#selected = selected;
     this.#paintMarks();
+  }
+
+  /** `lines` has a list of pairs of places for each of LINES. Without it, none are drawn. */
+  connect(lines) {
+    if (lines === this.#lines) return;
+    this.#lines = lines;
+    this.#paintLines();
+  }
+
+  #paintLines() {
+    const { pen, width } = begin(byId("lines"));
+    if (!width || !this.#structure || !this.#lines) return;
+    for (const [kind, [ink, thickness, opacity, dashes]] of Object.entries(LINES)) {
+      const stroke = colour(ink);
+      pen.globalAlpha = opacity;
+      pen.setLineDash(dashes);
+      for (const [a, b] of this.#lines[kind]) line(pen, stroke, ...this.#locate(a), ...this.#locate(b), thickness);
+    }
   }
 
   #locate({ position }) {
@@ -161,6 +187,7 @@ export class Elevation {
       const gateway = stamp(pen, "gateway");
       for (const place of this.#gateways) gateway(...this.#locate(place));
     }
+    this.#paintLines();
     this.#paintMarks();
   }
 

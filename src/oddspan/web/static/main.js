@@ -17,6 +17,7 @@ import { showHealth } from "./health.js";
 import { historyPath, showHistory } from "./history.js";
 import { showLists, watchTabs } from "./lists.js";
 import { watchLogFilter } from "./log.js";
+import { Mesh } from "./mesh.js";
 import { Notes } from "./notes.js";
 import { Resource } from "./resource.js";
 import { Roster } from "./roster.js";
@@ -40,6 +41,7 @@ const stream = new Stream(stations, changed);
 const resources = new Map();
 const failures = new Map();
 const notes = new Notes(stations, changed);
+const mesh = new Mesh(stations, want, changed);
 const act = (...what) => notes.open(...what);
 const { promise: ready, resolve: becomeReady } = Promise.withResolvers();
 
@@ -188,6 +190,9 @@ function renderSite(site, chosen, stale) {
   const pinned = place && twins(place, watched, chosen, roster);
   const trend = place && want("the trend", trendPath(place.name, pinned.drawn, chosen), saved).value;
   elevation.show(scene?.marks, place);
+  mesh.follow(roster, saved);
+  elevation.connect(mesh.lines(chosen.tab, selected));
+  mesh.showSensor(!held && scene && place?.name, place && scene?.absence(place) === "unreached");
   showTrend(place, { trend, watched, pinned, chosen, act });
   byId("elevation-note").textContent = [
     ...(scene?.omissions ?? []),
@@ -200,7 +205,7 @@ function renderSite(site, chosen, stale) {
   showSummary(roster.site, scene, alarms, { held, stale, works, status, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
     ...{ site: roster.site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
-    ...{ chosen, selected, held, watched, works, act, changed },
+    ...{ chosen, selected, held, watched, works, act, changed, mesh },
     // These are asked for only while their tab is open.
     absences: () =>
       held && round < saved
@@ -211,6 +216,7 @@ function renderSite(site, chosen, stale) {
     revisions: () => want("the revisions", "/api/revisions", version),
   });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
+  mesh.showMissing(stream.newest?.unreached.count > 0);
   showHealth(want("mesh health", "/api/health", saved).value, site);
   return { scene, missing, pending, loaded: Boolean((scene || missing) && alarms) };
 }

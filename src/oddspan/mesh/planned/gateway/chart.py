@@ -7,21 +7,12 @@ import numpy as np
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.census import GRADES
 from oddspan.mesh.planned.gateway.deposits import opened
-from oddspan.mesh.planned.gateway.logbook import Parting, SeatLoss
+from oddspan.mesh.planned.gateway.logbook import Parents, Parting, SeatLoss
 from oddspan.mesh.planned.gateway.shifts import records_in
 from oddspan.mesh.planned.planner.estimates import COUNTS
 from oddspan.mesh.planned.planner.graph import Floats, Ints
 from oddspan.mesh.radio import FREQUENCIES
 from oddspan.mesh.wire import Deposit
-
-
-class Hop(NamedTuple):
-    """A sensor's first step towards the gateway, which its route has had `since` that round."""
-
-    parent: int
-    since: int
-    trunk: bool
-    aggregates: bool
 
 
 class Measured(NamedTuple):
@@ -42,7 +33,9 @@ class Chart(NamedTuple):
     gateway: int
     """The row of the one that has made it."""
     round: int
-    hops: dict[int, Hop]
+    parents: dict[int, Parents]
+    issued: dict[int, int]
+    """The round since which each has had those."""
     partings: dict[int, Parting]
     drain_uc: dict[int, float]
     """What it reckons that each sensor has lately spent in a round."""
@@ -52,12 +45,11 @@ class Chart(NamedTuple):
     lost: Floats
     seats: dict[tuple[int, int], SeatLoss]
 
-    def parent_in(self, sensor: int, number: int) -> int | None:
+    def parents_in(self, sensor: int, number: int) -> Parents | None:
         """For the round in which a missing sensor was last heard. None if that is not on record."""
         if (parting := self.partings.get(sensor)) and parting.round >= number:
-            return parting.parent
-        hop = self.hops.get(sensor)
-        return hop.parent if hop and hop.since <= number else None
+            return parting.parents
+        return self.parents[sensor] if self.issued.get(sensor, number + 1) <= number else None
 
     def measured(self, a: Ints, b: Ints) -> Measured:
         forth, back = (_look_up(self.edges, self.lost, keys) for keys in (a << 32 | b, b << 32 | a))
@@ -91,15 +83,12 @@ def chart_of(deposit: Deposit) -> Chart:
     # A node of which nobody heard a probe may have had no power. That measures none of its links.
     probed = edges[(grades >= 0) & (grades < len(GRADES) - 1)] >> 32
     known = (grades >= 0) & np.isin(edges >> 32, probed)
-    hops = {
-        node: Hop(route.parent, route.issued, bool(route.role), bool(route.cluster))
-        for node, route in ledger.current.routes.items()
-        if route.parent is not None and route.parent != node
-    }
+    routes = ledger.current.routes
     return Chart(
         gateway=deposit.gateway,
         round=deposit.round,
-        hops=hops,
+        parents={node: Parents.of(route) for node, route in routes.items()},
+        issued={node: route.issued for node, route in routes.items()},
         partings=ledger.logbook.partings,
         drain_uc=dict(zip(wear["key"].tolist(), wear["row"].tolist(), strict=True)),
         census=links.census,

@@ -20,11 +20,22 @@ _NEWS_ROUNDS: Final = 30
 """Seats that turn poor cause a deposit at most once in so many."""
 
 
+class Parents(NamedTuple):
+    """Values go by seats as far as their aggregator, and summaries by the trunk. A sensor can serve both."""
+
+    seat: int | None
+    trunk: int | None
+
+    @staticmethod
+    def of(route: Route) -> "Parents":
+        return Parents(route.seat.parent if route.seat else None, route.role.parent if route.role else None)
+
+
 class Parting(NamedTuple):
-    """The last round in which a sensor was heard, and the parent that its route had then."""
+    """The last round in which a sensor was heard, and the parents that its route had then."""
 
     round: int
-    parent: int | None
+    parents: Parents
 
 
 class SeatLoss(NamedTuple):
@@ -58,7 +69,7 @@ class Logkeeper:
     def close_round(self, number: int, heard: Set[int], shift: object, routes: Mapping[int, Route]) -> None:
         book = self._book
         for node in (self._heard - heard) & self._routes.keys():
-            book.partings[node] = Parting(number - 1, self._routes[node].parent)
+            book.partings[node] = Parting(number - 1, Parents.of(self._routes[node]))
         book.partings = {node: each for node, each in book.partings.items() if node not in heard}
         if shift != self._shift:
             self._shift, self._missed = shift, Counter()
