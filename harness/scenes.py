@@ -93,7 +93,7 @@ def check(site, decision):
     steps = site.readings(sensors)(decision.round)
     blank = set(members(decision.no_reading))
     assert np.isnan(steps[sorted(blank)]).all()
-    covered = site.in_use(sensors) & ~np.isin(sensors, [*unreached(decision), *blank])
+    covered = site.measures(sensors) & ~np.isin(sensors, [*unreached(decision), *blank])
     assert covered.sum() == decision.covered
     saved = values_of(decision).values()
     assert all(covered[sensor] and steps[sensor] == value for sensor, value, _ in saved)

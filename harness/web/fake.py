@@ -24,6 +24,7 @@ from harness.sites import edit_site
 from oddspan.alarms.findings import Started, as_notes, decoded
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Action
+from oddspan.alarms.stretches import without
 from oddspan.api.backend import Conflict, WebOptions
 from oddspan.api.models import Status
 from oddspan.detect import exact
@@ -80,7 +81,7 @@ def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), 
         status or ("partial" if unreached else "complete"),
         "the deadline came first" if status == "incomplete" else None,
         940,
-        _count(site.roster) - _count([*unreached, *no_reading]),
+        _count(without(site.measuring, ranges((), [*unreached, *no_reading]))),
         list(unreached),
         list(no_reading),
         channels,

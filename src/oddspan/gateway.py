@@ -130,7 +130,7 @@ class Port:
 
         So is a value outside its channel's `range`. A name that is not in the roster is passed over: a
         revision may retire it, or add it later. A sensor that is left out is unreached, unless the site says
-        that it is not due in every round. Then it has no reading.
+        that it is not due in every round. Then it has no reading. A relay that was heard is given as NaN.
 
         A sensor that has a `per_kelvin` needs its own of the `temperatures`, in °C, or it has no reading.
         """

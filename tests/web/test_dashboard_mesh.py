@@ -4,8 +4,9 @@ import pytest
 from playwright.sync_api import expect
 
 from harness.charts import DOOR, UNPOWERED, charted, show, troubled_site
+from harness.sites import with_cells
 from harness.web.helpers import eventually
-from tests.web.dashboard import served
+from tests.web.dashboard import figure, painted, served, small_site
 
 TOKEN = "t" * 16
 HAS_LINES = """() => {
@@ -51,3 +52,15 @@ def test_the_batteries_are_exported_with_the_pages_token(cluster, visit):
         page.get_by_role("button", name="Export batteries.csv").click()
     header, *rows = download.value.path().read_text("utf-8-sig").splitlines()
     assert (header.split(",")[:2], len(rows)) == (["sensor", "due"], 66)
+
+
+def test_a_lost_relay_is_marked_and_listed_and_costs_no_coverage(tmp_path, visit):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.edit(sensors=with_cells("channel", S3="relay", S30="relay"))
+        cluster.save(unreached=[(30, 31)], status="complete")
+        page = visit(f"{cluster.urls[0]}/#tab=absent&sensor=S3")
+        expect(page.locator("#why")).to_contain_text("A relay measures nothing.")
+        expect(figure(page, "Coverage")).to_contain_text("38 of 38")
+        page.locator("#list .group", has_text="Lost relay").get_by_role("link", name="S30").click()
+        expect(page.locator("#sensor-mesh")).to_contain_text("S30 is missing alone")
+        assert 0.7 < painted(page, "absent")["x"] < 0.85

@@ -32,6 +32,7 @@ def test_a_round_has_the_published_shape(cluster):
     flag = {"sensor": "S6", "value": 402.6, "distance": 163.2}
     for url in cluster.urls:
         assert get(f"{url}/api/rounds/41") == {
+            "lost_relays": [],
             "round": 41,
             "time": "2027-03-02T08:50:30Z",
             "status": "partial",

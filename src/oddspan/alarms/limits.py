@@ -173,7 +173,7 @@ class LimitAlarms(Struct, omit_defaults=True):
             elif release := _release(sensors, site):
                 is_current = site.revision >= max(revision, incident.revision)
                 findings[incident.alarm] = Finding(Condition.UNKNOWN, release if is_current else None)
-            elif not incident.beyond and without(sensors, unknown):
+            elif not incident.beyond and without(common(sensors, site.measuring), unknown):
                 findings[incident.alarm] = Finding(Condition.ABSENT)
             else:
                 findings[incident.alarm] = Finding(Condition.UNKNOWN)
@@ -262,6 +262,8 @@ def _gravest(breaches: Iterable[Breach], due: ByLimit) -> list[Reading]:
 def _release(sensors: Ranges, site: Site) -> str | None:
     if not sensors:
         return "its sensors are retired"
+    if not (sensors := without(sensors, site.relays)):
+        return "its sensors are only relays now"
     channels = (index for start, stop in sensors for index in np.unique(site.channel_of[start:stop]))
     return None if any(site.channels[index].limits for index in channels) else "its channel has no limits now"
 

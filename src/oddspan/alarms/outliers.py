@@ -87,7 +87,9 @@ class Outliers(Struct, omit_defaults=True):
 
     def revise(self, old: Site, new: Site) -> None:
         self.letters.revise(old, new)
-        self.counts = {sensor: count for sensor, count in self.counts.items() if is_among(sensor, new.roster)}
+        self.counts = {
+            sensor: count for sensor, count in self.counts.items() if is_among(sensor, new.measuring)
+        }
 
     def adopt(self, alarm: Alarm, site: Site) -> None:
         """Follows an alarm that other rounds raised. `site` is under their revision, or a later one."""
@@ -168,7 +170,7 @@ def _is_far_out(outlier: Outlier, site: Site) -> bool:
 
 def _judges(decision: Decision, site: Site, sensor: int) -> bool:
     """Whether the round would have listed the sensor, had it been an outlier."""
-    if decision.status not in ("complete", "partial") or not is_among(sensor, site.roster):
+    if decision.status not in ("complete", "partial") or not is_among(sensor, site.measuring):
         return False
     is_missing = is_among(sensor, decision.unreached) or is_among(sensor, decision.no_reading)
     return not is_missing and not decision.channels[site.channel_of[sensor]].too_few
@@ -177,6 +179,8 @@ def _judges(decision: Decision, site: Site, sensor: int) -> bool:
 def _release(sensor: int, site: Site) -> str | None:
     if not is_among(sensor, site.roster):
         return "its sensor is retired"
+    if is_among(sensor, site.relays):
+        return "its sensor is only a relay now"
     if site.channels[site.channel_of[sensor]].threshold_steps is None:
         return "its channel has no threshold now"
     return None

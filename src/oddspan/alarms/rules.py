@@ -211,7 +211,7 @@ class Tracker(Struct, omit_defaults=True):
 
     def excused(self, site: Site) -> int:
         """How many of the last round's unreached sensors were out of service."""
-        out = marked(self.schedule.out_of_service(self.rounds - 1, site), True)
+        out = marked(common(self.schedule.out_of_service(self.rounds - 1, site), site.measuring), True)
         cut = overlay(self.listed("unreached"), out)
         return sum(stop - start for start, stop, since, excuse in cut if excuse and since is not None)
 
@@ -244,7 +244,9 @@ class Tracker(Struct, omit_defaults=True):
         self.schedule.revise(site)
         self.outliers.revise(site.previous, site)
         for kind, timers in self.timers.items():
-            cut = overlay(timers, marked(site.roster, True))
+            cut = overlay(
+                timers, marked(site.measuring if kind in ("no_reading", "stuck") else site.roster, True)
+            )
             self.timers[kind] = joined((start, stop, timer) for start, stop, timer, kept in cut if kept)
         after, has_larger_batteries = (
             self._shared(),

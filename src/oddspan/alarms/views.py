@@ -300,7 +300,7 @@ class AlarmViews(Views):
     def _fallen_silent(self, episodes: Episodes) -> list[tuple[int, int, int]]:
         """The unreached stretches, and since which round. An outage of all says nothing of any one sensor."""
         unreached = episodes.tracker.listed("unreached")
-        if sum(stop - start for start, stop, _ in unreached) < self.sensors:
+        if sum(stop - start for start, stop, _ in unreached) < sum(b - a for a, b in self._site.roster):
             return unreached
         outage = max(first for _, _, first in unreached)
         return [(start, stop, first) for start, stop, first in unreached if first < outage]

@@ -43,7 +43,7 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
         for sensor in chain(*groups):
             if len(chosen) >= site.alarms.watched_sensors:
                 break
-            if sensor < site.sensors and site.in_use([sensor])[0]:
+            if is_among(sensor, site.measuring):
                 chosen[sensor] = None
         return tuple(chosen)
 

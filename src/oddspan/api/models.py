@@ -114,6 +114,7 @@ class PendingRound:
     """A round that is decided but not saved. It may still change, and its number is a forecast.
 
     `clock` and `tick` are its name: the id of the gateways' clock, and that clock's count of rounds.
+    `lost_relays` were not heard. Relays measure nothing, so they are in no other list and in no count.
     """
 
     round: int
@@ -128,6 +129,7 @@ class PendingRound:
     channels: dict[str, Verdict]
     clock: int = field(default=0, kw_only=True)
     tick: int = field(default=-1, kw_only=True)
+    lost_relays: list[str] = field(default_factory=list, kw_only=True)
 
     def __post_init__(self) -> None:
         if self.tick < 0:  # In a file from before rounds had names.
@@ -172,6 +174,7 @@ class RangedRound(Round):
     unreached: list[SensorRange]  # type: ignore[assignment]
     no_reading: list[SensorRange]  # type: ignore[assignment]
     channels: dict[str, RangedVerdict]  # type: ignore[assignment]
+    lost_relays: list[SensorRange] = field(default_factory=list, kw_only=True)  # type: ignore[assignment]
 
 
 @dataclass(frozen=True)
@@ -257,7 +260,7 @@ class Preview:
 
 @dataclass(frozen=True)
 class Layout:
-    """The sensors in columns, rounded to 0.1 m. `channel` is an index into the site's channels.
+    """The sensors in columns, to 0.1 m. `channel` is an index into the site's channels, or -1 for a relay.
 
     `numbers` rises. It holds every sensor of a site of up to 100,000, and an even sample of a larger one.
     `retired` names the sensors that earlier revisions had, and this one lacks.
@@ -351,6 +354,7 @@ class RoundView:
     passes: int
     channels: dict[str, ChannelView]
     digest: str
+    lost_relays: SensorSet
 
 
 @dataclass(frozen=True)

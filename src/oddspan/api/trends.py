@@ -85,7 +85,7 @@ class Trends:
             return next((each for each in then.channels if each.name == name), None)
 
         # In another unit, a value would be drawn against the wrong axis.
-        unit = {each.name: each.unit for each in site.channels}[channel]
+        unit = {each.name: each.unit for each in site.channels}.get(channel)
         channels = [
             then if (then := settings(each.revision)) and then.unit == unit else None for each in points
         ]

@@ -15,6 +15,7 @@ from oddspan.api.backend import Unavailable
 from oddspan.api.long import Body
 from oddspan.api.rosters import Rosters
 from oddspan.api.times import Times, unix_ms
+from oddspan.detect import spans
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.late import verdict_of
 from oddspan.log.record import Entry, Note
@@ -125,6 +126,7 @@ class Views:
                 for index, channel in enumerate(self._site.channels)
             },
             digest=digest.hex(),
+            lost_relays=self._set(self._lost_relays(decision), VIEW_RANGES),
         )
 
     def values(self, entry: Entry) -> bytes:
@@ -178,8 +180,8 @@ class Views:
 
     @property
     def sensors(self) -> int:
-        """How many the roster has."""
-        return _count(self._site.roster)
+        """How many the roster has, without the relays."""
+        return _count(self._site.measuring)
 
     @property
     def channel_sensors(self) -> dict[str, int]:
@@ -249,8 +251,7 @@ class Views:
 
     def channel_name(self, sensor: int) -> str:
         """A retired sensor's is the last that it had."""
-        site = self._site.last_with(sensor)
-        return site.channels[int(site.channel_of[sensor])].name
+        return str(self._site.last_with(sensor).channel_names([sensor])[0])
 
     def time(self, round: int) -> str:
         return self._times.of_round(round)
@@ -297,10 +298,18 @@ class Views:
                 ],
             }
         named = {"channels": channels, "clock": decision.clock, "tick": decision.tick}
+        named["lost_relays"] = rosters.of(self._lost_relays(decision))
         return rosters.encode({**self._head(decision), **missing, **named, **more})
 
     def _unreached(self, decision: Decision) -> Ranges:
-        return self._site.roster if decision.status == "refused" else decision.unreached
+        site = self._site
+        return site.measuring if decision.status == "refused" else _without(decision.unreached, site.relays)
+
+    def _lost_relays(self, decision: Decision) -> Ranges:
+        site = self._site
+        if decision.status == "refused" or not site.relays:
+            return site.relays
+        return _without(decision.unreached, site.measuring)
 
     def _set(self, ranges: Ranges, most: int) -> models.SensorSet:
         names = [self._site.names[number] for number in islice(members(ranges), NAMED)]
@@ -382,6 +391,13 @@ def _last_named(report: HostHealth) -> int:
             *(load.sensor for load in (*report.busiest, *report.worst, *report.worst_unrelieved)),
         ]
     )
+
+
+def _without(these: Ranges, those: Ranges) -> Ranges:
+    if not (these and those):
+        return these
+    left = spans.without(*(np.array(each, np.int64) - (0, 1) for each in (these, those)))
+    return [(low, high + 1) for low, high in left.tolist()]
 
 
 def _count(ranges: Ranges) -> int:

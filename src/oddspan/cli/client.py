@@ -193,7 +193,8 @@ def _flagged(round: "Round") -> set[str]:
 
 def _line(round: "Round", before: set[str], without_d: set[str]) -> str:
     parts = [f"round {round.round}", round.time, f"{round.status:<10}", f"{round.covered:,} covered"]
-    for names, label in ((round.unreached, "unreached"), (round.no_reading, "without a reading")):
+    lacking = {"unreached": round.unreached, "without a reading": round.no_reading}
+    for label, names in (lacking | {"of the relays lost": round.lost_relays}).items():
         if names:
             parts.append(f"{len(names):,} {label}")
     quiet = [name for name, channel in round.channels.items() if not (channel.threshold or channel.too_few)]

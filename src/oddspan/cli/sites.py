@@ -77,7 +77,9 @@ def check(
     history.require_sound_k()
     rounds = "endless" if site.endless else f"{site.rounds:,}" if site.rounds else "no readings yet"
     print(site.name)
-    print(f"  sensors: {site.sensors:,}; gateways: {site.gateways:,}; events: {len(site.events):,}")
+    sensors = sum(site.channel_sizes.values())
+    relays = f"; relays: {site.sensors - sensors:,}" * bool(site.relays)
+    print(f"  sensors: {sensors:,}{relays}; gateways: {site.gateways:,}; events: {len(site.events):,}")
     print(f"  rounds: {rounds}, of {site.round_seconds} s")
     if site.start is not None:
         last = site.time_of(site.rounds - 1)
@@ -88,8 +90,7 @@ def check(
     if len(hops := reach.hops[np.isfinite(reach.hops)]):
         print(f"  hops to a gateway{among}: at most {hops.max():.0f}, on average {hops.mean():.1f}")
         print(f"  sensors with only one path{among}: {some(site.names, reach.one_path)}")
-    counts = np.bincount(site.channel_of, minlength=len(site.channels))
-    for channel, count in zip(site.channels, counts, strict=True):
+    for channel, count in zip(site.channels, site.channel_sizes.values(), strict=True):
         query = [f"{count:,} sensor" + "s" * int(count != 1)]
         if channel.has_query:
             query.append(f"k = {channel.k}")

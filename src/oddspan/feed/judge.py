@@ -23,7 +23,7 @@ class Judge:
 
     def __init__(self, site: Site) -> None:
         sensors = np.arange(site.sensors)
-        self._site, self._in_use = site, site.in_use(sensors)
+        self._site, self._in_use = site, site.measures(sensors)
         self._order = sensors if site.order is None else site.order
         self._members = [sensors[self._in_use & (site.channel_of == n)] for n in range(len(site.channels))]
 

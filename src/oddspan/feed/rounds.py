@@ -71,7 +71,7 @@ class Rounds:
         """Call this before anything else too."""
         self._site, self._digest, self._judge = site, digest, Judge(site)
         sensors = np.arange(site.sensors)
-        self._in_use, self._pace = site.in_use(sensors), np.ones(site.sensors, np.int64)
+        self._in_use, self._pace = site.measures(sensors), np.ones(site.sensors, np.int64)
         _, self._zeros, self._per_kelvin, self._resolutions = site.gauging(sensors)
         for start, stop, pace in slow_stretches(site):
             self._pace[start:stop] = pace

@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 
+from oddspan.alarms.stretches import common
 from oddspan.log.decision import Decision, members
 from oddspan.net.life import LEAST_YEARS, TOO_EARLY, cautious_uc, hopeful_uc, is_too_short, life_words
 from oddspan.sim.outputs import Part, RadioRow
@@ -33,9 +34,10 @@ def summarize(
     for decision in decisions:
         statuses[decision.status] += 1
         played.add(decision.revision)
-        readings += sum(stop - start for start, stop in history.sites[decision.revision].roster)
+        measuring = history.sites[decision.revision].measuring
+        readings += sum(stop - start for start, stop in measuring)
         covered += decision.covered
-        unreached += sum(stop - start for start, stop in decision.unreached)
+        unreached += sum(stop - start for start, stop in common(decision.unreached, measuring))
         for channel in decision.channels:
             flagged.update(outlier.sensor for outlier in channel.threshold)
             ranked.update(outlier.sensor for outlier in channel.top[:1])

@@ -85,6 +85,7 @@ class Decision(Struct, frozen=True):
     """Counted from the start of the round."""
     covered: int
     unreached: Ranges
+    """With the relays that were not heard, which are served apart."""
     no_reading: Ranges
     channels: list[ChannelVerdict]
     """Empty in a refusal made without knowing the site."""

@@ -186,7 +186,8 @@ def wanting(rise: Event, listed: Alarm | None, last_heard: Round | None, roster:
         return None
     places = roster.within(rise.sensors.ranges)
     if last_heard.round >= rise.round:
-        missing = {*last_heard.unreached, *(last_heard.no_reading if rise.kind == "no_reading" else ())}
+        missing = {*last_heard.unreached, *last_heard.lost_relays}
+        missing.update(last_heard.no_reading if rise.kind == "no_reading" else ())
         places = [place for place in places if place.name in missing]
     places, size = places[: len(rise.sensors.names)], len(places)
     return Group(size, [place.name for place in places], places)

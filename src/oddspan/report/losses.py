@@ -14,6 +14,7 @@ import numpy as np
 from oddspan.api.criteria import criteria_in
 from oddspan.api.models import Layout, Place, Revision, Round
 from oddspan.site.alarming import Criteria
+from oddspan.site.relays import RELAY
 
 _MOST_SHARE: Final = 0.05
 """Of a channel, as on the dashboard."""
@@ -39,15 +40,16 @@ class Roster:
         places = map(Place, own.names, own.numbers, zip(own.x, own.y, own.z, strict=True))
         self.places = {place.name: place for place in places}
         self.channels = {
-            name: revision.channels[at].name for name, at in zip(own.names, own.channel, strict=True)
+            name: revision.channels[at].name
+            for name, at in zip(own.names, own.channel, strict=True)
+            if at != RELAY
         }
         along = max(own.x, own.y, key=lambda axis: max(axis, default=0) - min(axis, default=0))
-        self.ranks = {
-            own.names[at]: rank for rank, at in enumerate(np.argsort(along, kind="stable").tolist())
-        }
+        ordered = (own.names[at] for at in np.argsort(along, kind="stable").tolist())
+        self.ranks = {name: rank for rank, name in enumerate(filter(self.channels.__contains__, ordered))}
         """Along the structure."""
         self.sizes = Counter[str | None](self.channels.values())
-        self.sizes[_UNKNOWN] = revision.sensors - len(own.names)
+        self.sizes[_UNKNOWN] = revision.sensors - len(self.channels)
         self.whole = not self.sizes[_UNKNOWN]
         counts = revision.channel_sensors or (Counter(self.channels.values()) if self.whole else None)
         self.criteria = criteria_in(revision, counts)

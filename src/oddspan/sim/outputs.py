@@ -144,7 +144,7 @@ def merge(parts: Sequence[Part]) -> Part:
 
 
 def radio_rows(history: History, airtime: Iterable[Airtime], decisions: Iterable[Decision]) -> list[RadioRow]:
-    sums = [np.append(0, np.cumsum(site.raw_bytes(np.arange(site.sensors)))) for site in history.sites]
+    sums = [np.append(0, np.cumsum(site.collected_bytes(np.arange(site.sensors)))) for site in history.sites]
     rows = []
     for air, decision in zip(airtime, decisions, strict=True):
         before = sums[decision.revision]

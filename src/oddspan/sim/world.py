@@ -34,7 +34,6 @@ def build_world(
         return -(-slots * settings.round_slots // site.round_slots)
 
     sensors = nodes[nodes < site.sensors]
-    sample_uc = np.array([channel.sample_uc for channel in site.channels], np.float64)
     drift_ppm = 0 if settings.protocol == "raw" else site.drift_ppm
     own = (_addressed(site, event) for event in site.events) if site.renumbered else site.events
     timeline = sorted([*own, *events], key=lambda event: event.slot)
@@ -46,7 +45,7 @@ def build_world(
         links=Links(site.addresses(a), site.addresses(b), loss, seed, site.burst_slots or 0),
         round_slots=settings.round_slots,
         rounds=min(rounds or site.rounds, site.rounds),
-        meters=Meters(sample_uc[site.channels_of(sensors)], site.round_seconds, site.battery, warmup),
+        meters=Meters(site.sample_uc(sensors), site.round_seconds, site.battery, warmup),
         readings=site.lineage()[0].measured(nodes, values, lambda: temperatures)
         if site.revision
         else site.readings(nodes),

@@ -142,7 +142,7 @@ def write_roster(site: Site, fits: list[Fit], path: Path) -> None:
     numbers = [*site.positions(sensors).T, zero, per_kelvin]
     columns: dict[str, list[str]] = {
         "sensor": list(site.names[: site.sensors]),
-        "channel": [site.channels[index].name for index in site.channel_of],
+        "channel": site.channel_names(sensors).tolist(),
     }
     for name, values in zip([*"xyz", "zero", "per_kelvin"], numbers, strict=True):
         columns[name] = [np.format_float_positional(each + 0.0, trim="-") for each in values]

@@ -105,7 +105,10 @@ def _nodes(old: Site, new: Site) -> Iterator[str]:
         "moved": numbers[moved],
     }
     for change, nodes in groups.items():
-        yield from _listing("sensor", change, nodes[nodes < new.sensors], new.names.__getitem__)
+        sensors = nodes[nodes < new.sensors]
+        measures = (old if change == "retired" else new).measures(sensors)
+        yield from _listing("sensor", change, sensors[measures], new.names.__getitem__)
+        yield from _listing("relay", change, sensors[~measures], new.names.__getitem__)
         yield from _listing("gateway", change, nodes[nodes >= new.sensors], new.names.__getitem__)
     for gateway in (groups["added"][groups["added"] >= new.sensors] - new.sensors).tolist():
         if new.rows[gateway] != gateway:
@@ -115,16 +118,13 @@ def _nodes(old: Site, new: Site) -> Iterator[str]:
 
 
 def _sensors(old: Site, new: Site, both: Ints) -> Iterator[str]:
-    def channels(site: Site, sensors: Ints) -> NDArray[np.str_]:
-        return np.array([channel.name for channel in site.channels])[site.channels_of(sensors)]
-
     def homes(site: Site, sensors: Ints) -> NDArray[np.str_]:
         return np.array([*site.names[site.sensors :], ""])[site.home_of(sensors)]
 
     columns: dict[str, Callable[[Site, Ints], Any]] = {
         "with a new zero": lambda site, sensors: site.zeros(sensors),
         "with a new per_kelvin": lambda site, sensors: site.per_kelvin(sensors),
-        "in another channel": channels,
+        "in another channel": Site.channel_names,
         "with another gateway": homes,
     }
     for change, column in columns.items():

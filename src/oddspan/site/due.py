@@ -19,7 +19,7 @@ def _stretches(site: Site, interval_s: float) -> list[tuple[int, int, int]]:
     for name in stated:
         if (sensor := _sensor(site, name)) is not None:
             due_s[sensor] = stated[name]
-    rounds = np.ceil((due_s / interval_s).round(6)).astype(np.int64) * site.in_use(np.arange(site.sensors))
+    rounds = np.ceil((due_s / interval_s).round(6)).astype(np.int64) * site.measures(np.arange(site.sensors))
     paces = np.unique(rounds[rounds > 1]).tolist()
     return sorted((start, stop, pace) for pace in paces for start, stop in ranges_of(rounds == pace))
 

@@ -83,13 +83,12 @@ class Excerpt(Site):
         return lambda number: read(min(number % (2 * had), 2 * had - 1 - number % (2 * had)))
 
     def _made_up(self, number: int) -> NDArray[np.float64]:
-        counts = np.bincount(self.channel_of, minlength=len(self.channels))
         spreads = [
             _SPREAD_STEPS if each.threshold_steps is None else each.threshold_steps * count / _CROWD / each.k
-            for each, count in zip(self.whole.channels, counts.tolist(), strict=True)
+            for each, count in zip(self.whole.channels, self.channel_sizes.values(), strict=True)
         ]
         level, noise = (np.random.default_rng(seed).normal(size=self.sensors) for seed in (0, number + 1))
-        spread = np.clip(spreads, 0, _MOST_SPREAD_STEPS)[self.channel_of]
+        spread = np.clip([*spreads, np.nan], 0, _MOST_SPREAD_STEPS)[self.channel_of]
         return np.asarray(np.rint(spread * (level + noise / _NOISE_PART)))
 
     def members(self, gateway_row: int) -> NDArray[np.int64]:

@@ -255,7 +255,7 @@ def _adds_unread(site: Site, before: Site) -> bool:
     if not (site.sensors > before.sensors and site.recording and site.gauges):
         return False
     numbers = np.arange(before.sensors, site.sensors)
-    added = [site.names[number] for number in numbers[site.in_use(numbers)]]
+    added = [site.names[number] for number in numbers[site.measures(numbers)]]
     return not site.recording.has_readings(site.gauges.read_by(site.reads_by), added)
 
 
@@ -284,7 +284,7 @@ def _crowded(site: Site) -> dict[str, str]:
     counts = np.zeros(len(site.channels), np.int64)
     for low in range(0, site.sensors, _BLOCK):
         sensors = np.arange(low, min(low + _BLOCK, site.sensors))
-        counts += np.bincount(site.channels_of(sensors[site.in_use(sensors)]), minlength=len(counts))
+        counts += np.bincount(site.channels_of(sensors[site.measures(sensors)]), minlength=len(counts))
     return {
         channel.name: crowding
         for channel, count in zip(site.channels, counts.tolist(), strict=True)

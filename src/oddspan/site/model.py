@@ -23,6 +23,7 @@ from oddspan.site import limits
 from oddspan.site.dating import Dating
 from oddspan.site.files import SiteFiles, read_script
 from oddspan.site.held import HeldFile
+from oddspan.site.relays import RELAY, RELAY_NAME
 from oddspan.site.settings import SLOTS_PER_SECOND, Channel, ReadingsSettings, SiteSettings
 from oddspan.site.survey import Extent, Survey
 
@@ -100,7 +101,7 @@ def to_steps(
     values: NDArray[np.float64], baseline: NDArray[np.float64] | float, resolution: NDArray[np.float64]
 ) -> NDArray[np.float64]:
     """Whole steps, halves to even. NaN where there is no value, or it is beyond 32 bits."""
-    with np.errstate(over="ignore", invalid="ignore"):
+    with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
         steps = np.rint((values - baseline) / resolution)
     return np.where((steps >= -(2**31)) & (steps < 2**31), steps, np.nan)
 
@@ -109,13 +110,14 @@ def in_range(values: NDArray[np.float64], channels: Sequence[Channel], of: Array
     """NaN in place of each value outside its channel's `range`. `of` gives each value's channel."""
     if not any(channel.range for channel in channels):
         return values
-    low, high = np.array([channel.range or (-np.inf, np.inf) for channel in channels])[np.asarray(of)].T
+    ranges = [*(channel.range for channel in channels), None]
+    low, high = np.array([each or (-np.inf, np.inf) for each in ranges])[np.asarray(of)].T
     return np.where((values >= low) & (values <= high), values, np.nan)
 
 
 def to_step(value: float, baseline: float, resolution: float) -> int | None:
     """The same for one value, where arrays would be slow."""
-    steps = (value - baseline) / resolution
+    steps = (value - baseline) / resolution if resolution else np.nan
     return round(steps) if -(2**31) - 0.5 <= steps < 2**31 - 0.5 else None
 
 
@@ -208,6 +210,20 @@ class Site(ABC):
     def roster(self) -> list[tuple[int, int]]:
         """The numbers of the sensors that are in use, as ranges without their stops."""
         return [(0, self.sensors)]
+
+    @cached_property
+    def relays(self) -> list[tuple[int, int]]:
+        """The ranges of the roster that measure nothing."""
+        return [] if self.settings.bridge else ranges_of(self.channel_of == RELAY)
+
+    @cached_property
+    def measuring(self) -> list[tuple[int, int]]:
+        """The rest of the roster."""
+        edges = np.setxor1d(np.array(self.roster, np.int64), np.array(self.relays, np.int64))
+        return [(start, stop) for start, stop in edges.reshape(-1, 2).tolist()]
+
+    def measures(self, nodes: ArrayLike) -> NDArray[np.bool_]:
+        return within(np.ravel(self.measuring), nodes)
 
     @cached_property
     def rows(self) -> list[int]:
@@ -353,7 +369,7 @@ class Site(ABC):
     @cached_property
     def channel_sizes(self) -> dict[str, int]:
         """How many sensors of the roster each channel has."""
-        in_use = self.channel_of[self.in_use(np.arange(self.sensors))]
+        in_use = self.channel_of[self.measures(np.arange(self.sensors))]
         counts = np.bincount(in_use, minlength=len(self.channels)).tolist()
         return {channel.name: count for channel, count in zip(self.channels, counts, strict=True)}
 
@@ -416,6 +432,8 @@ class Site(ABC):
             self.channels,
             self.channels_of(np.minimum(np.asarray(nodes, np.int64), self.sensors - 1)),
         )
+        if self.relays:
+            return lambda number: np.where(of == RELAY, np.nan, in_range(values(number), channels, of))
         return lambda number: in_range(values(number), channels, of)
 
     def _sensor_names(self, nodes: NDArray[np.int64]) -> list[str]:
@@ -452,7 +470,7 @@ class Site(ABC):
         """Which of them have a period of learning open. They may be later revisions' sensors."""
         chosen, learning = np.zeros(len(sensors), bool), self.settings.learning
         if learning:
-            own = (sensors < self.sensors) & self.in_use(sensors.clip(max=self.sensors))
+            own = self.measures(sensors)
             channels = np.array([learning.all or each.name in learning.channels for each in self.channels])
             chosen[own] = channels[self.channels_of(sensors[own])]
             chosen |= own & np.isin(sensors, self.named(learning.sensors))
@@ -471,10 +489,22 @@ class Site(ABC):
                 raise UserError(f"site.toml: [learning] names {name!r}, which is no sensor of the roster")
 
     def lanes_of(self, sensors: ArrayLike) -> NDArray[np.int32]:
-        return np.array(self.lanes, np.int32)[self.channels_of(sensors)]
+        return np.array([*self.lanes, 0], np.int32)[self.channels_of(sensors)]
+
+    def channel_names(self, sensors: ArrayLike) -> NDArray[np.str_]:
+        names = [channel.name for channel in self.channels] + [RELAY_NAME] * bool(self.relays)
+        return np.array(names)[self.channels_of(sensors)]
+
+    def sample_uc(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        return np.array([*(channel.sample_uc for channel in self.channels), 0.0])[self.channels_of(sensors)]
+
+    def collected_bytes(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        """As `raw_bytes`, but 0 for a relay."""
+        return self.raw_bytes(sensors) * self.measures(sensors)
 
     def resolutions(self, sensors: ArrayLike) -> NDArray[np.float64]:
-        return np.array([channel.resolution for channel in self.channels])[self.channels_of(sensors)]
+        """A relay's is 0, which gives no reading."""
+        return np.array([*(channel.resolution for channel in self.channels), 0.0])[self.channels_of(sensors)]
 
     def readings(self, nodes: ArrayLike) -> Readings:
         """A function from a round to these nodes' readings in steps. NaN is none, as for any gateway."""
@@ -593,13 +623,12 @@ class Site(ABC):
         rows, peers = np.concatenate([a, b]), np.concatenate([b, a])
         order = np.argsort(rows * len(nodes) + peers)
         channel = self.channels_of(nodes[:-1])
-        sample_uc = np.array([each.sample_uc for each in self.channels], np.float64)[channel]
         return Survey(
             gateway=int(self.addresses([gateway])[0]),
             nodes=self.addresses(nodes),
             own=np.isin(nodes, own),
             channel=np.append(channel, 0).astype(np.int32),
-            sample_uc=np.append(sample_uc, 0),
+            sample_uc=np.append(self.sample_uc(nodes[:-1]), 0),
             starts=np.append(0, np.cumsum(np.bincount(rows, minlength=len(nodes)))),
             peers=peers[order].astype(np.int32),
             loss=np.tile(links.loss, 2)[order],

@@ -24,6 +24,7 @@ from oddspan.site.formats.sources import CsvSource, Source
 from oddspan.site.formats.spool import ANEW, Contents, Spool, SpoolWriter
 from oddspan.site.formats.text import shown
 from oddspan.site.model import Readings, Site, no_readings
+from oddspan.site.relays import RELAY
 from oddspan.site.settings import USUAL_MARKERS, Channel, ReadingsSettings, SiteSettings
 
 log = logging.getLogger(__name__)
@@ -274,16 +275,17 @@ def _rounds(contents: Contents) -> str:
 
 def _together(revisions: Iterable[Gauges]) -> Gauges:
     """Each sensor as it is first listed, so that one pass over the file serves them all."""
-    channels, listed = dict[str, Channel](), dict[str, tuple[str, float]]()
+    channels, listed = dict[str, Channel](), dict[str, tuple[str | None, float]]()
     gone = frozenset[str]()
     for gauges in revisions:
         settings, roster, retired = gauges
         gone |= retired
         channels = {channel.name: channel for channel in settings.channels} | channels
         for name, channel, zero in zip(gauges.names, roster.channel_of, roster.zero, strict=True):
-            if name not in listed:
-                listed[name] = settings.channels[channel].name, zero
-    channel_of = np.array([list(channels).index(channel) for channel, _ in listed.values()], np.int32)
+            if name not in listed or listed[name][0] is None:
+                listed[name] = None if channel == RELAY else settings.channels[channel].name, zero
+    places = {None: RELAY} | {name: place for place, name in enumerate(channels)}
+    channel_of = np.array([places[channel] for channel, _ in listed.values()], np.int32)
     zeros = np.array([zero for _, zero in listed.values()])
     roster = Roster(list(listed), channel_of, zeros, np.zeros_like(zeros), np.zeros((len(listed), 3)), [])
     return Gauges(replace(settings, channels=list(channels.values())), roster, gone)

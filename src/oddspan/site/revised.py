@@ -54,6 +54,7 @@ class _Effect(Struct, array_like=True):
     home: bytes | None
     values_are: list[ValuesAre] | None = None
     """None if an earlier release saved it."""
+    relays: list[tuple[int, int]] = []
 
 
 class _Listing(NamedTuple):
@@ -148,12 +149,14 @@ class RevisedSite(Site):
             resurveyed and self.extent.hops > previous.timed.extent.hops + SPARE_HOPS,
             self._listed_home().astype("<i4").tobytes() if resurveyed and tabled else None,
             listed.values_are,
+            self.relays,
         )
 
     def _follow(self, previous: Site, twin: Site, packed: bytes) -> None:
         before = self._numbering
         if _basis(self) == _basis(previous):
             self._twin, effect = twin, _Effect(previous.tables_digest, None, [], False, False, None)
+            effect.relays = previous.relays
         elif packed:
             try:
                 effect = msgpack.decode(zlib.decompress(packed), type=_Effect)
@@ -165,7 +168,7 @@ class RevisedSite(Site):
         self._count(self._numbering or previous)
         self.tables_digest, self.resurveyed = effect.tables_digest, effect.resurveyed
         self._regauged = None if effect.regauged is None else np.array(effect.regauged, np.int64)
-        self._values_are = effect.values_are
+        self._values_are, self.relays = effect.values_are, effect.relays
         self.timed = self if effect.retimed else previous.timed
         if not self._vast:
             self.home = previous.home if effect.home is None else np.frombuffer(effect.home, "<i4")
@@ -285,7 +288,7 @@ class RevisedSite(Site):
             found = [settings.bridge, settings.radio, site.files.packed.get("links.csv")]
             if settings.bridge:
                 return [*found, sample_uc, site.lanes]
-            tables = site.in_use(nodes), np.array(sample_uc)[site.channel_of]
+            tables = site.in_use(nodes), site.sample_uc(nodes[: site.sensors])
             return found + [
                 each.tobytes() for each in (*tables, site.positions(nodes[: 0 if found[2] else None]))
             ]

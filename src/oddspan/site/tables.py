@@ -194,7 +194,7 @@ class TableSite(Site):
     @cached_property
     def tables_digest(self) -> bytes:
         roster, sensors = self._roster, self.sensors
-        channels = np.array([channel.name for channel in self.channels])[roster.channel_of]
+        channels = self.channel_names(np.arange(sensors))
         digest = hashlib.sha256(ascii((self.names[:sensors], sorted(self.names[sensors:]))).encode())
         for column in channels, roster.zero + 0.0, roster.positions[:sensors] + 0.0:
             digest.update(column.tobytes())
@@ -260,11 +260,10 @@ class TableSite(Site):
                 f"{depth}, so a round seldom has time to both rescue missing sensors and ask a second query. "
                 "Add a gateway, or make the rounds longer"
             )
-        counts = np.bincount(self.channel_of, minlength=len(self.channels))
-        for channel, count in zip(self.channels, counts, strict=True):
+        for channel, count in zip(self.channels, self.channel_sizes.values(), strict=True):
             if count <= channel.k and (channel.has_query or not channel.limits):
                 notices.append(f"channel {channel.name} has too few sensors for k = {channel.k}: {count}")
-            if crowding := channel.crowding(int(count)):
+            if crowding := channel.crowding(count):
                 notices.append(crowding)
             if not (channel.has_query or channel.limits):
                 notices.append(f"channel {channel.name} sets neither threshold nor top, so it lists nothing")

@@ -143,7 +143,8 @@ def tune(site: Site, rounds: list[int], sound: range | None = None, delays: Sequ
 def _steps(site: Site, rounds: list[int]) -> list[Table]:
     """By channel. Single precision halves the time, and is exact for all but the widest converters."""
     read, order = site.readings(np.arange(site.sensors)), np.argsort(site.channel_of, kind="stable")
-    table: Table = np.empty((len(rounds), site.sensors), np.float32)
+    order = order[site.measures(order)]
+    table: Table = np.empty((len(rounds), len(order)), np.float32)
     for row, steps in enumerate(map(read, rounds)):
         if table.dtype == np.float32 and (np.abs(steps) > 2**23).any():
             table = table.astype(np.float64)

@@ -11,6 +11,7 @@ from oddspan.mesh.baselines import raw
 from oddspan.mesh.settings import Protocol, Settings
 from oddspan.net.config import Cluster
 from oddspan.site.model import Site
+from oddspan.site.relays import RELAY
 from oddspan.station.conductor import Conductor
 from oddspan.station.coverage import UNUSED
 from oddspan.station.watcher import Watcher
@@ -44,7 +45,7 @@ def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
     watcher = None if settings.protocol == "classic" else Watcher(site)
     lane_of, home = site.channel_of, site.home
     if site.lanes != list(range(site.lane_count)):
-        lane_of = site.lanes_of(np.arange(site.sensors))
+        lane_of = np.array([*site.lanes, RELAY], np.int32)[lane_of]
     if site.renumbered:
         home = np.where(site.in_use(np.arange(site.sensors)), home, UNUSED)
     settings = structs.replace(settings, capacity_uc=site.battery.capacity_uc)  # A revision may change it.

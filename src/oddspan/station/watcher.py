@@ -107,7 +107,7 @@ class Watcher:
 
     def _in_use(self, sensors: Iterable[int]) -> list[int]:
         known = sorted(sensor for sensor in sensors if sensor < self._site.sensors)
-        return [*compress(known, self._site.in_use(known))] if known else []
+        return [*compress(known, self._site.measures(known))] if known else []
 
     def _by_lane(self, sensors: list[int]) -> list[list[int]]:
         parted: list[list[int]] = [[] for _ in range(self._site.lane_count)]

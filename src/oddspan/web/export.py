@@ -95,6 +95,7 @@ def rows(rounds: Iterable[Round], table: Table, meanings: Meanings) -> Iterator[
         elif table == "missing":
             yield from ((*head, sensor, "unreached") for sensor in each.unreached)
             yield from ((*head, sensor, "no_reading") for sensor in each.no_reading)
+            yield from ((*head, sensor, "lost_relay") for sensor in each.lost_relays)
         else:
             for name, channel in each.channels.items():
                 are = meanings.under(each.revision, name)

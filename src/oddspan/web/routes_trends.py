@@ -102,6 +102,8 @@ async def pin(station: Station, request: Pinning, idempotency_key: Key = None) -
         site = (await asyncio.to_thread(station.backend.history)).site
         if request.pinned and not site.in_use([sensor])[0]:
             raise HTTPException(422, "nothing was changed, because that sensor is retired")
+        if request.pinned and not site.measures([sensor])[0]:
+            raise HTTPException(422, "nothing was changed, because that is a relay, which has no values")
 
     await save_once(station, note, check)
     return await watched(station)

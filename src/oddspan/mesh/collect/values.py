@@ -44,6 +44,10 @@ class Kinds:
         page, kind = (0, self.blank) if reading is None else divmod(lane, self.channels)
         return kind, (version * _PAGES + page << _STAMP_SHIFT) + (reading or 0)
 
+    def presence(self, version: int) -> tuple[int, int]:
+        """The kind and the value of a relay. It is odd, so that no label need list the relay as blank."""
+        return self.blank, (version * _PAGES << _STAMP_SHIFT) + 1
+
     def marks(self, values: Values) -> frozenset[int]:
         """Of the stamped ones."""
         if not _any_stamped(values):
@@ -86,7 +90,7 @@ class Kinds:
 
     def blanks(self, values: Values) -> set[int]:
         count, blank = self.count, self.blank
-        return {key // count for key in values if key % count == blank}
+        return {key // count for key in values if key % count == blank and not values[key] & 1}
 
     def readings(self, values: Values) -> list[tuple[int, int, int]]:
         """Sensor, channel and value."""

@@ -70,7 +70,7 @@ class Host(ABC):
             log.info("%s", note)
         if self._running and not share.resurveyed:
             return
-        self._raw_bytes = share.site.raw_bytes(share.sensors)
+        self._raw_bytes = share.site.collected_bytes(share.sensors)
         exposed = [single_parents(share.installer.survey(row)) for row in share.installer.homes]
         gauge = Gauge(self._index, share.sensors, np.concatenate([share.sensors[:0], *exposed]), *share.turns)
         if self._running:

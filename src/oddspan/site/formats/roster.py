@@ -16,6 +16,7 @@ from oddspan.site import limits
 from oddspan.site.formats.sheet import Rows
 from oddspan.site.formats.table import Table
 from oddspan.site.formats.text import shown
+from oddspan.site.relays import RELAY, RELAY_NAME
 from oddspan.site.settings import SiteSettings, suggest
 
 SUGGEST_AMONG: Final = 100
@@ -106,24 +107,33 @@ class Roster:
     notices: list[str]
     doubts: Sequence[str] = ()
 
+    @property
+    def measures(self) -> NDArray[np.bool_]:
+        return np.asarray(self.channel_of != RELAY)
+
 
 def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings) -> Roster:
     channels, encoding = settings.channels, settings.readings.encoding
     listed: dict[str, dict[str, int]] = {sensors_path.name: {}, gateways_path.name: {}}
     channel_index = Index((channel.name for channel in channels), "channel", "site.toml")
+
+    def channel_named(name: str) -> int:
+        is_relay = channel_index.get(name) is None and _loosely(name) == RELAY_NAME
+        return RELAY if is_relay else channel_index.find(name)
+
     channel_of, baselines, positions = [], [], []
     sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"], encoding)
     find_per_kelvin(sensors)
     notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"], also=["per_kelvin"])
     for rows in sensors.batches(limits.MAX_SENSORS):
         _list_names(rows, "sensor", listed)
-        channel_of.append(rows.look_up("channel", channel_index.find))
+        channel_of.append(rows.look_up("channel", channel_named))
         numbers = rows.floats("x", "y", "z", "zero", "per_kelvin")
         positions.append(_positions(rows, numbers[:3]))
         for column, values in zip(("zero", "per_kelvin"), numbers[3:], strict=True):
             rows.require(column, ~np.isinf(values), "finite or empty")
         baselines.append(np.nan_to_num(numbers[3:]))
-    if not listed[sensors_path.name]:
+    if all((each == RELAY).all() for each in channel_of):
         raise UserError(f"{sensors_path} lists no sensor")
     gateways = Table(gateways_path, ["gateway", "x", "y", "z"], encoding)
     notices += gateways.unused(["gateway", "x", "y", "z"])

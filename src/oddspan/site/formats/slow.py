@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from oddspan.site.formats.cells import Cells
 from oddspan.site.formats.roster import Roster
+from oddspan.site.relays import RELAY
 from oddspan.site.settings import SiteSettings
 
 LEAST_RECORDS: Final = 6
@@ -50,9 +51,9 @@ def unstated(paces_s: dict[int, float], roster: Roster, settings: SiteSettings) 
     alike: dict[tuple[int, float], list[str]] = defaultdict(list)
     for sensor, pace_s in paces_s.items():
         name, channel = roster.names[sensor], int(roster.channel_of[sensor])
-        if name not in stated and settings.channels[channel].name not in stated:
+        if channel != RELAY and name not in stated and settings.channels[channel].name not in stated:
             alike[channel, pace_s].append(name)
-    sizes, lacking = np.bincount(roster.channel_of), {}
+    sizes, lacking = np.bincount(roster.channel_of[roster.measures]), {}
     for (channel, pace_s), names in alike.items():
         is_whole = len(names) == sizes[channel]
         lacking.update(dict.fromkeys([settings.channels[channel].name] if is_whole else names, pace_s))

@@ -32,6 +32,7 @@ from oddspan.site.formats.timeline import Timeline, why_twice
 from oddspan.site.formats.times import SECOND_US, as_datetime
 from oddspan.site.formats.units import require_one_unit
 from oddspan.site.model import Readings, in_range, to_steps
+from oddspan.site.relays import RELAY
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
 
 ANEW: Final = "that needs a new data folder"
@@ -171,7 +172,7 @@ class SpoolWriter:
         for name, number in source.strangers.items():
             rounds, rows = zip(*self._stranger_rounds[number], strict=True)
             values = [self._cells.values(each * self._sensors, self._sensors) for each in rounds]
-            if np.isnan(values).all(0).any():
+            if (np.isnan(values).all(0) & self._roster.measures).any():
                 cure = f"correct it, or {how_to_add(self._stated, ignore=[name])}"
                 refusal = source.error(rows[-1], f"no revision has a sensor {shown(name)}; {cure}")
                 source.sensors.passed[name] = Passed([name], str(refusal))
@@ -220,7 +221,8 @@ class SpoolWriter:
         names, channel_of = self._roster.names, self._roster.channel_of
         notices = self._source.notices + (self._timed.notices if self._timed else [])
         notices += self._source.unused()
-        labels = ((self._channels[channel_of[n]].name, names[n], unit) for n, unit in self._source.units())
+        units = ((n, unit) for n, unit in self._source.units() if channel_of[n] != RELAY)
+        labels = ((self._channels[channel_of[n]].name, names[n], unit) for n, unit in units)
         notices += require_one_unit(self._source.path, labels, self._stated)
         if self._beyond:
             notices.append(f"values passed over for lying outside the log's rounds: {self._beyond:,}")
@@ -233,8 +235,8 @@ class SpoolWriter:
                 f"{self._out_of_range:,} infinite or beyond 32 bits of steps or their channel's range, "
                 f"and so no reading; the first is {self._first_out_of_range}"
             )
-        if not self._counts.all():
-            notices.append(f"sensors with no reading in any round: {some(names, self._counts == 0)}")
+        if (unread := (self._counts == 0) & self._roster.measures).any():
+            notices.append(f"sensors with no reading in any round: {some(names, unread)}")
         return notices
 
     def _count_rounds(self, batch: Batch) -> None:

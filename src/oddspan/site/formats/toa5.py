@@ -102,8 +102,8 @@ def _site(folder: Path, files: dict[str, Path]) -> tuple[ReadingsSettings, dict[
             raise UserError(f"{folder} has no {name}; name a whole site, or a new folder")
     settings = read_settings(files["site.toml"])
     roster = read_roster(files["sensors.csv"], files["gateways.csv"], settings)
-    channels = (settings.channels[channel].name for channel in roster.channel_of)
-    return settings.readings, dict(zip(roster.names, channels, strict=False))
+    listed = zip(roster.names, roster.channel_of, roster.measures, strict=False)
+    return settings.readings, {name: settings.channels[at].name for name, at, measures in listed if measures}
 
 
 def _headings(units: dict[str, str]) -> list[str]:

@@ -9,6 +9,7 @@ import { worksOn } from "./works.js";
 const KINDS = [
   ["unreached", "unreached", "their readings are not in this round"],
   ["no_reading", "silent", "heard, but they had none"],
+  ["lost_relays", "lost", "not heard; relays measure nothing"],
 ];
 
 /** Each place with the absence that it was in by round `round`, if that is known. Both lists rise. */
@@ -44,7 +45,7 @@ export function absentList({ site, scene: { view, marks }, absences, works, sele
   ];
   const since = ({ absence }) => (absence ? absence.first_round : view.round + 1);
   const part = ([kind, mark, meaning]) => {
-    const absent = matched(marks[mark], known?.[kind] ?? [], view.round);
+    const absent = matched(marks[mark], known?.[mark === "lost" ? "unreached" : kind] ?? [], view.round);
     absent.sort((a, b) => since(a) - since(b) || a.place.position[0] - b.place.position[0]);
     const [shown, turner] = pages(kind, absent, changed);
     const unlisted = view[kind].count - absent.length;
@@ -56,5 +57,5 @@ export function absentList({ site, scene: { view, marks }, absences, works, sele
       unlisted > 0 && note(`This is a sample. /api/rounds/${view.round} names the other ${count(unlisted)}.`),
     );
   };
-  return KINDS.map(part);
+  return KINDS.filter(([kind, mark]) => mark !== "lost" || view[kind].count > 0).map(part);
 }

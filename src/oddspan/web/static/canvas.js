@@ -120,6 +120,8 @@ const SYMBOLS = {
   flagged: { outline: "circle", radius: 3.5, inside: "panel", edge: "strong" },
   unreached: { outline: "square", radius: 4, inside: "absent", edge: "panel" },
   silent: { outline: "square", radius: 3, inside: "panel", edge: "absent" },
+  relay: { outline: "diamond", radius: 4, inside: "muted", edge: "panel" },
+  lost: { outline: "diamond", radius: 6, inside: "absent", edge: "panel" },
   gateway: { outline: "diamond", radius: 5.5, inside: "panel", edge: "ink" },
 };
 

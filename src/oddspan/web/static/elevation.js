@@ -14,6 +14,8 @@ const REACH_PX = 14;
 const MOST_SYMBOLS = 400;
 // From the lowest to the highest, with the colour of their dots.
 const LAYERS = {
+  relay: "muted",
+  lost: "absent",
   silent: "absent",
   unreached: "absent",
   flagged: "strong",

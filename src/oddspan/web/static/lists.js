@@ -142,7 +142,7 @@ const TABS = [
   },
   {
     title: "Absent",
-    size: ({ scene }) => scene && scene.view.unreached.count + scene.view.no_reading.count,
+    size: ({ scene }) => scene && scene.view.unreached.count + scene.view.no_reading.count + scene.view.lost_relays.count,
     content: ofRound(absentList),
   },
   { title: "Watched", size: ({ watched }) => watched?.length, content: watchedList, ofNow: true },

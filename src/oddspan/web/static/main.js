@@ -20,7 +20,7 @@ import { watchLogFilter } from "./log.js";
 import { Mesh } from "./mesh.js";
 import { Notes } from "./notes.js";
 import { Resource } from "./resource.js";
-import { Roster } from "./roster.js";
+import { RELAY, Roster } from "./roster.js";
 import { MARK_NAMES, Scene } from "./scene.js";
 import { HOME, Stations } from "./stations.js";
 import { Stream } from "./stream.js";
@@ -79,7 +79,6 @@ function describe(place) {
 }
 
 function setUp() {
-  fill(byId("elevation-legend"), legend([...Object.entries(MARK_NAMES), ["gateway", "Gateway"]]));
   byId("main").hidden = false;
   byId("report-command").textContent = `oddspan report ${HOME} --out report.html`;
   elevation = new Elevation(describe, ({ name }) => {
@@ -96,6 +95,8 @@ function wantRoster(revision) {
   if (!site || !layout) return;
   if (!roster) setUp();
   roster = new Roster(site, layout);
+  const kinds = Object.entries(MARK_NAMES).filter(([kind]) => roster.byChannel.has(RELAY) || !["relay", "lost"].includes(kind));
+  fill(byId("elevation-legend"), legend([...kinds, ["gateway", "Gateway"]]));
   byId("site-name").textContent = site.name;
   elevation.place(roster.places, site.gateways);
   offerMatches();
@@ -187,13 +188,14 @@ function renderSite(site, chosen, stale) {
   const held = round !== null;
   const place = renderSensor(site, selected, version, held);
   const watched = want("the watch list", "/api/watched", version).value;
-  const pinned = place && twins(place, watched, chosen, roster);
-  const trend = place && want("the trend", trendPath(place.name, pinned.drawn, chosen), saved).value;
+  const gauge = place?.channel === RELAY ? undefined : place;
+  const pinned = gauge && twins(place, watched, chosen, roster);
+  const trend = gauge && want("the trend", trendPath(place.name, pinned.drawn, chosen), saved).value;
   elevation.show(scene?.marks, place);
   mesh.follow(roster, saved);
   elevation.connect(mesh.lines(chosen.tab, selected));
-  mesh.showSensor(!held && scene && place?.name, place && scene?.absence(place) === "unreached");
-  showTrend(place, { trend, watched, pinned, chosen, act });
+  mesh.showSensor(!held && scene && place?.name, place && ["unreached", "lost"].includes(scene?.absence(place)));
+  showTrend(gauge, { trend, watched, pinned, chosen, act });
   byId("elevation-note").textContent = [
     ...(scene?.omissions ?? []),
     unsaved.length > 0 && "unsaved alarms are not marked",
@@ -216,7 +218,7 @@ function renderSite(site, chosen, stale) {
     revisions: () => want("the revisions", "/api/revisions", version),
   });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
-  mesh.showMissing(stream.newest?.unreached.count > 0);
+  mesh.showMissing(stream.newest?.unreached.count + stream.newest?.lost_relays.count > 0);
   showHealth(want("mesh health", "/api/health", saved).value, site);
   return { scene, missing, pending, loaded: Boolean((scene || missing) && alarms) };
 }

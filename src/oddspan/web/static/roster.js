@@ -10,6 +10,9 @@ function pattern(letters) {
   return new RegExp(parts.map((part, at) => (at % 2 ? `0*${part}` : literal(part))).join(""));
 }
 
+/** Stands for the channel of those that measure nothing. */
+export const RELAY = { name: "relay" };
+
 export class Roster {
   /** Places (name, number, position), by rising number, each with its channel. */
   places;
@@ -23,7 +26,7 @@ export class Roster {
       name: names[at],
       number,
       position: [x[at], y[at], z[at]],
-      channel: site.channels[channel[at]],
+      channel: site.channels[channel[at]] ?? RELAY,
     }));
     this.byChannel = Map.groupBy(this.places, ({ channel }) => channel);
     this.sampled = numbers.length < site.sensors;

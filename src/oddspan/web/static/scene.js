@@ -1,7 +1,7 @@
 // What one round means for each sensor: its flag, whether that is new, and its mark on the elevation.
 
 import { count } from "./format.js";
-import { holds } from "./roster.js";
+import { holds, RELAY } from "./roster.js";
 
 // A mesh in good order lacks about one reading in a hundred at worst.
 const MOST_MISSING_SHARE = 0.05;
@@ -78,6 +78,8 @@ export class Scene {
     for (const flag of this.flags.values()) if (flag.threshold) mark(flag.fresh ? "fresh" : "flagged", flag);
     // A refused round lists every sensor as unreached, which says nothing about any one of them.
     this.marks.unreached = view.status === "refused" ? [] : roster.within(view.unreached);
+    this.marks.lost = view.status === "refused" ? [] : roster.within(view.lost_relays);
+    this.marks.relay = roster.byChannel.get(RELAY) ?? [];
     this.marks.silent = roster.within(view.no_reading);
 
     const judged = site.channels.filter((each) => !(view.channels[each.name]?.too_few && needsDistances(each)));
@@ -94,8 +96,9 @@ export class Scene {
     this.thin = this.unjudged.length + this.sparse.length > 0;
   }
 
-  /** "unreached" or "silent" if this round has no reading of the sensor. */
-  absence({ number }) {
+  /** Its kind of mark, if this round has no reading of the sensor. */
+  absence({ number, channel }) {
+    if (channel === RELAY) return holds(this.view.lost_relays, number) ? "lost" : "relay";
     if (holds(this.view.unreached, number)) return "unreached";
     return holds(this.view.no_reading, number) ? "silent" : null;
   }
@@ -111,4 +114,6 @@ export const MARK_NAMES = {
   flagged: "Outlier",
   unreached: "Unreached",
   silent: "No reading",
+  relay: "Relay",
+  lost: "Lost relay",
 };

@@ -38,6 +38,8 @@ function unflagged(scene, place, verdict) {
   const absence = scene.absence(place);
   if (status === "refused") return `Round ${round} has no verdict.`;
   if (absence === "unreached") return `Unreached in round ${round}: the verdict does not cover it.`;
+  if (absence === "relay") return `Heard in round ${round}. A relay measures nothing.`;
+  if (absence === "lost") return `Not heard in round ${round}. A relay measures nothing, but others may depend on it.`;
   if (absence === "silent") return `Heard in round ${round}, but it had no reading.`;
   const breach = verdict.beyond.find(({ sensors }) => holds(sensors, place.number));
   if (breach) {
