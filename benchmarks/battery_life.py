@@ -2,6 +2,7 @@
 
 python -m benchmarks.battery_life errors SITE...    each rule's projection over a long run's life, by length
 python -m benchmarks.battery_life deaths            a small bridge with small batteries, until they run out
+python -m benchmarks.battery_life days SITE...      day by day: what that day projects, and what has happened
 """
 
 import argparse
@@ -21,6 +22,7 @@ from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 
 LENGTHS = 25, 50, 100, 200, 400, 800, 1600
+DAY_WARMUP = 240
 
 
 def recorded(site, rounds, seed, note, protocol="detector"):
@@ -73,9 +75,36 @@ def deaths(sensors, capacity_mah, seed):
     ]
 
 
+def days(folder, seed, protocol):
+    """Plays all of a site's readings. With a small `capacity_mah`, its sensors die within them."""
+    site = load_site(folder)
+    result, notes = recorded(
+        site, None, seed, lambda meters: (meters.last_round()[1], meters.empty()), protocol
+    )
+    charges, empty = map(np.array, zip(*notes, strict=True))
+    exact = np.array([each.covered * (each.status in ("complete", "partial")) for each in result.decisions])
+    day, rows = round(86_400 / site.round_seconds), []
+    for start in range(DAY_WARMUP, len(charges) - day + 1, day):
+        own, so_far = slice(start, start + day), slice(DAY_WARMUP, start + day)
+        worst_uc = charges[own].mean(0).max()
+        rows.append(
+            {
+                "day": len(rows) + 1,
+                "years by that day": f"{years_of(worst_uc, site):.3g}",
+                "by all days so far": f"{years_of(charges[so_far].mean(0).max(), site):.3g}",
+                "projected first death": f"{site.battery.capacity_uc / worst_uc:,.0f}",
+                "empty": empty[own][-1].sum(),
+                "coverage of the rest": f"{exact[own].sum() / (~empty[own]).sum():.4f}",
+            }
+        )
+    if empty.any():
+        print(f"The first battery was empty in round {empty.any(1).argmax():,}.\n")
+    return rows
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("what", choices=["errors", "deaths"])
+    parser.add_argument("what", choices=["errors", "deaths", "days"])
     parser.add_argument("sites", nargs="*", type=Path)
     parser.add_argument("--rounds", type=int, default=2880)
     parser.add_argument("--sensors", type=int, default=600)
@@ -86,7 +115,10 @@ def main():
     if options.what == "deaths":
         print_table(deaths(options.sensors, options.capacity_mah, options.seed))
     for folder in options.sites:
-        print_table(errors(folder, options.rounds, options.seed, options.protocol))
+        if options.what == "days":
+            print_table(days(folder, options.seed, options.protocol))
+        else:
+            print_table(errors(folder, options.rounds, options.seed, options.protocol))
 
 
 if __name__ == "__main__":
