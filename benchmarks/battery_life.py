@@ -7,6 +7,7 @@ python -m benchmarks.battery_life days SITE...      day by day: what that day pr
 
 import argparse
 import tempfile
+from itertools import pairwise
 from pathlib import Path
 from unittest.mock import patch
 
@@ -17,6 +18,7 @@ from harness.scenes import played, unreached
 from oddspan.net.life import Basis, ChargeRecord, cautious_uc, projected_uc, years_of
 from oddspan.sim.local import WARMUP_ROUNDS
 from oddspan.sim.meter import Meters
+from oddspan.site.graph import search
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -75,31 +77,54 @@ def deaths(sensors, capacity_mah, seed):
     ]
 
 
+def reachable(site, powered):
+    """How many of those sensors have a surveyed path through others of them."""
+    nodes = np.arange(site.sensors + site.gateways)
+    links, alive = site.links(nodes), np.r_[powered, np.ones(site.gateways, bool)]
+    links = links.where(alive[links.a] & alive[links.b])
+    hops = search(links, np.ones(len(links.a)), len(nodes), nodes[site.sensors :])[0]
+    return np.isfinite(hops[: site.sensors]).sum()
+
+
 def days(folder, seed, protocol):
     """Plays all of a site's readings. With a small `capacity_mah`, its sensors die within them."""
     site = load_site(folder)
     result, notes = recorded(
-        site, None, seed, lambda meters: (meters.last_round()[1], meters.empty()), protocol
+        site, None, seed, lambda meters: (meters.last_round()[1], meters.empty().sum()), protocol
     )
     charges, empty = map(np.array, zip(*notes, strict=True))
     exact = np.array([each.covered * (each.status in ("complete", "partial")) for each in result.decisions])
+    within_reach = np.array([reachable(site, each > 0) for each in charges])
+
+    def coverage(rounds):
+        return f"{exact[rounds].sum() / within_reach[rounds].sum():.4f}"
+
     day, rows = round(86_400 / site.round_seconds), []
-    for start in range(DAY_WARMUP, len(charges) - day + 1, day):
-        own, so_far = slice(start, start + day), slice(DAY_WARMUP, start + day)
-        worst_uc = charges[own].mean(0).max()
+    for start in range(DAY_WARMUP, np.searchsorted(empty, 1) - day + 1, day):
+        worst_uc = charges[start : start + day].mean(0).max()
         rows.append(
             {
                 "day": len(rows) + 1,
                 "years by that day": f"{years_of(worst_uc, site):.3g}",
-                "by all days so far": f"{years_of(charges[so_far].mean(0).max(), site):.3g}",
+                "by all days so far": f"{years_of(charges[DAY_WARMUP : start + day].mean(0).max(), site):.3g}",
                 "projected first death": f"{site.battery.capacity_uc / worst_uc:,.0f}",
-                "empty": empty[own][-1].sum(),
-                "coverage of the rest": f"{exact[own].sum() / (~empty[own]).sum():.4f}",
+                "coverage": coverage(slice(start, start + day)),
             }
         )
-    if empty.any():
-        print(f"The first battery was empty in round {empty.any(1).argmax():,}.\n")
-    return rows
+    print_table(rows)
+    marks = np.searchsorted(empty, [1, *(site.sensors // part for part in (100, 20, 10, 5, 2))])
+    if spans := list(pairwise([DAY_WARMUP, *np.unique(marks[marks < len(empty)])])):
+        print_table(
+            [
+                {
+                    "empty": empty[at],
+                    "round": f"{at:,}",
+                    "with power and a path": within_reach[at],
+                    "coverage since the last row": coverage(slice(since, at)),
+                }
+                for since, at in spans
+            ]
+        )
 
 
 def main():
@@ -116,7 +141,7 @@ def main():
         print_table(deaths(options.sensors, options.capacity_mah, options.seed))
     for folder in options.sites:
         if options.what == "days":
-            print_table(days(folder, options.seed, options.protocol))
+            days(folder, options.seed, options.protocol)
         else:
             print_table(errors(folder, options.rounds, options.seed, options.protocol))
 

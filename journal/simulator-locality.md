@@ -77,9 +77,10 @@ All processes of `oddspan run` on `steel`, as the difference between runs of 140
 | With arenas of 12 KB | Side by side on the busy machine, seed 11 | 0.94 | 0.73 | 0.78 |
 | The same | In turn on an idle EPYC, seed 4242 | 1.00, 1.16, 1.33 | 1.10, 1.00, 0.87 | 0.86 |
 | With 16 KB, and the replicas' slower tick | Side by side on the busy machine, seed 11 | 1.09 | 0.61 | 0.56 |
+| **At "Add the days with fades", with the new trunk and backups** | In turn on an idle EPYC, seed 6201, rounds 20 to 199 | 1.00, 1.08, 1.02 | 0.55, 0.60, 0.57 | **0.56** |
 
-So the target of 0.6 is not shown. The only series on an idle machine misses it by far, and the last row is one noisy pair. The arenas cure waiting for memory,
-which is worst on a busy machine, so they may well gain less on an idle one. That was not checked, and nor was the other seed. The aim of 0.4 is missed.
+We feared that the arenas, which cure waiting for memory, would gain only on a busy machine. The last row meets the target of 0.6 on an idle one,
+though it cannot say which change gave what. The aim of 0.4 is missed.
 
 ## What is left
 
