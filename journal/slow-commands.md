@@ -50,3 +50,18 @@ which leaves a new or emptied station, and the others serve alarms meanwhile.
 
 Its trial plays the real firmware for 24 rounds. It took 24 CPU-seconds on `steel` and 11.5 on `steady`. On `steel`, imports and tables take 3, the first plan 3,
 the census 8 and each further round 0.4. So it gains what [the simulator](simulator-locality.md) gains, and cannot reach 5 s while it plays rounds at all. `--quick` leaves the trial out.
+
+## `tune` on a week of 6,000 sensors
+
+The target is 15 CPU-seconds, from 58. We expected the search over delays to be the cost. It takes a fifth, and the rest is the first reading of
+a Parquet file of 121,000,000 rows. Each row is one run on a machine at a load of 20, and all printed the same advice.
+
+| change, each on top of the last | CPU-seconds |
+|---|---|
+| None | 41 |
+| A batch's row numbers are an array. NumPy had converted a `range` number by number | 31 |
+| A marker is looked for only in batches whose values come near it | 29 |
+| Any later run, or one after `check`, as the readings are then cached | 6.7 |
+
+So a first run misses the target. What is left is flat: about thirty passes over each batch, of which none takes 7%. A second reader for files that are
+dense and sorted could skip most of them. It was not built, as each rule of reading would then be written twice, to save 15 s once for each file.

@@ -44,8 +44,14 @@ class Markers:
         """Takes values that are `blanked`, and within their range."""
         large = np.abs(values) >= (1 - AROUND) * min(map(abs, USUAL_MARKERS))
         values, sensors, rows = values[large].round(3), sensors[large], rows[large]
-        channels = self._channel_of[sensors]
-        for marker in self._stated.doubted if len(values) else ():
+        channels, least, most = (
+            self._channel_of[sensors],
+            values.min(initial=np.inf),
+            values.max(initial=-np.inf),
+        )
+        for marker in self._stated.doubted:
+            if max(least - marker, marker - most) > max(NEAR, AROUND * abs(marker)):
+                continue
             gaps = np.abs(values - marker)
             (near,) = np.nonzero(gaps <= max(NEAR, abs(marker) / 1000))
             for channel in np.unique(channels[near]).tolist():

@@ -121,12 +121,11 @@ class ParquetSource(Source):
                 if columns.long
                 else np.array([list(columns.of_sensors)], int)
             )
-            size = max(BATCH_CELLS // max(count, 1), 1)
+            size, rows = max(BATCH_CELLS // max(count, 1), 1), np.arange(first, first + len(frame))
             for start in range(0, len(frame), size):
                 part = slice(start, start + size)
-                rows = range(first, first + len(frame))[part]
                 yield Batch(
-                    rows,
+                    rows[part],
                     rounds[part],
                     self._stamps(frame[part, clock:]),
                     sensors[part] if columns.long else sensors,

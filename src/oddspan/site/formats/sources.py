@@ -31,7 +31,7 @@ _HOUR: Final = re.compile(r"(?:[\s,t_](?=\d\d?:|\d{6}$)|(?<=\d)t)(\d\d?)")
 class Batch(NamedTuple):
     """Rows of a file. A row holds one value if the file is long, and one for each column if it is wide."""
 
-    rows: Sequence[int]
+    rows: Sequence[int] | NDArray[np.int64]
     rounds: NDArray[np.int64]
     """As the file gives them; empty if it has only times."""
     stamps: NDArray[np.int64]
