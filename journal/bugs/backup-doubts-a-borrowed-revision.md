@@ -11,7 +11,7 @@
 **Cause.** A backup does not know whether the log will begin again from it. And the marks of losses are random, so one that a station does not know may be earlier or later than its own.
 
 **Test.** These are expected to fail: for (1), `test_a_backup_covers_a_gateway_that_has_missed_a_saved_revision` and `test_so_does_one_on_a_backup_if_that_revision_is_saved`, and for (2),
-`test_it_borrows_no_lost_revision_after_a_second_rebuild_from_one_backup`. Other tests demand the opposite of (1) from the same inputs, for a revision that will be lost.
+`test_a_lone_station_borrows_no_lost_revision_after_a_second_rebuild_from_one_backup`. Other tests demand the opposite of (1) from the same inputs, for a revision that will be lost.
 A fix needs something that tells the two apart.
 
 **Attempts that failed.** Showing a backup's verdicts failed [the promise check](../promise-check-0.3.md), which saw some under a lost revision.

@@ -9,7 +9,7 @@
 **Fix and cost.** Such a mesh is played again with `top = 1`, and the list is blamed only for a figure that it raises by over 15%. `check` takes up to
 twice as long where it warns and the list is long.
 
-**Test.** `test_but_not_in_a_mesh_so_small_that_the_list_costs_little`. It succeeds an expected failure which asked that the list cost 15% on that
+**Test.** `test_a_long_list_is_not_blamed_in_a_mesh_so_small_that_it_costs_little`. It succeeds an expected failure which asked that the list cost 15% on that
 mesh. No promise says that a query must be dear, so that test could pass only if the mesh got worse. No attempt failed.
 
 A second model checked the successor, and found it as strict. It also found that one trial is noisy: the list's factor was 1.12, 0.96, 1.03 and 1.33 on

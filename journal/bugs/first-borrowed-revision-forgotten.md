@@ -8,6 +8,6 @@
 
 **Fix and cost.** It works out the seal of each first part of the loan, once for each loan.
 
-**Test.** `test_after_a_restart_it_still_knows_the_first_of_two_borrowed_revisions`.
+**Test.** `test_a_restarted_station_still_knows_the_first_of_two_borrowed_revisions`.
 
 **Attempts that failed.** None.

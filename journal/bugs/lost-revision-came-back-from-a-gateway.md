@@ -10,4 +10,4 @@ revision's threshold, paged no crack, and had all 15 of its rounds saved as `ref
 **Fix and cost.** A station's reply names its log's last accepted loss. The file keeps what the last leader named, and counts only while that is the same.
 Only a leader renews it, as only a leader makes a peer forget lost revisions. The port has one more field.
 
-**Test.** `test_nor_for_a_station_whose_log_has_been_restored_since`. No attempt failed.
+**Test.** `test_kept_revisions_are_not_used_for_a_station_whose_log_has_been_restored_since`. No attempt failed.

@@ -10,7 +10,7 @@ It came back while one station was alone. That paged no crack, and all its round
 **Fix and cost.** A peer takes a station's `last_loss` only once that station's log has all its revisions, and reports it. A station that knows it for an earlier one borrows nothing from that peer, and has it
 forget them after 2 s. So a restored station now shows its pending verdicts under a borrowed revision, unless it is on a backup. It costs a digest in each reply, and a number in each report.
 
-**Test.** `test_it_borrows_no_revision_from_before_a_restore` and `test_nor_if_it_heard_the_restored_leader_too_briefly_to_be_told_so`.
+**Test.** `test_a_lone_station_borrows_no_revision_from_before_a_restore` and `test_kept_revisions_are_not_used_after_a_brief_word_from_a_restored_leader`.
 `test_after_a_restore_it_shows_those_verdicts_unless_it_is_on_a_backup` has real processes. It replaces an expected failure whose fake could not tell the two cases apart.
 
 **Attempts that failed.** The first form took saved revisions back in two cases. A station on an old disk took a later mark for an earlier one. It now borrows under a mark that it does not know,

@@ -11,6 +11,6 @@ time. And a verdict under a borrowed revision was dated by the log's revision.
 **Fix and cost.** Times from the readings make no draft late, and an offer says which kind it has. A withheld verdict is dated by the borrowed revision.
 An offer is one byte longer.
 
-**Test.** `test_no_verdict_is_late_for_a_time_that_the_readings_give`, `test_it_dates_a_verdict_by_the_borrowed_revision`.
+**Test.** `test_no_verdict_is_late_for_a_time_that_the_readings_give`, `test_a_lone_station_dates_a_verdict_by_the_borrowed_revision`.
 
 **Attempts that failed.** None.

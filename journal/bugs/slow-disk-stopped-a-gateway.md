@@ -8,4 +8,4 @@
 
 **Fix and cost.** It is written on a thread of its own. A power cut just after a revision can leave the file without that one.
 
-**Test.** `test_nor_does_a_disk_that_hangs`. No attempt failed.
+**Test.** `test_a_disk_that_hangs_stops_no_gateway`. No attempt failed.

@@ -77,7 +77,7 @@ def test_a_revision_that_needs_gigabytes_is_refused(station, files, cause):
     assert cause in assert_refused_briefly(station, "revisions/preview", body, 422)
 
 
-def test_it_is_refused_without_a_preview_too(station):
+def test_a_revision_that_needs_gigabytes_is_refused_without_a_preview_too(station):
     body = revision(dense(station.toml), base=0)
     assert "limit of 512 MiB" in assert_refused_briefly(station, "revisions", body, 422)
 

@@ -28,7 +28,9 @@ from tests.launch.test_new_log import cluster_file
 
 
 @pytest.mark.parametrize("restarted", [(), ("host-0", "host-1")])
-def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_path, processes, restarted):
+def test_a_lone_stations_rounds_are_saved_with_their_verdicts_once_the_others_are_back(
+    tmp_path, processes, restarted
+):
     site = random_site(tmp_path / "site", "disc", 30, gateways=2, rounds=3000)
     edited = grown(site, tmp_path / "edited")
     _, cluster = processes.up(site, tmp_path / "data", "--hosts", 2, "--speed", 60)
@@ -60,7 +62,7 @@ def test_its_rounds_are_saved_with_their_verdicts_once_the_others_are_back(tmp_p
     assert_exact(edited, rounds, revision=1)
 
 
-def test_it_raises_the_alarms_of_a_revision_that_it_has_missed(tmp_path, processes):
+def test_a_lone_station_raises_the_alarms_of_a_revision_that_it_has_missed(tmp_path, processes):
     site = random_site(tmp_path / "site", "star", 10)
     rows = (f"{n},100000,100000" + ",1" * (site.sensors - 2) for n in range(3000))
     header = ",".join(["round", *site.names[: site.sensors]])

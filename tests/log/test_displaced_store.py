@@ -90,7 +90,7 @@ def test_a_store_that_holds_less_than_it_confirmed_says_that_it_lost_data(tmp_pa
         assert store.exchanged and Reader(tmp_path).head()[1].lost
 
 
-def test_its_readers_serve_nothing_of_a_file_that_has_taken_its_place(tmp_path):
+def test_a_stores_readers_serve_nothing_of_a_file_that_has_taken_its_place(tmp_path):
     fill(tmp_path / "a", 3)
     initialise(tmp_path / "other", structs.replace(IDENTITY, log="other"))
     with closing(Store(tmp_path / "a", single_log=True)) as store:

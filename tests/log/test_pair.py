@@ -179,7 +179,7 @@ def test_a_leader_that_is_cut_off_from_the_gateways_gives_way_within_five_second
 
 
 @pytest.mark.parametrize(("dropped", "later_s"), [("a", 0.7), ("abc", 2.5)])
-def test_but_not_one_that_a_gateway_only_dials_again(dropped, later_s):
+def test_a_leader_that_a_gateway_only_dials_again_does_not_give_way(dropped, later_s):
     stations, rounds = saving()
     term = stations.status("a").term
     for without, seconds in ("", 1), (dropped, 0.1), ("a", later_s), ("", 5):
@@ -465,7 +465,7 @@ def test_a_backup_that_the_others_reject_decides_nothing():
 
 
 @pytest.mark.parametrize("full", [False, True])
-def test_nor_does_it_when_it_is_the_first_back_after_a_power_cut(full):
+def test_a_rejected_backup_decides_nothing_as_the_first_back_after_a_power_cut(full):
     stations, rounds = with_a_rejected_backup()
     stations.run_until(lambda: stations.duty("c"), 10, rounds)
     stations.kill(*"abc")

@@ -49,7 +49,7 @@ def telling(history, term=3, **more):
 
 
 @pytest.mark.parametrize("known", [1, 2])
-def test_it_starts_with_the_revisions_that_a_lone_station_lacks(tmp_path, history, known):
+def test_a_gateway_starts_with_the_revisions_that_a_lone_station_lacks(tmp_path, history, known):
     started(tmp_path, telling(history))
     for _ in range(2):
         assert started(tmp_path, telling(history.first(known), 2, alone=True)) == (2, history.digests[2])
@@ -59,13 +59,15 @@ def test_it_starts_with_the_revisions_that_a_lone_station_lacks(tmp_path, histor
     "reply",
     [LEADER, StationToGateway(2, clock=0, log="log"), StationToGateway(2, clock=0, log="new", alone=True)],
 )
-def test_but_not_for_a_leader_a_backup_or_another_log(tmp_path, history, reply):
+def test_kept_revisions_are_not_used_for_a_leader_a_backup_or_another_log(tmp_path, history, reply):
     started(tmp_path, telling(history))
     assert started(tmp_path, reply)[0] == 0
 
 
 @pytest.mark.parametrize("running", [False, True])
-def test_nor_once_a_leader_has_shown_that_a_restore_lost_them(tmp_path, history, running):
+def test_kept_revisions_are_not_used_once_a_leader_has_shown_that_a_restore_lost_them(
+    tmp_path, history, running
+):
     if running:
         started(tmp_path, telling(history), StationToGateway(3, leads=True, kept=2, log="log"))
     else:
@@ -74,7 +76,7 @@ def test_nor_once_a_leader_has_shown_that_a_restore_lost_them(tmp_path, history,
     assert started(tmp_path, ALONE) == (1, history.digests[1])
 
 
-def test_nor_for_a_station_whose_log_has_been_restored_since(tmp_path, history):
+def test_kept_revisions_are_not_used_for_a_station_whose_log_has_been_restored_since(tmp_path, history):
     restored = structs.replace(ALONE, last_loss=7)
     started(tmp_path, telling(history), restored)
     assert started(tmp_path, restored)[0] == 0
@@ -82,17 +84,19 @@ def test_nor_for_a_station_whose_log_has_been_restored_since(tmp_path, history):
     assert started(tmp_path, restored) == (2, history.digests[2])
 
 
-def test_nor_if_it_heard_the_restored_leader_too_briefly_to_be_told_so(tmp_path, history):
+def test_kept_revisions_are_not_used_after_a_brief_word_from_a_restored_leader(tmp_path, history):
     started(tmp_path, telling(history), structs.replace(LEADER, last_loss=7, digest=history.digests[0]))
     assert started(tmp_path, structs.replace(ALONE, last_loss=7))[0] == 0
 
 
-def test_it_does_if_it_has_them_from_another_lone_station_of_the_restored_log(tmp_path, history):
+def test_kept_revisions_are_used_if_they_came_from_another_lone_station_of_the_restored_log(
+    tmp_path, history
+):
     started(tmp_path, telling(history, 1, alone=True, last_loss=7))
     assert started(tmp_path, structs.replace(ALONE, last_loss=7))[0] == 2
 
 
-def test_nor_on_top_of_other_revisions(tmp_path, history):
+def test_kept_revisions_are_not_used_on_top_of_other_revisions(tmp_path, history):
     started(tmp_path, telling(history))
     other = revised(history.first(1), tmp_path / "other", {"k = 3": "k = 4"})
     assert started(tmp_path, telling(other, 2, alone=True)) == (1, other.digests[1])
@@ -106,7 +110,7 @@ def test_a_damaged_file_stops_no_gateway(tmp_path, history, caplog):
     assert f"{file} is damaged" in caplog.text
 
 
-def test_nor_does_a_disk_that_hangs(tmp_path, history, monkeypatch):
+def test_a_disk_that_hangs_stops_no_gateway(tmp_path, history, monkeypatch):
     told, waited = threading.Event(), []
     monkeypatch.setattr(kept, "write_whole", lambda *_: waited.append(told.wait(20)))
     port = Port(tmp_path / "cluster.toml")
@@ -116,7 +120,7 @@ def test_nor_does_a_disk_that_hangs(tmp_path, history, monkeypatch):
     assert waited == [True]
 
 
-def test_nor_does_a_folder_that_cannot_be_made(tmp_path, history, caplog):
+def test_a_folder_that_cannot_be_made_stops_no_gateway(tmp_path, history, caplog):
     (tmp_path / "data").touch()
     assert started(tmp_path, telling(history))[0] == 2
     assert "cannot write" in caplog.text

@@ -51,7 +51,7 @@ def test_a_query_that_lists_every_reading_is_named_as_the_cause_of_a_short_life(
     assert "will not last 3 years; a verdict lists 1,000 readings" in next(dear.warnings())
 
 
-def test_but_not_in_a_mesh_so_small_that_the_list_costs_little(tmp_path):
+def test_a_long_list_is_not_blamed_in_a_mesh_so_small_that_it_costs_little(tmp_path):
     usual, dear = usual_and_listing_all(tmp_path, 400)
     assert dear.worst_uc < 1.15 * usual.worst_uc
     assert "will not last 3 years; add a gateway" in next(dear.warnings())

@@ -81,7 +81,7 @@ def test_only_the_sound_period_counts_and_a_second_calibration_names_what_has_mo
 @pytest.mark.parametrize(
     ("swing_k", "words"), [(0.5, "only the zeros were fitted"), (2, "to trust the slopes")]
 )
-def test_it_says_when_the_temperatures_spanned_too_little(calibrated, swing_k, words):
+def test_calibrate_says_when_the_temperatures_spanned_too_little(calibrated, swing_k, words):
     site, said = calibrated(Hangers(swing_k=swing_k))
     assert words in line(said, "spanned too little")
     assert site.per_kelvin(ALL).any() == (swing_k == 2)

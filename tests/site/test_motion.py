@@ -20,7 +20,7 @@ def noisy(rounds):
     return np.random.default_rng(0).normal(5000, 5, rounds)
 
 
-def test_it_is_stuck_after_thirty_readings_and_again_after_it_has_moved():
+def test_a_gauge_is_stuck_after_thirty_readings_and_again_after_it_has_moved():
     steps = noisy(900)
     steps[300:500], steps[540:] = 4000, 4100
     steps[310:320], steps[400] = np.nan, 4001

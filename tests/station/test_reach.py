@@ -115,14 +115,14 @@ def revised(history, folder, toml):
     return history.then(history.draft(history.site.files.replacing({"site.toml": edited / "site.toml"})))
 
 
-def test_after_a_restart_it_still_knows_the_first_of_two_borrowed_revisions(history, tmp_path):
+def test_a_restarted_station_still_knows_the_first_of_two_borrowed_revisions(history, tmp_path):
     before, later = judged_alone(history), revised(history, tmp_path / "other", {"k = 3": "k = 2"})
     desk, *_ = borrowed = borrowing(later)
     assert judged_alone(later, borrowed).withheld.seal != before.withheld.seal
     assert desk.config.borrowed[before.withheld.seal].has(1, history.digests[1])
 
 
-def test_it_dates_a_verdict_by_the_borrowed_revision(tmp_path):
+def test_a_lone_station_dates_a_verdict_by_the_borrowed_revision(tmp_path):
     site = random_site(tmp_path / "site", "star", 8)
     with (site.folder / "site.toml").open("a") as file:
         file.write("\n[readings]\nstart_time = 2026-03-02T12:00:00Z\n")
@@ -158,7 +158,7 @@ def test_a_lone_station_covers_a_gateway_that_has_missed_the_borrowed_revision_t
     assert [each.revision.number for each in reply.revisions] == [1]
 
 
-def test_but_not_one_that_another_station_has_told_to_forget_it(history):
+def test_a_lone_station_covers_no_gateway_that_was_told_to_forget_the_borrowed_revision(history):
     desk, stamp, _ = borrowing(history)
     report(desk, 0, 2, 200, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
     report(desk, 1, 2, 200, **stamp)
@@ -169,7 +169,9 @@ def test_but_not_one_that_another_station_has_told_to_forget_it(history):
 @pytest.mark.parametrize(
     ("last_loss", "kept", "revision"), [(0, 1, 0), (5, 1, 0), (7, None, 1), (9, None, 1)]
 )
-def test_it_borrows_no_revision_from_before_a_restore(history, on_a_backup_first, last_loss, kept, revision):
+def test_a_lone_station_borrows_no_revision_from_before_a_restore(
+    history, on_a_backup_first, last_loss, kept, revision
+):
     desk, revisions, replies = wired(history.first(1), term=2), [], []
     stamp = {"revision": 1, "digest": history.digests[1], "last_loss": last_loss}
     for now_s in range(6):
@@ -180,7 +182,7 @@ def test_it_borrows_no_revision_from_before_a_restore(history, on_a_backup_first
 
 
 @pytest.mark.parametrize(("last_loss", "vouched"), [(0, True), (9, False)])
-def test_it_vouches_for_a_revision_that_it_passes_to_a_new_gateway(history, last_loss, vouched):
+def test_a_lone_station_vouches_for_a_revision_that_it_passes_to_a_new_gateway(history, last_loss, vouched):
     desk, stamp = wired(history.first(1), term=2), {"revision": 1, "digest": history.digests[1]}
     desk.era = Era(last_loss=7, earlier_losses=(0,))
     reply, _ = report(desk, 0, 0, 0, last_loss=7, **stamp)
@@ -189,7 +191,7 @@ def test_it_vouches_for_a_revision_that_it_passes_to_a_new_gateway(history, last
     assert (reply.digest == history.digests[1]) == vouched
 
 
-def test_it_does_not_take_back_what_another_station_gives_a_gateway(history):
+def test_a_lone_station_does_not_take_back_what_another_station_gives_a_gateway(history):
     desk = wired(history.first(1), term=2)
     desk.era = Era(last_loss=7, earlier_losses=(0,))
     report(desk, 0, 0, 0, digest=history.digests[0], last_loss=0)
@@ -253,7 +255,7 @@ def test_a_lender_that_has_restarted_gets_the_borrowed_revision_back(history):
     assert desk.config.history.site.revision == 1
 
 
-def test_but_not_one_that_was_told_to_forget_it(history):
+def test_a_lender_that_was_told_to_forget_its_revision_does_not_get_it_back(history):
     desk, _, _ = borrowing(history)
     assert report(desk, 0, 2, 0, running=False, digest=history.digests[0])[0].revisions == []
 

@@ -16,7 +16,7 @@ from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
 
 @pytest.mark.parametrize(("log", "kept"), [("same", [0]), ("other", [])])
-def test_its_pending_rounds_are_stored_again_first_if_it_copies_the_same_log(
+def test_a_stations_pending_rounds_are_stored_again_first_if_it_copies_the_same_log(
     tmp_path, monkeypatch, log, kept
 ):
     site, folder = random_site(tmp_path / "site", sensors=10), tmp_path / "a"

@@ -30,7 +30,7 @@ def served(tmp_path):
 
 
 @pytest.mark.parametrize("copy", ["the store", "a backup"])
-def test_its_rounds_alarms_and_actions_are_read_with_no_station_running(served, tmp_path, copy):
+def test_a_released_logs_rounds_alarms_and_actions_are_read_with_no_station_running(served, tmp_path, copy):
     results = oddspan.Results(f"{tmp_path}/data/b")
     if copy == "a backup":
         backup(tmp_path / "data/b", tmp_path / "backup")

@@ -23,7 +23,7 @@ def lines(path):
 
 
 @pytest.mark.parametrize("release", ARCHIVES)
-def test_its_rounds_are_read_and_exported(tmp_path, release):
+def test_a_released_runs_rounds_are_read_and_exported(tmp_path, release):
     folder = unpacked(release, tmp_path)
     results, written = oddspan.Results(folder=folder), lines(folder / "rounds.jsonl")
     assert results == oddspan.Results(folder) and results.folder == folder

@@ -163,7 +163,7 @@ def test_the_future_is_no_outage_though_rounds_are_saved_while_the_report_is_mad
     expect(page.locator("p.warning")).to_contain_text("ends earlier")
 
 
-def test_it_opens_in_plain_words_and_says_where_each_alarm_is(cluster, read):
+def test_the_report_opens_in_plain_words_and_says_where_each_alarm_is(cluster, read):
     cluster.save(times=2)
     expect(read().locator("#opening p")).to_have_text(
         ["There was no alarm in this period.", "The structure was monitored all the time."]

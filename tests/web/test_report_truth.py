@@ -164,7 +164,7 @@ def test_works_that_a_step_back_has_moved_are_in_no_period_after_their_end(clust
     assert "08:30:00 2027-03-02 08:32:00" in text and "first planned from 2027-03-02 18:31:30" in text
 
 
-def test_nor_are_works_that_ran_out_before_the_step_back(cluster):
+def test_works_that_ran_out_before_a_step_back_are_in_no_later_period(cluster):
     save_from(cluster, 600, 3)
     http.post(f"{cluster.urls[0]}/api/works", json={"sensors": ["S5"], "seconds": 120}).raise_for_status()
     save_from(cluster, 601.5, 8)

@@ -83,7 +83,7 @@ def test_a_healthy_mesh_is_whole_from_the_first_round(tmp_path, shape, sensors, 
 
 
 @pytest.mark.parametrize("round_seconds", [10, 15, 45])
-def test_it_serves_rounds_of_other_lengths(tmp_path, round_seconds):
+def test_the_mesh_serves_rounds_of_other_lengths(tmp_path, round_seconds):
     site = random_site(tmp_path, "disc", 200, rounds=30, degree=12, round_seconds=round_seconds)
     assert {decision.status for decision in played(site).decisions} == {"complete"}
 

@@ -153,7 +153,7 @@ def test_a_time_format_of_twelve_hours_gets_each_am_and_pm(load):
 
 
 @pytest.mark.parametrize("time", ["14:15:00", "02:15:00 PM", "12:15:00 UTC"])
-def test_but_it_may_not_deny_that(load, time):
+def test_a_column_of_am_and_pm_may_not_contradict_the_times(load, time):
     with pytest.raises(UserError, match="is not a date and time"):
         load(f"Date,Time,AM/PM,007\n2027-03-16,{time},AM,1\n")
 
