@@ -106,7 +106,7 @@ def days(folder, seed, protocol):
             {
                 "day": len(rows) + 1,
                 "years by that day": f"{years_of(worst_uc, site):.3g}",
-                "by all days so far": f"{years_of(charges[DAY_WARMUP : start + day].mean(0).max(), site):.3g}",
+                "by all so far": f"{years_of(charges[DAY_WARMUP : start + day].mean(0).max(), site):.3g}",
                 "projected first death": f"{site.battery.capacity_uc / worst_uc:,.0f}",
                 "coverage": coverage(slice(start, start + day)),
             }
