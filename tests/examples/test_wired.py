@@ -1,7 +1,7 @@
 """The example gateway and real stations, with no simulator and no readings in the site."""
 
 import asyncio
-import os
+import re
 import runpy
 import shutil
 import signal
@@ -21,7 +21,7 @@ from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
 from oddspan import UserError
 from oddspan.detect.query import Lane, Query
-from oddspan.gateway import Ask, Port, steady_s
+from oddspan.gateway import Ask, Port
 from oddspan.launch.ports import Ports
 from oddspan.log.decision import ranges
 from oddspan.mesh.wire import Finish
@@ -64,14 +64,19 @@ def start_stations(processes, cluster, started=None, keys=True):
     return load_cluster(cluster).stations[0].local_url
 
 
+def stamped(lines):
+    now = datetime.now().astimezone().isoformat().encode()
+    return re.sub(rb"(?m)^(\w+,[^,\n]*)(,(?=,)|$)", rb"\1," + now, lines)
+
+
 def start_gateway(processes, cluster, lines, row=0):
-    """Its logger repeats `lines` for as long as it lives."""
+    """Its logger repeats `lines` for as long as it lives, and gives the time to those that have none."""
     argv = [sys.executable, EXAMPLE / "gateway.py", cluster, row]
     gateway = processes.spawn(argv, stdin=subprocess.PIPE, bufsize=0)
 
     def log():
         with suppress(BrokenPipeError), gateway.stdin:
-            while gateway.stdin.write(lines):
+            while gateway.stdin.write(stamped(lines)):
                 with suppress(subprocess.TimeoutExpired):
                     gateway.wait(0.1)
 
@@ -108,7 +113,7 @@ def test_lines_on_standard_input_become_saved_verdicts_also_after_the_gateway_re
     assert mended["time"] > before[-1]["time"]
 
     output = processes.log.read_text()
-    assert "left out 'H9'" in output and "left out 'H1,strong'" in output
+    assert "left out 'H9'" in output and "left out 'H1,strong," in output
     assert "oddspan.station.desk" in output and "oddspan.sim" not in output
 
 
@@ -321,25 +326,21 @@ def test_a_gateway_opens_each_round_with_the_last_plan(cluster):
     assert port.answer(1, {"H1": 600}).queries == [plan]
 
 
-def test_lines_from_before_a_wait_for_the_stations_are_not_judged(monkeypatch, capsys):
-    example, told = runpy.run_path(str(EXAMPLE / "gateway.py")), []
+def test_lines_from_before_a_wait_for_the_stations_are_not_judged_and_none_is_judged_twice():
+    told = []
 
     class Waited(nullcontext):
-        site, answer = SimpleNamespace(round_seconds=2), staticmethod(lambda round, readings, **_: readings)
+        site, answer = SimpleNamespace(round_seconds=20), staticmethod(lambda round, readings, *_: readings)
         tell, hear = told.append, staticmethod(lambda round: asyncio.sleep(0))
         sensors = dict.fromkeys(["H1", "H2"])
 
         async def rounds(self):
             yield 0
+            yield 1
 
-    def arrive(target, args, daemon):
-        args[1].update(H1=(steady_s() - 30, 1.0, 9), H2=(steady_s() + 30, 2.0, 9))
-        return SimpleNamespace(start=lambda: None)
-
-    monkeypatch.setitem(example["serve"].__globals__, "threading", SimpleNamespace(Thread=arrive))
-    asyncio.run(example["serve"](Waited()))
-    assert told == [{"H2": 2.0}]
-    assert "left out 1 of 2 sensors" in capsys.readouterr().err
+    serve = runpy.run_path(str(EXAMPLE / "gateway.py"))["serve"]
+    asyncio.run(serve(Waited(), {"H1": (time.time() - 21, 1.0, 9), "H2": (time.time(), 2.0, 9)}))
+    assert told == [{"H2": 2.0}, {}]
 
 
 def test_a_logger_that_is_due_in_every_third_round_raises_an_alarm_only_once_it_stops(cluster):
@@ -355,75 +356,23 @@ def test_a_logger_that_is_due_in_every_third_round_raises_an_alarm_only_once_it_
     assert play(port.site, rounds, "no_reading") == ([60], [])
 
 
-def start_reader():
-    """The example's reader. It prints the sensor and the date of each line."""
-    script = (
-        "import runpy, sys\n"
-        "for time_s, line in runpy.run_path(sys.argv[1])['timed_lines'](30):\n"
-        "    print(line.split(',')[0], time_s, flush=True)"
-    )
-    argv = [sys.executable, "-c", script, EXAMPLE / "gateway.py"]
-    return subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-
-
-def date_of(reader, sensor):
-    return next(float(time_s) for name, time_s in map(bytes.split, reader.stdout) if name == sensor)
-
-
-def write(reader, lines):
-    reader.stdin.write(lines)
-    reader.stdin.flush()
-
-
-def await_fresh_dates(reader):
-    began_s = steady_s()
-
-    def fresh():
-        write(reader, b"H1,1\n")
-        return date_of(reader, b"H1") > began_s
-
-    until(fresh)
-
-
-@pytest.mark.parametrize("ahead", [0, 300], ids=["in the pipe", "behind a full pipe"])
-def test_a_line_that_came_during_a_pause_is_not_taken_for_a_newer_one(ahead):
-    with start_reader() as reader:
-        await_fresh_dates(reader)
-        reader.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, reader.pid, os.WSTOPPED)
-        lines = (b"H1," + b"1" * 1000 + b"\n") * ahead + b"H2,2\n"
-        logger = threading.Thread(target=write, args=(reader, lines))
-        logger.start()
-        written_s = steady_s()
-        reader.send_signal(signal.SIGCONT)
-        assert date_of(reader, b"H2") <= written_s
-        logger.join()
-        await_fresh_dates(reader)
-
-
-def test_nor_is_one_that_waited_for_the_gateway_to_start():
-    with start_reader() as reader:
-        write(reader, b"H2,2\n")
-        written_s = steady_s()
-        assert date_of(reader, b"H2") <= written_s
-
-
-def arrivals(monkeypatch, cluster, lines, settings=""):
-    """The age and the value of what the example makes of each sensor's lines, which all come now."""
-    read_input = runpy.run_path(str(EXAMPLE / "gateway.py"))["read_input"]
-    monkeypatch.setitem(read_input.__globals__, "timed_lines", lambda _: ((steady_s(), x) for x in lines))
+def arrivals(cluster, lines, settings=""):
+    """The values that the example takes from these lines, which all come now."""
     edit(cluster.with_name("site") / "site.toml", "top = 1", f"top = 1\n[readings]\n{settings}")
-    read_input(SimpleNamespace(site=load_site(cluster.with_name("site"), live=True)), arrived := {})
-    return {name: (steady_s() - time_s, value) for name, (time_s, value, _) in arrived.items()}
+    edit(cluster.with_name("site") / "site.toml", "round_seconds = 2", "round_seconds = 120")
+    port = SimpleNamespace(site=load_site(cluster.with_name("site"), live=True))
+    runpy.run_path(str(EXAMPLE / "gateway.py"))["read"](lines, port, latest := {})
+    return {name: value for name, (_, value, _) in latest.items()}
 
 
-def test_the_example_takes_no_marker_for_a_reading(monkeypatch, cluster):
+def test_the_example_takes_no_marker_for_a_reading(cluster):
     lines = ["H1,-7999", "H2,7999.0", "H3,-1", "H4,ERR", "H5,NAN", "H6,999", "H7,600"]
-    found = arrivals(monkeypatch, cluster, lines, 'missing = [-1, "ERR"]\nnot_missing = [999]')
-    assert [str(value) for _, value in found.values()] == ["nan"] * 5 + ["999.0", "600.0"]
+    lines = [f"{line},{datetime.now().astimezone()}\n" for line in lines]
+    found = arrivals(cluster, lines, 'missing = [-1, "ERR"]\nnot_missing = [999]')
+    assert [str(value) for value in found.values()] == ["nan"] * 5 + ["999.0", "600.0"]
 
 
-def test_the_example_dates_a_line_by_its_own_time(monkeypatch, cluster):
+def test_the_example_takes_only_whole_lines_whose_own_time_is_the_present(cluster):
     now, hour = datetime.now().astimezone(), timedelta(hours=1)
     lines = [
         f"H1,1,{now - hour}",
@@ -431,13 +380,12 @@ def test_the_example_dates_a_line_by_its_own_time(monkeypatch, cluster):
         f"H2,3,{now - hour}",
         f"H3,4,{now + hour}",
         f"H4,5,{now:%F %T}",
+        f"H2,4,{now - hour / 3600}",
         "H5,600,5",
+        "H6,600",
+        "H7,600,,20",
     ]
-    found = arrivals(monkeypatch, cluster, lines)
-    assert {name: (round(age_s / 3600), value) for name, (age_s, value) in found.items()} == {
-        "H1": (1, 1),
-        "H2": (0, 2),
-    }
+    assert arrivals(cluster, [*(f"{line}\n" for line in lines), f"H8,600,{now},2"]) == {"H2": 2}
 
 
 def test_markers_values_out_of_range_and_old_lines_are_not_judged_in_saved_rounds(processes, cluster):
