@@ -12,7 +12,7 @@ import numpy as np
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
-from harness.processes import until
+from harness.processes import kill, until
 from oddspan.client import verdict
 from oddspan.feed.process import Feed
 from oddspan.feed.sources import FeedOptions
@@ -28,6 +28,7 @@ from oddspan.site.load import load_site
 MOSQUITTO = shutil.which("mosquitto", path=f"{os.environ['PATH']}:/usr/sbin")
 _OWN = "user root\nlog_type error\nlog_type subscribe"
 """Started by root, it would otherwise become a user who cannot read the test's folder."""
+FEED = "gateway_0"
 K, THRESHOLD, TOP = 2, 50, 2
 
 
@@ -134,14 +135,14 @@ def readings(decision):
 
 
 class Mosquitto:
-    """It writes each message to its disk as it comes. `settings` are further lines of its configuration."""
+    """It `saves` each message on its disk as it comes. `settings` are further lines of its configuration."""
 
-    def __init__(self, processes, folder, settings="allow_anonymous true"):
+    def __init__(self, processes, folder, settings="allow_anonymous true", saves=True):
         self._processes, self._file = processes, Path(folder, "mosquitto.conf")
         self.port = processes.enter_context(Ports()).prefer(LOOPBACK).port
         saving = f"persistence true\npersistence_location {folder}/\n"
         saving += "autosave_interval 1\nautosave_on_changes true"
-        self._file.write_text(f"{_OWN}\n{saving}\nlistener {self.port} {LOOPBACK}\n{settings}\n")
+        self._file.write_text(f"{_OWN}\n{saving * saves}\nlistener {self.port} {LOOPBACK}\n{settings}\n")
         self.start()
 
     def start(self):
@@ -176,3 +177,38 @@ class Mosquitto:
                 assert sent.is_published()
         client.disconnect()
         client.loop_stop()
+
+
+class Fed:
+    """`oddspan up` with these options."""
+
+    def __init__(self, processes, site, *options):
+        self._processes, self.data = processes, site.folder.parent / "data"
+        self.launcher, self.members = processes.up(site, self.data, *options)
+        self.url = self.members["a"]["url"]
+
+    def get(self, what, **query):
+        until(lambda: self.status.get("serving"))
+        return self._processes.http.get(f"{self.url}/api/{what}", params=query).raise_for_status().json()
+
+    @property
+    def status(self):
+        return self._processes.status(self.url)
+
+    def verdicts(self):
+        return self.get("rounds", limit=1000) + self.get("late", limit=1000)
+
+    def await_records(self, logger, count):
+        def whole():
+            covered = logger.covered(self.verdicts())
+            return all(len(logger.names) in covered.get(record, ()) for record in range(count)) and covered
+
+        return until(whole)
+
+    def kill(self, *names):
+        for name in names:
+            kill(self.members[name])
+
+    def start(self, *names):
+        for name in names:
+            self.members[name]["pid"] = self._processes.spawn(self.members[name]["argv"]).pid

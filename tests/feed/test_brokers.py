@@ -1,5 +1,7 @@
 """Users, passwords and TLS, against a real broker."""
 
+import select
+import socket
 import subprocess
 
 import pytest
@@ -58,6 +60,31 @@ def test_a_refusal_is_told_without_the_password(begin, guarded, monkeypatch, tru
     bench, _ = begin(url.replace("@", ":wrong@"), ca_file=ca_file if trusted else None)
     until(lambda: bench.run() or bench.warning)
     assert warning in bench.warning and "wrong" not in bench.warning
+
+
+def test_a_broker_that_lacks_mqtt_5_is_asked_for_a_lasting_session_of_3_1_1(begin):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        bench, _ = begin(f"mqtt://127.0.0.1:{server.getsockname()[1]}/bridge")
+
+        def older_request():
+            bench.run()
+            if select.select([server], [], [], 0)[0]:
+                with server.accept()[0] as connection:
+                    version, flags = connection.recv(1000)[8:10]
+                    connection.sendall(b"\x20\x02\x00\x01")  # "Unacceptable protocol version"
+                    return version < 5 and (version, flags)
+
+        assert until(older_request) == (4, 0)
+
+
+def test_a_broker_that_forgets_the_session_is_named_and_followed_again(begin, processes, tmp_path):
+    broker = Mosquitto(processes, tmp_path, saves=False)
+    bench, logger = begin(f"mqtt://127.0.0.1:{broker.port}/bridge")
+    broker.await_subscription()
+    broker.kill()
+    broker.start()
+    until(lambda: broker.publish([("bridge", logger.header + logger.lines([0]))]) or bench.run())
+    assert "turn its persistence on" in bench.warning
 
 
 @pytest.mark.parametrize("url", ["mqtt://bridge:secret@127.0.0.1/a/#", "mqtt://bridge@127.0.0.1/a/#"])

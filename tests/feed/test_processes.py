@@ -7,46 +7,10 @@ import time
 
 import pytest
 
-from harness.feeds import MOSQUITTO, Logger, Mosquitto, append, wired_site
-from harness.processes import assert_refused, kill, oddspan, until
+from harness.feeds import FEED, MOSQUITTO, Fed, Logger, Mosquitto, append, wired_site
+from harness.processes import assert_refused, oddspan, until
 
 needs_a_broker = pytest.mark.skipif(not MOSQUITTO, reason="needs mosquitto")
-
-
-class Fed:
-    def __init__(self, processes, site, *options):
-        self._processes, self.data = processes, site.folder.parent / "data"
-        self.launcher, self.members = processes.up(site, self.data, *options)
-        self.url = self.members["a"]["url"]
-
-    def get(self, what, **query):
-        until(lambda: self.status.get("serving"))
-        return self._processes.http.get(f"{self.url}/api/{what}", params=query).raise_for_status().json()
-
-    @property
-    def status(self):
-        return self._processes.status(self.url)
-
-    def verdicts(self):
-        return self.get("rounds", limit=1000) + self.get("late", limit=1000)
-
-    def await_records(self, logger, count):
-        def whole():
-            covered = logger.covered(self.verdicts())
-            return all(len(logger.names) in covered.get(record, ()) for record in range(count)) and covered
-
-        return until(whole)
-
-    def kill(self, *names):
-        for name in names:
-            kill(self.members[name])
-
-    def start(self, *names):
-        for name in names:
-            self.members[name]["pid"] = self._processes.spawn(self.members[name]["argv"]).pid
-
-
-FEED = "gateway_0"
 
 
 def test_each_line_of_a_growing_file_is_judged_once_through_kills(processes, tmp_path, path):

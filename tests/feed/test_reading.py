@@ -1,5 +1,7 @@
 """A feed reads by the file reader's rules, and one faulty line costs only itself."""
 
+import os
+import random
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
@@ -99,6 +101,35 @@ def test_a_faulty_line_is_named_and_costs_only_itself(begin, path, line, warning
     append(path, logger.header + logger.lines(range(20)) + f"{line}\n" + logger.lines(range(21, 40)))
     assert [readings(each) for each in bench.run(15)] == [logger.values(n) * (n != 20) for n in range(40)]
     assert f"pier.csv, {warning}" in bench.warning
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", 8))))
+def test_no_damage_to_a_file_or_a_message_stops_the_feed(begin, path, seed):
+    (bench, logger), draw = begin(path.parent, at=20), random.Random(seed)
+    wide = (logger.header + logger.lines(range(4))).encode()
+    long = b"time;sensor;value;temp\n" + b"25.03.2027 08:00:30;H1;601,5;20\n" * 3
+    json = f'[{{"time": "{TIME}", {PAIRS}}}, {{"ts": 1805961600, "value": 6, "sensor": "H1"}}]'.encode()
+    junk = [
+        *(bytes([byte]) for byte in b'\0\n\r",;\xff-9e{['),
+        b"",
+        b"\xff\xfe",
+        b"9" * 30,
+        b"\\ud800",
+        wide,
+        toa5(),
+    ]
+    for number in range(30):
+        content = bytearray(
+            draw.choice([wide, long, json, toa5() + f'"{TIME}",0,12,{CELLS}\r\n'.encode() * 2])
+        )
+        for at in (draw.choice([0, *draw.choices(range(len(content)), k=5)]) for _ in range(3)):
+            content[at : at + draw.choice([0, 1, 20])] = draw.choice(junk)
+        hear(bench, ("bridge", bytes(content)))
+        path.with_name(f"{number % 5}.csv").write_bytes(content[: (cut := draw.randrange(300))])
+        bench.run()
+        append(path.with_name(f"{number % 5}.csv"), bytes(content[cut:]))
+    path.with_name("0.csv").write_text(logger.header + logger.lines([15]))
+    assert logger.values(15) in map(readings, bench.run(20)), bench.warning
 
 
 def test_lines_with_two_meanings_are_held_until_a_revision_decides(begin, path, tmp_path):

@@ -121,6 +121,16 @@ def test_a_long_standstill_costs_no_records_and_what_lies_before_it_is_late(begi
     assert readings(late) == logger.values(5) and not follows(late.name, late.after, second.name)
 
 
+def test_rounds_go_on_after_the_machine_s_clock_was_a_year_ahead(begin, path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([0]))
+    last = bench.run(3e7)[-1]
+    bench.run(30 - 3e7)
+    append(path, logger.lines([1]))
+    (verdict,) = bench.run()
+    assert readings(verdict) == logger.values(1) and follows(verdict.name, verdict.after, last.name)
+
+
 def test_a_record_is_not_judged_again_once_its_values_are_forgotten(begin, path, monkeypatch):
     monkeypatch.setattr(rounds, "KEPT_BYTES", 0)
     bench, logger = begin(at=3)

@@ -339,14 +339,14 @@ def _until_stopped() -> Iterator[None]:
 
 @contextmanager
 def _serving(site_folder: Path, folder: Path, options: "UpOptions") -> Iterator["Cluster"]:
+    from oddspan.feed.sources import require_feedable
     from oddspan.launch.up import serving
     from oddspan.sim.firmware import firmware_note
 
     site = _checked_site(
         site_folder, lenient=(begun := (folder / "site.txt").exists()), live=bool(options.feed)
     )
-    if not options.feed:
-        _require_mesh(site)
+    (require_feedable if options.feed else _require_mesh)(site)
     for note in () if begun or options.feed else firmware_note(site):
         _tell(f"Note: {note}")
     pace_s = site.round_seconds / options.speed

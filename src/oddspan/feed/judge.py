@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from oddspan.detect.exact import Outlier, Verdict, ranked
 from oddspan.detect.limits import Breach, breach_of, excess_of
 from oddspan.log.decision import Band, Decision, Explanation
-from oddspan.log.values import Value, encode_values
+from oddspan.log.values import encode_columns
 from oddspan.site.distances import distance_table
 from oddspan.site.model import Channel, Site, ranges_of
 
@@ -50,10 +50,11 @@ class Judge:
             self._verdict(channel, own[covered[own]], steps, distance, int(np.count_nonzero(unreached[own])))
             for channel, own in zip(site.channels, self._members, strict=True)
         ]
-        listed = {entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)}
-        wanted = range(site.sensors) if watched is None else (each for each in watched if each < site.sensors)
-        kept = [sensor for sensor in wanted if sensor not in listed and covered[sensor]]
-        gaps = [None if gap != gap else int(gap) for gap in distance[kept].tolist()]
+        kept = np.full(site.sensors, watched is None)
+        kept[[sensor for sensor in watched or () if sensor < site.sensors]] = True
+        kept[[entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)]] = False
+        sensors = np.flatnonzero(kept & covered)
+        columns = np.array([sensors, steps[sensors], np.fmax(distance[sensors], -1)]).astype(np.int64)
         blank, is_partial = self._in_use & ~covered & ~unreached, unreached.any()
         return Decision(
             number,
@@ -66,7 +67,7 @@ class Judge:
             verdicts,
             Explanation([_bands(steps[each]) for each in self._members if explained]),
             revision=site.revision,
-            values=encode_values(map(Value, kept, map(int, steps[kept].tolist()), gaps)),
+            values=encode_columns(*columns.tolist()),
         )
 
     def _verdict(

@@ -6,6 +6,7 @@ broker keeps what the feed has not, and what comes twice counts once.
 
 import ssl
 import sys
+import time
 import zlib
 from collections import deque
 from collections.abc import Callable
@@ -24,6 +25,8 @@ from oddspan.feed.spool import Layer, Piece, Spool
 
 KEEPALIVE_S: Final = 15
 RETRY_S: Final = 1, 5
+LULL_S: Final = 0.002
+BURST_S: Final = 0.5
 STEP_MESSAGES: Final = 20_000
 _FOR_EVER: Final = 2**32 - 1
 _MOST_IN_FLIGHT: Final = 2**16 - 1
@@ -64,7 +67,8 @@ class MqttSource:
         self._connection = 0
         """A message's number means nothing on a later connection than the one that brought it."""
         self._trouble: str | None = None
-        self._too_new = False
+        self._doubts: set[str] = set()
+        self._too_new = self._had_session = False
         self._client = self._connect(MQTTProtocolVersion.MQTTv5)
 
     def _connect(self, version: MQTTProtocolVersion) -> Client:
@@ -99,6 +103,9 @@ class MqttSource:
             self._too_new, self._trouble = False, None
             self._client = self._connect(MQTTProtocolVersion.MQTTv311)
         self._notices.state(self, self._trouble and f"{self._broker}: {self._trouble}")
+        while self._doubts:
+            self._notices.warn(f"{self._broker}: {self._doubts.pop()}")
+        self._await_lull()
         arrived = [self._arrived.popleft() for _ in range(min(len(self._arrived), STEP_MESSAGES))]
         with self._spool.transaction():
             for _, message in arrived:
@@ -108,12 +115,21 @@ class MqttSource:
                 self._client.ack(message.mid, message.qos)
         return len(arrived) == STEP_MESSAGES
 
+    def _await_lull(self) -> None:
+        """A burst is taken whole. In slices, each of them costs a sync and a rewrite of its round."""
+        count, until_s = 0, time.monotonic() + BURST_S
+        while count < len(self._arrived) and time.monotonic() < until_s:
+            count = len(self._arrived)
+            time.sleep(LULL_S)
+
     def close(self) -> None:
         self._client.disconnect()
         self._client.loop_stop()
 
     def _on_message(self, client: Client, _: object, message: MQTTMessage) -> None:
         self._arrived.append((self._connection, message))
+        if not message.qos:
+            self._doubts.add("messages come with QoS 0, which are lost while the feed is away; use QoS 1")
         if len(self._arrived) == 1:
             self._wake()
 
@@ -125,8 +141,13 @@ class MqttSource:
         )
         if reason.is_failure:
             self._trouble = f"the broker refuses the connection: {str(reason).lower()}"
-        else:
-            client.subscribe(self._broker.topic, qos=1)
+            return
+        if self._had_session and not flags.session_present:
+            self._doubts.add(
+                "the broker has forgotten the feed, and any messages for it; turn its persistence on"
+            )
+        self._had_session = True
+        client.subscribe(self._broker.topic, qos=1)
 
     def _on_subscribe(
         self, client: Client, _: object, mid: int, reasons: list[ReasonCode], __: object

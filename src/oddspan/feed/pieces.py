@@ -58,8 +58,7 @@ class Pieces:
     """Under one revision."""
 
     def __init__(self, spool: Spool, site: Site, notices: Notices) -> None:
-        if site.gauges is None:
-            raise UserError("a feed needs a site with a sensors.csv, and this one is a generated bridge")
+        assert site.gauges
         self._spool, self._notices = spool, notices
         self._layouts = [Layout(site.gauges, layer is Layer.TEMPERATURES, notices.warn) for layer in Layer]
         self._numbers = np.array([site.number(name) for name in site.gauges.names])

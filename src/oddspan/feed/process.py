@@ -25,7 +25,7 @@ from oddspan.feed.mqtt import MqttSource
 from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import Pieces
 from oddspan.feed.rounds import Rounds
-from oddspan.feed.sources import Broker, FeedOptions
+from oddspan.feed.sources import Broker, FeedOptions, require_feedable
 from oddspan.feed.spool import FILE, Layer, Spool
 from oddspan.net.config import Cluster
 from oddspan.net.files import exclusive
@@ -134,6 +134,7 @@ def run_feed(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
 
 async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
     site, news, loop = load_site(cluster.site, live=True), asyncio.Event(), asyncio.get_running_loop()
+    require_feedable(site)
 
     def wake() -> None:
         loop.call_soon_threadsafe(news.set)

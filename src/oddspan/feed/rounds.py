@@ -23,7 +23,7 @@ from oddspan.feed.spool import Layer, Spool, draw_id
 from oddspan.log.decision import Decision, refused
 from oddspan.net.names import Names, RoundName, merged
 from oddspan.site.due import slow_stretches
-from oddspan.site.formats.live import Taken
+from oddspan.site.formats.live import AHEAD_US, Taken
 from oddspan.site.formats.roster import some
 from oddspan.site.formats.timeline import Timeline
 from oddspan.site.formats.times import SECOND_US, as_datetime
@@ -163,6 +163,11 @@ class Rounds:
         self._news_s, self._started_s = min(self._news_s, now_s), min(self._started_s, now_s)
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
         late, timely = (list(self._ready(now_s, side, size)) for side in ("<", ">="))
+        if late and self._time_us((state.head or 0) - 2) > now_s * SECOND_US + AHEAD_US:
+            state.head = (
+                None  # The clock has been set back, and all records would be late until it caught up.
+            )
+            return True
         if timely and not self._spool.db.execute("SELECT 1 FROM outbox").fetchone():
             self._prune()
         for this, decision in zip(late, self._verdicts(late), strict=True):

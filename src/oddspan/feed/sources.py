@@ -9,9 +9,18 @@ from urllib.parse import quote, unquote, urlsplit
 
 from oddspan.errors import UserError
 from oddspan.net.files import write_whole
+from oddspan.site.model import Site
 
 PASSWORD: Final = "ODDSPAN_MQTT_PASSWORD"
 _PORTS: Final = {"mqtt": 1883, "mqtts": 8883}
+
+
+def require_feedable(site: Site) -> None:
+    if site.gauges is None:
+        raise UserError(f"{site.folder} is a generated bridge, and a feed needs a site with a sensors.csv")
+    if (stated_s := site.settings.readings.interval_seconds) not in (None, site.round_seconds):
+        cure = f"set round_seconds = {stated_s:g}, or take interval_seconds out"
+        raise UserError(f"{site.paths['site.toml']}: live rounds last as long as they stand for; {cure}")
 
 
 class Broker(NamedTuple):

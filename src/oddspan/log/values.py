@@ -18,14 +18,20 @@ class Value(NamedTuple):
 
 def encode_values(values: Iterable[Value]) -> bytes:
     """For `Decision.values`. No sensor may come twice."""
-    out, ordered = Writer(), sorted(values)
-    if not ordered:
+    ordered = sorted(values)
+    distances = [-1 if each.distance is None else each.distance for each in ordered]
+    return encode_columns([each.sensor for each in ordered], [each.value for each in ordered], distances)
+
+
+def encode_columns(sensors: list[int], values: list[int], distances: list[int]) -> bytes:
+    """The same, by rising sensor. A distance that is not known is -1."""
+    if not sensors:
         return b""
-    lowest = min(each.value for each in ordered)
-    out.rising(each.sensor for each in ordered)
+    out, lowest = Writer(), min(values)
+    out.rising(sensors)
     out.signed(lowest, 10)
-    out.rice([each.value - lowest for each in ordered])
-    out.rice([0 if each.distance is None else each.distance + 1 for each in ordered])
+    out.rice([value - lowest for value in values])
+    out.rice([distance + 1 for distance in distances])
     return out.to_bytes()
 
 

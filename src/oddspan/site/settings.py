@@ -276,12 +276,11 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
     top = _Section(
         f"{path}:", table, "name round_seconds radio battery channels alarms readings feed bridge learning"
     )
-    most_s = (
-        limits.MAX_ROUND_SECONDS
-        if top.values.keys() & {"radio", "bridge"}
-        else limits.MAX_WIRED_ROUND_SECONDS
-    )
-    seconds = top.exact("round_seconds", limits.MIN_ROUND_SECONDS, most_s) or Fraction(30)
+    least_s, most_s = limits.MIN_ROUND_SECONDS, limits.MAX_ROUND_SECONDS
+    seconds = top.exact("round_seconds", least_s, limits.MAX_WIRED_ROUND_SECONDS) or Fraction(30)
+    if seconds > most_s and top.values.keys() & {"radio", "bridge"}:
+        rule = f"it must be from {least_s} to {most_s}, unless the sensors are wired: then take [radio] out"
+        raise UserError(f"{path}: round_seconds is {top.values['round_seconds']}; {rule}")
     if (seconds * SLOTS_PER_SECOND).denominator != 1:
         raise UserError(f"{path}: round_seconds must be a whole number of 10 ms slots")
     channels = top.values.get("channels")

@@ -109,9 +109,9 @@ class LiveSource(CsvSource):
         gauges, self._layout = layout.gauges, layout
         self._others = gauges.retired.union(stated.ignore or ())
         sensors = Index(gauges.names, "sensor", "sensors.csv", lambda name: True, self._others)
-        self._kind = logger_format(layout.held(opening[:1]))
+        self._kind = logger_format(layout.held(opening[:4]))
         if self._kind:
-            opening, stated = ["\n", *opening[1:]], _of_a_logger(self._kind, opening, sensors, stated)
+            opening, stated = _as_a_table(self._kind, opening, sensors, stated)
         super().__init__(layout.held(opening), sensors, stated)
         if not self.columns.clock:
             raise UserError(_UNDATED)
@@ -132,7 +132,7 @@ class LiveSource(CsvSource):
         table, clock = self._table, self.columns.clock[0]
         own = table.own_header[clock]
         for index, line in enumerate(lines):
-            if _OF_A_HEADER.search(line) or own in line:
+            if _OF_A_HEADER.search(line, 0, 200) or own in line:
                 for cells in (split_row([line], mark)[0] for mark in SEPARATORS if mark in line):
                     alike = cells[clock : clock + 1] == [own] != [""] and not table.is_record(cells)
                     if alike or header_rank(cells, self.sensors, ReadingsSettings())[:1] == (True,):
@@ -261,17 +261,20 @@ class LiveSource(CsvSource):
         return Taken(times[rows], sensors, values)
 
 
-def _of_a_logger(kind: str, opening: list[str], sensors: Index, stated: ReadingsSettings) -> ReadingsSettings:
-    """The settings under which a Campbell file is a plain table. A logger writes every field of a record."""
+def _as_a_table(
+    kind: str, opening: list[str], sensors: Index, stated: ReadingsSettings
+) -> tuple[list[str], ReadingsSettings]:
+    """A Campbell file without its title, and the settings that read it. A logger writes every field."""
     if kind.startswith("TOB"):
         raise UserError(f"this is a binary {kind} file; have the logger's software write TOA5")
-    separator = max(SEPARATORS, key=opening[0].count)
-    title, header = (split_row(opening[row : row + 1], separator)[0] for row in (0, 1))
-    headings = {}
-    for column, cell in enumerate(header, 1):
-        names = (
-            each for each in field_names(*logger_of(title), cell.strip()) if sensors.get(each) is not None
-        )
+    separator = max(SEPARATORS, key="".join(opening[:4]).count)
+    rows = [split_row([line], separator)[0] for line in opening[:8]]
+    top = next((row for row, cells in enumerate(rows) if set(map(heading, cells)) & set(CLOCKS)), None)
+    if top is None:
+        raise UserError(f"this {kind} file has no field TIMESTAMP")
+    logger, headings = logger_of(next(filter(any, rows))), {}
+    for column, cell in enumerate(rows[top], 1):
+        names = (each for each in field_names(*logger, cell.strip()) if sensors.get(each) is not None)
         headings[column] = "time" if heading(cell) in CLOCKS else next(names, "")
-    own = {"header_row": 2, "headings": headings | (stated.headings or {}), "uneven_rows": "cut"}
-    return structs.replace(stated, **dict.fromkeys(LAYOUT) | own)
+    own = {"header_row": top + 1, "headings": headings | (stated.headings or {}), "uneven_rows": "cut"}
+    return ["\n"] * top + opening[top:], structs.replace(stated, **dict.fromkeys(LAYOUT) | own)

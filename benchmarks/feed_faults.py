@@ -1,0 +1,90 @@
+"""Throws seeded faults at a real feed, its broker and its stations, while a logger records once a second.
+
+python -m benchmarks.feed_faults [--seed 0] [--seconds 90]
+
+Half of the sensors write a file, in pieces and with rotations, and the others publish by MQTT. Every record
+must be in the log, in exact verdicts, and no verdict may repeat another's readings and add none.
+"""
+
+import argparse
+import os
+import random
+import resource
+import signal
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from harness.feeds import FEED, Fed, Logger, Mosquitto, append, wired_site
+from harness.processes import Processes
+
+
+def record(logger, path, broker, broker_up, count, draw):
+    header, unwritten, unsent = "time,sensor,value\n", "", []
+    append(path, header)
+    for number in range(count):
+        time.sleep(max(logger.start_s + number - time.time(), 0))
+        cells = [
+            (logger.stamp(number), *each) for each in zip(logger.names, logger.values(number), strict=True)
+        ]
+        unwritten += "".join(f"{stamp},{name},{value}\n" for stamp, name, value in cells[:4])
+        unsent += [("bridge", f"{name},{value},{stamp}") for stamp, name, value in cells[4:]]
+        is_last = number == count - 1
+        if 20 < number % 60 < 35 and not is_last:  # an outage of both loggers
+            continue
+        cut = len(unwritten) - draw.choice([0, 0, 2, 9]) * (not is_last)
+        append(path, unwritten[:cut])
+        if not (unwritten := unwritten[cut:]) and draw.random() < 0.2:
+            path.rename(path.with_name(f"{path.name}.{number}"))
+            append(path, header)
+        if broker_up.acquire(blocking=is_last):
+            broker.publish(unsent)
+            unsent = []
+            broker_up.release()
+
+
+def upset(fed, broker, broker_up, draw):
+    fault, lasts_s = draw.choice(["kill", "kill", "pause", "full disk", "broker"]), draw.uniform(0, 6)
+    names = draw.sample([*"abc", FEED], draw.choice([1, 1, 2, 4]))
+    pids = [fed.members[name]["pid"] for name in names]
+    for begins in True, False:
+        if fault == "kill":
+            (fed.kill if begins else fed.start)(*names)
+        elif fault == "broker":
+            for step in (broker_up.acquire, broker.kill) if begins else (broker.start, broker_up.release):
+                step()
+        for pid in pids if fault == "pause" else ():
+            os.kill(pid, signal.SIGSTOP if begins else signal.SIGCONT)
+        for pid in pids if fault == "full disk" else ():
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (0 if begins else -1, -1))
+        time.sleep(lasts_s if begins else draw.uniform(0, 6))
+    return fault
+
+
+def check(seed, count, folder, processes):
+    site = wired_site(folder / "site", 8, 1, "[feed]\nlate_seconds = 2\n[alarms]\nunreached_rounds = 4")
+    broker, broker_up, path = Mosquitto(processes, folder), threading.Lock(), folder / "pier.csv"
+    fed = Fed(processes, site, "--feed", path, "--feed", f"mqtt://127.0.0.1:{broker.port}/bridge")
+    broker.await_subscription()
+    logger, draw, faults = Logger(site, int(time.time())), random.Random(seed), Counter()
+    arguments = logger, path, broker, broker_up, count, random.Random(seed)
+    (thread := threading.Thread(target=record, args=arguments, daemon=True)).start()
+    while thread.is_alive():
+        faults[upset(fed, broker, broker_up, draw)] += 1
+    covered = fed.await_records(logger, count)
+    assert all(each == sorted(set(each)) for each in covered.values()), covered
+    rounds = fed.get("rounds", limit=1000)
+    assert [each["time"][:19] for each in rounds] == [logger.stamp(n)[:19] for n in range(len(rounds))]
+    print(f"seed {seed}: {dict(faults)}; {dict(Counter(each['status'] for each in rounds[:count]))}", end="")
+    print(f"; {fed.status['late']} late; no record lost or repeated")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--seconds", type=int, default=90, choices=range(1, 800), metavar="1..799")
+    options = parser.parse_args()
+    with TemporaryDirectory() as scratch, Processes(scratch) as processes:
+        check(options.seed, options.seconds, Path(scratch), processes)
