@@ -103,6 +103,15 @@ def test_a_faulty_line_is_named_and_costs_only_itself(begin, path, line, warning
     assert f"pier.csv, {warning}" in bench.warning
 
 
+@pytest.mark.parametrize("cells", [f"{CELLS},{CELLS}", '"601,60"' + ",600" * 7])
+def test_a_damaged_first_line_spoils_no_later_one(begin, path, cells):
+    bench, logger = begin(at=1)
+    append(path, f"{logger.header}{logger.stamp(0)},{cells}\n")
+    bench.run()
+    append(path, f"{logger.stamp(1)},{CELLS}.25\n")
+    assert [readings(each) for each in bench.run()] == [VALUES]
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", 8))))
 def test_no_damage_to_a_file_or_a_message_stops_the_feed(begin, path, seed):
     (bench, logger), draw = begin(path.parent, at=20), random.Random(seed)

@@ -7,6 +7,8 @@ cell that is no number or may be a marker is no reading. Either is told, with th
 import io
 import re
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from functools import partial
 from itertools import chain
 from typing import Final, NamedTuple
 
@@ -123,6 +125,10 @@ class LiveSource(CsvSource):
         """Until it has, further lines may belong to its head."""
         self.has_temperatures = self.columns.long and any(map(is_temperature, self.header))
         self._checked = False
+        self._table.sample = self._sample = [
+            row for row in self._table.sample if len(row) <= len(self.header)
+        ]
+        """Two first lines that ran together must not make all later ones look short."""
 
     def is_record(self, line: str) -> bool:
         return self._table.is_record(split_row([line], self._table.separator)[0])
@@ -145,9 +151,15 @@ class LiveSource(CsvSource):
         """`row` is the number of the first line."""
 
         def attempt(part: range) -> list[Taken] | Refused:
+            read = partial(self._read, lines[part.start : part.stop], row + part.start, origin)
             try:
-                return self._read(lines[part.start : part.stop], row + part.start, origin, habits, now_us)
+                return read(habits, now_us)
             except UserError as error:
+                if habits.decimal_mark or habits.date_order:
+                    with suppress(UserError):  # If they can be read without, a damaged line taught those.
+                        taken = read(Habits(last_us=habits.last_us), now_us)
+                        habits.decimal_mark = habits.date_order = None
+                        return taken
                 rows = range(row + part.start, row + part.stop)
                 return Refused(rows, self._layout.worded(str(error), origin))
 
@@ -170,6 +182,9 @@ class LiveSource(CsvSource):
         table, stated = self._table, self.stated
         numerals = _Lenient(table.separator, stated.decimal_mark or habits.decimal_mark, stated.missing or ())
         table.go_on_with(self._layout.held([*self._head, *lines]), row, numerals)
+        if not self._sample:
+            first = split_row(lines[:1], table.separator)[0]
+            table.sample = [] if any(first[len(self.header) :]) else [first]
         self.stamps, self.notices, self.strangers = Written(), [], {}
         batches, taken = list(self.batches()), []
         if doubt := numerals.unproved():
