@@ -10,12 +10,13 @@ import argparse
 import os
 import random
 import resource
+import shutil
 import signal
 import threading
 import time
 from collections import Counter
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import mkdtemp
 
 from harness.feeds import FEED, Fed, Logger, Mosquitto, append, wired_site
 from harness.processes import Processes
@@ -86,5 +87,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=int, default=90, choices=range(1, 800), metavar="1..799")
     options = parser.parse_args()
-    with TemporaryDirectory() as scratch, Processes(scratch) as processes:
-        check(options.seed, options.seconds, Path(scratch), processes)
+    print(f"A failure leaves its files in {(scratch := Path(mkdtemp()))}", flush=True)
+    with Processes(scratch) as processes:
+        check(options.seed, options.seconds, scratch, processes)
+    shutil.rmtree(scratch)

@@ -65,6 +65,16 @@ def test_records_that_were_rotated_away_unread_are_found(begin, path, rotate, ro
     assert_all_judged(bench, logger, 4 * rotations + 4)
 
 
+def test_a_first_file_that_came_and_was_rotated_while_the_feed_was_down_is_found(begin, path):
+    bench, logger = begin(at=2)
+    bench.run()
+    bench.restart()
+    append(path, logger.header + logger.lines([0]))
+    rename(path, 1)
+    append(path, logger.header + logger.lines([1]))
+    assert_all_judged(bench, logger, 2)
+
+
 def test_a_logger_that_writes_on_in_its_renamed_file_is_followed_there(begin, path):
     bench, logger = begin(at=4)
     append(path, logger.header + logger.lines([0]))

@@ -29,6 +29,8 @@ LONGEST_LINE_BYTES: Final = 1 << 26
 MARK_BYTES: Final = 1024
 SETTLED_S: Final = 5.0
 """A dropped or rotated file that has not changed for so long is finished, even without a last line end."""
+_COARSEST_NS: Final = 2 * 10**9
+"""Of the times that file systems keep."""
 _TABLE: Final = re.compile(r"[^.].*\.(csv|dat|log|toa5|tsv|txt)([._-](\d[\w.:-]*|bak|backup|old))*", re.I)
 _NOT_READY: Final = re.compile(r"\..*|.*(~|\.(tmp|temp|part|partial|filepart|crdownload))", re.I)
 _PACKED: Final = (".gz", ".bz2", ".xz", ".zip", ".zst")
@@ -109,6 +111,8 @@ class FileSource:
                 files = self._files()
             except OSError as error:
                 files, trouble = {}, f"cannot read {self._path}: {error.strerror}"
+                if not self._cursors:  # Its first file may be rotated away before it is ever seen.
+                    self._keep(self._path.name, Cursor(modified_ns=time.time_ns() - _COARSEST_NS))
             looked_s = time.monotonic() - began_s
             for path, stat in files.items():
                 try:
@@ -178,10 +182,10 @@ class FileSource:
             path = self._path.with_name(other)
             if other.endswith(_PACKED):
                 self._notices.warn(f"{_shown(path)} may hold unread records, but is compressed")
-            elif self._fits(path, last):
+            elif last.offset and self._fits(path, last):
                 self._keep(other, structs.replace(last, inode=found[other].st_ino))
                 continue
-            elif alike.fullmatch(other):
+            elif alike.fullmatch(other) or not last.offset:
                 continue
             del found[other]
         return found

@@ -5,7 +5,7 @@ broker keeps what the feed has not, and what comes twice counts once.
 """
 
 import ssl
-import sys
+import threading
 import time
 import zlib
 from collections import deque
@@ -24,7 +24,8 @@ from oddspan.feed.sources import Broker, FeedOptions
 from oddspan.feed.spool import Layer, Piece, Spool
 
 KEEPALIVE_S: Final = 15
-RETRY_S: Final = 1, 5
+RETRY_S: Final = 2.0
+WAIT_S: Final = 0.2
 LULL_S: Final = 0.002
 BURST_S: Final = 0.5
 STEP_MESSAGES: Final = 20_000
@@ -64,14 +65,16 @@ class MqttSource:
         self._broker, self._options, self._layer = broker, options, layer
         self._spool, self._notices, self._wake = spool, notices, wake
         self._arrived: deque[tuple[int, MQTTMessage]] = deque()
+        self._spooled: deque[tuple[int, MQTTMessage]] = deque()
+        self._unacknowledged = 0
         self._connection = 0
         """A message's number means nothing on a later connection than the one that brought it."""
         self._trouble: str | None = None
         self._doubts: set[str] = set()
         self._too_new = self._had_session = False
-        self._client = self._connect(MQTTProtocolVersion.MQTTv5)
+        self._connect(MQTTProtocolVersion.MQTTv5)
 
-    def _connect(self, version: MQTTProtocolVersion) -> Client:
+    def _connect(self, version: MQTTProtocolVersion) -> None:
         broker, is_5 = self._broker, version == MQTTProtocolVersion.MQTTv5
         # Each topic has a session of its own, or an earlier one's subscription would live on in it.
         topic = zlib.crc32(broker.topic.encode(), self._layer)
@@ -79,10 +82,8 @@ class MqttSource:
         client = Client(
             CallbackAPIVersion.VERSION2, name, None if is_5 else False, None, version, manual_ack=True
         )
-        client.on_connect, client.on_connect_fail = self._on_connect, self._on_connect_fail
-        client.on_subscribe, client.on_disconnect = self._on_subscribe, self._on_disconnect
+        client.on_connect, client.on_subscribe = self._on_connect, self._on_subscribe
         client.on_message = self._on_message
-        client.reconnect_delay_set(*RETRY_S)
         if broker.user:
             client.username_pw_set(broker.user, broker.password or self._options.password)
         if broker.scheme == "mqtts":
@@ -93,15 +94,42 @@ class MqttSource:
             properties.SessionExpiryInterval, properties.ReceiveMaximum = _FOR_EVER, _MOST_IN_FLIGHT
             session = {"clean_start": False, "properties": properties}
         client.connect_async(broker.host, broker.port, KEEPALIVE_S, **session)
-        client.loop_start()
-        return client
+        self._closing = threading.Event()
+        self._thread = threading.Thread(target=self._run, args=(client,), name="mqtt", daemon=True)
+        self._thread.start()
+
+    def _run(self, client: Client) -> None:
+        """The client's own thread would end at an error that it does not expect, and tell nobody."""
+        while True:
+            try:
+                client.reconnect()
+                while not (client.loop(LULL_S if self._unacknowledged else WAIT_S) or self._closing.is_set()):
+                    self._acknowledge(client)
+            except ssl.SSLCertVerificationError as error:
+                self._trouble = (
+                    f"the broker's certificate is not trusted: {error.verify_message}; see --ca-file"
+                )
+            except Exception as error:
+                self._trouble = f"cannot reach the broker: {getattr(error, 'strerror', None) or error}"
+            self._connection += 1
+            self._trouble = self._trouble or "the connection to the broker was lost"
+            if self._closing.wait(RETRY_S):
+                client.disconnect()
+                return
+
+    def _acknowledge(self, client: Client) -> None:
+        while self._spooled:
+            connection, message = self._spooled.popleft()
+            self._unacknowledged -= 1
+            if connection == self._connection:
+                client.ack(message.mid, message.qos)
 
     def poll(self) -> bool:
         """Returns whether it has more to give at once."""
         if self._too_new:
             self.close()
             self._too_new, self._trouble = False, None
-            self._client = self._connect(MQTTProtocolVersion.MQTTv311)
+            self._connect(MQTTProtocolVersion.MQTTv311)
         self._notices.state(self, self._trouble and f"{self._broker}: {self._trouble}")
         while self._doubts:
             self._notices.warn(f"{self._broker}: {self._doubts.pop()}")
@@ -110,9 +138,7 @@ class MqttSource:
         with self._spool.transaction():
             for _, message in arrived:
                 self._spool.add(Piece(self._layer, message.topic, 0, 1, bytes(message.payload)))
-        for connection, message in arrived:
-            if connection == self._connection:
-                self._client.ack(message.mid, message.qos)
+        self._spooled.extend(arrived)
         return len(arrived) == STEP_MESSAGES
 
     def _await_lull(self) -> None:
@@ -123,10 +149,11 @@ class MqttSource:
             time.sleep(LULL_S)
 
     def close(self) -> None:
-        self._client.disconnect()
-        self._client.loop_stop()
+        self._closing.set()
+        self._thread.join()
 
     def _on_message(self, client: Client, _: object, message: MQTTMessage) -> None:
+        self._unacknowledged += 1
         self._arrived.append((self._connection, message))
         if not message.qos:
             self._doubts.add("messages come with QoS 0, which are lost while the feed is away; use QoS 1")
@@ -154,15 +181,3 @@ class MqttSource:
     ) -> None:
         refusals = (str(reason).lower() for reason in reasons if reason.is_failure)
         self._trouble = next((f"the broker refuses the topic: {each}" for each in refusals), None)
-
-    def _on_connect_fail(self, client: Client, _: object) -> None:
-        """The client calls this while it handles the error."""
-        error = sys.exception()
-        if isinstance(error, ssl.SSLCertVerificationError):
-            self._trouble = f"the broker's certificate is not trusted: {error.verify_message}; see --ca-file"
-        else:
-            self._trouble = f"cannot reach the broker: {getattr(error, 'strerror', None) or error}"
-
-    def _on_disconnect(self, client: Client, *_: object) -> None:
-        self._connection += 1
-        self._trouble = self._trouble or "the connection to the broker was lost"
