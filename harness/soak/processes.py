@@ -147,7 +147,7 @@ class SimulatedDesk(desk_thread.DeskThread):
     def __init__(self, cluster, site, replica_node, decide, network):
         self.replica_node = replica_node
         self._front = SimpleNamespace(status=replica_node.status, decide=decide, sight=replica_node.sight)
-        self._front.set_gateways = replica_node.set_gateways
+        self._front.set_gateways, self._front.receipts = replica_node.set_gateways, replica_node.receipts
         self._front.reader, self._front.submit = replica_node.reader, replica_node.submit
         self.revisions = Revisions(replica_node, site)
         pair = SimpleNamespace(

@@ -91,6 +91,7 @@ def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s,
         reader=SimpleNamespace(note=lambda _: None),
         submit=None,
         set_gateways=lambda count, unplayed: None,
+        receipts=SimpleNamespace(offer=None),
     )
     known = SimpleNamespace(tend=lambda *_: log, behind=False)
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=busy_s)
@@ -115,6 +116,7 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
         reader=reader,
         submit=None,
         set_gateways=lambda count, unplayed: None,
+        receipts=SimpleNamespace(offer=None),
     )
     known, replies = Revisions(node, site), []
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0)
