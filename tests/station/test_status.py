@@ -48,7 +48,9 @@ def test_damage_and_threads_that_hang_are_stalls(disk_s, desk_s, damage, stalls,
     revisions = SimpleNamespace(warning=None, known=SimpleNamespace(site=SimpleNamespace(round_seconds=30)))
     backend = StationBackend(
         SimpleNamespace(replica_node=replica_node, busy_s=disk_s, revisions=revisions),
-        SimpleNamespace(desk=SimpleNamespace(standstill=None), busy_s=desk_s),
+        SimpleNamespace(
+            desk=SimpleNamespace(standstill=None, intake=SimpleNamespace(fed=None)), busy_s=desk_s
+        ),
     )
     replica_node.set_fit = lambda fit: setattr(replica_node, "fit", fit)
     backend.set_fit(True)

@@ -206,12 +206,14 @@ class LiveSource(CsvSource):
         if self._checked and not self.columns.units:
             return
         settings, roster, _ = self._layout.gauges
-        channels = settings.channels
+        channels, measures = settings.channels, roster.measures
         try:
             if self._layout.temperatures:
                 require_celsius(self)
             labels = (
-                (channels[roster.channel_of[n]].name, roster.names[n], unit) for n, unit in self.units()
+                (channels[roster.channel_of[n]].name, roster.names[n], unit)
+                for n, unit in self.units()
+                if measures[n]
             )
             self.notices += require_one_unit(self.path, labels, self.stated)
         finally:
