@@ -51,3 +51,19 @@ The rate between the last two reports was no candidate: a saved report is rounde
 
 With batteries of 0.06 mAh, which last about one shift, half of the dates were still late, by up to 43%, as the next shift gave leaves more work.
 So every date allows for one shift of the mesh's hardest work. That moves a real battery's date by a day or so.
+
+## Relays that measure nothing
+
+A relay is a row of the roster whose channel is -1 and whose resolution is 0. So numbers, routes, letters, batteries and the absence alarm needed no new case.
+A table of its own would have needed a third range of numbers in every revision. An empty channel would have let a forgotten cell drop a gauge in silence.
+The saved round keeps a lost relay among its unreached, and only the interface parts them.
+
+A sensor without a reading is named in every label up the trunk. A relay sends an odd value of the same kind, which no label names. On 6,000 nodes of `steel`,
+300 of them without a gauge, in rounds 100 to 149 of one seed:
+
+| the 300 are | bytes a round | dearest node, µC a round |
+|---|---|---|
+| Sensors without readings | 302,406 | 2,376 |
+| Relays | 298,375 | 2,310 |
+
+The plans of the two runs differ too, as relays pay for no sample, so this shows only that relays cost no more.

@@ -1,5 +1,6 @@
 """Questions about a mesh with poor links, a sensor without power, and a group behind a blocked link."""
 
+import csv
 import json
 
 import numpy as np
@@ -12,6 +13,7 @@ from harness.sites import edit_site, random_site
 from harness.web.fake import served
 from harness.web.helpers import bridge, http, small_site, with_sensor
 from oddspan import Remote, UserError
+from oddspan.net.holdings import Holding
 from oddspan.site.load import load_site
 
 
@@ -90,7 +92,7 @@ def test_an_export_keeps_the_links_that_no_gateway_reaches(tmp_path):
         cluster.edit(links=lambda rows: [*rows, {"a": "S5", "b": "S6", "loss": 0.125}])
         cluster.save()
         rows = http.get(f"{cluster.urls[0]}/api/links.csv").text.splitlines()[1:]
-    assert [row.split(",")[:4] for row in rows] == [
+    assert [row[:4] for row in csv.reader(rows)] == [
         ["S0", "G0", "0.0", "survey"],
         ["S5", "S6", "0.125", "survey"],
     ]
@@ -167,3 +169,24 @@ def test_each_gateway_gives_its_own_part_of_a_site(tmp_path):
         assert {*parts[0], *parts[1]} == set(remote.routes().routes)
         unmeasured = [(each.a, each.b) for each in remote.links().links if each.basis == "survey"]
     assert {len(set(site.home_of(site.named(ends)))) for ends in unmeasured} == {2}
+
+
+def test_a_mesh_whose_only_gateway_has_died_says_so(tmp_path):
+    site = random_site(tmp_path / "site", "strip", 40, rounds=45)
+    with served(site, tmp_path) as cluster:
+        show(cluster, *charted(site, event(site, 40, 0, "gateway_off", site.sensors)))
+        (group,) = Remote(cluster.urls[0]).missing().groups
+        assert (group.count, "The gateway G0 is not answering." in group.summary) == (40, True)
+        assert {(way.parent, way.parent_heard) for way in group.ways_out} == {("G0", False)}
+        cluster.holding = lambda mesh: Holding()  # All stations have restarted.
+        assert Remote(cluster.urls[0]).missing().groups[0].neighbours_heard == 0
+
+
+def test_a_name_like_a_formula_stays_as_it_is_only_in_the_file_for_the_site(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.edit(**with_sensor("=1+1"))
+        cluster.save()
+        links, batteries = (
+            http.get(f"{cluster.urls[0]}/api/{what}.csv").text for what in ("links", "batteries")
+        )
+    assert ('\n"=1+1",' in links, '\n"\'=1+1",' in batteries) == (True, True)

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import cache, partial
-from typing import Any, Final
+from typing import Final, Protocol, TypeVar
 
 import numpy as np
 
@@ -24,6 +24,14 @@ from oddspan.site.model import Site
 WHOLE_SENSORS: Final = 100_000
 """A larger site is answered for one gateway at a time."""
 _HOMELESS: Final = -1
+_AT_ONCE: Final = 2000
+"""Rows of an export. Other clients get their turn between two such parts."""
+
+T = TypeVar("T")
+
+
+class OnThread(Protocol):
+    async def __call__(self, work: Callable[[], T], /) -> T: ...
 
 
 class Inspector:
@@ -37,7 +45,7 @@ class Inspector:
         rounds: int,
         charts: ChartCache,
         ask: Callable[[Callable[[AlarmIndex], Standing]], Awaitable[Standing]],
-        work: Callable[[Callable[[], Any]], Awaitable[Any]],
+        work: OnThread,
     ) -> None:
         """`site` is that of the last of so many `rounds`. `work` runs each function on the same thread."""
         self._backend, self._views, self._site, self._rounds = backend, views, site, rounds
@@ -45,10 +53,9 @@ class Inspector:
 
     async def links(self, about: int | None, only_poor: bool, offset: int, limit: int) -> MeshLinks:
         atlas, _, nodes = await self._open(about)
-        page: MeshLinks = await self._work(
+        return await self._work(
             lambda: LinkTable(atlas, self._site.links(nodes)).page(only_poor, offset, limit)
         )
-        return page
 
     async def routes(self, about: int | None) -> MeshRoutes:
         atlas, _, nodes = await self._open(about)
@@ -58,14 +65,12 @@ class Inspector:
                 return described(atlas, way_of(atlas.parents, about))
             return routes_of(atlas, nodes.tolist())
 
-        routes: MeshRoutes = await self._work(find)
-        return routes
+        return await self._work(find)
 
     async def missing(self, about: int | None, limit: int) -> Missing:
         atlas, around, nodes = await self._open(about, widely=True)
         standing = await self._standing(around)
-        missing: Missing = await self._work(lambda: Absentees(atlas, standing, around).listing(nodes, limit))
-        return missing
+        return await self._work(lambda: Absentees(atlas, standing, around).listing(nodes, limit))
 
     async def batteries(self, about: int | None, offset: int, limit: int) -> BatteryForecasts:
         atlas, sensors, _ = await self._open(about)
@@ -77,18 +82,22 @@ class Inspector:
         )
 
     async def all_links(self) -> AsyncIterator[list[MeshLink]]:
-        """Each once, a mesh at a time."""
+        """Each once, some at a time."""
 
-        def own(atlas: Atlas, sensors: Ints) -> list[MeshLink]:
+        def own(atlas: Atlas, sensors: Ints) -> LinkTable:
             links = self._site.links(sensors)
-            return LinkTable(atlas, links.where(np.isin(links.a, sensors))).rows()
+            return LinkTable(atlas, links.where(np.isin(links.a, sensors)))
 
         async for part in self._each_mesh():
-            yield await self._work(partial(own, *part))
+            table = await self._work(partial(own, *part))
+            for first in range(0, len(table), _AT_ONCE):
+                yield await self._work(partial(table.rows, slice(first, first + _AT_ONCE)))
 
     async def all_batteries(self) -> AsyncIterator[list[BatteryForecast]]:
         async for part in self._each_mesh():
-            yield await self._forecasts(*part)
+            found = await self._forecasts(*part)
+            for first in range(0, len(found), _AT_ONCE):
+                yield found[first : first + _AT_ONCE]
 
     async def _each_mesh(self) -> AsyncIterator[tuple[Atlas, Ints]]:
         meshes = self._all_meshes()
@@ -97,8 +106,7 @@ class Inspector:
 
     async def _forecasts(self, atlas: Atlas, sensors: Ints) -> list[BatteryForecast]:
         standing = await self._standing(sensors)
-        found: list[BatteryForecast] = await self._work(partial(forecasts, atlas, standing, sensors))
-        return found
+        return await self._work(partial(forecasts, atlas, standing, sensors))
 
     async def _open(self, about: int | None, widely: bool = False) -> tuple[Atlas, Ints, Ints]:
         """With the sensors of the meshes that bear on the question, and those that it is about."""
@@ -135,8 +143,7 @@ class Inspector:
                 site.in_use(sensors)
             ]
 
-        found: tuple[Atlas, Ints] = await self._work(gather)
-        return found
+        return await self._work(gather)
 
     async def _standing(self, sensors: Ints) -> Standing:
         return await self._ask(lambda index: Standing.of(index, sensors, self._installed))

@@ -15,11 +15,14 @@ class LinkTable:
     def __init__(self, atlas: Atlas, surveyed: Links) -> None:
         self._atlas, self._surveyed = atlas, surveyed
         a, b, _ = surveyed
-        self._measured = atlas.measured(a, b)
+        self._measured, self._homes = atlas.measured(a, b), atlas.site.home_of(a)
         self._poor = self._measured.loss > POOR_LOSS
         pairs = ((node, each) for node, own in atlas.parents.items() for each in own if each is not None)
         used = [min(pair) << 32 | max(pair) for pair in pairs]
         self._in_use = np.isin(a << 32 | b, used)
+
+    def __len__(self) -> int:
+        return len(self._poor)
 
     def page(self, only_poor: bool, offset: int, limit: int) -> MeshLinks:
         poor, loss, surveyed = self._poor, self._measured.loss, self._surveyed.loss
@@ -34,11 +37,12 @@ class LinkTable:
             sources=self._atlas.sources,
         )
 
-    def rows(self, chosen: Ints | slice = slice(None)) -> list[MeshLink]:
+    def rows(self, chosen: Ints | slice) -> list[MeshLink]:
         atlas, names, rows = self._atlas, self._atlas.site.names, []
         census = {mesh: atlas.time(chart.census) for mesh, chart in atlas.charts.items()}
-        homes = atlas.site.home_of(self._surveyed.a)
-        columns = (each[chosen].tolist() for each in (homes, *self._surveyed, *self._measured, self._in_use))
+        columns = (
+            each[chosen].tolist() for each in (self._homes, *self._surveyed, *self._measured, self._in_use)
+        )
         for home, a, b, surveyed, forth, back, loss, seated, in_use in zip(*columns, strict=True):
             found: tuple[float, Literal["census", "traffic", "survey"], str | None] = surveyed, "survey", None
             if seated >= 0:

@@ -95,9 +95,15 @@ class Absentees:
     def _are_heard(self, nodes: list[int]) -> list[bool]:
         first, since = self._atlas.site.sensors, self._standing.missing_since(np.array(nodes, np.int64))
         return [
-            missing < 0 if node < first else self._atlas.is_answering(node - first) is not False
+            missing < 0 if node < first else self._answers(node - first)
             for node, missing in zip(nodes, since.tolist(), strict=True)
         ]
+
+    def _answers(self, mesh: int) -> bool:
+        """One that makes no deposits shows that it is there only by its sensors' readings."""
+        if (answering := self._atlas.is_answering(mesh)) is not None:
+            return answering
+        return bool((self._standing.missing_since(self._atlas.site.members(mesh)) < 0).any())
 
     def _ways_out(self, members: list[int]) -> list[WayOut]:
         own = set(members)

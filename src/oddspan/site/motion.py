@@ -44,7 +44,7 @@ class Motions:
         if more := len(values) - self._table.shape[1]:
             self._table = np.pad(self._table, ((0, 0), (0, max(more, 0))))[:, : len(values)]
         motion, last, still, moves, lively = self._table
-        with np.errstate(over="ignore", invalid="ignore"):
+        with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
             steps = np.rint(values / resolutions)
             read = np.isfinite(steps)
             change = np.where(read, np.minimum(np.abs(steps - last), _MOST_STEPS), 0)

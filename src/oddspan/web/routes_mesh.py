@@ -3,7 +3,7 @@
 import asyncio
 import csv
 import io
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import fields
 from typing import Annotated, Any, Final, NamedTuple
@@ -14,14 +14,13 @@ from fastapi.responses import StreamingResponse
 from oddspan.api.mesh import BatteryForecast, BatteryForecasts, MeshLink, MeshLinks, MeshRoutes, Missing
 from oddspan.diagnostics.inspector import Inspector
 from oddspan.site.limits import MAX_NAME_CHARS
+from oddspan.web.export import _inert as inert
 from oddspan.web.service import Service, Station, answer
 from oddspan.web.turns import in_turn
 
 router = APIRouter(prefix="/api")
 
 MOST_ROWS: Final = 100_000
-_CSV_ROWS: Final = 2000
-"""Writing them holds the interpreter for a few milliseconds."""
 Offset = Annotated[int, Query(ge=0, le=2**62)]
 Rows = Annotated[int, Query(ge=0, le=MOST_ROWS)]
 
@@ -73,7 +72,7 @@ async def links(asked: Asked, poor: bool = False, offset: Offset = 0, limit: Row
 @router.get("/links.csv", response_class=CsvFile)
 async def links_csv(station: Station) -> Response:
     """Every link, as a file that a site or a revision can use as it is."""
-    return await _csv(MeshLink, (await _about(station)).inspector.all_links())
+    return await _csv(MeshLink, (await _about(station)).inspector.all_links(), str)
 
 
 @router.get("/routes", response_model=MeshRoutes)
@@ -97,21 +96,21 @@ async def batteries(asked: Asked, offset: Offset = 0, limit: Rows = 100) -> Resp
 @router.get("/batteries.csv", response_class=CsvFile)
 async def batteries_csv(station: Station) -> Response:
     """Every battery, with its due date."""
-    return await _csv(BatteryForecast, (await _about(station)).inspector.all_batteries())
+    return await _csv(BatteryForecast, (await _about(station)).inspector.all_batteries(), inert)
 
 
-async def _csv(kind: Any, parts: AsyncIterator[Sequence[object]]) -> Response:
-    """Names stay as the site's own tables have them. The byte-order mark overrules a site's `encoding`."""
+async def _csv(kind: Any, parts: AsyncIterator[Sequence[object]], text: Callable[[str], str]) -> Response:
+    """The byte-order mark overrules a site's `encoding`."""
 
     def lines(rows: Iterable[Iterable[object]]) -> str:
-        csv.writer(text := io.StringIO(), lineterminator="\n").writerows(rows)
-        return text.getvalue()
+        cells = ([text(cell) if isinstance(cell, str) else cell for cell in row] for row in rows)
+        csv.writer(out := io.StringIO(), lineterminator="\n", quoting=csv.QUOTE_NONNUMERIC).writerows(cells)
+        return out.getvalue()
 
     async def pieces(part: Sequence[object] | None) -> AsyncIterator[str]:
-        yield "\ufeff" + lines([[field.name for field in fields(kind)]])
-        while part is not None:
-            for first in range(0, len(part), _CSV_ROWS):
-                yield await in_turn(lines, (vars(row).values() for row in part[first : first + _CSV_ROWS]))
+        yield "\ufeff" + ",".join(field.name for field in fields(kind)) + "\n"
+        while part:
+            yield await in_turn(lines, (vars(row).values() for row in part))
             part = await anext(parts, None)
 
-    return CsvFile(pieces(await anext(parts)))  # A failure so far still gets its status.
+    return CsvFile(pieces(await anext(parts, None)))  # A failure so far still gets its status.
