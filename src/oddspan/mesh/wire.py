@@ -15,6 +15,10 @@ from numpy.typing import ArrayLike, NDArray
 FEW_GATEWAYS: Final = 50
 """With more, nearly every round has a repair somewhere. A verdict then does not wait for a few sensors, so a
 gateway tells what it has before it looks for any."""
+Fetched = dict[int, dict[int, bytes]]
+"""Parts of sensors' histories, by the span's code and the sensor, as `recorded.encode_samples` packs them."""
+Wants = dict[int, list[int]]
+"""By a span's code, the sensors whose histories are wanted for it."""
 
 
 def rolls_of_ranges(starts: ArrayLike, stops: ArrayLike) -> NDArray[np.uint64]:
@@ -114,6 +118,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     custody: Custody | None = None
     passes: int | None = None
     """How many it has time for, if it can tell better than `pass_slots` does."""
+    fetched: Fetched = {}
+    """All that it has of what the last Finish wanted."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -135,3 +141,5 @@ class Finish(Struct, frozen=True, tag="finish"):
     unreached: list[tuple[int, int]] | None = None
     """The sensors in and around its mesh that no gateway covered: rising ranges, each without its stop."""
     mandate: Mandate | None = None
+    wanted: Wants | None = None
+    """None if the station cannot tell. A real gateway is never asked for any."""

@@ -95,6 +95,24 @@ class Edition:
         changed = [name for name, since in expected.around_since.items() if since > held and around]
         return Letter(expected.calibration, {name: getattr(around, name) for name in changed}).encode()
 
+    def revisions(self, sensors: list[int]) -> dict[int, list[int]]:
+        """For each sensor, the revision that made each of its versions."""
+        nodes = np.array([each for each in sensors if each < self._site.sensors], np.int64)
+        made = {sensor: [0] for sensor in nodes.tolist()}
+        for before, each in pairwise(self._site.lineage()):
+            for sensor in nodes[self._rewrites(before, each, nodes, None)].tolist():
+                made[sensor].append(each.revision)
+        return made
+
+    @staticmethod
+    def _rewrites(
+        before: Site, site: Site, sensors: NDArray[np.int64], masks: NDArray[np.integer] | None
+    ) -> NDArray[np.bool_]:
+        """Whose flash this revision changes."""
+        changed: NDArray[np.bool_] = site.learning(sensors) != before.learning(sensors)
+        changed |= site.regauged(sensors) | (masks is not None and masks > 0)
+        return changed | (site.battery.capacity_uc != before.battery.capacity_uc)
+
     def _work_out(self, sensors: NDArray[np.int64]) -> dict[int, Expected]:
         """A version counts the sensor's own changes, so a mesh has few however many revisions it has had."""
         site, changes = self._site, self.layout.changes(sensors) if self._surroundings else {}
@@ -103,14 +121,9 @@ class Edition:
         capacity_uc = 0.0
         for before, each in pairwise(site.lineage()):
             regauged, masks = each.regauged(sensors), changes.get(each.revision)
-            if recharged := each.battery.capacity_uc != before.battery.capacity_uc:
+            if each.battery.capacity_uc != before.battery.capacity_uc:
                 capacity_uc = float(each.battery.capacity_uc)
-            versions += (
-                recharged
-                | regauged
-                | (each.learning(sensors) != before.learning(sensors))
-                | (masks is not None and masks > 0)
-            )
+            versions += self._rewrites(before, each, sensors, masks)
             valid_from[regauged] = versions[regauged]
             if masks is not None:
                 since = np.where(masks >> np.arange(len(FIELDS))[:, None] & 1, versions, since)

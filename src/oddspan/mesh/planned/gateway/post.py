@@ -9,6 +9,7 @@ from typing import Final
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.planned.collect.cargo import Notes, Topic
 from oddspan.mesh.planned.gateway.collector import Collector
+from oddspan.mesh.planned.gateway.fetcher import Fetcher
 from oddspan.mesh.post.editions import Edition
 
 _LETTER_ROUNDS: Final = 5
@@ -24,6 +25,7 @@ class Post:
         self._sent: dict[int, int] = {}
         self.lines: list[tuple[int, bytes]] = []
         """What sensors have reported to have learned in their latest period."""
+        self.fetcher = Fetcher()
 
     def open(self, number: int) -> None:
         self._screened, self.behind = set(), {}

@@ -1,0 +1,141 @@
+"""A sensor's history: its latest readings in RAM, and a week of hourly medians in flash.
+
+It costs no radio until an order names some spans. Each reply is a note whose topic names its span, so a note
+that is held up for hours cannot be taken for another round's.
+"""
+
+from array import array
+from collections.abc import Iterable
+from typing import Final
+
+from msgspec import Struct
+
+from oddspan.detect.bits import unzigzag, zigzag
+from oddspan.mesh.recorded import (
+    FETCHING_ROUNDS,
+    GAPS,
+    KEPT_HOURS,
+    Gap,
+    Sample,
+    Span,
+    encode_samples,
+    hour_rounds,
+    recent_rounds,
+)
+
+FIRST_TOPIC: Final = 64
+"""A reply's topic is this and its span's code."""
+_MOST_VERSIONS: Final = 16
+"""What it read under an older calibration counts as overwritten."""
+_MOST_ORDERS: Final = 32
+_WIDER: Final = {"H": "I", "I": "Q"}
+"""Nearly all sensors need two bytes for a reading, and a host holds millions of sensors."""
+_BLANK: Final = Gap.NO_READING.value
+
+
+class Archive(Struct, frozen=True, array_like=True):
+    """The part that is in flash."""
+
+    hours: int = 0
+    """The hour after that of the last median."""
+    typecode: str = "H"
+    medians: bytes = b""
+    versions: tuple[tuple[int, int], ...] = ()
+    """Of its calibration, each after the first round in which it served."""
+
+
+class Recorder:
+    """A reading is held as its zigzag code above the codes of the gaps."""
+
+    __slots__ = (
+        "_booted",
+        "_hour_rounds",
+        "_hours",
+        "_medians",
+        "_next",
+        "_ring",
+        "_version",
+        "_versions",
+        "orders",
+    )
+
+    def __init__(self, round_slots: int, archive: Archive) -> None:
+        self._hour_rounds = hour_rounds(round_slots)
+        self._ring = array("H", [Gap.RESTARTED.value]) * (recent_rounds(round_slots) + FETCHING_ROUNDS)
+        self._medians = array(archive.typecode, archive.medians)
+        self._hours, self._versions = archive.hours, archive.versions
+        self._booted = self._next = self._version = -1
+        self.orders: tuple[int, ...] = ()
+        """The codes of the spans that it has yet to send."""
+
+    def archive(self) -> Archive:
+        return Archive(self._hours, self._medians.typecode, self._medians.tobytes(), self._versions)
+
+    def take(self, number: int, reading: int | None, version: int) -> None:
+        if number != self._next or version != self._version:
+            self._go_to(number, version)
+        self._put(_BLANK if reading is None else GAPS + (2 * reading if reading >= 0 else ~(2 * reading)))
+
+    def _put(self, code: int) -> None:
+        number, ring = self._next, self._ring
+        try:
+            ring[number % len(ring)] = code
+        except OverflowError:
+            self._ring = array(_WIDER[ring.typecode], ring)
+            return self._put(code)
+        self._next = number = number + 1
+        if not number % self._hour_rounds:
+            self._add_hours([self._median()])
+
+    def _go_to(self, number: int, version: int) -> None:
+        """Rounds go back only when a log is restored from a backup, and are then played again."""
+        if not 0 <= self._next <= number:
+            self._booted = self._next = number
+            hour = number // self._hour_rounds
+            del self._medians[max(0, len(self._medians) + hour - self._hours) :]
+            self._add_hours([Gap.RESTARTED.value] * min(hour - self._hours, KEPT_HOURS))
+            self._hours = hour
+        while self._next < number:
+            self._put(Gap.NO_CLOCK.value)
+        versions = tuple(each for each in self._versions if each[0] < number)
+        if not versions or versions[-1][1] != version:
+            versions += ((number if versions else 0, version),)
+        self._version, self._versions = version, versions[-_MOST_VERSIONS:]
+
+    def _median(self) -> int:
+        """Of the hour that has just ended, as far as it was read under the present calibration."""
+        ring, stop = self._ring, self._next
+        first = max(stop - self._hour_rounds, self._booted, self._versions[-1][0])
+        codes = (ring * 2)[first % len(ring) :][: stop - first]
+        values = sorted([unzigzag(code - GAPS) for code in codes if code >= GAPS])
+        return GAPS + zigzag(values[(len(values) - 1) // 2]) if values else codes[-1]
+
+    def _add_hours(self, codes: list[int]) -> None:
+        self._medians = array(max(self._medians.typecode, self._ring.typecode), [*self._medians, *codes])
+        del self._medians[: -KEPT_HOURS - 1]  # One more, as an hour may end while the week is fetched.
+        self._hours += len(codes)
+
+    def order(self, codes: Iterable[int]) -> None:
+        """A snapshot's single reading goes ahead of long spans."""
+        due = sorted(dict.fromkeys((*self.orders, *codes)), key=lambda code: Span.of(code).length > 1)
+        self.orders = tuple(due[:_MOST_ORDERS])
+
+    def reply(self, node: int) -> dict[tuple[int, int], bytes]:
+        """The note for its first order."""
+        code, self.orders = self.orders[0], self.orders[1:]
+        first, length, hourly = Span.of(code)
+        samples = [self._sample(place, hourly) for place in range(first, first + length)]
+        return {(FIRST_TOPIC + code, node): encode_samples(samples)}
+
+    def _sample(self, place: int, hourly: bool) -> Sample:
+        if hourly:
+            age, number = self._hours - place, (place + 1) * self._hour_rounds - 1
+            code = self._medians[-age] if 0 < age <= len(self._medians) else Gap.OVERWRITTEN.value
+        elif 0 < self._next - (number := place) <= len(self._ring):
+            code = self._ring[place % len(self._ring)] if place >= self._booted else Gap.RESTARTED.value
+        else:
+            code = Gap.OVERWRITTEN.value
+        for since, version in reversed(self._versions):
+            if since <= number:
+                return Sample(unzigzag(code - GAPS) if code >= GAPS else Gap(code), version)
+        return Sample(Gap.OVERWRITTEN)
