@@ -1,7 +1,8 @@
 """A sensor's history: its latest readings in RAM, and a week of hourly medians in flash.
 
-It costs no radio until an order names some spans. Each reply is a note whose topic names its span, so a note
-that is held up for hours cannot be taken for another round's.
+It costs no radio until it is asked. An *order* comes in a parcel, and names spans. A *summons* asks all
+sensors for one round: it comes down the trunk in final calls, and on from parent to child in confirmations.
+Each reply is a note whose topic names its span, so one that is held up cannot be taken for another round's.
 """
 
 from array import array
@@ -11,6 +12,7 @@ from typing import Final
 from msgspec import Struct
 
 from oddspan.detect.bits import unzigzag, zigzag
+from oddspan.mesh.planned.mac.hopping import draw
 from oddspan.mesh.recorded import (
     FETCHING_ROUNDS,
     GAPS,
@@ -25,12 +27,21 @@ from oddspan.mesh.recorded import (
 
 FIRST_TOPIC: Final = 64
 """A reply's topic is this and its span's code."""
+SUMMONS_BYTES: Final = 6
+_AGE_BITS: Final = 16
+_TURN_SENSORS: Final = 16
+"""So many in a row answer a summons in the same round, which makes their names short."""
 _MOST_VERSIONS: Final = 16
 """What it read under an older calibration counts as overwritten."""
 _MOST_ORDERS: Final = 32
 _WIDER: Final = {"H": "I", "I": "Q"}
 """Nearly all sensors need two bytes for a reading, and a host holds millions of sensors."""
 _BLANK: Final = Gap.NO_READING.value
+
+
+def summons_for(number: int, last: int) -> int:
+    """For the readings of one round, which are to be sent by the round `last`."""
+    return last << _AGE_BITS | min(last - number, (1 << _AGE_BITS) - 1)
 
 
 class Archive(Struct, frozen=True, array_like=True):
@@ -54,9 +65,11 @@ class Recorder:
         "_medians",
         "_next",
         "_ring",
+        "_turn",
         "_version",
         "_versions",
         "orders",
+        "summons",
     )
 
     def __init__(self, round_slots: int, archive: Archive) -> None:
@@ -64,7 +77,9 @@ class Recorder:
         self._ring = array("H", [Gap.RESTARTED.value]) * (recent_rounds(round_slots) + FETCHING_ROUNDS)
         self._medians = array(archive.typecode, archive.medians)
         self._hours, self._versions = archive.hours, archive.versions
-        self._booted = self._next = self._version = -1
+        self._booted = self._next = self._version = self._turn = -1
+        self.summons = 0
+        """The one that it passes on."""
         self.orders: tuple[int, ...] = ()
         """The codes of the spans that it has yet to send."""
 
@@ -120,8 +135,21 @@ class Recorder:
         due = sorted(dict.fromkeys((*self.orders, *codes)), key=lambda code: Span.of(code).length > 1)
         self.orders = tuple(due[:_MOST_ORDERS])
 
+    def summon(self, summons: int, node: int) -> None:
+        """It draws its turn from the rounds that are left, as no relay could hold all replies at once."""
+        if summons > self.summons and (left := (summons >> _AGE_BITS) + 1 - self._next) > 0:
+            self.summons, self._turn = summons, self._next + draw(left, node // _TURN_SENSORS, self._next)
+
     def reply(self, node: int) -> dict[tuple[int, int], bytes]:
-        """The note for its first order."""
+        """This round's note, if one is due."""
+        last, age = divmod(self.summons, 1 << _AGE_BITS)
+        if 0 <= self._turn < self._next:
+            self._turn = -1
+            self.order([Span(last - age).code])
+        if last < self._next:
+            self.summons = 0
+        if not self.orders:
+            return {}
         code, self.orders = self.orders[0], self.orders[1:]
         first, length, hourly = Span.of(code)
         samples = [self._sample(place, hourly) for place in range(first, first + length)]

@@ -18,6 +18,7 @@ from oddspan.mesh.planned.collect.reports import Question, read_question, write_
 from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
+from oddspan.mesh.planned.recorder import SUMMONS_BYTES
 from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice
 
 EVEN: Final = 4
@@ -100,6 +101,8 @@ class Call(NamedTuple):
     """In a final call: the next round's first call will not wait for the fallback, if nobody is lacking."""
     plan: Question | None = None
     """The standing plan from now on."""
+    summons: int = 0
+    """In a final call: a snapshot's, if one is under way."""
 
     def encode(self, sender: int, number: int) -> bytes:
         out = Writer()
@@ -117,6 +120,7 @@ class Call(NamedTuple):
         if self.final:
             out.rising(self.unread)
             out.flag(self.eager)
+            out.fixed(self.summons, 8 * SUMMONS_BYTES * bool(self.summons))
         else:
             out.number(self.number)
             out.fixed(self.reach, 2)
@@ -142,7 +146,8 @@ class Call(NamedTuple):
         question, plan = (read_question(source, number) if source.flag() else None for _ in range(2))
         call = Call(0, question, final, Pass(0, 0, stretch), rest=rest, notice=notice, lead=lead, plan=plan)
         if final:
-            return call._replace(unread=frozenset(source.rising()), eager=source.flag())
+            call = call._replace(unread=frozenset(source.rising()), eager=source.flag())
+            return call._replace(summons=source.fixed(8 * SUMMONS_BYTES)) if source.bits_left() > 16 else call
         serial, reach = source.number(), Reach(min(Reach.SILENT, source.fixed(2)))
         times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
         call = call._replace(number=serial, reach=reach, times=times, gap=source.number(4))

@@ -355,19 +355,19 @@ class Collector:
         )
         self.call_due = until
 
-    def end(self, plan: Question | None, notice: Notice | None) -> Steps[None]:
+    def end(self, plan: Question | None, notice: Notice | None, summons: int) -> Steps[None]:
         """The final call, which may bring a new standing plan.
 
         One that would reach only part of the trunk goes with the next round's first call. Two plans in one
         round cost a further pass, which would make that round late too.
         """
-        link = self._link
+        link, self._parent.summons = self._link, summons
         late = link.now + self.pass_slots(0) // 2 > link.end
         self._unsent = (
             plan if plan and late and all(each.question != plan.name for each in self.standing) else None
         )
         unread = frozenset[int]().union(*(self.aggregators.unread(each.label) for each in self.reports))
-        call = Call(0, None, True, Pass(0, 0, self.stretch), notice=notice, unread=unread)
+        call = Call(0, None, True, Pass(0, 0, self.stretch), notice=notice, unread=unread, summons=summons)
         call = call._replace(
             eager=self.traffic.calling and not self.traffic.fading, plan=None if self._unsent else plan
         )
