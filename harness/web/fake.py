@@ -274,6 +274,10 @@ class FakeBackend:
         saved = self.log.notes[: (self.frozen or self.log.tip).notes]
         return next((note for note in saved if note.id == note_id), None)
 
+    def notes_named(self, prefix):
+        saved = self.log.notes[: (self.frozen or self.log.tip).notes]
+        return [number for _, number in sorted((n.id, n.number) for n in saved if n.id.startswith(prefix))]
+
     def late(self, first, limit):
         return self.log.late[first : first + limit]
 
@@ -324,6 +328,15 @@ class FakeBackend:
 
     def set_wanted(self, wanted):
         self.wanted = wanted
+
+    recorded = False
+    offered = None
+
+    def offers(self):
+        return self.offered
+
+    def set_wants(self, wants):
+        self.wants = wants
 
     def set_fit(self, fit):
         self.fit = fit

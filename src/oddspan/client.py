@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING, Any, Final, NamedTuple, TypeVar
 import httpx
 import msgspec
 
+from oddspan.api.fetched import Asked
 from oddspan.api.models import (
     Alarm,
     AlarmList,
@@ -268,6 +269,25 @@ class StationSource:
     def revisions(self) -> Iterator[bytes]:
         with self._reading() as client:
             return map(bytes, self._page(client, "revisions", list[msgspec.Raw]))
+
+    def histories(self, sensor: str | None = None) -> Iterator[bytes]:
+        return self._listed("histories", **({} if sensor is None else {"name": sensor}))
+
+    def snapshots(self) -> Iterator[bytes]:
+        with self._reading() as client:
+            for each in self._listed("snapshots"):
+                yield bytes(self._page(client, f"snapshots/{decode(each, Asked).round}", msgspec.Raw))
+
+    def _listed(self, path: str, **query: str) -> Iterator[bytes]:
+        """An unknown sensor has none, nor has an earlier release. A new item shifts the pages by one."""
+        found: list[bytes] = []
+        with self._reading() as client:
+            probe = client.get(f"{self._url}/api/{path}", params={"limit": 0, **query})
+            while probe.status_code != httpx.codes.NOT_FOUND and (
+                page := self._page(client, path, list[msgspec.Raw], offset=len(found), **query)
+            ):
+                found += map(bytes, page)
+        yield from dict.fromkeys(found)
 
     def overview(self) -> bytes:
         with self._reading() as client:

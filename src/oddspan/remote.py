@@ -2,16 +2,20 @@
 
 import os
 import secrets
-from collections.abc import Iterable
+import time
+from collections import deque
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Final, Literal, TypeVar
 
 import msgspec
 
+from oddspan.api.fetched import FetchedHistory, Snapshot
 from oddspan.api.mesh import BatteryForecasts, MeshLinks, MeshRoutes, Missing
-from oddspan.api.models import MOST_RESET, Alarm, AlarmList, Preview, Revision, Works
+from oddspan.api.models import MOST_RESET, PLAYED_OUT, Alarm, AlarmList, Preview, Revision, SiteInfo, Works
 from oddspan.api.users import NewUser, Role, User
 from oddspan.client import StationSource
+from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
 from oddspan.web.export import write_whole
 
@@ -19,6 +23,9 @@ T = TypeVar("T")
 
 PATIENCE_S: Final = 20.0
 """Long enough for a change of leader."""
+_POLL_S: Final = 0.5
+_STILL_ROUNDS: Final = 4
+"""A snapshot is awaited no longer once the time of so many rounds has passed without one."""
 _LISTED: Final = 1000
 _MESH_ROWS: Final = 100_000
 
@@ -77,6 +84,57 @@ class Remote(StationSource):
                 "alarms/reset", AlarmList, alarms=ids[start : start + MOST_RESET], **request
             ).not_reset
         return left
+
+    def take_snapshot(
+        self,
+        round: int | None = None,
+        *,
+        near: str | None = None,
+        operator: str | None = None,
+        comment: str = "",
+    ) -> Snapshot:
+        """Asks for every reading of a recent round, by default the newest. It returns before they come."""
+        round = self._newest() if round is None else round
+        with self._reading() as client:  # A viewer may read one that is there.
+            if client.get(f"{self._url}/api/snapshots/{round}?readings=false").is_success:
+                return self.snapshot(round, readings=False)
+        return self._post("snapshots", Snapshot, round=round, near=near, operator=operator, comment=comment)
+
+    def snapshot(self, round: int, readings: bool = True) -> Snapshot:
+        """As far as it is saved now."""
+        with self._reading() as client:
+            return self._page(client, f"snapshots/{round}", Snapshot, readings=readings)
+
+    def await_snapshot(self, round: int, progress: Callable[[Snapshot], object] = bool) -> Snapshot:
+        """Returns it once it is no longer `fetching`, or rounds have stopped. It outlasts its station."""
+        with self._reading() as client:
+            site = self._page(client, "site", SiteInfo)
+        stations = deque([self, *(Remote(url, self._token) for url in site.stations.values())])
+        saved, saved_s = None, time.monotonic()
+        while True:
+            is_still = time.monotonic() - saved_s > PATIENCE_S + _STILL_ROUNDS * site.round_seconds
+            try:
+                status = stations[0].status()
+                if (status.last_saved, status.notes) != saved or is_still or status.reason == PLAYED_OUT:
+                    progress(now := stations[0].snapshot(round, readings=False))
+                    if now.state != "fetching" or (status.last_saved, status.notes) == saved:
+                        return stations[0].snapshot(round)
+                    saved, saved_s = (status.last_saved, status.notes), time.monotonic()
+            except UserError:
+                if is_still:
+                    raise
+                stations.rotate(-1)
+            time.sleep(_POLL_S)
+
+    def fetch_history(self, sensor: str, *, operator: str | None = None, comment: str = "") -> FetchedHistory:
+        """Asks a sensor for its history up to the newest round. `Results.histories` has it as it comes."""
+        wish = {"name": sensor, "round": self._newest(), "operator": operator, "comment": comment}
+        return self._post("histories", FetchedHistory, **wish)
+
+    def _newest(self) -> int:
+        if not (saved := self.saved()):
+            raise UserError("no round has been saved yet")
+        return saved - 1
 
     def users(self) -> list[User]:
         with self._reading() as client:

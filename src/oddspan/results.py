@@ -11,6 +11,7 @@ from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
+from oddspan.api.fetched import FetchedHistory, Snapshot
 from oddspan.api.iso import parsed
 from oddspan.api.models import (
     Alarm,
@@ -127,6 +128,15 @@ class Results:
             )
             return (each for each in found if each.round in wanted)
         return filter(None, (each.of(sensor) for each in self.round_values(rounds)))
+
+    def histories(self, sensor: str | None = None) -> Iterator[FetchedHistory]:
+        """What has been fetched from one sensor's history, or from all. Each one's latest comes first."""
+        found = (decode(body, FetchedHistory) for body in self._source.histories(sensor))
+        return (each for each in found if sensor in (None, each.sensor))
+
+    def snapshots(self) -> Iterator[Snapshot]:
+        """Each with its readings, the latest round first."""
+        return (decode(body, Snapshot) for body in self._source.snapshots())
 
     def events(self, rounds: Rounds | None = None, open_in: int = 0) -> Iterator[Event]:
         """Every change of every alarm, in order. It may omit alarms that were over by the round `open_in`."""

@@ -5,6 +5,7 @@ from contextlib import suppress
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.views import AlarmViews
 from oddspan.alerting.alertmanager import Alertmanager
+from oddspan.alerting.fetching import Fetching
 from oddspan.alerting.indexer import AlarmIndexer
 from oddspan.alerting.stalls import Stalls
 from oddspan.alerting.unsaved import UnsavedAlarms
@@ -24,6 +25,7 @@ class Alerting:
         self.views = AlarmViews(backend.site, self.times, backend.history)
         self.indexer = AlarmIndexer(backend, self.watch, options.folder)
         self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
+        self.fetching = Fetching(backend, self.watch, self.indexer)
         self.webhook = None
         if options.webhook:
             self.webhook = Webhook(options, backend, self.watch, self.indexer, self.unsaved, self.views)
@@ -35,7 +37,7 @@ class Alerting:
 
     async def run(self) -> None:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._tell_wanted()]
-        parts += [each.run() for each in self.alertmanagers]
+        parts += [each.run() for each in self.alertmanagers] + [self.fetching.run()]
         await together(*parts, *([self.webhook.run()] if self.webhook else []))
 
     async def _tell_wanted(self) -> None:

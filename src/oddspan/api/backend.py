@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 from oddspan.api.models import Status
 from oddspan.log.decision import Decision
 from oddspan.log.record import Entry, Note
+from oddspan.mesh.wire import Fetched, Wants
 from oddspan.net.health import HostHealth
 from oddspan.net.holdings import Holding
 from oddspan.site.files import SiteFiles
@@ -74,6 +75,9 @@ class Backend(Protocol):
     def note(self, note_id: str) -> Note | None:
         """The saved note with this id."""
 
+    def notes_named(self, prefix: str) -> Sequence[int]:
+        """The numbers of the saved notes whose ids begin so, in the order of those ids. For any thread."""
+
     def late(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` of the notes that are late verdicts, counted from 0."""
 
@@ -115,6 +119,16 @@ class Backend(Protocol):
 
     def set_wanted(self, wanted: Wanted) -> None:
         """Whom the saved alarms and pins want watched."""
+
+    @property
+    def recorded(self) -> bool:
+        """Whether the sensors keep histories. For any thread."""
+
+    def offers(self) -> list[Fetched] | None:
+        """What each gateway has fetched from them. None in a `run`, whose desk saves that itself."""
+
+    def set_wants(self, wants: dict[int, Wants]) -> None:
+        """What each gateway should fetch."""
 
     def set_fit(self, fit: bool) -> None:
         """Whether the web could do its share of a leader's job. If not, the station gives way."""

@@ -18,6 +18,8 @@ ChangeKind = Literal["raised", "confirmed", "hidden", "cleared", "merged", Actio
 UnsavedKind = Literal["not_saving", "unsaved_raised", "saving_again"]
 Position = tuple[float, float, float]
 
+PLAYED_OUT = "the readings have ended"
+"""A station's reason for making no more rounds that is no outage: the site's own time has ended."""
 MOST_RESET = 10_000
 """The alarms that one request can reset. Their ids must fit in one note."""
 

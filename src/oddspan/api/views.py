@@ -135,7 +135,7 @@ class Views:
         then = self.under(decision.revision)
         channels = {channel.name: models.ChannelValues([], [], []) for channel in then._site.channels}
         for saved in sorted(values_in_roster(decision, then._site).values()):
-            channel, value, distance = then._in_units(saved)
+            channel, value, distance = then.in_units(saved)
             channels[channel].sensors.append(then._flagged_name(saved.sensor))
             channels[channel].values.append(value)
             channels[channel].distances.append(distance)
@@ -151,7 +151,7 @@ class Views:
         self, round: int, time_ms: int | None, revision: int, saved: Value
     ) -> models.SensorValue:
         time = self._times.of_record(round, time_ms)
-        return models.SensorValue(round, time, *self.under(revision)._in_units(saved))
+        return models.SensorValue(round, time, *self.under(revision).in_units(saved))
 
     def site_info(self, stations: Mapping[str, str]) -> models.SiteInfo:
         site = self._site
@@ -361,7 +361,7 @@ class Views:
         life_years = years_of(lasting_uc, self._site)
         return models.Load(place, load.radio_uc, total_uc, life_years, life_years * load.left_share)
 
-    def _in_units(self, saved: Value) -> tuple[str, float, float | None]:
+    def in_units(self, saved: Value) -> tuple[str, float, float | None]:
         index = int(self._site.channel_of[saved.sensor])
         distance = None if saved.distance is None else self._units(index, saved.distance)
         return self._site.channels[index].name, self._units(index, saved.value), distance

@@ -9,7 +9,20 @@ from typing import Annotated, Final
 
 import typer
 
-from oddspan.cli import alarms, client, cluster, feed, host, mesh, operate, sites, store, tuning, users
+from oddspan.cli import (
+    alarms,
+    client,
+    cluster,
+    feed,
+    host,
+    mesh,
+    operate,
+    sites,
+    snapshots,
+    store,
+    tuning,
+    users,
+)
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
 from oddspan.launch import lifeline
@@ -17,7 +30,7 @@ from oddspan.launch import lifeline
 COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Play a site": [cluster.demo, cluster.run, cluster.up],
     "Prepare a site": [sites.new, sites.check, sites.import_toa5, tuning.calibrate, tuning.tune],
-    "Read results": [client.watch, client.export, client.report],
+    "Read results": [client.watch, client.export, client.report, snapshots.snapshot],
     "Look into the mesh": [mesh.links, mesh.routes, mesh.missing, mesh.batteries],
     "Change a running site": [
         operate.revise,

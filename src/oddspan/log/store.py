@@ -231,6 +231,12 @@ class Reader:
             found = db.execute("SELECT number FROM notes WHERE id = ?", (note_id,)).fetchone()
         return self.notes(found[0], 1)[0] if found else None
 
+    def notes_named(self, prefix: str) -> list[int]:
+        """The numbers of the notes whose ids begin so, in the order of those ids."""
+        query = "SELECT number FROM notes INDEXED BY notes_by_id WHERE id >= ? AND id < ? ORDER BY id"
+        with self._connection() as db:
+            return [number for (number,) in db.execute(query, (prefix, f"{prefix}~"))]
+
     def has_note(self, note_id: str) -> bool:
         with self._connection() as db:
             return bool(db.execute("SELECT 1 FROM notes WHERE id = ?", (note_id,)).fetchall())

@@ -118,8 +118,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     custody: Custody | None = None
     passes: int | None = None
     """How many it has time for, if it can tell better than `pass_slots` does."""
-    fetched: Fetched = {}
-    """All that it has of what the last Finish wanted."""
+    fetched: Fetched | None = None
+    """All that it has of what the last Finish wanted. None if its sensors keep no histories."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):
@@ -141,5 +141,4 @@ class Finish(Struct, frozen=True, tag="finish"):
     unreached: list[tuple[int, int]] | None = None
     """The sensors in and around its mesh that no gateway covered: rising ranges, each without its stop."""
     mandate: Mandate | None = None
-    wanted: Wants | None = None
-    """None if the station cannot tell. A real gateway is never asked for any."""
+    wanted: Wants = {}

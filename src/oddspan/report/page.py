@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 import jinja2
 
 from oddspan.api.intervals import Beat, after_standstills, intervals_s, seconds
-from oddspan.api.models import ChannelInfo, Overview, Place, Revision, RoundValues
+from oddspan.api.models import PLAYED_OUT, ChannelInfo, Overview, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
 from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, cases, wanting, works_in
@@ -25,8 +25,6 @@ from oddspan.site.alarming import cannot_alarm_under
 MOST_TRENDS: Final = 20
 MOST_ROWS: Final = 300
 """In one table. The longest gaps and the gravest alarms are kept, and every alarm with a comment."""
-_PLAYED_OUT: Final = "the readings have ended"
-"""A station's reason for making no more rounds that is no outage: the site's own time has ended."""
 _POINTS: Final = 150
 _NO_ROUND: Final = "no saved round lies in that period"
 _SLICES: Final = 120
@@ -58,7 +56,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     overview = results.overview()
     since_s = moment(start, time.min).timestamp() if start else None
     until_s = round(moment(end, time.max).timestamp()) if end else None
-    present = status if status and status.reason != _PLAYED_OUT and rounds.stop == whole.stop else None
+    present = status if status and status.reason != PLAYED_OUT and rounds.stop == whole.stop else None
     period = Period(
         since_s if rounds.start > 0 else None,
         until_s if present or rounds.stop < whole.stop else None,

@@ -17,6 +17,7 @@ from oddspan.api.models import Part, Status
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.notes import OPENING
 from oddspan.log.record import Entry, Note
+from oddspan.mesh.wire import Fetched, Wants
 from oddspan.net.config import Address, Cluster
 from oddspan.net.health import HostHealth
 from oddspan.net.holdings import Holding
@@ -130,6 +131,17 @@ class StationBackend:
     def set_wanted(self, wanted: Wanted) -> None:
         self._desk.desk.set_wanted(wanted)
 
+    @property
+    def recorded(self) -> bool:
+        return self._desk.desk.courier.recorded
+
+    def offers(self) -> list[Fetched] | None:
+        courier = self._desk.desk.courier
+        return None if courier.lockstep else [*courier.offers.values()]
+
+    def set_wants(self, wants: dict[int, Wants]) -> None:
+        self._desk.desk.courier.wants = wants
+
     def set_fit(self, fit: bool) -> None:
         self._replica_node.set_fit(fit and not self._desk_hung)
 
@@ -156,6 +168,9 @@ class StationBackend:
 
     def note(self, note_id: str) -> Note | None:
         return self._replica_node.reader.note(note_id)
+
+    def notes_named(self, prefix: str) -> Sequence[int]:
+        return self._replica_node.reader.notes_named(prefix)
 
     def late(self, first: int, limit: int) -> Sequence[Note]:
         return self._replica_node.reader.late(first, limit)

@@ -51,6 +51,8 @@ class Desk:
         most = ENDLESS_ROUNDS if cluster.gateways else site.rounds or MAX_ROUNDS
         self._rounds = min(cluster.rounds or most, most)
         self._conductor = conductor = Succession(history, settings, cluster.lockstep)
+        self.courier = conductor.courier
+        self.courier.recorded = not cluster.gateways
         self.peers = Peers(cluster, history.site)
         self.config = ConfigSync(history, self.peers, conductor)
         self.clock = Clock(cluster, settings.round_slots, self.peers, conductor)

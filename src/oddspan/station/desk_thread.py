@@ -8,6 +8,8 @@ from functools import partial
 from time import time as wall_s
 from typing import Final
 
+import msgspec
+
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting, Sightings
 from oddspan.log.status import Status
@@ -149,6 +151,9 @@ class DeskThread(Worker):
             self._pair.wake()
         if desk.intake.tend(replica_node.receipts.offer):
             self._pair.wake()
+        while desk.courier.unsaved:
+            note = desk.courier.unsaved.popleft()
+            replica_node.submit(note.id, msgspec.msgpack.encode(note))
         for decision in decisions:
             replica_node.decide(decision)
             self._pair.wake()

@@ -16,6 +16,7 @@ from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer
 from oddspan.site.history import History
 from oddspan.station.conductor import KEPT_ROUNDS, Word
+from oddspan.station.courier import Courier
 from oddspan.station.deputies import Deputies
 from oddspan.station.setup import conductor_for
 
@@ -26,6 +27,7 @@ class Succession:
     def __init__(self, history: History, settings: Settings, lockstep: bool) -> None:
         self.wanted: Wanted | None = None
         """For the watch list. Any thread may set it."""
+        self.courier = Courier(settings.protocol, lockstep)
         self.answered = 0
         """The latest slot in which an Answer was sent."""
         self._history, self._settings, self._lockstep = history, settings, lockstep
@@ -92,6 +94,8 @@ class Succession:
         self.answered = max(self.answered, answer.round * self._settings.round_slots + answer.slot)
         self._note(answer)
         self.deputies.note(answer)
+        if self._history.has(answer.revision, answer.digest):
+            self.courier.hear(answer)
         self._pass_on(answer)
 
     def forget(self, before: int) -> None:
@@ -133,8 +137,10 @@ class Succession:
             if self._conductor.watcher:
                 self._conductor.watcher.told = self.wanted
             said, decided = self._conductor.drain(until=min(later, default=None))
-            words += self.deputies.instruct(said, self._site, self._up)
-            decisions += map(self._published, decided)
+            words += self.courier.instruct(self.deputies.instruct(said, self._site, self._up))
+            for decision in map(self._published, decided):
+                self.courier.follow(decision, self._site)
+                decisions.append(decision)
             if (revision := self._in_force()) <= self._site.revision:
                 return words, decisions
             self._hand_over(revision, self._conductor.round)

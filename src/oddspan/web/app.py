@@ -20,6 +20,7 @@ from oddspan.log.store import StoreError
 from oddspan.net.tasks import background
 from oddspan.web import (
     routes_alarms,
+    routes_fetches,
     routes_mesh,
     routes_revisions,
     routes_rounds,
@@ -72,6 +73,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         routes_rounds,
         routes_alarms,
         routes_trends,
+        routes_fetches,
         routes_revisions,
         routes_works,
         routes_users,

@@ -210,7 +210,7 @@ def write_csv(path: Path, columns: dict[str, type], table: Iterable[Row]) -> Non
     with path.open("w", encoding="utf-8-sig", newline="") as out:
         writer = csv.writer(out, quoting=csv.QUOTE_NONNUMERIC)
         writer.writerow(columns)
-        writer.writerows([_inert(cell) if isinstance(cell, str) else cell for cell in row] for row in table)
+        writer.writerows([inert(cell) if isinstance(cell, str) else cell for cell in row] for row in table)
 
 
 def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) -> None:
@@ -221,7 +221,7 @@ def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) ->
     write_parts(path, (frame(columns, batch) for batch in chain([next(batches, [])], batches)))
 
 
-def _inert(text: str) -> str:
+def inert(text: str) -> str:
     """Even in quotes, a spreadsheet runs what begins like a formula, and converts numbers and dates."""
     runs = text.lstrip().startswith(tuple("=+-@＝＋－＠")) or text.startswith(("\t", "\r"))
     return f"'{text}" if runs or _CONVERTED.fullmatch(text) else text

@@ -18,6 +18,7 @@ from oddspan.web.export import write_lines
 
 RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms", "revisions")}
 RUN_FILES.update(site="site.json", layouts="layouts.jsonl", histograms="histograms.jsonl")
+RUN_FILES.update(histories="histories.jsonl", snapshots="snapshots.jsonl")
 _AS_BEFORE: Final = b"null"
 """In place of a layout that its revision has not changed."""
 
@@ -54,6 +55,11 @@ class Source(Protocol):
 
     def revisions(self) -> Iterator[bytes]: ...
 
+    def histories(self, sensor: str | None = None) -> Iterator[bytes]:
+        """Each is a `FetchedHistory`. It may leave out those of other sensors."""
+
+    def snapshots(self) -> Iterator[bytes]: ...
+
     def overview(self) -> bytes:
         """An `Overview`."""
 
@@ -84,8 +90,17 @@ class RunSource:
         return islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
-        lines = self._lines("histograms") if (self._folder / RUN_FILES["histograms"]).exists() else ()
-        return (line for line in lines if _histograms(line).round in wanted)
+        return (line for line in self._any_lines("histograms") if _histograms(line).round in wanted)
+
+    def histories(self, sensor: str | None = None) -> Iterator[bytes]:
+        return self._any_lines("histories")
+
+    def snapshots(self) -> Iterator[bytes]:
+        return self._any_lines("snapshots")
+
+    def _any_lines(self, what: str) -> Iterator[bytes]:
+        """Of a file that earlier releases did not write."""
+        return self._lines(what) if (self._folder / RUN_FILES[what]).exists() else iter(())
 
     def late(self) -> Iterator[bytes]:
         """In a run one station judges every round, and in order."""
@@ -178,6 +193,8 @@ def write_run(source: Source, folder: Path) -> None:
             each if each and not at else _AS_BEFORE for _, run in alike for at, each in enumerate(run)
         ),
         "site": iter([source.overview()]),
+        "histories": source.histories(),
+        "snapshots": source.snapshots(),
     }
     for what, lines in items.items():
         with written_whole(folder / RUN_FILES[what]) as path:

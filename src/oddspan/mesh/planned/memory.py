@@ -14,17 +14,19 @@ from oddspan.mesh.planned.mac.link import Link, Outgoing
 
 STATE_BYTES: Final = 16 * 1024
 HISTORY_BYTES: Final = 4 * 1024
-"""Left free, for a history of its own readings."""
+"""For its history, and for learning its baseline."""
 OWN_BYTES: Final = 4800
 """Its flash with two routes, a census, two plans, and a full cluster's values of two rounds."""
 POOL_BYTES: Final = STATE_BYTES - HISTORY_BYTES - OWN_BYTES
 
 
 class Memory:
-    __slots__ = ("_carrier", "_link", "_porter")
+    __slots__ = ("_carrier", "_link", "_porter", "history_bytes")
 
     def __init__(self, link: Link, carrier: Carrier, porter: Porter) -> None:
         self._link, self._carrier, self._porter = link, carrier, porter
+        self.history_bytes = 0
+        """Short rounds or huge readings can take more than their room while it learns. The pool gives way."""
 
     def make_room(self, wanted: int) -> bool:
         """For so many bytes of unfinished messages. Returns whether it has."""
@@ -32,6 +34,7 @@ class Memory:
         # The backlog is one report, on several ways.
         excess = wanted + cargo.size + max((_size([each]) for each in link.backlog), default=0) - POOL_BYTES
         excess += sum(_size(errand.outgoing) for errand in link.errands)
+        excess += max(0, self.history_bytes - HISTORY_BYTES)
         if not porter.is_open and excess + _size(porter.outgoing) > 0:
             porter.give_up()
         return excess <= 0 or cargo.shed_notes(excess)

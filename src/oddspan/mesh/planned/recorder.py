@@ -6,7 +6,7 @@ Each reply is a note whose topic names its span, so one that is held up cannot b
 """
 
 from array import array
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 from msgspec import Struct
@@ -33,6 +33,7 @@ _TURN_SENSORS: Final = 16
 """So many in a row answer a summons in the same round, which makes their names short."""
 _MOST_VERSIONS: Final = 16
 """What it read under an older calibration counts as overwritten."""
+_LONG_HOUR_SAMPLES: Final = 40
 _MOST_ORDERS: Final = 32
 _WIDER: Final = {"H": "I", "I": "Q"}
 """Nearly all sensors need two bytes for a reading, and a host holds millions of sensors."""
@@ -42,6 +43,11 @@ _BLANK: Final = Gap.NO_READING.value
 def summons_for(number: int, last: int) -> int:
     """For the readings of one round, which are to be sent by the round `last`."""
     return last << _AGE_BITS | min(last - number, (1 << _AGE_BITS) - 1)
+
+
+def _median(codes: Sequence[int]) -> int:
+    values = sorted([unzigzag(code - GAPS) for code in codes if code >= GAPS])
+    return GAPS + zigzag(values[(len(values) - 1) // 2]) if values else codes[-1]
 
 
 class Archive(Struct, frozen=True, array_like=True):
@@ -64,6 +70,7 @@ class Recorder:
         "_hours",
         "_medians",
         "_next",
+        "_parts",
         "_ring",
         "_turn",
         "_version",
@@ -78,10 +85,17 @@ class Recorder:
         self._medians = array(archive.typecode, archive.medians)
         self._hours, self._versions = archive.hours, archive.versions
         self._booted = self._next = self._version = self._turn = -1
+        self._parts: tuple[int, ...] = ()
         self.summons = 0
         """The one that it passes on."""
         self.orders: tuple[int, ...] = ()
         """The codes of the spans that it has yet to send."""
+
+    @property
+    def size(self) -> int:
+        """In bytes."""
+        readings = (len(self._ring) + len(self._parts)) * self._ring.itemsize
+        return readings + len(self._medians) * self._medians.itemsize + 6 * len(self._versions)
 
     def archive(self) -> Archive:
         return Archive(self._hours, self._medians.typecode, self._medians.tobytes(), self._versions)
@@ -99,8 +113,8 @@ class Recorder:
             self._ring = array(_WIDER[ring.typecode], ring)
             return self._put(code)
         self._next = number = number + 1
-        if not number % self._hour_rounds:
-            self._add_hours([self._median()])
+        if not number % self._hour_rounds % len(ring):
+            self._close_part()
 
     def _go_to(self, number: int, version: int) -> None:
         """Rounds go back only when a log is restored from a backup, and are then played again."""
@@ -115,15 +129,23 @@ class Recorder:
         versions = tuple(each for each in self._versions if each[0] < number)
         if not versions or versions[-1][1] != version:
             versions += ((number if versions else 0, version),)
+            self._parts = ()
         self._version, self._versions = version, versions[-_MOST_VERSIONS:]
 
-    def _median(self) -> int:
-        """Of the hour that has just ended, as far as it was read under the present calibration."""
+    def _close_part(self) -> None:
+        """An hour of very short rounds overfills the ring, and gets the median of an even sample.
+
+        Only what was read under the present calibration counts.
+        """
         ring, stop = self._ring, self._next
-        first = max(stop - self._hour_rounds, self._booted, self._versions[-1][0])
-        codes = (ring * 2)[first % len(ring) :][: stop - first]
-        values = sorted([unzigzag(code - GAPS) for code in codes if code >= GAPS])
-        return GAPS + zigzag(values[(len(values) - 1) // 2]) if values else codes[-1]
+        first = max(
+            stop - 1 - (stop - 1) % self._hour_rounds % len(ring), self._booted, self._versions[-1][0]
+        )
+        stride = self._hour_rounds // _LONG_HOUR_SAMPLES if self._hour_rounds > len(ring) else 1
+        self._parts += tuple((ring * 2)[first % len(ring) :][: stop - first : stride])
+        if not stop % self._hour_rounds:
+            self._add_hours([_median(self._parts)])
+            self._parts = ()
 
     def _add_hours(self, codes: list[int]) -> None:
         self._medians = array(max(self._medians.typecode, self._ring.typecode), [*self._medians, *codes])

@@ -65,7 +65,7 @@ class Fetcher:
         return dict(spans)
 
     def review(self, number: int, finish: Finish | None, own: Set[int], missing: Container[int]) -> None:
-        if finish and finish.wanted is not None:
+        if finish:
             wanted = self._wanted = dict[int, list[int]]()
             for code, sensors in finish.wanted.items():
                 for sensor in sensors:
@@ -73,15 +73,16 @@ class Fetcher:
             self._came = {key: body for key, body in self._came.items() if key[0] in wanted.get(key[1], ())}
             self._ordered = {sensor: each for sensor, each in self._ordered.items() if sensor in wanted}
             self._summonses = Counter({code: self._summonses[code] for code in finish.wanted})
-        if number < self._last:
+        self.summons *= number < self._last
+        if number <= self._last:  # Long notes may take one more round.
             return
-        self.summons, self._summoned = 0, -1
+        self._summoned = -1
         lacking = Counter(code for sensor in self._reached(own, missing) for code in self._lacking(sensor))
         for code, count in lacking.items():
             is_wide = count * _SUMMONS_PART > len(own) and (span := Span.of(code)) == Span(span.first)
             if is_wide and self._summonses[code] < _MOST_SUMMONSES:
                 self._summonses[code] += 1
-                self._summoned, self._last = code, number + _SPREADING_ROUNDS + len(own) // _ROUND_REPLIES + 1
+                self._summoned, self._last = code, number + _SPREADING_ROUNDS + len(own) // _ROUND_REPLIES
                 self.summons = summons_for(span.first, self._last)
                 return
 

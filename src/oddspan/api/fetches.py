@@ -1,0 +1,186 @@
+"""Snapshots and fetched histories, read from the log."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import asdict
+from functools import cache, lru_cache
+from typing import Any, Final, Protocol, cast
+
+import numpy as np
+
+from oddspan.api.backend import Unavailable
+from oddspan.api.fetched import (
+    WHY,
+    Asked,
+    FetchedHistory,
+    Lack,
+    PastValue,
+    Reason,
+    Snapshot,
+    SnapshotReading,
+    State,
+)
+from oddspan.api.views import Views
+from oddspan.log.decision import Decision, members, revision_of, time_of
+from oddspan.log.fetches import Pieces, Request, fetch_in, pieces_of
+from oddspan.log.record import Entry, Note
+from oddspan.log.values import Value, values_of
+from oddspan.mesh.recorded import Gap, Sample, Span, decode_samples, hour_rounds
+from oddspan.site.model import Site
+
+_USUAL_ROUNDS: Final = 18
+"""For so long it waits for a sensor that has gone out of reach since the round."""
+_STALLED_ROUNDS: Final = 30
+"""After so many without a reply, all that have yet to answer count as out of reach."""
+
+
+class Log(Protocol):
+    def rounds(self, first: int, limit: int) -> Sequence[Entry]: ...
+
+    def notes(self, first: int, limit: int) -> Sequence[Note]: ...
+
+    def notes_named(self, prefix: str) -> Sequence[int]: ...
+
+
+def _lacks(reasons: Iterable[Reason | None]) -> tuple[State, list[Lack]]:
+    counts = Counter(reasons)
+    state: State = "fetching" if counts["pending"] else "waiting" if counts["unreached"] else "done"
+    return state, [Lack(reason, counts[reason], why) for reason, why in WHY.items() if counts[reason]]
+
+
+def _regauged(sites: Sequence[Site], sensors: list[int], revisions: tuple[int, int]) -> set[int]:
+    """Those that read otherwise under one of these revisions than under the other."""
+    changed = set[int]()
+    for site in sites[min(revisions) + 1 : max(revisions) + 1]:
+        known = np.array([each for each in sensors if each < site.sensors], np.int64)
+        changed.update(known[site.regauged(known)].tolist())
+    return changed
+
+
+def _judged(sample: Sample, is_outdated: bool) -> int | Reason:
+    if isinstance(sample.value, Gap):
+        return cast(Reason, sample.value.name.lower())
+    return "outdated" if is_outdated else sample.value
+
+
+class FetchViews:
+    """Of a log with so many saved `rounds`. For worker threads."""
+
+    def __init__(self, log: Log, views: Views, sites: Sequence[Site], rounds: int) -> None:
+        self._log, self._views, self._sites, self._newest = log, views, sites, rounds - 1
+        self._decision = lru_cache(2)(self._read_decision)
+
+    def requests(self, prefix: str, part: slice = slice(None)) -> list[Request]:
+        """Those whose ids begin so, in the order of their ids."""
+        return [each for each in self._fetches(prefix, part) if isinstance(each, Request)]
+
+    def _fetches(self, prefix: str, part: slice = slice(None)) -> list[Request | Pieces | None]:
+        numbers = self._log.notes_named(prefix)[part]
+        return [fetch_in(note) for number in numbers for note in self._log.notes(number, 1)]
+
+    def _entries(self, first: int, count: int) -> Sequence[Entry]:
+        if len(entries := self._log.rounds(first, count)) < count:
+            raise Unavailable("this station is copying its log again")
+        return entries
+
+    def _read_decision(self, round: int) -> Decision:
+        return Decision.decode(self._entries(round, 1)[0].body, explained=False)
+
+    def asked(self, request: Request) -> Asked:
+        time, who = self._views.time, (request.alarm, request.operator, request.comment)
+        return Asked(request.round, time(request.round), request.asked, time(request.asked), *who)
+
+    def _replies(self, request: Request) -> tuple[dict[tuple[int, int], bytes], dict[int, Reason]]:
+        """What has come, by span and sensor; and for each sensor, why the rest has not."""
+        came, last = dict[tuple[int, int], bytes](), request.asked
+        notes = (each for each in self._fetches(pieces_of(request.id)) if isinstance(each, Pieces))
+        for pieces in sorted(notes, key=lambda each: -each.round):
+            came |= {(code, s): body for code, own in pieces.spans.items() for s, body in own.items()}
+            last = max(last, pieces.round)
+        usual: Reason = "unreached" if self._newest >= last + _STALLED_ROUNDS else "pending"
+        usual = "not_saved" if not request.spans else "unheard" if self._newest > request.until else usual
+        reasons = dict.fromkeys(members(request.sensors), usual)
+        if usual == "pending":
+            rounds = [self._newest] + [request.round] * (self._newest < request.asked + _USUAL_ROUNDS)
+            sensors = np.array([*reasons], np.int64)
+            for round in rounds:
+                ends = np.array(self._decision(round).unreached, np.int64).ravel()
+                sensors = sensors[np.searchsorted(ends, sensors, "right") % 2 == 1]
+            reasons.update(dict.fromkeys(sensors.tolist(), "unreached"))
+        return came, reasons
+
+    def snapshot(self, request: Request) -> Snapshot:
+        """What the round itself has saved of a sensor stands, whatever has become of the sensor since."""
+        decision, (came, reasons) = self._decision(request.round), self._replies(request)
+        site, views = self._sites[decision.revision], self._views.under(decision.revision)
+        sensors, saved, code = [*reasons], values_of(decision), Span(request.round).code
+        if (order := site.order) is not None:
+            sensors.sort(key=order.item)
+        outdated = cache(lambda revision: _regauged(self._sites, sensors, (revision, decision.revision)))
+        unreached, blank = (
+            (np.searchsorted(np.array(own, np.int64).ravel(), sensors, "right") % 2 == 1).tolist()
+            for own in (decision.unreached, decision.no_reading)
+        )
+        readings = []
+        for sensor, is_unreached, is_blank in zip(sensors, unreached, blank, strict=True):
+            found: int | Reason = "no_reading" if is_blank else reasons[sensor]
+            if sensor in saved:
+                found = saved[sensor].value
+            elif not is_blank and (body := came.get((code, sensor))):
+                (sample,) = decode_samples(body, 1)
+                found = _judged(sample, sensor in outdated(sample.version))
+            steps, reason = (0, found) if isinstance(found, str) else (found, None)
+            channel, value, _ = views.in_units(Value(sensor, steps, None))
+            lacked = is_unreached or decision.status == "refused"
+            readings.append(
+                SnapshotReading(site.names[sensor], None if reason else value, channel, lacked, reason)
+            )
+        state, lacking = _lacks(each.reason for each in readings)
+        valued = [each.unreached for each in readings if not each.reason]
+        return Snapshot(
+            **self._head(request),
+            revision=decision.revision,
+            state=state,
+            sensors=len(readings),
+            values=len(valued),
+            recovered=sum(valued),
+            lacking=lacking,
+            readings=readings,
+        )
+
+    def history(self, request: Request) -> FetchedHistory:
+        (came, reasons), sensor = self._replies(request), request.sensors[0][0]
+        hour, lacks = hour_rounds(self._sites[0].round_slots), list[Reason]()
+        outdated = cache(lambda *revisions: bool(_regauged(self._sites, [sensor], revisions)))
+        values: tuple[list[PastValue], list[PastValue]] = [], []
+        for span in sorted(map(Span.of, request.spans)):
+            if not (body := came.get((span.code, sensor))):
+                lacks += [reasons[sensor]] * span.length
+                continue
+            middles = range(span.first * hour + hour // 2, (span.first + span.length) * hour, hour)
+            entries = [self._entries(n, 1)[0] for n in middles] if span.hourly else self._entries(*span[:2])
+            for entry, sample in zip(entries, decode_samples(body, span.length), strict=True):
+                revision = revision_of(entry.body)
+                is_outdated = sensor >= self._sites[revision].sensors or outdated(revision, sample.version)
+                if isinstance(found := _judged(sample, is_outdated), str):
+                    lacks.append(found)
+                    continue
+                each = self._views.sensor_value(
+                    entry.round, time_of(entry.body), revision, Value(sensor, found, None)
+                )
+                values[span.hourly].append(
+                    PastValue(each.round, each.time, revision, each.channel, each.value)
+                )
+        state, lacking = _lacks(lacks)
+        return FetchedHistory(
+            **self._head(request),
+            sensor=self._sites[-1].names[sensor],
+            state=state,
+            hour_rounds=hour,
+            lacking=lacking,
+            readings=values[False],
+            medians=values[True],
+        )
+
+    def _head(self, request: Request) -> dict[str, Any]:
+        return asdict(self.asked(request))

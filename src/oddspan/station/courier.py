@@ -1,0 +1,69 @@
+"""The desk's part in fetching histories: it tells gateways what is wanted, and keeps what they offer."""
+
+from collections import deque
+
+from msgspec import structs
+
+from oddspan.alarms.fetches import Fetches
+from oddspan.alarms.rules import Tracker
+from oddspan.log.decision import Decision
+from oddspan.log.fetches import Pieces, Request
+from oddspan.mesh.settings import Protocol
+from oddspan.mesh.wire import Answer, Fetched, Finish, Wants
+from oddspan.site.model import Site
+from oddspan.station.conductor import Word
+from oddspan.station.setup import follows_revisions
+
+
+class Courier:
+    """Any thread may set `wants`, and read `offers` and `recorded`."""
+
+    def __init__(self, protocol: Protocol, lockstep: bool) -> None:
+        self.lockstep = lockstep
+        """It then decides itself what to fetch, or the wall clock would say in which round that begins."""
+        self.wants: dict[int, Wants] = {}
+        self.offers: dict[int, Fetched] = {}
+        """These two are by gateway."""
+        self.recorded = True
+        """False once a gateway has said that its sensors keep no histories."""
+        self.unsaved = deque[Request | Pieces]()
+        """The notes that it has made itself."""
+        self._fetches, self._tracker = (
+            Fetches(),
+            Tracker() if lockstep and follows_revisions(protocol) else None,
+        )
+        """The rivals fetch nothing, so that they pay for nothing but their own scheme."""
+
+    def hear(self, answer: Answer) -> None:
+        self.recorded = answer.fetched is not None
+        if answer.fetched or answer.gateway in self.offers:
+            offers = self.offers | {answer.gateway: answer.fetched}
+            self.offers = {row: offer for row, offer in sorted(offers.items()) if offer}
+
+    def instruct(self, words: list[Word]) -> list[Word]:
+        if not self.wants:
+            return words
+        return [(row, at, self._wanting(row, w) if isinstance(w, Finish) else w) for row, at, w in words]
+
+    def _wanting(self, row: int, finish: Finish) -> Finish:
+        """A deputy fetches for its wards too."""
+        wanted = Wants()
+        for mesh in row, *(finish.mandate.wards if finish.mandate else ()):
+            for code, sensors in self.wants.get(mesh, {}).items():
+                wanted[code] = wanted.get(code, []) + sensors
+        return structs.replace(finish, wanted=wanted) if wanted else finish
+
+    def follow(self, decision: Decision, site: Site) -> None:
+        if not (self._tracker and self.recorded) or decision.round < self._tracker.rounds:
+            return
+        number, rises = decision.round, self._tracker.take(decision, site).raised
+        self._fetches.expire(number, site)
+        for pieces in self._fetches.pieces([*self.offers.values()], number, site):
+            self.add(pieces)
+        for request in self._fetches.requests_for(rises, decision, site, number, True):
+            self.add(request)
+        self.wants = self._fetches.wants(site)
+
+    def add(self, note: Request | Pieces) -> None:
+        self._fetches.take(note)
+        self.unsaved.append(note)

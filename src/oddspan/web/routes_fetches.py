@@ -1,0 +1,171 @@
+"""Snapshots, and the histories that are fetched from sensors."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Annotated, Final
+
+from fastapi import APIRouter, HTTPException, Query, Response
+from msgspec import structs
+from pydantic import Field
+
+from oddspan.alarms.fetches import snapshot_request
+from oddspan.api.backend import Unavailable
+from oddspan.api.fetched import Asked, FetchedHistory, Snapshot
+from oddspan.api.fetches import FetchViews
+from oddspan.log.decision import Decision
+from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Request, histories_of, snapshot_id
+from oddspan.mesh.recorded import recent_rounds
+from oddspan.site.model import Site
+from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, require_saving, sensor_number
+from oddspan.web.service import Service, Station, answer
+from oddspan.web.snapshot_table import as_csv
+from oddspan.web.turns import in_turn
+
+router = APIRouter(prefix="/api")
+
+MOST_LISTED: Final = 100
+Offset = Annotated[int, Query(ge=0)]
+Limit = Annotated[int, Query(ge=0, description="At most 100 are given")]
+
+
+class SnapshotWish(Signed):
+    round: int = Field(ge=0, le=2**40, strict=True)
+    near: str | None = Field(None, description="On a site of over 60,000 sensors, one in the part to show")
+
+
+class HistoryWish(Signed):
+    name: str
+    round: int = Field(ge=0, le=2**40, strict=True, description="The last round that it is to hold")
+
+
+def _views(station: Service) -> FetchViews:
+    """For worker threads."""
+    rounds = station.watch.rounds
+    return FetchViews(station.backend, station.views, station.backend.history().sites, rounds)
+
+
+def _backwards(offset: int, limit: int) -> slice:
+    return slice(-1 - offset, -1 - offset - min(limit, MOST_LISTED), -1)
+
+
+async def _snapshot(station: Service, round: int) -> Snapshot:
+    def read() -> list[Snapshot]:
+        views = _views(station)
+        return [views.snapshot(each) for each in views.requests(snapshot_id(round))]
+
+    for found in await station.up_to_date(lambda: in_turn(read)):
+        return found
+    raise HTTPException(404, f"no snapshot of round {round} has been asked for")
+
+
+async def _ask(
+    station: Service,
+    kind: str,
+    wish: SnapshotWish | HistoryWish,
+    make: Callable[[Decision, Site, int], Request],
+) -> Request:
+    """`make` gets the round, its site, and the newest round. To ask again for the same changes nothing."""
+    backend, fetching, round = station.backend, station.alerting.fetching, wish.round
+    await station.catch_up(round + 1)
+    if round > (newest := station.watch.rounds - 1):
+        raise HTTPException(404, f"round {round} is not saved")
+
+    def made() -> Request:
+        decision = fetching.decision(round)
+        return make(decision, backend.history().sites[decision.revision], newest)
+
+    async with fetching.turn:
+        await fetching.catch_up()
+        request = await asyncio.to_thread(made)
+        if await asyncio.to_thread(backend.note, request.id):
+            return request
+        if backend.recorded and round < (oldest := newest - recent_rounds(backend.site.round_slots)):
+            raise HTTPException(
+                409, f"the sensors no longer hold round {round}; the oldest that can be fetched is {oldest}"
+            )
+        if backend.recorded and (spent := fetching.fetches.spent(kind, OPERATOR, newest, backend.site)):
+            raise HTTPException(409, f"to spare the batteries, operators may ask for only {spent}")
+        require_saving(station)
+        try:
+            await fetching.save(structs.replace(request, operator=wish.operator, comment=wish.comment))
+        except TimeoutError:
+            raise Unavailable("this was not saved in time; it may still be") from None
+    return request
+
+
+async def _sensor(station: Service, name: str) -> int:
+    await station.know(name)
+    return await asyncio.to_thread(sensor_number, station, name)
+
+
+@router.get("/snapshots", response_model=list[Asked])
+async def snapshots(station: Station, offset: Offset = 0, limit: Limit = MOST_LISTED) -> Response:
+    """The snapshots that have been asked for, the latest round first."""
+
+    def read() -> list[Asked]:
+        views = _views(station)
+        return [views.asked(each) for each in views.requests(SNAPSHOT, _backwards(offset, limit))]
+
+    station.require_serving()
+    return answer(await in_turn(read))
+
+
+@router.get("/snapshots/{round}", response_model=Snapshot, responses=UNKNOWN)
+async def snapshot(station: Station, round: int, readings: bool = True) -> Response:
+    """Every sensor's reading of that round, as far as it is saved. Without `readings`, only the counts."""
+    found = await _snapshot(station, round)
+    return answer(found if readings else replace(found, readings=[]))
+
+
+@router.get("/snapshots/{round}/csv", response_class=Response, responses=UNKNOWN)
+async def snapshot_csv(station: Station, round: int) -> Response:
+    """The file that `oddspan snapshot` writes."""
+    return Response(await in_turn(as_csv, await _snapshot(station, round)), media_type="text/csv")
+
+
+@router.post("/snapshots", response_model=Snapshot, responses=OUTDATED)
+async def take_snapshot(station: Station, wish: SnapshotWish) -> Response:
+    """Asks every sensor for its reading of a recent round. It answers once that request is saved."""
+    near = None if wish.near is None else await _sensor(station, wish.near)
+
+    def make(decision: Decision, site: Site, newest: int) -> Request:
+        return snapshot_request(decision, site, newest, near, station.backend.recorded)
+
+    await _ask(station, SNAPSHOT, wish, make)
+    return await snapshot(station, wish.round, readings=False)
+
+
+async def _histories(station: Service, prefix: str, part: slice) -> list[FetchedHistory]:
+    def read() -> list[FetchedHistory]:
+        views = _views(station)
+        return [views.history(each) for each in views.requests(prefix, part)]
+
+    station.require_serving()
+    return await in_turn(read)
+
+
+@router.get("/histories", response_model=list[FetchedHistory], responses=UNKNOWN)
+async def histories(
+    station: Station, name: str | None = None, offset: Offset = 0, limit: Limit = 10
+) -> Response:
+    """What has been fetched of one sensor's history, or of all. Each sensor's latest comes first."""
+    prefix = HISTORY if name is None else histories_of(await _sensor(station, name))
+    return answer(await _histories(station, prefix, _backwards(offset, limit)))
+
+
+@router.post("/histories", response_model=FetchedHistory, responses=OUTDATED)
+async def fetch_history(station: Station, wish: HistoryWish) -> Response:
+    """Asks a sensor for its history up to a recent round. It answers once that request is saved."""
+    sensor = await _sensor(station, wish.name)
+    if not station.backend.recorded:
+        raise HTTPException(409, "this site's sensors keep no history; its rounds hold all that is known")
+
+    def make(_: Decision, site: Site, newest: int) -> Request:
+        if sensor >= site.sensors or not site.in_use([sensor])[0]:
+            raise HTTPException(409, f"that sensor is not in the roster of round {wish.round}")
+        return station.alerting.fetching.fetches.history_request(sensor, wish.round, site, newest)
+
+    for found in await _histories(station, (await _ask(station, HISTORY, wish, make)).id, slice(1)):
+        return answer(found)
+    raise HTTPException(409, "that request was saved before, and its record is lost; name a later round")

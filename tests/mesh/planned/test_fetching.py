@@ -1,0 +1,109 @@
+"""Snapshots and histories on the real firmware. `Scene` holds every verdict and value against the truth."""
+
+import numpy as np
+
+from harness.fetching import Scene, reasons
+from harness.scenes import event, power, unreached
+from harness.sites import edit_site, random_site, with_cells
+from oddspan.alarms.fetches import BUDGETS
+from oddspan.log.fetches import HISTORY
+from oddspan.log.values import values_of
+from oddspan.site.load import load_site
+
+QUIET = {"strain": {"k": 3, "threshold": 500}}
+
+
+def calm(sensors, rounds):
+    return np.random.default_rng(0).integers(1000, 1060, (rounds, sensors)).astype(float)
+
+
+def site_of(folder, readings, channels=QUIET, **more):
+    return random_site(
+        folder, sensors=readings.shape[1], degree=12, readings=readings, channels=channels, **more
+    )
+
+
+def snapshot_of(number):
+    return lambda scene: scene.ask_for_snapshot(number)
+
+
+def cut_off(site, sensor, first, stop):
+    links = site.links([sensor])
+    ends = zip(links.a.tolist(), links.b.tolist(), strict=True)
+    return [
+        event(site, n, 0, "link_loss", a, b, loss) for a, b in ends for n, loss in ((first, 1), (stop, 0.05))
+    ]
+
+
+def test_a_snapshot_comes_up_a_trunk_and_costs_no_round_a_reading(tmp_path):
+    readings = calm(600, 20)
+    readings[6, 40] = np.nan
+    scene = Scene(site_of(tmp_path, readings)).play({7: snapshot_of(6)})
+    (snapshot,) = scene.snapshots()
+    assert (snapshot.state, snapshot.values, reasons(snapshot)) == ("done", 599, {"S40": "no_reading"})
+    assert len(values_of(scene.decisions[6])) < 200
+    assert {each.status for each in scene.decisions[6:]} == {"complete"}
+
+
+def test_a_snapshot_recovers_the_unreached_and_says_why_the_rest_are_gone(tmp_path):
+    site, seen = site_of(tmp_path, calm(40, 132), round_seconds=120), []
+    events = [*cut_off(site, 30, 8, 9), *power(site, [39], 7, 0, "off")]
+    events += power(site, [35], 9, 0, "off") + power(site, [35], 9, 9, "on") + cut_off(site, 35, 8, 9)
+    wishes = {10: snapshot_of(8), 40: lambda scene: seen.extend(scene.snapshots())}
+    scene = Scene(site).play(wishes, *events)
+    assert unreached(scene.decisions[8]) == {30, 35, 39}
+    assert [(each.state, each.recovered, reasons(each)) for each in (*seen, *scene.snapshots())] == [
+        ("waiting", 1, {"S35": "restarted", "S39": "unreached"}),
+        ("done", 1, {"S35": "restarted", "S39": "unheard"}),
+    ]
+    assert not scene.courier.wants
+
+
+def test_a_round_without_its_gateway_is_recovered_though_the_gateway_reboots_again(tmp_path):
+    site = site_of(tmp_path, calm(150, 30))
+    gateway = [site.sensors]
+    events = power(site, gateway, 7, 29.9, "off") + power(site, gateway, 9, 0, "on")
+    events += power(site, gateway, 14, 20, "off") + power(site, gateway, 14, 22, "on")
+    scene = Scene(site).play({11: snapshot_of(8)}, *events)
+    (snapshot,) = scene.snapshots()
+    assert (scene.decisions[8].status, snapshot.state, snapshot.recovered) == ("refused", "done", 150)
+
+
+def test_a_deputy_fetches_for_a_dead_gateway(tmp_path):
+    site = site_of(tmp_path, calm(120, 45), gateways=2)
+    scene = Scene(site).play({13: snapshot_of(12)}, *power(site, [site.sensors], 12, 0, "off"))
+    (snapshot,) = scene.snapshots()
+    assert (snapshot.state, snapshot.values) == ("done", 120)
+    assert snapshot.recovered == len(unreached(scene.decisions[12])) > 30
+
+
+def test_readings_keep_the_baseline_of_their_own_round(tmp_path):
+    site = site_of(tmp_path, calm(300, 40))
+    edit_site(tmp_path, tmp_path / "revisions/8", sensors=with_cells("zero", S5=25, S6=-25))
+    wishes = {20: snapshot_of(7), 21: snapshot_of(8), 22: snapshot_of(19), 23: lambda s: s.ask_for_history(5)}
+    scene = Scene(load_site(site.folder)).play(wishes)
+    assert [reasons(each) for each in scene.snapshots()] == [{}, {"S5": "outdated", "S6": "outdated"}, {}]
+    (history,) = scene.histories()
+    assert [each.round for each in history.readings] == [
+        each.round for each in scene.decisions[:24] if 5 not in unreached(each)
+    ]
+
+
+def test_an_alarm_fetches_its_sensors_two_hours_and_medians_and_a_grave_one_a_snapshot(tmp_path):
+    readings = calm(20, 395)
+    readings[370:, 12] -= 900
+    scene = Scene(site_of(tmp_path, readings, {"strain": QUIET["strain"] | {"low_low": 300}})).play({})
+    (history,), (snapshot,) = scene.histories(), scene.snapshots()
+    assert (history.sensor, history.state, history.lacking) == ("S12", "done", [])
+    assert [each.round for each in history.readings] == list(range(131, 371))
+    assert [each.value for each in history.medians] == list(np.sort(readings[:360, 12].reshape(3, -1))[:, 59])
+    assert (snapshot.round, snapshot.alarm, snapshot.values) == (370, "limit-370", 20)
+
+
+def test_a_flood_of_alarms_fetches_only_the_worst_within_the_budget(tmp_path):
+    readings = calm(150, 40)
+    readings[10:, :60] += 600 * np.arange(1, 61) ** 2
+    scene = Scene(site_of(tmp_path, readings)).play({})
+    histories = scene.histories()
+    assert [each.state for each in histories] == ["done"] * BUDGETS[HISTORY, "outlier"][0]
+    assert "S59" in {each.sensor for each in histories}
