@@ -16,12 +16,14 @@ FILES = [
     "alarms.jsonl",
     "events.jsonl",
     "histograms.jsonl",
+    "histories.jsonl",
     "layouts.jsonl",
     "meters.csv",
     "radio.csv",
     "revisions.jsonl",
     "rounds.jsonl",
     "site.json",
+    "snapshots.jsonl",
     "values.jsonl",
 ]
 

@@ -3,12 +3,16 @@
 import re
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from harness.web.fake import decide, served
 from harness.web.helpers import get, http, small_site
+from oddspan.alarms.fetches import Fetches, snapshot_request
+from oddspan.log.fetches import Pieces
+from oddspan.mesh.recorded import Sample, encode_samples
 from oddspan.net.health import Gauge
 
 ROOT = Path(__file__).parents[2]
@@ -28,6 +32,13 @@ def url(tmp_path_factory):
         http.post(f"{cluster.urls[0]}/api/users", json={"name": "Wall", "role": "viewer"}).raise_for_status()
         cluster.saving = False
         cluster.save(outliers=[2, 3], unreached=[(5, 9)], times=12)
+        for request in (
+            snapshot_request(decide(cluster.site, 3), cluster.site, 11, None, True),
+            Fetches().history_request(2, 0, cluster.site, 11),
+        ):
+            pieces = Pieces(request.id, 11, {request.spans[0]: {2: encode_samples([Sample(7)])}})
+            for note in request, pieces:
+                cluster.save_note(msgspec.msgpack.encode(note), note.id)
         yield cluster.urls[0]
 
 
@@ -60,7 +71,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 29
+    assert checked == 32
 
 
 def test_the_manual_names_every_route_and_metric(url):

@@ -16,6 +16,7 @@ from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, cases, wanting, w
 from oddspan.report.late import late_runs
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
+from oddspan.report.pasts import pasts
 from oddspan.report.plot import Axis, Plot, Tick, plot
 from oddspan.report.sensitivity import sensitivities
 from oddspan.report.service import Pace, Period, Service
@@ -126,6 +127,9 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         first_beyond=list(listings.first_beyond.items()),
         alarms=sum(case.active_in(rounds) for case in found),
         trends=trends,
+        pasts=pasts(
+            results, [*[each for each in found if each.worst.beyond][:MOST_TRENDS], *outliers[:MOST_TRENDS]]
+        ),
         lesser=_listed(outliers[MOST_TRENDS:]),
         limits=_listed([case for case in found if case.worst.kind == "limit"]),
         others=_listed([case for case in found if not case.about_readings]),

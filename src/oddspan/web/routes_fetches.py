@@ -111,17 +111,21 @@ async def snapshots(station: Station, offset: Offset = 0, limit: Limit = MOST_LI
     return answer(await in_turn(read))
 
 
-@router.get("/snapshots/{round}", response_model=Snapshot, responses=UNKNOWN)
-async def snapshot(station: Station, round: int, readings: bool = True) -> Response:
+@router.get("/snapshots/{number}", response_model=Snapshot, responses=UNKNOWN)
+async def snapshot(station: Station, number: int, readings: bool = True) -> Response:
     """Every sensor's reading of that round, as far as it is saved. Without `readings`, only the counts."""
-    found = await _snapshot(station, round)
+    found = await _snapshot(station, number)
     return answer(found if readings else replace(found, readings=[]))
 
 
-@router.get("/snapshots/{round}/csv", response_class=Response, responses=UNKNOWN)
-async def snapshot_csv(station: Station, round: int) -> Response:
+@router.get(
+    "/snapshots/{number}/csv",
+    response_class=Response,
+    responses=UNKNOWN | {200: {"content": {"text/csv": {}}}},
+)
+async def snapshot_csv(station: Station, number: int) -> Response:
     """The file that `oddspan snapshot` writes."""
-    return Response(await in_turn(as_csv, await _snapshot(station, round)), media_type="text/csv")
+    return Response(await in_turn(as_csv, await _snapshot(station, number)), media_type="text/csv")
 
 
 @router.post("/snapshots", response_model=Snapshot, responses=OUTDATED)

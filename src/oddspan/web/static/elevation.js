@@ -46,7 +46,7 @@ function extent(places, axis) {
 }
 
 /** The longer of x and y runs across the page. A site whose sensors are all level is seen from above. */
-function chooseView(sensors, gateways) {
+export function chooseView(sensors, gateways) {
   const [x, y, z] = [0, 1, 2].map((axis) => extent(sensors.concat(gateways), axis));
   const [along, across] = x.length >= y.length ? [x, y] : [y, x];
   const level = extent(sensors, 2).length === 0;
@@ -54,7 +54,7 @@ function chooseView(sensors, gateways) {
 }
 
 /** The place of these layers that is nearest to x, y, if one is within reach. */
-function nearest(layers, x, y) {
+export function nearest(layers, x, y) {
   let [best, least] = [undefined, REACH_PX ** 2];
   for (const { places, xs, ys } of layers) {
     for (let at = 0; at < xs.length; at++) {

@@ -19,9 +19,11 @@ import { showLists, watchTabs } from "./lists.js";
 import { watchLogFilter } from "./log.js";
 import { Mesh } from "./mesh.js";
 import { Notes } from "./notes.js";
+import { pastPath, showPast, withPast } from "./past.js";
 import { Resource } from "./resource.js";
 import { RELAY, Roster } from "./roster.js";
 import { MARK_NAMES, Scene } from "./scene.js";
+import { showSnapshots, watchSnapshots } from "./snapshots.js";
 import { HOME, Stations } from "./stations.js";
 import { Stream } from "./stream.js";
 import { showStations, showSummary } from "./summary.js";
@@ -195,7 +197,10 @@ function renderSite(site, chosen, stale) {
   mesh.follow(roster, saved);
   elevation.connect(mesh.lines(chosen.tab, selected));
   mesh.showSensor(!held && scene && place?.name, place && ["unreached", "lost"].includes(scene?.absence(place)));
-  showTrend(gauge, { trend, watched, pinned, chosen, act });
+  const past = gauge && want("the sensor’s past", pastPath(place.name), version).value;
+  showTrend(gauge, { trend: withPast(trend, past), watched, pinned, chosen, act });
+  showPast(gauge, past, { newest: saved, act, changed });
+  showSnapshots({ round: scene?.view.round, selected: place?.name, roster, stations, want, version, act, changed });
   byId("elevation-note").textContent = [
     ...(scene?.omissions ?? []),
     unsaved.length > 0 && "unsaved alarms are not marked",
@@ -245,6 +250,7 @@ const offerMatches = watchFind(() => roster);
 watchTabs();
 watchLogFilter();
 watchTrendControls();
+watchSnapshots();
 addEventListener("hashchange", changed);
 addEventListener("pointerdown", ({ button, target }) => {
   pressing = button === 0 && target.closest("main a, main button") !== null;

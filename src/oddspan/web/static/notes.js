@@ -67,6 +67,18 @@ const VERBS = {
     path: "/api/sensor/pin",
     of: ofSensor(false),
   },
+  snapshot: {
+    word: "Fetch",
+    effect: "Every sensor sends its reading of this round. That takes up to 20 rounds, at a small cost in battery.",
+    path: "/api/snapshots",
+    of: (round, near) => [`a snapshot of round ${round}`, { round, near }],
+  },
+  fetch: {
+    word: "Fetch",
+    effect: "The sensor sends its last two hours of readings, and a week of hourly medians.",
+    path: "/api/histories",
+    of: (name, round) => [`the past of ${name}`, { name, round }],
+  },
   plan: {
     word: "Plan",
     effect: "These sensors stay listed in each round. Their absence raises no alarm, but an outlier still does.",
@@ -133,7 +145,7 @@ export class Notes {
     const [words, fields] = of(...about);
     const title = `${word} ${words}`;
     const { activeElement } = document;
-    const opener = [activeElement.closest("#trend-pin") ?? byId("list"), activeElement.dataset.key];
+    const opener = [activeElement.closest("#trend-pin, #past, #snapshot") ?? byId("list"), activeElement.dataset.key];
     this.#subject = { ...VERBS[verb], title, opener, fields };
     byId("note-form").reset();
     byId("note-review").hidden = verb !== "reset";

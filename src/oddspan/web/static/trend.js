@@ -44,7 +44,7 @@ export function trendPath(name, beside, { span, round: last }) {
   return `/api/sensor/trend?${new URLSearchParams(query)}`;
 }
 
-function timeAxis(pen, [first, last], toX, left, right, y) {
+export function timeAxis(pen, [first, last], toX, left, right, y) {
   const most = Math.max(1, (right - left) / 90);
   const step = TICK_MINUTES.map((each) => each * 60_000).find((each) => (last - first) / each <= most);
   const [unit, many] = step ? [step, Infinity] : [86_400_000, most];
@@ -71,7 +71,7 @@ function stroke(pen, xs, ys, place, breaks) {
 }
 
 /** Returns the map to heights. `also` are values that the scale must hold. */
-function lines(pen, xs, columns, { title, left, right, top, floor, breaks, also = [] }) {
+export function lines(pen, xs, columns, { title, left, right, top, floor, breaks, also = [] }) {
   const known = [...columns.flat(), ...also].filter((value) => value !== null);
   const [low, high] = [Math.min(...known), Math.max(...known)];
   const toY = scale(low, high, floor - 3, top + 3);
