@@ -19,15 +19,15 @@ from oddspan.alarms.fetches import BUDGETS
 from oddspan.log.fetches import HISTORY
 from oddspan.site.load import load_site
 
+FLOOD = BUDGETS[HISTORY, "outlier"][0]
+
 
 def played(folder, warmup, rounds, design):
     site, progress = load_site(folder), []
 
     def after_round(scene):
         if len(scene.decisions) == warmup and design == "flood":
-            for sensor in np.linspace(
-                0, site.sensors - 1, BUDGETS[HISTORY, "outlier"][0], dtype=int
-            ).tolist():
+            for sensor in np.linspace(0, site.sensors - 1, FLOOD, dtype=int).tolist():
                 scene.ask_for_history(sensor)
         elif len(scene.decisions) == warmup and design != "none":
             scene.ask_for_snapshot(warmup - 1)
