@@ -2,14 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import islice
+from itertools import chain, islice
 from typing import Final
 
 from msgspec.structs import replace
 
 from oddspan.alarms.events import Rise
 from oddspan.alarms.limits import WIDER
-from oddspan.alarms.stretches import is_among, without
+from oddspan.alarms.stretches import common, is_among, without
 from oddspan.errors import DecodeError, UserError
 from oddspan.log.decision import Decision, members, ranges
 from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Pieces, Request, histories_of, snapshot_id
@@ -57,7 +57,7 @@ def snapshot_request(
     decision: Decision, site: Site, newest: int, near: int | None, recorded: bool
 ) -> Request:
     """`site` is that round's. One that is too large gives the meshes around the sensor `near`."""
-    sensors = site.roster
+    sensors = site.measuring
     if sum(stop - start for start, stop in sensors) > SNAPSHOT_SENSORS:
         if near is None or near >= site.sensors or (home := int(site.home_of([near])[0])) < 0:
             raise UserError(
@@ -65,7 +65,7 @@ def snapshot_request(
                 " a sensor of the part that it is to show"
             )
         meshes = (site.members(row).tolist() for row in (home, *site.neighbour_gateways(home)))
-        sensors = ranges(islice((sensor for mesh in meshes for sensor in mesh), SNAPSHOT_SENSORS))
+        sensors = common(sensors, ranges(islice(chain.from_iterable(meshes), SNAPSHOT_SENSORS)))
     round, known = decision.round, ranges(sensors_with_values(decision), decision.no_reading)
     spans = [Span(round).code] * recorded
     return Request(snapshot_id(round), round, sensors, spans, newest, _until(round, site), known)
