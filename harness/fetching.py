@@ -94,7 +94,7 @@ def true_snapshot(sites, snapshot):
 
 
 def true_history(sites, history):
-    """The same. A sensor that has restarted or been revised within an hour has the median of the rest of it."""
+    """The same. A sensor that has restarted or been revised within an hour has the median of its rest."""
 
     @cache
     def gauge(revision):
