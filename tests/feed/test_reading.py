@@ -151,6 +151,14 @@ def test_lines_with_two_meanings_are_held_until_a_revision_decides(begin, path, 
     assert not bench.warning
 
 
+@pytest.mark.parametrize("hour", ["03", "10"])
+def test_a_logger_on_local_time_is_told_to_name_its_zone(begin, path, hour):
+    bench, logger = begin()
+    append(path, f"{logger.header}2027-03-25 {hour}:00:00,{CELLS}\n")
+    bench.run()
+    assert "set time_zone" in bench.warning
+
+
 def test_what_earlier_lines_have_proved_holds_for_later_ones(begin, path):
     bench, logger = begin(start_s=datetime(2027, 4, 1, tzinfo=UTC).timestamp())
     append(path, f"{logger.header.replace(',', ';')}31.03.2027 23:59:30{';600,2' * 8}\n")

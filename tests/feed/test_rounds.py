@@ -70,6 +70,7 @@ def test_a_round_waits_its_allowance_and_no_old_record_stands_in(begin, path):
     append(path, long(logger, 1, [6, 7]))
     (late,) = bench.run()
     assert (late.name, late.time_ms, readings(late)) == (partial.name, partial.time_ms, logger.values(1))
+    assert "came 20 s after their time" in bench.warning
     append(path, long(logger, 0) + long(logger, 1))
     assert bench.run(60) == []
 

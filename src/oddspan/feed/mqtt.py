@@ -10,7 +10,7 @@ import time
 import zlib
 from collections import deque
 from collections.abc import Callable
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
@@ -32,6 +32,16 @@ STEP_MESSAGES: Final = 20_000
 _FOR_EVER: Final = 2**32 - 1
 _MOST_IN_FLIGHT: Final = 2**16 - 1
 """A broker drops what it can neither send nor queue, and a large site's round is one burst."""
+
+
+class _Arrival(NamedTuple):
+    """The client's own message is many times larger."""
+
+    piece: Piece
+    connection: int
+    number: int
+    """It means nothing on a later connection."""
+    qos: int
 
 
 def tls_context(options: FeedOptions) -> ssl.SSLContext:
@@ -64,11 +74,10 @@ class MqttSource:
     ) -> None:
         self._broker, self._options, self._layer = broker, options, layer
         self._spool, self._notices, self._wake = spool, notices, wake
-        self._arrived: deque[tuple[int, MQTTMessage]] = deque()
-        self._spooled: deque[tuple[int, MQTTMessage]] = deque()
+        self._arrived: deque[_Arrival] = deque()
+        self._spooled: deque[_Arrival] = deque()
         self._unacknowledged = 0
         self._connection = 0
-        """A message's number means nothing on a later connection than the one that brought it."""
         self._trouble: str | None = None
         self._doubts: set[str] = set()
         self._too_new = self._had_session = False
@@ -119,10 +128,10 @@ class MqttSource:
 
     def _acknowledge(self, client: Client) -> None:
         while self._spooled:
-            connection, message = self._spooled.popleft()
+            _, connection, number, qos = self._spooled.popleft()
             self._unacknowledged -= 1
             if connection == self._connection:
-                client.ack(message.mid, message.qos)
+                client.ack(number, qos)
 
     def poll(self) -> bool:
         """Returns whether it has more to give at once."""
@@ -136,8 +145,8 @@ class MqttSource:
         self._await_lull()
         arrived = [self._arrived.popleft() for _ in range(min(len(self._arrived), STEP_MESSAGES))]
         with self._spool.transaction():
-            for _, message in arrived:
-                self._spool.add(Piece(self._layer, message.topic, 0, 1, bytes(message.payload)))
+            for each in arrived:
+                self._spool.add(each.piece)
         self._spooled.extend(arrived)
         return len(arrived) == STEP_MESSAGES
 
@@ -154,7 +163,8 @@ class MqttSource:
 
     def _on_message(self, client: Client, _: object, message: MQTTMessage) -> None:
         self._unacknowledged += 1
-        self._arrived.append((self._connection, message))
+        piece = Piece(self._layer, message.topic, 0, 1, bytes(message.payload))
+        self._arrived.append(_Arrival(piece, self._connection, message.mid, message.qos))
         if not message.qos:
             self._doubts.add("messages come with QoS 0, which are lost while the feed is away; use QoS 1")
         if len(self._arrived) == 1:

@@ -173,6 +173,11 @@ class Rounds:
         for this, decision in zip(late, self._verdicts(late), strict=True):
             if (~np.isnan(self._steps(this)) & ~this.covered).any():
                 self._send(this.place, decision)
+                age_s = this.touched_s - self._time_us(this.place) / SECOND_US
+                self._notices.warn(
+                    f"records came {age_s:.0f} s after their time,"
+                    " and gave a late verdict; if that is usual, raise late_seconds in site.toml's [feed]"
+                )
             self._close(this)
         for this, decision in zip(timely, self._verdicts(timely), strict=True):
             self._mind_pace(this.place)

@@ -38,6 +38,7 @@ from oddspan.site.temperatures import as_thermometers, require_celsius, reworded
 
 AHEAD_US: Final = 300 * SECOND_US
 """A logger's clock may be so far ahead. One record from further on would make all that follow late."""
+BEHIND_US: Final = 1800 * SECOND_US
 PROBES: Final = 16
 """If so many lines from all over a batch are each refused, all its lines are."""
 _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or {how_to_set('time_zone')}"
@@ -245,6 +246,10 @@ class LiveSource(CsvSource):
             raise self.error(next(rows), f"the time {shown(cells[bad.index])} {bad.cause}") from None
         own = np.concatenate([batch.stamps for batch in batches])
         times = self._in_order(stamps.first[own], stamps.second[own], habits.last_us, now_us)
+        if not stamps.zoned and now_us - times[-1] > BEHIND_US:
+            self.notices.append(
+                f"its times name no zone, and are old if they are UTC; {how_to_set('time_zone')}"
+            )
         habits.date_order, habits.last_us = stated.date_order or proved_order(cells, stated), int(times[-1])
         return times
 
