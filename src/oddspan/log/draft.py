@@ -29,6 +29,8 @@ class Draft(Struct, frozen=True, array_like=True):
     """It may not be a round, whatever it follows."""
     movable: bool = False
     """Its time only says when hosts played it, and may be moved up to that of the round before."""
+    final: bool = False
+    """It is a feed's, so no absent station can hold a better record of its round."""
 
     @property
     def is_verdict(self) -> bool:

@@ -92,7 +92,7 @@ def _times_of(rounds: Sequence[Numbered], after: int) -> Iterator[Dated]:
 def _stop(end: End, rounds: list[Numbered], horizon: int, patience: Patience, round_s: float) -> int:
     """The first number that may not be saved yet."""
     batch = range(end.rounds, rounds[-1].number + 1)[:BATCH_ROUNDS]
-    grades = {number: draft.grade for number, draft in rounds}
+    grades = {number: EXACT if draft.final else draft.grade for number, draft in rounds}
     inexact = [number for number in batch if grades.get(number, REFUSED) < EXACT]
     refusals = [number for number in inexact if grades.get(number, REFUSED) == REFUSED]
     last, changes = end.name, dict[int, int]()

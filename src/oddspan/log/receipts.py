@@ -19,7 +19,7 @@ class Receipts:
     def offer(self, decision: Decision) -> Future[bool]:
         """For any thread, and a verdict that has its time. The result is false if the queue has lost it."""
         saved: Future[bool] = Future()
-        self._offered.append((draft_of(decision), saved))
+        self._offered.append((structs.replace(draft_of(decision), final=True), saved))
         return saved
 
     def take(self, add: Callable[[Draft], None]) -> None:

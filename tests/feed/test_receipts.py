@@ -1,0 +1,64 @@
+"""A feed's verdicts at the stations."""
+
+from concurrent.futures import Future
+from types import SimpleNamespace
+
+from msgspec import structs
+
+from harness.feeds import wired_site
+from harness.log.stations import Stations
+from harness.log.workload import named
+from oddspan.log.decision import refused
+from oddspan.net.fed import Fed, FedVerdict
+from oddspan.site.history import History
+from oddspan.station.intake import Intake
+
+CLOCK = 11
+
+
+def offer(stations, decision):
+    stations.expect(decision)
+    return stations.machines["a"].replica_node.receipts.offer(decision)
+
+
+def test_a_receipt_comes_only_once_a_pair_has_saved_the_verdict_and_again_for_a_repeat():
+    stations = Stations()
+    stations.run(5)
+    stations.isolate("a")
+    saved = offer(stations, named(CLOCK, 0))
+    stations.run(10)
+    assert not saved.done()
+    stations.heal()
+    stations.run(10)
+    again = offer(stations, named(CLOCK, 0))
+    stations.run(1)
+    assert saved.result(0) and again.result(0) and (len(stations.rounds), stations.late()) == (1, [])
+
+
+def test_a_feed_s_refusals_wait_for_no_absent_station():
+    stations = Stations()
+    offer(stations, named(CLOCK, 0))
+    stations.run(5)
+    stations.kill("c")
+    stations.run(10)
+    for tick in range(1, 11):
+        offer(stations, structs.replace(refused(tick, "no record"), clock=CLOCK))
+    stations.run(2)
+    assert len(stations.rounds) == 11
+
+
+def test_a_station_takes_verdicts_only_in_order_and_asks_again_for_any_that_it_loses(tmp_path):
+    history, offered = History.begin(wired_site(tmp_path)), []
+    intake = Intake(SimpleNamespace(history=history, vouched=lambda decision: decision))
+
+    def hear(*serials, digest=history.digests[0]):
+        intake.hear(0, Fed(1, 5, [FedVerdict(n, digest, refused(n, "", 8, 1).encode()) for n in serials]))
+        intake.tend(lambda _: offered.append(Future()) or offered[-1])
+        intake.owed(None)
+        return intake.receipt.unsaved, intake.receipt.wanted
+
+    assert hear(6) == hear(5, digest=b"of another revision") == (5, 5)
+    assert hear(4, 5, 6, 7) == (5, 8)
+    offered[0].set_result(True)
+    offered[1].set_result(False)
+    assert hear() == (6, 6)
