@@ -21,7 +21,7 @@ import numpy as np
 
 from harness.web.fake import served
 from harness.web.helpers import bridge
-from oddspan.web.feed import Feed
+from oddspan.web.rendered import RenderedRounds
 
 HISTORY = 30_000
 ROUNDS = 20
@@ -34,7 +34,7 @@ async def unshared_page(feed, first, limit):
 
 def station(pipe, options):
     if options.unshared:
-        Feed.page = unshared_page
+        RenderedRounds.page = unshared_page
     flags = {sensor: (4000 + sensor, 90 + sensor) for sensor in range(5000, 5600, 20)}
     with tempfile.TemporaryDirectory() as folder, served(bridge(Path(folder), 1), folder) as cluster:
         cluster.save(outliers=flags, times=HISTORY)

@@ -16,8 +16,8 @@ from oddspan.api.models import MOST_RESET, PLAYED_OUT, Alarm, AlarmList, Preview
 from oddspan.api.users import NewUser, Role, User
 from oddspan.client import StationSource
 from oddspan.errors import UserError
+from oddspan.exports.tables import write_whole
 from oddspan.site.files import SiteFiles
-from oddspan.web.export import write_whole
 
 T = TypeVar("T")
 

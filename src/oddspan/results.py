@@ -28,13 +28,13 @@ from oddspan.api.models import (
 from oddspan.api.periods import NEVER_MS, Rounds, Stretches, joined, parts_of
 from oddspan.client import StationSource, decode
 from oddspan.errors import UserError
+from oddspan.exports import tables
+from oddspan.exports.sources import RUN_FILES, RoundsOnlySource, Source, run_source
+from oddspan.exports.stored import StoreSource
 from oddspan.log import store
 from oddspan.log.revisions import revision_id
 from oddspan.net.config import load_cluster
 from oddspan.site.load import load_site
-from oddspan.web import export
-from oddspan.web.sources import RUN_FILES, RoundsOnlySource, Source, run_source
-from oddspan.web.stored import StoreSource
 
 if TYPE_CHECKING:
     import polars as pl
@@ -182,27 +182,27 @@ class Results:
         """What a station says of itself now. None for any other source."""
         return self._source.status() if isinstance(self._source, StationSource) else None
 
-    def frame(self, table: export.Table = "flags", rounds: Rounds | None = None) -> "pl.DataFrame":
+    def frame(self, table: tables.Table = "flags", rounds: Rounds | None = None) -> "pl.DataFrame":
         """One of the tables of `oddspan export`."""
         rows = list(self.rows(table, rounds))
-        return export.frame(export.COLUMNS[table], rows)
+        return tables.frame(tables.COLUMNS[table], rows)
 
-    def rows(self, table: export.Table, rounds: Rounds | None = None) -> Iterator[export.Row]:
-        if table not in export.COLUMNS:
-            raise UserError(f"the tables are {', '.join(export.COLUMNS)}; there is no {table!r}")
+    def rows(self, table: tables.Table, rounds: Rounds | None = None) -> Iterator[tables.Row]:
+        if table not in tables.COLUMNS:
+            raise UserError(f"the tables are {', '.join(tables.COLUMNS)}; there is no {table!r}")
         if table == "values":
-            return export.value_rows(self.round_values(rounds), self.meanings())
+            return tables.value_rows(self.round_values(rounds), self.meanings())
         if table == "revisions":
-            return export.revision_rows(self.revisions(rounds))
+            return tables.revision_rows(self.revisions(rounds))
         if table == "events":
-            return map(export.event_row, self.events(rounds))
+            return map(tables.event_row, self.events(rounds))
         if table == "alarms":
-            return map(export.alarm_row, self.alarms(rounds))
-        return export.rows(self.rounds(rounds), table, self.meanings())
+            return map(tables.alarm_row, self.alarms(rounds))
+        return tables.rows(self.rounds(rounds), table, self.meanings())
 
-    def meanings(self) -> export.Meanings:
+    def meanings(self) -> tables.Meanings:
         """Whether each channel's values are raw, zeroed or compensated, under each revision."""
-        return export.Meanings([] if isinstance(self._source, RoundsOnlySource) else self.revisions())
+        return tables.Meanings([] if isinstance(self._source, RoundsOnlySource) else self.revisions())
 
     def _within(self, rounds: Rounds | None) -> Rounds:
         if rounds is None:

@@ -9,12 +9,12 @@ from harness.web.fake import START, Log, decide, indexed, save_findings
 from harness.web.helpers import small_site
 from oddspan.alarms.notes import Act, Pin, encode_note
 from oddspan.errors import UserError
+from oddspan.exports.stored import StoreSource
 from oddspan.log.decision import refused
 from oddspan.log.record import Identity, Tip, placeholder
 from oddspan.log.replica import State
 from oddspan.log.salvage import LOST
 from oddspan.log.store import Store, Write
-from oddspan.web.stored import StoreSource
 from tests.log.test_store import execute
 
 

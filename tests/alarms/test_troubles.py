@@ -19,7 +19,7 @@ from oddspan.api.watch import StatusWatch
 from oddspan.log.store import DamagedRecordError
 from oddspan.net.process import run_process
 from oddspan.station.services import run_services
-from oddspan.web.feed import Feed
+from oddspan.web.rendered import RenderedRounds
 
 
 @pytest.fixture
@@ -113,7 +113,7 @@ def test_damage_that_is_met_after_the_reader_has_left_does_not_end_the_process(t
     async def main():
         unhandled = []
         asyncio.get_running_loop().set_exception_handler(lambda _, context: unhandled.append(context))
-        reader = asyncio.create_task(Feed(backend, StatusWatch(backend), bytes).page(0, 1))
+        reader = asyncio.create_task(RenderedRounds(backend, StatusWatch(backend), bytes).page(0, 1))
         await asyncio.to_thread(reading.wait)
         reader.cancel()
         with suppress(asyncio.CancelledError):

@@ -9,7 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import oddspan
 from oddspan.cli.main import app
-from oddspan.web.export import COLUMNS
+from oddspan.exports.tables import COLUMNS
 
 
 def python():

@@ -24,7 +24,7 @@ from harness.web.helpers import get, small_site
 from oddspan import client
 from oddspan.cli.main import app
 from oddspan.errors import UserError
-from oddspan.web import export
+from oddspan.exports import tables
 from tests.alarms.test_index import post
 
 NAMES = ["=1+1", "\x1b[2J[bold]x", 'a;=2,"b"\u2028é', " @SUM(A1)"]
@@ -148,7 +148,7 @@ def test_names_stay_text_in_a_spreadsheet_and_numbers_stay_numbers(cluster, tmp_
 
 
 def test_parquet_has_types_and_true_names_even_in_parts_or_empty(cluster, tmp_path, monkeypatch):
-    monkeypatch.setattr(export, "_PART_ROWS", 3)
+    monkeypatch.setattr(tables, "_PART_ROWS", 3)
     out = tmp_path / "flags [1].parquet"
     oddspan_command("export", cluster.urls[0], "--out", out)
     table = pl.read_parquet(out, glob=False)
@@ -241,7 +241,7 @@ def test_a_stations_alarms_events_and_rounds_come_as_objects_and_as_frames(clust
     assert results.frame("alarms")["sensor", "time"].rows() == [
         ("=1+1", datetime(2027, 3, 2, 8, 31, 30, 0, UTC))
     ]
-    assert [len(results.frame(table, range(1, 2))) for table in export.COLUMNS] == [6, 1, 3, 3, 0, 0, 2]
+    assert [len(results.frame(table, range(1, 2))) for table in tables.COLUMNS] == [6, 1, 3, 3, 0, 0, 2]
 
 
 def test_run_plays_a_site_and_names_a_bad_one(tmp_path):

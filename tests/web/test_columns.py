@@ -7,7 +7,7 @@ import pytest
 from harness.web.fake import Log
 from harness.web.helpers import small_site
 from oddspan.api import columns
-from oddspan.api.columns import Columns
+from oddspan.api.columns import ValueColumns
 from oddspan.log.values import Value
 
 BLOCK = 8
@@ -21,7 +21,7 @@ def log_of(folder, offset=0):
 
 
 def opened(path, log):
-    return Columns(path, BLOCK, lambda rounds: log.entries[rounds.start : rounds.stop])
+    return ValueColumns(path, BLOCK, lambda rounds: log.entries[rounds.start : rounds.stop])
 
 
 def values(cache, sensor):

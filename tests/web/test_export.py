@@ -1,6 +1,6 @@
 import csv
 
-from oddspan.web.export import write_csv
+from oddspan.exports.tables import write_csv
 
 
 def test_names_that_a_spreadsheet_would_convert_stay_text_and_others_stay_as_they_are(tmp_path):

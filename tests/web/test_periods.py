@@ -15,10 +15,10 @@ from oddspan.api import periods
 from oddspan.api.periods import Periods, stretches_in
 from oddspan.client import StationSource
 from oddspan.errors import UserError
+from oddspan.exports.sources import write_run
 from oddspan.log.store import DamagedRecordError
 from oddspan.report.page import report
 from oddspan.web import service
-from oddspan.web.sources import write_run
 
 TIMES_S = [*range(0, 600, 30), *range(100, 400, 30)]
 """Twenty rounds that were played fast, and then ten in real time."""

@@ -14,11 +14,11 @@ from harness.web.fake import START, Log, decide, indexed, save_findings
 from harness.web.helpers import small_site
 from oddspan.alarms import snapshot
 from oddspan.alarms.notes import Act, encode_note
+from oddspan.exports.stored import StoreSource
 from oddspan.log.record import Identity, Tip
 from oddspan.log.replica import State
 from oddspan.log.store import Reader, Store, Write
 from oddspan.report.page import report
-from oddspan.web.stored import StoreSource
 
 ROUNDS = 4200
 PERIOD = START + timedelta(seconds=30 * 4100), START + timedelta(seconds=30 * 4150)

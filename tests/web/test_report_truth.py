@@ -18,10 +18,10 @@ from harness.web.helpers import small_site, with_sensor, without
 from oddspan.api.models import Status
 from oddspan.client import StationSource
 from oddspan.errors import UserError
+from oddspan.exports.sources import write_run
 from oddspan.log.decision import ranges
 from oddspan.report.page import report
 from oddspan.web import service
-from oddspan.web.sources import write_run
 from tests.web import dashboard
 from tests.web.test_report import act, http, save_from, stopped
 

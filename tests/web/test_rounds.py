@@ -16,7 +16,7 @@ from oddspan.client import follow
 from oddspan.log.decision import Band, Explanation, Pass, refused
 from oddspan.log.store import StoreError
 from oddspan.net.health import Gauge
-from oddspan.web import feed
+from oddspan.web import rendered
 from oddspan.web.turns import in_turn
 
 
@@ -158,7 +158,7 @@ def test_an_idle_stream_says_whether_the_station_is_saving(cluster):
 
 
 def test_a_stream_keeps_talking_while_a_round_is_slow_to_render(cluster, monkeypatch):
-    monkeypatch.setattr(feed, "KEEP_ALIVE_S", 0.05)
+    monkeypatch.setattr(rendered, "KEEP_ALIVE_S", 0.05)
     read, done = cluster.backends[0].rounds, threading.Event()
     cluster.backends[0].rounds = lambda *page: done.wait(60) and read(*page)
     cluster.save()
@@ -202,7 +202,7 @@ def test_pages_and_views_stay_small_when_most_of_a_large_site_is_unreached(tmp_p
         cluster.save(status="refused", times=50)
         cluster.save(unreached=[(n, n + 1) for n in range(0, 100_000, 2)])
         page = http.get(f"{url}/api/rounds").content
-        assert len(page) < 2 * feed.PAGE_BYTES
+        assert len(page) < 2 * rendered.PAGE_BYTES
         assert [len(each["unreached"]) for each in json.loads(page)][:2] == [240_000] * 2
         unreached = get(f"{url}/api/rounds/50/view")["unreached"]
         assert (unreached["count"], len(unreached["ranges"]), unreached["exact"]) == (50_000, 20_000, False)
@@ -315,6 +315,6 @@ def test_a_long_list_is_spelt_out_only_as_it_is_sent_and_reads_the_same(tmp_path
     held, spelt = answers(tmp_path / "held"), []
     monkeypatch.setattr(rosters, "LONG_NAMES", 20)
     monkeypatch.setattr(rosters, "NAMES_AT_ONCE", 999)
-    monkeypatch.setattr(feed, "in_turn", lambda work, *more: spelt.append(work) or in_turn(work, *more))
+    monkeypatch.setattr(rendered, "in_turn", lambda work, *more: spelt.append(work) or in_turn(work, *more))
     assert answers(tmp_path / "long") == held
     assert list(map(len, held)) == [6245, 30, 12000, 0] and spelt.count(next) > 3 * 18

@@ -16,7 +16,7 @@ from harness.web.fake import served
 from harness.web.helpers import bridge, eventually, http, small_site, stream
 from oddspan.alarms.index import AlarmIndex
 from oddspan.client import StationSource
-from oddspan.web import door, pages, server
+from oddspan.web import acceptor, pages, server
 from oddspan.web.service import Service
 from tests.web.test_safety import self_signed
 
@@ -69,7 +69,7 @@ def test_pages_grow_short_while_unread_ones_fill_the_allowance(tmp_path, monkeyp
 
 
 def test_clients_beyond_the_limit_on_files_are_turned_away_with_one_line(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(door, "most_clients", lambda: 4)
+    monkeypatch.setattr(acceptor, "most_clients", lambda: 4)
     with served(small_site(tmp_path), tmp_path) as cluster:
         with ExitStack() as stack:
             streams = [stack.enter_context(stream(cluster.urls[0])) for _ in range(4)]

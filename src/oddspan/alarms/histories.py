@@ -8,7 +8,7 @@ from typing import Final, get_args
 
 from oddspan.alarms.runs import Run, RunKind, Runs, blocks_holding, blocks_tiling
 from oddspan.api.backend import Unavailable
-from oddspan.api.periods import BLOCK_ROUNDS, Block
+from oddspan.api.periods import BLOCK_ROUNDS, BlockTimes
 from oddspan.log.decision import Decision
 from oddspan.log.values import sensors_with_values
 from oddspan.site.model import Site
@@ -64,10 +64,10 @@ class Histories:
         self._valued |= new
         self._db.execute(_TIMED, (decision.round // BLOCK_ROUNDS, decision.time_ms))
 
-    def blocks(self) -> list[Block]:
+    def blocks(self) -> list[BlockTimes]:
         """Those that are filed whole."""
         rows = self._db.execute("SELECT * FROM times WHERE block < ?", (self.rounds // BLOCK_ROUNDS,))
-        return list(map(Block._make, rows))
+        return list(map(BlockTimes._make, rows))
 
     def runs_of(self, sensor: int, sensors: int, before: int, limit: int) -> tuple[list[Run], bool]:
         """About `limit` runs that began before that round, the newest first, and whether more remain."""

@@ -28,20 +28,20 @@ _HEADS: Final = 2**32 - 1
 _SEAL_BYTES: Final = 8
 
 
-class Sample(NamedTuple):
+class FiledValue(NamedTuple):
     round: int
     time_ms: int | None
     revision: int
     value: Value
 
 
-class Columns:
+class ValueColumns:
     """For one thread at a time. `entries` reads all of some saved rounds, or raises."""
 
     def __init__(self, path: Path, block_rounds: int, entries: Callable[[range], Sequence[Entry]]) -> None:
         self._path, self._block_rounds, self._entries = path, block_rounds, entries
 
-    def samples(self, sensor: int, rounds: range) -> list[Sample]:
+    def samples(self, sensor: int, rounds: range) -> list[FiledValue]:
         """`rounds` lie within one block, and end either with it or with the log."""
         block, beyond = divmod(rounds.stop, self._block_rounds)
         if beyond:
@@ -52,7 +52,7 @@ class Columns:
                 self._store(block - 1, rows := self._rows(self._rounds_of(block - 1)))
         heads = msgpack.decode(rows[_HEADS], type=list[tuple[int | None, int]])
         return [
-            Sample(first + place, *heads[place], Value(sensor, value, distance))
+            FiledValue(first + place, *heads[place], Value(sensor, value, distance))
             for place, value, distance in decode_values(rows.get(sensor, b""))
             if first + place in rounds
         ]

@@ -15,14 +15,14 @@ STANDSTILL: Final = 1.5
 _ROUNDING_MS: Final = 1.5
 
 
-class Beat(NamedTuple):
+class RoundTime(NamedTuple):
     """What tells a round's interval."""
 
     round: int
     time_s: float
 
     @classmethod
-    def of(cls, round: Round) -> "Beat":
+    def of(cls, round: Round) -> "RoundTime":
         return cls(round.round, seconds(round.time))
 
 
@@ -31,7 +31,7 @@ def seconds(time: str) -> float:
 
 
 def intervals_s(
-    beats: Sequence[Beat], site: Overview | SiteInfo, saved: Intervals | None
+    round_times: Sequence[RoundTime], site: Overview | SiteInfo, saved: Intervals | None
 ) -> tuple[NDArray[np.float64], list[bool]]:
     """How long each round stands for, and whether that is on record. If not, it is the least that it can be.
 
@@ -39,16 +39,16 @@ def intervals_s(
     that has a record for it counts. Versions up to 0.2.0 saved no downloads. One of their rounds has the
     site's own interval if the next is just that much later.
     """
-    rounds, times_s = map(np.array, zip(*beats, strict=True))
-    steps_s, own_s = np.diff(times_s), np.full(len(beats), float(site.round_seconds))
+    rounds, times_s = map(np.array, zip(*round_times, strict=True))
+    steps_s, own_s = np.diff(times_s), np.full(len(round_times), float(site.round_seconds))
     if saved is None:  # Only the folder of a `run` lacks them, and a run never stands still.
-        return np.append(steps_s, steps_s[-1]) if len(steps_s) else own_s, [True] * len(beats)
+        return np.append(steps_s, steps_s[-1]) if len(steps_s) else own_s, [True] * len(round_times)
     former = rounds < saved.former_rounds
     stated = ~former
     if site.interval_seconds:
         fits = former & np.append(1000 * np.abs(steps_s - site.interval_seconds) <= _ROUNDING_MS, False)
         own_s[fits], stated = site.interval_seconds, stated | fits
-    recorded = np.zeros(len(beats), bool)
+    recorded = np.zeros(len(round_times), bool)
     for each in saved.downloads:
         records = rounds - each.first_round
         fits = np.abs(each.start_ms + 1000 * (records * each.interval_seconds - times_s)) <= _ROUNDING_MS
@@ -59,12 +59,14 @@ def intervals_s(
     return own_s, stated.tolist()
 
 
-def after_standstills(beats: Sequence[Beat], site: Overview | SiteInfo, saved: Intervals | None) -> list[int]:
+def after_standstills(
+    round_times: Sequence[RoundTime], site: Overview | SiteInfo, saved: Intervals | None
+) -> list[int]:
     """Of a sample of rounds, the places of those that come far later than the rounds before them explain."""
-    if not beats:
+    if not round_times:
         return []
-    (own_s, stated), places = intervals_s(beats, site, saved), []
-    for place, (before, beat) in enumerate(pairwise(beats), 1):
+    (own_s, stated), places = intervals_s(round_times, site, saved), []
+    for place, (before, beat) in enumerate(pairwise(round_times), 1):
         due_s = (beat.round - before.round) * max(own_s[place - 1], own_s[place])
         if stated[place - 1] and beat.time_s - before.time_s > STANDSTILL * due_s:
             places.append(place)

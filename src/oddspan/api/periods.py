@@ -15,7 +15,7 @@ _Times = Callable[[range], Sequence[int]]
 _DAMAGE: Final = DamagedRecordError, BrokenStoreError
 
 
-class Block(NamedTuple):
+class BlockTimes(NamedTuple):
     """The stored times of `BLOCK_ROUNDS` rounds."""
 
     number: int
@@ -40,7 +40,7 @@ class Periods:
         self._times_ms = times_ms
         self._bounds: dict[range, tuple[int, int]] = {}
 
-    def learn(self, blocks: Iterable[Block], ms: Callable[[int, int | None], int]) -> None:
+    def learn(self, blocks: Iterable[BlockTimes], ms: Callable[[int, int | None], int]) -> None:
         """It need not read these to pass over them. `ms` gives a round's time from what is stored."""
         for number, earliest, latest, undated in blocks:
             rounds = range(number * BLOCK_ROUNDS, (number + 1) * BLOCK_ROUNDS)

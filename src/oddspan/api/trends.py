@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.downloads import Downloads
-from oddspan.api.intervals import Beat, after_standstills, seconds
+from oddspan.api.intervals import RoundTime, after_standstills, seconds
 from oddspan.api.views import Views
 from oddspan.log.decision import Decision
 from oddspan.log.record import Entry
@@ -102,10 +102,10 @@ class Trends:
 
     def _after_standstills(self, numbers: list[int], points: list[Point]) -> list[int]:
         numbered = list(zip(numbers, points, strict=True))
-        beats = [Beat(number, seconds(point.time)) for number, point in numbered]
+        round_times = [RoundTime(number, seconds(point.time)) for number, point in numbered]
         former = [number + 1 for number, point in numbered if point.version <= _LAST_WITHOUT_INTERVAL]
         saved = models.Intervals(max(former, default=0), self._downloads.saved(self._backend.site))
-        return [numbers[place] for place in after_standstills(beats, self._views.site_info({}), saved)]
+        return [numbers[place] for place in after_standstills(round_times, self._views.site_info({}), saved)]
 
     def _read_point(self, number: int, sensors: Sequence[int]) -> Point:
         (entry,) = saved_entries(self._backend, range(number, number + 1))

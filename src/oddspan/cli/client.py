@@ -116,8 +116,8 @@ def export(
     from rich.progress import track
 
     from oddspan.cli.target import target
+    from oddspan.exports import tables
     from oddspan.results import Results, moment
-    from oddspan.web import export as files
 
     kind = format or out.suffix.lower().removeprefix(".")
     if kind not in list(Format):
@@ -131,35 +131,35 @@ def export(
     file = target(out, source)
     results = Results(source, token=token, site=site)
     wanted = results.select(first, last, start, end)
-    name: files.Table = table.value if table else "flags"
-    columns, console = files.COLUMNS[name], Console(stderr=True)
+    name: tables.Table = table.value if table else "flags"
+    columns, console = tables.COLUMNS[name], Console(stderr=True)
 
     def shown(items: Iterable[T]) -> Iterable[T]:
         total = len(wanted) if name == "rounds" and not late else None
         return track(items, "Exporting", total, console=console, disable=not console.is_terminal)
 
-    def rows() -> Iterable[files.Row]:
+    def rows() -> Iterable[tables.Row]:
         if late:
-            return files.rows(results.late(start, end), name, results.meanings())
+            return tables.rows(results.late(start, end), name, results.meanings())
         if name != "events":
             return results.rows(name, wanted)
         # An action in a standstill comes long after its round, so events go by their own times.
         since, until = moment(start or date.min, time.min), moment(end or date.max, time.max)
         events = results.events(results.select(first, last))
-        return (files.event_row(each) for each in events if since <= moment(each.time, time.min) <= until)
+        return (tables.event_row(each) for each in events if since <= moment(each.time, time.min) <= until)
 
     def write(path: Path) -> None:
         if kind != Format.jsonl:
-            writer = files.write_csv if kind == Format.csv else files.write_parquet
+            writer = tables.write_csv if kind == Format.csv else tables.write_parquet
             writer(path, columns, shown(rows()))
         elif table:
             records = (dict(zip(columns, row, strict=True)) for row in shown(rows()))
-            files.write_lines(path, map(msgspec.json.encode, records))
+            tables.write_lines(path, map(msgspec.json.encode, records))
         else:
             whole = results.late(start, end) if late else results.rounds(wanted)
-            files.write_lines(path, map(msgspec.json.encode, shown(whole)))
+            tables.write_lines(path, map(msgspec.json.encode, shown(whole)))
 
-    files.write_whole(file, write)
+    tables.write_whole(file, write)
     print(printable(f"Wrote {out}"), file=sys.stderr)
     if not late and next(results.late(start, end), None):
         print("The log also holds late verdicts, which --late writes.", file=sys.stderr)
@@ -175,9 +175,9 @@ def report(
 ) -> None:
     """Write one page for the owner: availability, coverage, alarms and trends, revisions, batteries."""
     from oddspan.cli.target import target
+    from oddspan.exports.tables import write_whole
     from oddspan.report import page
     from oddspan.results import Results
-    from oddspan.web.export import write_whole
 
     if out.suffix.lower() not in (".html", ".htm"):
         raise UserError(f"{out} must end in .html")

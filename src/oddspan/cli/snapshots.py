@@ -35,9 +35,9 @@ def snapshot(
     from rich.progress import MofNCompleteColumn, Progress
 
     from oddspan.cli.target import target
+    from oddspan.exports.snapshot_table import as_csv
     from oddspan.remote import Remote
     from oddspan.site.write import written_whole
-    from oddspan.web.snapshot_table import as_csv
 
     if out.suffix.lower() != ".csv":
         raise UserError(f"a snapshot is written as CSV, so {out} must end in .csv")

@@ -6,10 +6,10 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
+from oddspan.exports.sources import RUN_FILES
 from oddspan.log import store
 from oddspan.site.files import SCRIPT
 from oddspan.site.load import FILES
-from oddspan.web.sources import RUN_FILES
 
 _OF_A_RUN: Final = (*RUN_FILES.values(), "meters.csv", "radio.csv", "trace.parquet")
 _OWNERS: Final = (

@@ -16,7 +16,7 @@ from oddspan.api.mesh import Basis, BatteryForecast
 from oddspan.api.models import Place
 from oddspan.detect.exact import Ints
 from oddspan.diagnostics.atlas import Atlas
-from oddspan.diagnostics.standing import Standing
+from oddspan.diagnostics.log_facts import LogFacts
 from oddspan.mesh.battery import LOW_PARTS, PARTS, report_step_uc, spent_between
 from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS
 
@@ -44,17 +44,17 @@ def drain_of(
     return drain_uc, "reported" if is_reported else "reckoned"
 
 
-def forecasts(atlas: Atlas, standing: Standing, sensors: Ints) -> list[BatteryForecast]:
+def forecasts(atlas: Atlas, facts: LogFacts, sensors: Ints) -> list[BatteryForecast]:
     """Of whole meshes. The soonest due come first, and those without a date last."""
-    site, round, numbers = atlas.site, max(standing.round, 0), sensors.tolist()
+    site, round, numbers = atlas.site, max(facts.round, 0), sensors.tolist()
     capacity_uc, now_s = site.battery.capacity_uc, atlas.views.time_ms(round) / 1000
-    installed, missing = standing.installed(sensors).tolist(), standing.missing_since(sensors).tolist()
+    installed, missing = facts.installed(sensors).tolist(), facts.missing_since(sensors).tolist()
     reckoned = (
         each.drain_uc.get(n, 0) if each else 0
         for n, each in zip(numbers, atlas.charts_of(sensors), strict=True)
     )
     drains = [
-        drain_of(standing.charges.get(sensor), first, round, reckoned_uc, capacity_uc)
+        drain_of(facts.charges.get(sensor), first, round, reckoned_uc, capacity_uc)
         for sensor, first, reckoned_uc in zip(numbers, installed, reckoned, strict=True)
     ]
     homes, hardest_uc = site.home_of(sensors), np.zeros(site.gateways + 1)
@@ -63,7 +63,7 @@ def forecasts(atlas: Atlas, standing: Standing, sensors: Ints) -> list[BatteryFo
     def forecast(
         place: Place, first: int, since: int, drain: tuple[float, Basis], shift_uc: float
     ) -> BatteryForecast:
-        charge, (drain_uc, basis) = standing.charges.get(place.number), drain
+        charge, (drain_uc, basis) = facts.charges.get(place.number), drain
         share, reported = (charge.left_share, atlas.time(charge.round)) if charge else (None, None)
         due = reported if charge and charge.parts >= LOW_PARTS else None
         bare = BatteryForecast(

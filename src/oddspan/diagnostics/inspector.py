@@ -15,8 +15,8 @@ from oddspan.detect.exact import Ints
 from oddspan.diagnostics.atlas import Atlas, ChartCache, way_of
 from oddspan.diagnostics.batteries import forecasts
 from oddspan.diagnostics.links import LinkTable, described, routes_of
+from oddspan.diagnostics.log_facts import LogFacts
 from oddspan.diagnostics.missing import Absentees
-from oddspan.diagnostics.standing import Standing
 from oddspan.errors import UserError
 from oddspan.log.decision import revision_of
 from oddspan.site.model import Site
@@ -44,7 +44,7 @@ class Inspector:
         site: Site,
         rounds: int,
         charts: ChartCache,
-        ask: Callable[[Callable[[AlarmIndex], Standing]], Awaitable[Standing]],
+        ask: Callable[[Callable[[AlarmIndex], LogFacts]], Awaitable[LogFacts]],
         work: OnThread,
     ) -> None:
         """`site` is that of the last of so many `rounds`. `work` runs each function on the same thread."""
@@ -69,8 +69,8 @@ class Inspector:
 
     async def missing(self, about: int | None, limit: int) -> Missing:
         atlas, around, nodes = await self._open(about, widely=True)
-        standing = await self._standing(around)
-        return await self._work(lambda: Absentees(atlas, standing, around).listing(nodes, limit))
+        facts = await self._facts(around)
+        return await self._work(lambda: Absentees(atlas, facts, around).listing(nodes, limit))
 
     async def batteries(self, about: int | None, offset: int, limit: int) -> BatteryForecasts:
         atlas, sensors, _ = await self._open(about)
@@ -105,8 +105,8 @@ class Inspector:
             yield await self._of(some)
 
     async def _forecasts(self, atlas: Atlas, sensors: Ints) -> list[BatteryForecast]:
-        standing = await self._standing(sensors)
-        return await self._work(partial(forecasts, atlas, standing, sensors))
+        facts = await self._facts(sensors)
+        return await self._work(partial(forecasts, atlas, facts, sensors))
 
     async def _open(self, about: int | None, widely: bool = False) -> tuple[Atlas, Ints, Ints]:
         """With the sensors of the meshes that bear on the question, and those that it is about."""
@@ -145,8 +145,8 @@ class Inspector:
 
         return await self._work(gather)
 
-    async def _standing(self, sensors: Ints) -> Standing:
-        return await self._ask(lambda index: Standing.of(index, sensors, self._installed))
+    async def _facts(self, sensors: Ints) -> LogFacts:
+        return await self._ask(lambda index: LogFacts.of(index, sensors, self._installed))
 
     def _installed(self, sensors: Ints) -> Ints:
         """The round since which each has been in the roster."""

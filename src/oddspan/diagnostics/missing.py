@@ -16,7 +16,7 @@ from oddspan.api.mesh import Missing, MissingGroup, MissingSensor, WayOut
 from oddspan.api.models import Battery
 from oddspan.detect.exact import Ints
 from oddspan.diagnostics.atlas import Atlas, share, way_of
-from oddspan.diagnostics.standing import Standing
+from oddspan.diagnostics.log_facts import LogFacts
 from oddspan.mesh.battery import LOW_PARTS
 
 TOGETHER_ROUNDS: Final = 2
@@ -26,12 +26,12 @@ MOST_WAYS: Final = 10
 
 
 class Absentees:
-    def __init__(self, atlas: Atlas, standing: Standing, among: Ints) -> None:
+    def __init__(self, atlas: Atlas, facts: LogFacts, among: Ints) -> None:
         """Of these rising sensors."""
-        self._atlas, self._standing, site = atlas, standing, atlas.site
-        sensors = among[standing.missing_since(among) >= 0]
-        since = standing.missing_since(sensors)
-        heard = np.where(since > standing.installed(sensors), since - 1, -1)
+        self._atlas, self._facts, site = atlas, facts, atlas.site
+        sensors = among[facts.missing_since(among) >= 0]
+        since = facts.missing_since(sensors)
+        heard = np.where(since > facts.installed(sensors), since - 1, -1)
         self._last_heard: dict[int, int] = dict(zip(sensors.tolist(), heard.tolist(), strict=True))
         self._parents = {
             sensor: atlas.numbered(parents)
@@ -63,7 +63,7 @@ class Absentees:
             self._group(own, sorted(own, key=lambda each: each not in wanted)[:limit], self._around[label])
             for label, own in groups[:MOST_GROUPS]
         ]
-        round = self._standing.round
+        round = self._facts.round
         return Missing(
             round if round >= 0 else None, sum(len(own) for _, own in groups), shown, self._atlas.sources
         )
@@ -86,14 +86,14 @@ class Absentees:
             last, way = self._last_heard[place.number], way_of(self._parents, place.number)
             number, time = (last, atlas.time(last)) if last >= 0 else (None, None)
             battery: Battery | None = None
-            if charge := self._standing.charges.get(place.number):
+            if charge := self._facts.charges.get(place.number):
                 battery = atlas.views.battery_at(place, charge, atlas.time(last + 1))
             yield MissingSensor(
                 place, number, time, atlas.site.names[way[0].parent] if way else None, battery
             )
 
     def _are_heard(self, nodes: list[int]) -> list[bool]:
-        first, since = self._atlas.site.sensors, self._standing.missing_since(np.array(nodes, np.int64))
+        first, since = self._atlas.site.sensors, self._facts.missing_since(np.array(nodes, np.int64))
         return [
             missing < 0 if node < first else self._answers(node - first)
             for node, missing in zip(nodes, since.tolist(), strict=True)
@@ -103,7 +103,7 @@ class Absentees:
         """One that makes no deposits shows that it is there only by its sensors' readings."""
         if (answering := self._atlas.is_answering(mesh)) is not None:
             return answering
-        return bool((self._standing.missing_since(self._atlas.site.members(mesh)) < 0).any())
+        return bool((self._facts.missing_since(self._atlas.site.members(mesh)) < 0).any())
 
     def _ways_out(self, members: list[int]) -> list[WayOut]:
         own = set(members)
@@ -137,7 +137,7 @@ class Absentees:
                 yield f"The gateway {site.names[site.sensors + home]} is not answering."
 
     def _batteries_in_words(self, members: list[int]) -> str:
-        charges = list(filter(None, map(self._standing.charges.get, members)))
+        charges = list(filter(None, map(self._facts.charges.get, members)))
         if not charges:
             return (
                 "Its battery has not reported."

@@ -18,6 +18,8 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.api.times import readings_ms
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
+from oddspan.exports.sources import write_run
+from oddspan.exports.stored import StoreSource
 from oddspan.feed.judge import Floats, Judge
 from oddspan.launch.run import START_TIME, publish
 from oddspan.launch.summary import summarize
@@ -30,8 +32,6 @@ from oddspan.net.files import exclusive
 from oddspan.site.history import History
 from oddspan.site.model import Site, no_readings
 from oddspan.site.wired import WiredSensors
-from oddspan.web.sources import write_run
-from oddspan.web.stored import StoreSource
 
 BLOCK_READINGS: Final = 2**18
 BLOCK_ROUNDS: Final = 512

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from oddspan.client import StationSource
 from oddspan.errors import UserError
+from oddspan.exports.sources import RUN_FILES, write_run
 from oddspan.launch.children import require_alive
 from oddspan.launch.cluster import STATIONS, Running, launched, place, polling
 from oddspan.launch.ports import Ports
@@ -24,7 +25,6 @@ from oddspan.sim.outputs import OUTPUT_FILES, Part, merge, radio_rows, write_out
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
-from oddspan.web.sources import RUN_FILES, write_run
 
 START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
 """For readings without times. Fixed, so that a repeated run repeats its files byte for byte."""

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import jinja2
 
-from oddspan.api.intervals import Beat, after_standstills, intervals_s, seconds
+from oddspan.api.intervals import RoundTime, after_standstills, intervals_s, seconds
 from oddspan.api.models import PLAYED_OUT, ChannelInfo, Overview, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
@@ -62,15 +62,15 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         since_s if rounds.start > 0 else None,
         until_s if present or rounds.stop < whole.stop else None,
         present,
-        Beat.of(last),
+        RoundTime.of(last),
     )
     near = whole[max(0, judged.start - 1) : judged.stop + 1]
     before, after = (
-        list(map(Beat.of, results.rounds(side))) if side else []
+        list(map(RoundTime.of, results.rounds(side))) if side else []
         for side in (range(near.start, judged.start), range(judged.stop, near.stop))
     )
 
-    def intervals(own: list[Beat]) -> Pace:
+    def intervals(own: list[RoundTime]) -> Pace:
         (around_s, stated), at = (
             intervals_s([*before, *own, *after], overview, overview.intervals),
             len(before),
@@ -189,9 +189,9 @@ def _trend(
         for name in names
     ]
     known = [[each.value for each in own if each] for own in series]
-    beats = [Beat(each.round, seconds(each.time)) for each in samples]
-    breaks = after_standstills(beats, site, site.intervals)
-    axis = Axis([each.time_s for each in beats], span.step * usual_s)
+    round_times = [RoundTime(each.round, seconds(each.time)) for each in samples]
+    breaks = after_standstills(round_times, site, site.intervals)
+    axis = Axis([each.time_s for each in round_times], span.step * usual_s)
     times = axis.places_s.tolist()
     xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
     thresholds = [channel.threshold if channel else None for channel in channels]

@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.api.intervals import STANDSTILL, Beat, seconds
+from oddspan.api.intervals import STANDSTILL, RoundTime, seconds
 from oddspan.api.models import Round, Status
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis
@@ -61,7 +61,7 @@ class Period(NamedTuple):
     until_s: float | None = None
     present: Status | None = None
     """The station's, if the last round is its newest."""
-    before: Beat = Beat(0, 0)
+    before: RoundTime = RoundTime(0, 0)
     """The round before it, for a period that has none of its own."""
 
 
@@ -99,7 +99,7 @@ class Service:
         cls,
         rounds: Iterable[Round],
         losses: Losses,
-        intervals: Callable[[list[Beat]], Pace],
+        intervals: Callable[[list[RoundTime]], Pace],
         period: Period,
     ) -> "Service":
         """`losses` is filled on the way."""
@@ -108,8 +108,8 @@ class Service:
             tallies.append(_tally(each))
             losses.take(each, tallies[-1].time_s)
         times_s = [each.time_s for each in tallies]
-        beats = [Beat(each.round, each.time_s) for each in tallies]
-        own_s, before, next_s, stated = intervals(beats or [period.before])
+        round_times = [RoundTime(each.round, each.time_s) for each in tallies]
+        own_s, before, next_s, stated = intervals(round_times or [period.before])
         losses.close()
         first_s, usual_s = max(float(own_s[0]), before[1] if before else 0), float(own_s[-1])
         axis = Axis(times_s, np.roll(own_s, 1))

@@ -85,8 +85,11 @@ def written_whole(path: Path) -> Iterator[Path]:
     """A scratch path beside `path`, which takes its place only if the block ends well."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with TemporaryDirectory(prefix=".writing-", dir=path.parent) as scratch:
-        yield Path(scratch, path.name)
-        os.replace(Path(scratch, path.name), path)
+        yield (draft := Path(scratch, path.name))
+        if draft.is_file():
+            with draft.open("rb") as file:
+                os.fsync(file.fileno())
+        os.replace(draft, path)
 
 
 def write_csv(

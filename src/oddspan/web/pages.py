@@ -10,7 +10,7 @@ from starlette.responses import Response, StreamingResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from oddspan.api.long import Body, Long, whole
-from oddspan.web.feed import WRITE_BYTES, pieces_of, size_of
+from oddspan.web.rendered import WRITE_BYTES, pieces_of, size_of
 
 HELD_BYTES: Final = 128 * 2**20
 """Of all the pages that clients have yet to take. Beyond it pages are short, so nobody has to wait."""

@@ -13,13 +13,13 @@ from oddspan.alarms.fetches import snapshot_request
 from oddspan.api.backend import Unavailable
 from oddspan.api.fetched import Asked, FetchedHistory, Snapshot
 from oddspan.api.fetches import FetchViews
+from oddspan.exports.snapshot_table import as_csv
 from oddspan.log.decision import Decision
 from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Request, histories_of, snapshot_id
 from oddspan.mesh.recorded import recent_rounds
 from oddspan.site.model import Site
 from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, require_saving, sensor_number
 from oddspan.web.service import Service, Station, answer
-from oddspan.web.snapshot_table import as_csv
 from oddspan.web.turns import in_turn
 
 router = APIRouter(prefix="/api")

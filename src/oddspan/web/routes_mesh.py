@@ -13,8 +13,8 @@ from fastapi.responses import StreamingResponse
 
 from oddspan.api.mesh import BatteryForecast, BatteryForecasts, MeshLink, MeshLinks, MeshRoutes, Missing
 from oddspan.diagnostics.inspector import Inspector
+from oddspan.exports.tables import inert
 from oddspan.site.limits import MAX_NAME_CHARS
-from oddspan.web.export import inert
 from oddspan.web.service import Service, Station, answer
 from oddspan.web.turns import in_turn
 

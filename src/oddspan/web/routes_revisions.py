@@ -22,7 +22,7 @@ _TAKEN: Final[dict[int | str, dict[str, Any]]] = {
 }
 
 
-class Download(Response):
+class SiteFile(Response):
     media_type = "application/octet-stream"
 
 
@@ -47,13 +47,13 @@ async def revisions(station: Station) -> Response:
     return answer(await station.revision_views((await _history(station)).revisions))
 
 
-@router.get("/{number}/{file}", response_class=Download, responses=UNKNOWN)
+@router.get("/{number}/{file}", response_class=SiteFile, responses=UNKNOWN)
 async def revision_file(station: Station, number: int, file: FileName) -> Response:
     """One file of a revision, as it was given."""
     files = (await station.history_with(number)).revisions[number].files
     if file not in files.packed:
         raise HTTPException(404, f"revision {number} has no {file}")
-    return Download(await asyncio.to_thread(files.content, file))
+    return SiteFile(await asyncio.to_thread(files.content, file))
 
 
 @router.post("/preview", response_model=Preview)

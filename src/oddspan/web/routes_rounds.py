@@ -15,8 +15,8 @@ from oddspan.api.long import Body, Long
 from oddspan.api.models import PendingRound, Problem, RangedRound, Round, RoundView, Status, Tally
 from oddspan.api.periods import NEVER_MS
 from oddspan.web.access import is_still_admitted
-from oddspan.web.feed import PAGE_BYTES, Feed, size_of
 from oddspan.web.pages import Page, streamed
+from oddspan.web.rendered import PAGE_BYTES, RenderedRounds, size_of
 from oddspan.web.service import Service, Station, answer
 
 router = APIRouter(prefix="/api")
@@ -161,7 +161,7 @@ async def pending(station: Station, limit: Limit = MAX_PAGE, ranges: AsRanges = 
     return Page(await asyncio.to_thread(_one_page, render()))
 
 
-def _rounds(station: Service, ranges: bool) -> Feed:
+def _rounds(station: Service, ranges: bool) -> RenderedRounds:
     return station.ranged_rounds if ranges else station.rounds
 
 
@@ -181,7 +181,7 @@ async def require_saved(station: Service, number: int) -> None:
         raise HTTPException(404, f"round {number} is not saved")
 
 
-async def _one(station: Service, feed: Feed, number: int) -> Response:
+async def _one(station: Service, feed: RenderedRounds, number: int) -> Response:
     await require_saved(station, number)
     (body,) = await feed.page(number, 1)
     return streamed(body) if isinstance(body, Long) else answer(body)

@@ -8,7 +8,7 @@ from typing import Final
 
 from oddspan.alarms.histories import VALUE_BLOCK
 from oddspan.api.backend import Backend, Unavailable
-from oddspan.api.columns import Columns
+from oddspan.api.columns import ValueColumns
 from oddspan.api.models import SensorValue
 from oddspan.api.trends import saved_entries
 from oddspan.api.views import Views
@@ -24,7 +24,7 @@ MOST_BLOCKS: Final = 40
 class SensorValues:
     def __init__(self, backend: Backend, watch: StatusWatch, views: Views, folder: Path) -> None:
         self._watch, self._views = watch, views
-        self._columns = Columns(folder / FILE, VALUE_BLOCK, partial(saved_entries, backend))
+        self._columns = ValueColumns(folder / FILE, VALUE_BLOCK, partial(saved_entries, backend))
 
     async def page(self, sensor: int, stretches: Iterable[range], limit: int) -> list[SensorValue]:
         """The first `limit` within these rounds. Each stretch lies in one block."""

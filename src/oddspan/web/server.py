@@ -20,8 +20,8 @@ from oddspan.errors import UserError
 from oddspan.net.outbound import is_loopback
 from oddspan.net.tasks import background
 from oddspan.net.trouble import Trouble
+from oddspan.web.acceptor import Acceptor
 from oddspan.web.app import create_app
-from oddspan.web.door import Door
 
 MIN_TOKEN: Final = 16
 REQUEST_S: Final = 30.0
@@ -83,7 +83,7 @@ class _Server(uvicorn.Server):
         self._tls = _tls(options.certificate, options.key) if options.certificate else None
 
     async def main_loop(self) -> None:
-        with closing(Door(self._listener, self._admit, self.server_state.connections)):
+        with closing(Acceptor(self._listener, self._admit, self.server_state.connections)):
             renewing = background(self._renew())
             try:
                 await super().main_loop()

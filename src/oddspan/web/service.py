@@ -28,8 +28,8 @@ from oddspan.diagnostics.atlas import ChartCache
 from oddspan.net.health import HostHealth
 from oddspan.net.process import together
 from oddspan.site.history import History, Revision
-from oddspan.web.feed import Feed
 from oddspan.web.previews import Previews
+from oddspan.web.rendered import RenderedRounds
 from oddspan.web.sensor_values import SensorValues
 
 T = TypeVar("T")
@@ -53,11 +53,11 @@ class Service:
         self.alerting = alerting
         self.watch, times = alerting.watch, alerting.times
         self.periods = Periods(lambda rounds: times.ms_of(saved_entries(backend, rounds)))
-        self.rounds = Feed(backend, self.watch, self.views.round)
-        self.ranged_rounds = Feed(backend, self.watch, partial(self.views.round, ranges=True))
-        self.round_views = Feed(backend, self.watch, self.views.round_view)
-        self.tallies = Feed(backend, self.watch, self.views.tally)
-        self.values = Feed(backend, self.watch, self.views.values)
+        self.rounds = RenderedRounds(backend, self.watch, self.views.round)
+        self.ranged_rounds = RenderedRounds(backend, self.watch, partial(self.views.round, ranges=True))
+        self.round_views = RenderedRounds(backend, self.watch, self.views.round_view)
+        self.tallies = RenderedRounds(backend, self.watch, self.views.tally)
+        self.values = RenderedRounds(backend, self.watch, self.views.values)
         self.downloads = Downloads(backend.notes)
         self.trends = Trends(backend, self.views, self.downloads)
         self.sensor_values = SensorValues(backend, self.watch, self.views, options.folder)

@@ -10,7 +10,7 @@ from oddspan.alarms.judge import Charge
 from oddspan.detect.exact import Ints
 
 
-class Standing(NamedTuple):
+class LogFacts(NamedTuple):
     round: int
     """The last, or -1."""
     unreached: Ints
@@ -20,7 +20,7 @@ class Standing(NamedTuple):
     """Gives each sensor's first round in the roster."""
 
     @classmethod
-    def of(cls, index: AlarmIndex, sensors: Ints, installed: Callable[[Ints], Ints]) -> "Standing":
+    def of(cls, index: AlarmIndex, sensors: Ints, installed: Callable[[Ints], Ints]) -> "LogFacts":
         charges = {each.sensor: each for each in map(index.charge_of, sensors.tolist()) if each}
         unreached = np.array([(-1, -1, -1), *index.tracker.listed("unreached")], np.int64).T.copy()
         return cls(index.tracker.rounds - 1, unreached, charges, installed)

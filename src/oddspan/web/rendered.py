@@ -31,7 +31,7 @@ WRITE_BYTES: Final = 64 * 1024
 """The server copies what a slow client has not taken, so a huge round is written in pieces."""
 
 
-class Feed:
+class RenderedRounds:
     def __init__(self, backend: Backend, watch: StatusWatch, render: Callable[[Entry], Body]) -> None:
         self._backend = backend
         self._watch = watch

@@ -4,7 +4,7 @@ import csv
 import io
 
 from oddspan.api.fetched import Snapshot
-from oddspan.web.export import inert
+from oddspan.exports.tables import inert
 
 
 def as_csv(snapshot: Snapshot) -> bytes:

@@ -1,9 +1,7 @@
 """Rounds, values, events and alarms as tables and files."""
 
 import csv
-import os
 import re
-import tempfile
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain, filterfalse, islice
@@ -13,6 +11,7 @@ from typing import TYPE_CHECKING, Final, Literal
 from oddspan.api.models import Alarm, Change, Event, Revision, Round, RoundValues, Verdict
 from oddspan.detect.limits import LIMIT_NAMES
 from oddspan.errors import UserError
+from oddspan.site.write import written_whole
 
 if TYPE_CHECKING:
     import polars as pl
@@ -192,9 +191,9 @@ def frame(columns: dict[str, type], table: list[Row]) -> "pl.DataFrame":
 def write_whole(path: Path, write: Callable[[Path], object]) -> None:
     """An export that fails leaves no part of a file, and spares an older one."""
     try:
-        with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
-            write(Path(scratch, "whole"))
-            os.replace(Path(scratch, "whole"), path)
+        path.parent.stat()  # A mistyped folder is not made.
+        with written_whole(path) as draft:
+            write(draft)
     except OSError as error:
         raise UserError(f"cannot write {path}: {error.strerror or error}") from None
 

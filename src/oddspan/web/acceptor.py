@@ -26,7 +26,7 @@ def most_clients() -> int:
     return sys.maxsize if files == resource.RLIM_INFINITY else int(files * _SHARE_OF_FILES)
 
 
-class Door:
+class Acceptor:
     """`admit` makes a client one of the `connections`. It is open until it is closed."""
 
     def __init__(
