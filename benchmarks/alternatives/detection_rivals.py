@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
 
-from oddspan.detect import plan, refine
+from oddspan.detect import outlook, plan, refine
 from oddspan.detect.query import MAX_CELLS
 
 _blind = plan.blind
@@ -16,24 +16,25 @@ def _plan(**changes):
 
 
 def _survey_only(parts):
-    return _plan(SURVEY_PARTS=(parts,), direct=lambda history, sharp=False: plan.surveys(history)[0])
-
-
-def _margins(factor):
-    names = "NAME_MARGIN", "VALUE_MARGIN", "PAD"
-    return _plan(**{name: getattr(plan, name) * factor for name in names})
+    survey = plan.Drafter.survey
+    return partial(
+        patch.multiple,
+        plan.Drafter,
+        **dict.fromkeys(["direct", "survey"], lambda self, *_: survey(self, parts)),
+    )
 
 
 RIVALS = {
     "as built": nullcontext,
     "classic": nullcontext,
     "no standing plan": partial(patch.object, plan.Planner, "observe", lambda *_: None),
-    "always name at once": partial(patch.object, plan._Track, "two_pass", lambda self: []),
-    **{f"always count, {parts} buckets to D": _survey_only(parts) for parts in (2, 4, 12, 24)},
+    "always name at once": partial(patch.object, plan.Drafter, "two_pass", lambda self: []),
+    **{f"always count, {parts} buckets to D": _survey_only(parts) for parts in (3, 6, 12)},
     "counts do not saturate": _plan(blind=lambda query: replace(_blind(query), cap=MAX_CELLS)),
-    "drift not followed": _plan(forecasts=lambda history: [scene.sample for scene in history]),
+    "drift not followed": partial(patch.object, outlook, "_TREND_ROUNDS", 10**9),
     "a new plan whenever it is cheaper": _plan(REVIEW_ROUNDS=1, PAYBACK_ROUNDS=10**6),
-    "half the margins": _margins(0.5),
-    "twice the margins": _margins(2),
+    "half a deviation less safety": _plan(safety_for=lambda odds: outlook.safety_for(odds) - 0.5),
+    "half a deviation more": _plan(safety_for=lambda odds: outlook.safety_for(odds) + 0.5),
+    "no regulars": _plan(MOST_REGULARS=0),
     "top-n cut never guessed": partial(patch.object, refine, "_GUESS_SAVING_UC", 10**9),
 }

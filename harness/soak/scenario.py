@@ -147,8 +147,8 @@ class Scenario:
         with ExitStack() as patches:
             for module, name, factor, least in limits:
                 patches.enter_context(patch.object(module, name, max(least, getattr(module, name) // factor)))
-            for module in plan, refine:
-                patches.enter_context(patch.object(module, "PASS_UC", cost.PASS_UC / self.byte_cost))
+            patches.enter_context(patch.object(plan, "PASS_UC", cost.PASS_UC / self.byte_cost))
+            patches.enter_context(patch.object(refine, "LATE_PASS", 1 / self.byte_cost))
             if self.restless:
                 patches.enter_context(patch.multiple(plan, REVIEW_ROUNDS=1, PAYBACK_ROUNDS=10**6))
             yield

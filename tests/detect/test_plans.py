@@ -39,6 +39,21 @@ def test_thousands_of_ties_at_the_cut_form_no_funnel(workload):
     assert all(len(bill.up) == 1 and max(bill.up[0]) <= FRAME_BYTES for bill in rest)
 
 
+@pytest.mark.parametrize(("workload", "gain"), [("heavy tails", 0.6), ("fresh tails", 1.02)])
+def test_a_plan_lists_the_sensors_that_it_keeps_naming_and_no_others(monkeypatch, workload, gain):
+    def radio_bytes():
+        return sum(np.sum(bill.up) + sum(bill.down) for bill in bills(workload, 40, 3000, branches=1)[20:])
+
+    listing = radio_bytes()
+    monkeypatch.setattr(plan, "MOST_REGULARS", 0)
+    assert listing <= gain * radio_bytes()
+
+
+def test_a_dearer_pass_buys_wider_margins():
+    cheap, dear = (late_mesh("4 modes", 20, 0, pass_uc=price)[-1][1].up[0] for price in (220, 5000))
+    assert sum(cheap) < sum(dear)
+
+
 def test_a_step_change_costs_one_dear_round():
     made = bills("step change", 38)
     assert [len(bill.up) for bill in made[29:]] == [1, 2, 1, 1, 1, 1, 1, 1, 1]

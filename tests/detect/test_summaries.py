@@ -83,7 +83,7 @@ def test_watched_readings_arrive_exactly_whatever_a_link_does_to_the_rest():
             assert summary._replace(watched={}) == unwatched
 
 
-def test_a_watched_reading_costs_about_a_byte_and_nothing_if_it_is_named_anyway():
+def test_a_watched_reading_costs_about_a_byte_and_saves_nearly_two_if_it_is_named():
     rng = np.random.default_rng(8)
     guesses = rng.integers(10, 200, 100) * 60
     watch = tuple(zip(range(0, 6000, 60), guesses.tolist(), strict=True))
@@ -94,7 +94,28 @@ def test_a_watched_reading_costs_about_a_byte_and_nothing_if_it_is_named_anyway(
         return np.subtract(*(len(encode_summary(query, summarize(query, readings))) for query in queries))
 
     assert added_bytes(Lane()) < 100
-    assert added_bytes(Lane((Zone(LOWEST, HIGHEST, NAMES),), 9, 999, 999)) == 0
+    assert added_bytes(Lane((Zone(LOWEST, HIGHEST, NAMES),), 9, 999, 999)) < -170
+
+
+def test_regulars_change_no_summary_whatever_their_guesses():
+    rng = np.random.default_rng(9)
+    for _ in range(300):
+        readings = random_readings(rng, 2)
+        lanes = watching(Query((random_lane(rng, False), random_lane(rng, True))), readings, rng).lanes
+        plain = Query(tuple(replace(lane, watch=lane.watch[::3]) for lane in lanes))
+        query = Query(tuple(replace(lane, watch=lane.watch[::3], regulars=lane.watch[::2]) for lane in lanes))
+        assert Query.decode(query.encode()) == query
+        assert over_the_air(query, readings) == over_the_air(plain, readings)
+
+
+@pytest.mark.parametrize("mean", [0.1, 0.5, 1, 1.5, 2, 3, 4, 6])
+def test_even_counts_come_back_and_take_little_more_than_their_entropy(mean):
+    counts = np.random.default_rng(3).poisson(mean, 2000)
+    query = Query((Lane((Zone(0, 19_999, COUNT, 10),), cap=99),))
+    summary = summarize(query, [(0, 0, value) for value in np.arange(0, 20_000, 10).repeat(counts).tolist()])
+    data = encode_summary(query, summary)
+    assert decode_summary(query, data) == summary
+    assert 8 * len(data) < 1.11 * -np.log2(np.bincount(counts)[counts] / len(counts)).sum()
 
 
 def test_lists_of_numbers_survive_their_codes():

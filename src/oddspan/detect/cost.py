@@ -8,13 +8,16 @@ branch's share of them goes through the real encoder, and the real bounds say wh
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from heapq import nsmallest
 from typing import Final, NamedTuple
 
 import numpy as np
 
+from oddspan.detect import spans
 from oddspan.detect.bounds import Finding, judge
 from oddspan.detect.cells import CellCounts
-from oddspan.detect.exact import Ints, distances
+from oddspan.detect.density import radii_of, sparse
+from oddspan.detect.exact import Ints
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import ChannelQuery, Lane, Query
 from oddspan.detect.spans import Spans
@@ -28,6 +31,8 @@ PASS_UC: Final = 220
 """To wake for one more pass, whatever it carries."""
 MEAN_BYTE_UC: Final = BYTE_UC + FRAME_UC / FRAME_BYTES
 """Channels share frames, so a lane is charged for its part of one."""
+CUT_MARGIN: Final = 1.5
+"""In deviations of a count of n. More puts more readings in doubt, and less makes more guesses fail."""
 _SAMPLE_READINGS: Final = 30_000
 """Crowded pieces are thinned to keep a rehearsal near this size."""
 
@@ -72,10 +77,9 @@ class Scene:
     def sample(self) -> Ints:
         """Like all the readings, as far as sparse places go."""
         picture = self.finding.picture
-        # Thinning must leave a crowded piece crowded, however many thresholds wide it is.
-        enough = (
-            3 * (self.query.k + 1) * (1 + (picture.high - picture.low) // (self.query.threshold or 2**32))
-        )
+        # Thinning must leave a crowded piece safe, however many thresholds wide it is.
+        thresholds = 1 + (picture.high - picture.low) // (self.query.threshold or 2**32)
+        enough = (self.query.k + 1) * np.where(picture.exact, 3, 12 * thresholds)
         most = enough.clip(min=_SAMPLE_READINGS // max(1, int(picture.more.sum())))
         counts = np.where(picture.more, np.minimum(self.counts, most), self.counts)
         return picture.scatter(counts, np.random.default_rng(0))
@@ -84,24 +88,49 @@ class Scene:
     def branch(self) -> list[tuple[int, int]]:
         """Like the busiest branch's sensors and readings."""
         rng = np.random.default_rng(1)
-        values = self.finding.picture.scatter(rng.binomial(self.counts, self.mesh.share), rng)
+        picture = self.finding.picture
+        known = picture.exact & spans.touches(picture.naming, picture.low, picture.high)
+        values = picture.scatter(rng.binomial(np.where(known, 0, self.counts), self.mesh.share), rng)
         sensors = rng.integers(0, self.mesh.sensors, len(values))
-        return list(zip(sensors.tolist(), values.tolist(), strict=True))
+        # A branch is mostly a stretch of the roster.
+        named = nsmallest(round(len(picture.named) * self.mesh.share), picture.named)
+        return [*zip(sensors.tolist(), values.tolist(), strict=True), *((s, picture.named[s]) for s in named)]
+
+    @cached_property
+    def _distances(self) -> Ints:
+        """The sample's, falling."""
+        enough = len(self.sample) > self.query.k
+        return -np.sort(-radii_of(self.sample, self.query.k, self.sample)) if enough else self.sample[:0]
+
+    def cut_with(self, margin: float) -> int:
+        """The n-th greatest distance, if n were more by so many of its deviations."""
+        top = self.query.top or 0
+        rank = top + int(margin * (top**0.5 + 1))
+        return int(self._distances[rank - 1]) if len(self._distances) > rank else 0
+
+    def bar_with(self, margin: float) -> int:
+        bars = [] if self.query.threshold is None else [self.query.threshold]
+        return max(1, min([*bars, self.cut_with(margin)] if self.query.top else bars, default=2**32))
 
     @cached_property
     def likely_cut(self) -> int:
         """A distance that the n-th greatest is unlikely to fall below."""
-        top = self.query.top or 0
-        rank = top + int(2 * top**0.5) + 2
-        if len(self.sample) <= max(rank, self.query.k):
-            return 0
-        return int(np.partition(distances(self.sample, self.query.k), -rank)[-rank])
+        return self.cut_with(CUT_MARGIN)
+
+    @property
+    def deciding(self) -> int:
+        """The threshold or the n-th greatest distance, whichever is less."""
+        return self.bar_with(0)
 
     @cached_property
     def bar(self) -> int:
         """The least distance that is likely to matter."""
-        bars = [] if self.query.threshold is None else [self.query.threshold]
-        return max(1, min([*bars, self.likely_cut] if self.query.top else bars, default=2**32))
+        return self.bar_with(CUT_MARGIN)
+
+    @cached_property
+    def lonely(self) -> Spans:
+        """Where a reading would be an outlier."""
+        return sparse(self.sample, self.query.k + 1, self.bar)
 
     def likely_within(self, region: Spans) -> float:
         """How many of all the readings lie there, if each piece's are spread evenly."""

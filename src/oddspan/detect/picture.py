@@ -7,6 +7,7 @@ unknown count, so a picture is true for any list of queries, even one planned un
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from itertools import chain
 from typing import Any, Final
 
@@ -49,6 +50,11 @@ class Picture:
     @property
     def exact(self) -> Mask:
         return np.asarray(self.low == self.high)
+
+    @cached_property
+    def naming(self) -> Spans:
+        """Where every reading has been named."""
+        return spans.union(spans.of(()), *(where for where, last in self.horizons if last == EVERYONE))
 
     def spans(self, chosen: Mask) -> Spans:
         return spans.between(self.low[chosen], self.high[chosen])

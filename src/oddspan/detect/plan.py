@@ -1,11 +1,10 @@
 """The standing plan: the query that the mesh answers each round unasked.
 
-Where fewer than about k readings lie within the deciding distance D, a reading may be an outlier. The planner
-notes those sparse places in each of the last rounds, with a margin, and drafts three plans for a channel:
+The outlook says how safe each place is from an outlier. From it the planner drafts three plans for a channel:
 
-    direct   names wherever it has been sparse, values within D of there, and counts in buckets of D
-             elsewhere, or a third of D where thin. It decides the round alone.
-    survey   counts in buckets of a fraction of D, and names only where it has always been nearly empty.
+    direct   names wherever they are worth the passes that they spare, values within the deciding distance D
+             of there, and elsewhere counts in buckets of D, or a third of D where thin. It decides alone.
+    survey   the same only where outliers are usual, and else counts in buckets of a fraction of D.
              A pull follows. This wins where much of the range is close to sparse.
     blind    a histogram that finds its own scale, for a cold start and for readings that jump about.
 
@@ -19,17 +18,18 @@ none is forced on a mesh that could not carry its summaries in time, as that wou
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import replace
-from math import sqrt
-from typing import Final, NamedTuple
+from functools import cached_property
+from typing import Final
 
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.cost import MEAN_BYTE_UC, PASS_UC, Price, Scene, cheapest
-from oddspan.detect.exact import Ints
+from oddspan.detect.cost import CUT_MARGIN, MEAN_BYTE_UC, PASS_UC, Price, Scene, cheapest
+from oddspan.detect.outlook import Drift, Outlook, safety_for
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUES, ChannelQuery, Lane, Query
 from oddspan.detect.refine import RELAY_READINGS, finishing_uc
+from oddspan.detect.regulars import MOST_REGULARS, Regulars
 from oddspan.detect.spans import Spans
 
 HISTORY_ROUNDS: Final = 32
@@ -37,29 +37,29 @@ HISTORY_ROUNDS: Final = 32
 REVIEW_ROUNDS: Final = 8
 PAYBACK_ROUNDS: Final = 20
 """A new plan must repay its sending within this many rounds."""
-LEAD_ROUNDS: Final = 24
-"""How far ahead a plan follows the drift. Further means fewer plans and more bytes in each round."""
-NAME_MARGIN: Final = 0.9
-"""In standard deviations of a count of k. More costs bytes in every round, and less costs second passes."""
-VALUE_MARGIN: Final = 2.4
-COUNT_MARGIN: Final = 2.0
-PAD: Final = 0.2
-"""A further margin, as a part of the deciding distance."""
-CLOSE_CALL: Final = 0.25
-"""The chance of a second pass, if every recent round had less than CLOSE_MARGIN of the margins to spare."""
-CLOSE_MARGIN: Final = 0.4
-SURVEY_PARTS: Final = (6, 8, 12)
-"""Buckets to the deciding distance. With fewer, the bounds are so loose that a pull which may not guess the
-top-n cut, as in a round's last pass, names most of the readings."""
-HURRIED_MARGIN: Final = 2.5
-"""Times the usual margins, where a round that the plan does not decide stays undecided."""
+NAME_BYTES: Final = 1.5
+"""A place is named if its chance of a doubt, times the price of a pass, is more than a name's price."""
+VALUE_SAFETY: Final = 0.7
+"""More than that of names, since a value costs less."""
+DIRECT_PARTS: Final = 3
+SURVEY_PARTS: Final = (3, 4, 5, 7, 12)
+"""Buckets to the deciding distance."""
+SURVEY_SAFETY: Final = 1.2
+"""A survey names what a pull would often have to."""
+HURRIED_SAFETY: Final = 6
+"""Where a round that the plan does not decide stays undecided."""
+HURRIED_RISK: Final = 0.003
 STATION_NAMES: Final = 500_000
 """A plan that is likely to name more takes only their values. One that was drafted from a round in doubt has
 named 20,000,000 readings, few enough for each of 10,000 meshes, and kept the station busy for a round."""
 _HISTORY_READINGS: Final = 1_000_000
 _REVIEW_READINGS: Final = 4_000
 """A review's work grows with the readings that it rehearses, so it waits a round for every so many."""
-_TREND_ROUNDS: Final = 12
+_DESERTED: Final = -3
+"""The safety of a place in which nearly every reading is an outlier."""
+_COARSE_SAFETY: Final = 3
+_ZONE_VALUES: Final = 8
+"""So many cost about as much as a zone of a few counts."""
 _REHEARSALS: Final = 2
 _BLIND_CELLS: Final = 256
 _BLIND_NAMES: Final = 64
@@ -72,111 +72,125 @@ def blind(query: ChannelQuery) -> Lane:
     return Lane(spans.zones((spans.EVERYTHING, NAMES, 1)), cap, _BLIND_CELLS, _BLIND_NAMES)
 
 
-def sparse(values: Ints, fewer: int, reach: int) -> Spans:
-    """Where fewer than so many of the sorted `values` lie less than `reach` away."""
-    if len(values) < fewer:
-        return spans.EVERYTHING
-    lows, highs = values[fewer - 1 :] - reach + 1, values[: len(values) - fewer + 1] + reach - 1
-    lows, highs = lows[lows <= highs], highs[lows <= highs]
-    # Both rise already, so the thousands of spans can be joined without sorting them.
-    ends = np.flatnonzero(lows[1:] > highs[:-1])
-    return spans.outside(
-        spans.between(np.append(lows[:1], lows[ends + 1]), np.append(highs[ends], highs[-1:]))
-    )
+class Drafter:
+    """One channel's possible lanes, and their prices."""
 
+    def __init__(self, history: Sequence[Scene], trials: Sequence[Scene], regulars: int) -> None:
+        self._history, self.trials, self._most_regulars = history, trials, regulars
+        self._drift = Drift(history)
+        self._typical = trials if trials[-1] is history[-1] else [*history, *trials][::-4]
+        """The rounds on which bytes are priced. Where readings keep jumping, the last are no guide."""
 
-class Need(NamedTuple):
-    """What it takes to decide a round at once."""
+    @cached_property
+    def _outlook(self) -> Outlook:
+        return Outlook(self._history, self._drift)
 
-    names: Spans
-    values: Spans
-    thin: Spans
-    """Where a bucket as wide as the deciding distance may not prove itself crowded."""
+    @cached_property
+    def _regulars(self) -> Regulars:
+        return Regulars(self._outlook, self._most_regulars)
 
+    @cached_property
+    def _coarse(self) -> int:
+        """A bucket that can prove itself crowded. A top-n cut below it would put every crowd in doubt."""
+        return min(scene.bar_with(2 * CUT_MARGIN) for scene in self._history)
 
-def need(scene: Scene, sample: Ints, margin: float = 1.0, sharp: bool = False) -> Need:
-    """`sharp` keeps the margin out of a crowd that has a sharp edge."""
-    k, bar = scene.query.k, scene.bar
+    def risk(self, current: Lane) -> float:
+        """Until the next review."""
+        return Outlook(self._history, self._drift, REVIEW_ROUNDS).risk(current)
 
-    def fewer(deviations: float) -> int:
-        return k + 1 + round(margin * deviations * sqrt(k + 1))
+    def one_pass(self, current: Lane) -> list[Price]:
+        """The current lane, then direct ones."""
+        mesh = self._history[-1].mesh
+        name_uc = NAME_BYTES * MEAN_BYTE_UC * mesh.share
+        safety = min(safety_for(mesh.pass_uc / name_uc), HURRIED_SAFETY) if name_uc else HURRIED_SAFETY
+        drafts = dict.fromkeys(self.direct(safety, sharp) for sharp in (False, True))
+        risks = {current: self.risk(current)} | {lane: self._outlook.risk(lane) for lane in drafts}
+        return list(map(self._price, risks, risks.values()))
 
-    pad = int(margin * PAD * bar)
-    values = spans.grown(sparse(sample, fewer(VALUE_MARGIN), bar), bar + pad)
-    if sharp:
-        needless = spans.outside(spans.grown(sparse(sample, _CROWD * (k + 1), bar), bar))
-        values = spans.without(values, needless)
-    thin = sparse(sample, fewer(COUNT_MARGIN), (bar + 1) // 2)
-    return Need(spans.grown(sparse(sample, fewer(NAME_MARGIN), bar), pad), values, thin)
+    def two_pass(self) -> list[Price]:
+        """The survey that finer ones do not improve on, the same with fewer names, and the blind lane."""
+        prices: dict[int, Price] = {}
+        for parts in SURVEY_PARTS:
+            prices[parts] = self._price(self.survey(parts, SURVEY_SAFETY), 1)
+            best = min(reversed(prices), key=lambda each: prices[each].now_uc + prices[each].later_uc)
+            if parts > best + 1:
+                break
+        others = self.survey(best, _DESERTED), blind(self.trials[0].query)
+        return [prices[best], *(self._price(lane, 1) for lane in others)]
 
+    def direct(self, safety: float, sharp: bool = False) -> Lane:
+        """`sharp` keeps the margin out of a crowd that has a sharp edge."""
+        outlook, fine = self._outlook, max(1, self._coarse // DIRECT_PARTS)
+        values = outlook.reach(safety + VALUE_SAFETY)
+        if sharp:
+            values = spans.without(values, spans.outside(outlook.exposed(self._crowd)))
+        values = spans.union(values, outlook.unsafe(safety, fine))
+        lane = self._draft(outlook.unsafe(safety), values, fine, safety)
+        top = self._history[-1].query.top
+        if top and any(scene.likely_cut == 0 and scene.readings > 2 * top for scene in self._history):
+            return replace(lane, first=top, among=((LOWEST, HIGHEST),))
+        return lane
 
-def forecasts(history: Sequence[Scene]) -> list[Ints]:
-    """Each round's readings, carried along the drift of their crowd into the coming rounds."""
-    samples = [scene.sample for scene in history]
-    if len(history) < _TREND_ROUNDS:
-        return samples
-    crowded = [spans.outside(sparse(s.sample, s.query.k + 1, s.bar)) for s in history]
-    crowds = spans.union(*crowded)
-    crowds = crowds[np.all([spans.touches(each, *crowds.T) for each in crowded], axis=0)]
-    if not len(crowds):
-        return samples
-    middles = []
-    for each in crowded:
-        first, stop = spans.overlap(each, *crowds.T)
-        middles.append((each[first, 0] + each[stop - 1, 1]) / 2)
-    speed = np.polyfit(np.arange(len(history)), np.array(middles) - middles[0], 1)[0]
-    moved = []
-    for age, sample in enumerate(reversed(samples)):
-        rounds = age + LEAD_ROUNDS * (age % 4) / 3
-        moved.append(
-            np.sort(sample + (np.interp(sample, crowds.ravel(), speed.repeat(2)) * rounds).astype(int))
+    def survey(self, parts: int, safety: float) -> Lane:
+        outlook = self._outlook
+        names = outlook.unsafe(safety)
+        values = spans.without(spans.grown(names, outlook.bar), spans.outside(outlook.exposed(self._crowd)))
+        # Buckets prove most if they just fit. Few rounds show little of how far the top-n cut may fall.
+        least = min(scene.bar_with(CUT_MARGIN / len(self._history) ** 0.5) for scene in self._history)
+        return self._draft(names, values, max(1, least // parts), _COARSE_SAFETY)
+
+    @property
+    def _crowd(self) -> int:
+        return _CROWD * (self._history[-1].query.k + 1)
+
+    def _draft(self, names: Spans, values: Spans, fine: int, safety: float) -> Lane:
+        """Buckets are coarse where they have this safety."""
+        latest, coarse, crowd = self._history[-1], self._coarse, self._crowd
+        names = spans.join(names, spans.lengths(spans.gaps(names)) < coarse // 2)
+        values = spans.union(names, values)
+        if latest.readings > STATION_NAMES and latest.likely_within(names) > STATION_NAMES:
+            names = names[:0]
+        thin = self._outlook.unsafe(safety, coarse)
+        # A coarse bucket proves nothing of the values beside it, so fine ones lie between.
+        dense = self._whole_buckets(
+            spans.outside(spans.union(spans.grown(values, coarse * 2 // 3), thin)), coarse
         )
-    return moved[::-1]
+        # A short zone saves less than its edges cost.
+        dense = dense[(spans.lengths(dense) >= 2 * coarse) | (spans.held(dense, latest.sample) > crowd)]
+        middling = spans.outside(spans.union(values, dense))
+        middling = middling[
+            (spans.lengths(middling) >= 2 * coarse) | (spans.held(middling, latest.sample) > _ZONE_VALUES)
+        ]
+        counted = (dense, COUNT, coarse), (middling, COUNT, fine)
+        lane = Lane(spans.zones((names, NAMES, 1), *counted, (spans.EVERYTHING, VALUES, 1)))
+        if lane.scale(COUNT).size > MAX_CELLS:
+            return blind(latest.query)
+        return replace(
+            lane,
+            cap=blind(latest.query).cap,
+            cells=max(_BLIND_CELLS, _limit(latest, spans.outside(spans.union(dense, middling)))),
+            names=_limit(latest, names),
+            regulars=self._regulars.within(names),
+        )
 
+    def _whole_buckets(self, region: Spans, width: int) -> Spans:
+        """Without each span's last bucket, if that is cut short and holds no crowd."""
+        extra = spans.lengths(region) % width
+        stubs = np.column_stack([region[:, 1] + 1 - extra, region[:, 1]])
+        extra[spans.held(stubs, self._history[-1].sample) > self._crowd] = 0
+        return np.column_stack([region[:, 0], region[:, 1] - extra])
 
-def direct(history: Sequence[Scene], sharp: bool = False, caution: float = 1) -> Lane:
-    # Few rounds show little of the noise, so the margin makes up for it.
-    margin = caution + 2 / len(history)
-    needs = [need(*pair, margin, sharp) for pair in zip(history, forecasts(history), strict=True)]
-    names, values, thin = (spans.union(*column) for column in zip(*needs, strict=True))
-    names = spans.join(names, spans.lengths(spans.gaps(names)) < history[-1].bar // 2)
-    lane = _draft(history, names, spans.union(names, values), thin, 3)
-    top = history[-1].query.top
-    if top and any(scene.likely_cut == 0 and scene.readings > 2 * top for scene in history):
-        return replace(lane, first=top, among=((LOWEST, HIGHEST),))
-    return lane
-
-
-def surveys(history: Sequence[Scene]) -> list[Lane]:
-    k, recent = history[-1].query.k, history[-REVIEW_ROUNDS:]
-    peopled = spans.union(*(spans.outside(sparse(scene.sample, k // 2 + 1, scene.bar)) for scene in recent))
-    names = spans.outside(spans.grown(peopled, history[-1].bar))
-    thin = spans.union(*(need(scene, scene.sample).thin for scene in recent))
-    return [_draft(recent, names, names, thin, parts) for parts in SURVEY_PARTS]
-
-
-def _draft(history: Sequence[Scene], names: Spans, values: Spans, thin: Spans, parts: int) -> Lane:
-    latest = history[-1]
-    if latest.readings > STATION_NAMES and latest.likely_within(names) > STATION_NAMES:
-        names = names[:0]
-    coarse = min(scene.bar for scene in history)
-    fine = max(1, coarse // parts)
-    # A bucket cut short proves little, and a short zone saves less than its edges cost.
-    dense = spans.outside(spans.union(values, thin))
-    crowd, length = _CROWD * (latest.query.k + 1), spans.lengths(dense)
-    stub = np.column_stack([dense[:, 1] + 1 - length % coarse, dense[:, 1]])
-    dense[:, 1] -= np.where(spans.held(stub, latest.sample) > crowd, 0, length % coarse)
-    dense = dense[(length >= 2 * coarse) | (spans.held(dense, latest.sample) > crowd)]
-    middling = spans.outside(spans.union(values, dense))
-    middling = middling[spans.lengths(middling) >= 2 * coarse]
-    layers = (names, NAMES, 1), (dense, COUNT, coarse), (middling, COUNT, fine), (spans.EVERYTHING, VALUES, 1)
-    lane = Lane(spans.zones(*layers))
-    if lane.scale(COUNT).size > MAX_CELLS:
-        return blind(latest.query)
-    exact = spans.outside(spans.union(dense, middling))
-    cells = max(_BLIND_CELLS, _limit(latest, exact))
-    cap = blind(latest.query).cap
-    return replace(lane, cap=cap, cells=cells, names=_limit(latest, names))
+    def _price(self, lane: Lane, risk: float) -> Price:
+        trials = self.trials
+        outcomes = [scene.rehearse(lane, Picture.blank()) for scene in trials]
+        later = [finishing_uc(after) for after in outcomes if not after.finding.decided]
+        # One round in doubt among several may be chance, which the risk has counted.
+        another = max(risk, len(later) / len(trials) * (len(later) >= min(2, len(trials))))
+        size = (
+            np.mean([len(scene.sent(lane)) for scene in self._typical])
+            + len(Query((lane,)).encode()) / PAYBACK_ROUNDS
+        )
+        return Price(lane, float(size) * MEAN_BYTE_UC, another * sum(later) / max(1, len(later)), another)
 
 
 def _limit(scene: Scene, region: Spans) -> int:
@@ -214,47 +228,11 @@ class _Track:
         history = history[jumps[-1] :] if len(jumps) else history
         return history, history[-_REHEARSALS:]
 
-    def one_pass(self, current: Lane) -> list[Price]:
-        """The current lane, then direct ones."""
-        history, trials = self.split()
-        kept = _price(current, trials)
-        if kept.another < 1 and not current.first:
-            close = sum(not _covers(current, scene) for scene in history[-REVIEW_ROUNDS:]) / REVIEW_ROUNDS
-            kept = kept._replace(another=max(kept.another, CLOSE_CALL * close))
-        prices = [kept, _price(direct(history), trials)]
-        if prices[1].now_uc > PASS_UC:
-            prices.append(_price(direct(history, sharp=True), trials))
-        return prices
-
-    def two_pass(self) -> list[Price]:
-        history, trials = self.split()
-        drafts = dict.fromkeys([*surveys(history), blind(trials[0].query)])
-        prices = [_price(lane, trials) for lane in drafts]
-        return [price._replace(another=1) for price in prices]
-
 
 def _jumped(before: Scene, after: Scene) -> bool:
     """Whether many readings now lie where outliers would have."""
-    lonely = sparse(before.sample, before.query.k + 1, before.bar)
+    lonely = before.lonely
     return bool(spans.held(lonely, after.sample).sum() > 3 * spans.held(lonely, before.sample).sum() + 30)
-
-
-def _covers(lane: Lane, scene: Scene, margin: float = CLOSE_MARGIN) -> bool:
-    """Whether the lane has what the scene needs, and some to spare."""
-    names, values, _ = need(scene, scene.sample, margin, sharp=True)
-    unnamed = spans.of((zone.low, zone.high) for zone in lane.zones if zone.kind != NAMES)
-    vague = spans.of((zone.low, zone.high) for zone in lane.zones if zone.width > 1)
-    lacking = spans.union(
-        spans.without(names, spans.outside(unnamed)), spans.without(values, spans.outside(vague))
-    )
-    return not spans.held(lacking, scene.sample).any()
-
-
-def _price(lane: Lane, trials: Sequence[Scene]) -> Price:
-    outcomes = [scene.rehearse(lane, Picture.blank()) for scene in trials]
-    later = [finishing_uc(after) for after in outcomes if not after.finding.decided]
-    now_uc = float(np.mean([len(scene.sent(lane)) for scene in trials])) * MEAN_BYTE_UC
-    return Price(lane, now_uc, sum(later) / len(trials), len(later) / len(trials))
 
 
 def _fits(lanes: Sequence[Lane], scenes: Sequence[Scene]) -> bool:
@@ -302,35 +280,37 @@ class Planner:
             self._review()
 
     def _review(self, failed: bool = False) -> None:
-        if self._hurried and self._review_in_a_hurry(failed):
+        named = [len(track.history[-1].finding.picture.named) for track in self._tracks]
+        drafters = [
+            Drafter(*track.split(), MOST_REGULARS * own // max(1, sum(named)))
+            for track, own in zip(self._tracks, named, strict=True)
+        ]
+        if self._hurried and self._review_in_a_hurry(drafters, failed):
             return
-        options = [track.one_pass(lane) for track, lane in zip(self._tracks, self.plan.lanes, strict=True)]
+        options = [each.one_pass(lane) for each, lane in zip(drafters, self.plan.lanes, strict=True)]
         pass_uc = self._tracks[0].history[-1].mesh.pass_uc
         kept, kept_uc = cheapest([own[:1] for own in options], pass_uc)
         chosen, chosen_uc = cheapest(options, pass_uc)
         if chosen_uc > pass_uc:
-            options = [own + track.two_pass() for own, track in zip(options, self._tracks, strict=True)]
+            options = [own + each.two_pass() for own, each in zip(options, drafters, strict=True)]
             chosen, chosen_uc = cheapest(options, pass_uc)
         fresh = Query(tuple(price.lane for price in chosen))
         if (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC:
             self.plan, kept = fresh, chosen
-        self._expects_pull = any(price.another == 1 for price in kept)
+        self._expects_pull = any(price.another > 0.5 for price in kept)
         # A plan that expects a pull has no margins to wear away, so it needs looking at less often.
         usual = max(REVIEW_ROUNDS * (4 if self._expects_pull else 1), len(self._tracks))
         work = sum(len(track.history[-1].sample) for track in self._tracks) // _REVIEW_READINGS
         self._rest = min(max(usual, work), self._seen * (1 + work // REVIEW_ROUNDS))
 
-    def _review_in_a_hurry(self, failed: bool) -> bool:
-        """Sending a plan is a risk in itself then, so one is kept for as long as it has the usual margins.
+    def _review_in_a_hurry(self, drafters: Sequence[Drafter], failed: bool) -> bool:
+        """Sending a plan is a risk in itself then, so one is kept for as long as it is nearly sure.
 
         Returns False if the mesh has no room for a plan that decides alone.
         """
-        histories = [track.split()[0] for track in self._tracks]
-        if failed or not all(
-            _covers(lane, each[-1], 1) for lane, each in zip(self.plan.lanes, histories, strict=True)
-        ):
-            lanes = tuple(direct(each, caution=HURRIED_MARGIN) for each in histories)
-            if not _fits(lanes, [each[-1] for each in histories]):
+        if failed or sum(map(Drafter.risk, drafters, self.plan.lanes)) > HURRIED_RISK:
+            lanes = tuple(each.direct(HURRIED_SAFETY) for each in drafters)
+            if not _fits(lanes, [each.trials[-1] for each in drafters]):
                 return False
             self.plan = Query(lanes)
         self._expects_pull, self._rest = False, REVIEW_ROUNDS // 2

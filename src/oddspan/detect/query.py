@@ -98,6 +98,8 @@ class Lane:
     watch: Watch = ()
     limits: Limits = ()
     roll: int = USUAL_ROLL
+    regulars: Watch = ()
+    """Unwatched sensors that it is likely to name. They change a summary's length, and never its content."""
     _scales: dict[tuple[int, int], Scale] = field(default_factory=dict, init=False, compare=False, repr=False)
 
     def scale(self, kind: int, shift: int = 0) -> Scale:
@@ -112,6 +114,14 @@ class Lane:
     @cached_property
     def watched(self) -> frozenset[int]:
         return frozenset(sensor for sensor, _ in self.watch)
+
+    @cached_property
+    def listed(self) -> Watch:
+        return tuple(sorted(dict(self.regulars + self.watch).items()))
+
+    @cached_property
+    def listed_sensors(self) -> frozenset[int]:
+        return frozenset(sensor for sensor, _ in self.listed)
 
     @cached_property
     def whole(self) -> bool:
@@ -157,9 +167,10 @@ class Query:
                     for cap in caps:
                         out.number(cap, 4)
                 before = caps
-        out.flag(extras := any(lane.watch or lane.limits for lane in self.lanes))
+        out.flag(extras := any(lane.listed or lane.limits for lane in self.lanes))
         for lane in self.lanes if extras else ():
             write_watch(out, lane.watch)
+            write_watch(out, lane.regulars)
             out.flag(bool(lane.limits))
             if lane.limits:
                 write_limits(out, lane.limits, lane.roll)
@@ -195,9 +206,9 @@ def _decode(data: bytes) -> Query:
 
 
 def _with_extras(source: Reader, lane: Lane) -> Lane:
-    watch = read_watch(source)
+    watch, regulars = read_watch(source), read_watch(source)
     limits, roll = read_limits(source) if source.flag() else ((), USUAL_ROLL)
-    return replace(lane, watch=watch, limits=limits, roll=roll)
+    return replace(lane, watch=watch, limits=limits, roll=roll, regulars=regulars)
 
 
 def _write_zones(out: Writer, zones: Sequence[Zone]) -> None:

@@ -18,7 +18,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.cost import PASS_UC, Price, Scene, cheapest
+from oddspan.detect.cost import Price, Scene, cheapest
 from oddspan.detect.query import COUNT, MAX_CELLS, NAMES, VALUES, Lane, Query
 from oddspan.detect.spans import Mask, Spans
 
@@ -30,6 +30,10 @@ _EDGE_BITS: Final = 7
 _VALUE_BITS: Final = 5
 _MANY_TIES: Final = 4
 """Times n. Each branch sends its own first n, so fewer are cheaper to name outright."""
+LATE_PASS: Final = 1.5
+"""Later passes are so much dearer than their charge, as they bring the verdict near the deadline."""
+LAST_PASSES: Final = 0.1
+"""The weight of a pull that may not guess the top-n cut. After coarse buckets it can name most readings."""
 _GUESS_SAVING_UC: Final = 15
 """Guessing the top-n cut risks a further pass, so it must save at least this."""
 
@@ -41,8 +45,7 @@ def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
     for row in open_rows:
         lanes[row] = pull(scenes[row], guess=passes_left > 1)
     costs = {row: scenes[row].pass_uc(lanes[row]) for row in open_rows if scenes[row].mesh.share}
-    # Later passes are dearer than their charge, as they bring the verdict near the deadline.
-    pass_uc = PASS_UC * max(1, scenes[0].finding.picture.queries)
+    pass_uc = LATE_PASS * scenes[0].mesh.pass_uc * max(1, scenes[0].finding.picture.queries)
     if passes_left > 1 and sum(costs.values()) > pass_uc:
         options = [
             [_price(scenes[row], lane) for lane in (lanes[row], *refinements(scenes[row]))]
@@ -62,8 +65,11 @@ def _price(scene: Scene, lane: Lane) -> Price:
 
 def finishing_uc(scene: Scene) -> float:
     """The cost of a pull that no limit cuts short. One that is cut short looks cheap, but decides nothing."""
-    lane = pull(scene)
-    return scene.pass_uc(replace(lane, cells=MAX_CELLS, names=MAX_CELLS) if lane.zones else lane)
+    guessing, sure = (
+        scene.pass_uc(replace(lane, cells=MAX_CELLS, names=MAX_CELLS) if lane.zones else lane)
+        for lane in (pull(scene), pull(scene, guess=False))
+    )
+    return guessing + LAST_PASSES * (sure - guessing)
 
 
 def pull(scene: Scene, guess: bool = True) -> Lane:

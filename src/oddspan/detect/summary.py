@@ -9,7 +9,7 @@ It is compiled with the C types of summary.pxd.
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
-from itertools import accumulate, chain
+from itertools import accumulate
 from operator import itemgetter
 from typing import Final, NamedTuple
 
@@ -17,7 +17,7 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.detect.cells import CellCounts, total_of
 from oddspan.detect.limits import Excess, excess_of, merge_excesses, read_excesses, write_excesses
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_SHIFT, NAMES, Lane, Query, Scale
-from oddspan.detect.watch import read_watched, write_watched
+from oddspan.detect.watch import read_listed, write_listed
 from oddspan.errors import DecodeError
 
 WIRED_FACTOR: Final = 8
@@ -25,8 +25,10 @@ WIRED_FACTOR: Final = 8
 _MAX_NUMBER: Final = 2**31
 """No count or sensor number reaches this."""
 _NO_CAP: Final = 2**62
-_RUNS_ABOVE: Final = 2.5
+_RUNS_ABOVE: Final = 1.7
 """Above this many readings for each occupied cell, counts are shorter than one gap for each reading."""
+_STRIDE: Final = 4
+"""Occupied cells that are at most so far apart share a run, in which those between them count 0."""
 _VALUE: Final = itemgetter(1)
 _OUTSIDE: Final = "a summary counts readings outside its query"
 
@@ -180,17 +182,21 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
     """A gateway passes `wired`, so that the station gets all that the branches sent."""
     out = Writer()
     factor = WIRED_FACTOR if wired else 1
-    named: list[list[int]] = []
-    for lane, (tallies, first, *_) in zip(query.lanes, summary, strict=True):
-        named.append([])
-        for kind, (counts, shift, names) in tallies.items():
+    sensors: list[int] = []
+    for lane, (tallies, first, watched, excesses) in zip(query.lanes, summary, strict=True):
+        names = tallies[NAMES].names if NAMES in tallies else None
+        names = sorted(names) if names is not None and len(names) <= lane.names * factor else None
+        if listed := lane.listed_sensors:
+            write_listed(
+                out, lane.listed, watched | _readings(lane, [n for n in names or () if n[1] in listed])
+            )
+            names = names and [name for name in names if name[1] not in listed]
+        for kind, (counts, shift, _) in tallies.items():
             if kind == NAMES:
-                keep = names is not None and len(names) <= lane.names * factor
-                out.flag(keep)
-                if keep:
-                    ordered = sorted(names or ())
-                    _write_named_cells(out, [cell for cell, _ in ordered], lane.scale(kind).origin)
-                    named[-1] = [sensor for _, sensor in ordered]
+                out.flag(names is not None)
+                if names is not None:
+                    _write_named_cells(out, [cell for cell, _ in names], lane.scale(kind).origin)
+                    sensors += [sensor for _, sensor in names]
                     continue
             if kind != COUNT:
                 while counts.size > lane.cells * factor and shift < MAX_SHIFT:
@@ -202,7 +208,9 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
             _write_counts(out, counts, lane.scale(kind, shift).origin, _NO_CAP if wired else lane.cap)
         if lane.first:
             _write_first(out, dict(first))
-    if sensors := list(chain.from_iterable(named)):
+        if lane.limits:
+            write_excesses(out, lane.limits, excesses, lane.roll * factor)
+    if sensors:
         # A subtree's sensors usually lie close together in the roster. The base is rounded to be short.
         base = min(sensors) >> 8
         width = (max(sensors) - (base << 8)).bit_length()
@@ -210,11 +218,6 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
         out.fixed(width, 5)
         for sensor in sensors:
             out.fixed(sensor - (base << 8), width)
-    for lane, own, by_name in zip(query.lanes, summary, named, strict=True):
-        if lane.watch:
-            write_watched(out, lane.watch, own.watched, set(by_name))
-        if lane.limits:
-            write_excesses(out, lane.limits, own.excesses, lane.roll * factor)
     return out.to_bytes()
 
 
@@ -224,12 +227,15 @@ def decode_summary(query: Query, data: bytes) -> Summary:
     unnamed: list[tuple[list[int], list[tuple[int, int]]]] = []
     for lane in query.lanes:
         tallies = {}
+        listed = read_listed(source, lane.listed) if lane.listed else {}
         for kind in lane.kinds:
             if kind == NAMES and source.flag():
                 cells = _read_named_cells(source, lane.scale(kind))
-                names: list[tuple[int, int]] = []
+                names = _names(lane, listed) if listed else []
                 if cells:
                     unnamed.append((cells, names))
+                if names:
+                    cells = sorted(cells + [name[0] for name in names])
                 counts = CellCounts(len(cells))
                 for cell in cells:
                     counts.add(cell, 1)
@@ -244,29 +250,37 @@ def decode_summary(query: Query, data: bytes) -> Summary:
                 tallies[kind] = Tally(_read_crowded(source, scale, most), shift)
             else:
                 tallies[kind] = Tally(_read_gaps(source, scale), shift)
-        summary.append(LaneSummary(tallies, _read_first(source, lane) if lane.first else [], {}))
+        first = _read_first(source, lane) if lane.first else []
+        watched = {sensor: value for sensor, value in listed.items() if sensor in lane.watched}
+        excesses = read_excesses(source, lane.limits) if lane.limits else ()
+        summary.append(LaneSummary(tallies, first, watched, excesses))
     if unnamed:
         base, width = source.number(3), source.fixed(5)
         if base >= _MAX_NUMBER >> 8:
             raise DecodeError("a summary names a sensor beyond any roster")
         for cells, names in unnamed:
             names += [(cell, (base << 8) + source.fixed(width)) for cell in cells]
-    for row, (lane, own) in enumerate(zip(query.lanes, summary, strict=True)):
-        if lane.watch:
-            own.watched.update(read_watched(source, lane.watch, _watched_by_name(lane, own)))
-        if lane.limits:
-            summary[row] = own._replace(excesses=read_excesses(source, lane.limits))
+            names.sort()
     return summary
 
 
-def _watched_by_name(lane: Lane, summary: LaneSummary) -> dict[int, int]:
-    names = summary.tallies[NAMES].names if NAMES in summary.tallies else None
-    scale, watched, readings = lane.scale(NAMES), lane.watched, {}
-    for cell, sensor in names or ():
-        if sensor in watched:
-            zone, place = scale.locate(cell)
-            readings[sensor] = scale.zones[zone].low + place
+def _readings(lane: Lane, names: list[tuple[int, int]]) -> dict[int, int]:
+    scale, readings = lane.scale(NAMES), {}
+    for cell, sensor in names:
+        zone, place = scale.locate(cell)
+        readings[sensor] = scale.zones[zone].low + place
     return readings
+
+
+def _names(lane: Lane, readings: dict[int, int]) -> list[tuple[int, int]]:
+    """Of those that lie in its NAMES zones."""
+    lows, zones = lane.lookup
+    names = []
+    for sensor, value in readings.items():
+        low, high, kind, _, base = zones[bisect_right(lows, value) - 1]
+        if kind == NAMES and low <= value <= high:
+            names.append((base + value - low, sensor))
+    return sorted(names)
 
 
 def _write_first(out: Writer, first: dict[int, int]) -> None:
@@ -317,10 +331,7 @@ def _write_counts(out: Writer, counts: CellCounts, origin: int, cap: int) -> Non
     crowded = readings > _RUNS_ABOVE * counts.size
     out.flag(crowded)
     if crowded:
-        out.runs([counts.cell(row) for row in range(counts.size)], origin)
-        out.number(ceiling, 2)
-        out.runs([row for row in range(counts.size) if counts.count(row) >= ceiling], 0)
-        out.rice([counts.count(row) - 1 for row in range(counts.size) if counts.count(row) < ceiling])
+        _write_crowded(out, counts, origin, ceiling)
         return
     out.number(readings, 2)
     if readings:
@@ -332,6 +343,28 @@ def _write_counts(out: Writer, counts: CellCounts, origin: int, cap: int) -> Non
                 gaps.append(0)
         out.signed(counts.cell(0) - origin, 6)
         out.rice(gaps)
+
+
+def _write_crowded(out: Writer, counts: CellCounts, origin: int, ceiling: int) -> None:
+    """Runs of cells, the runs of those that are full, and each other count by its rank about their median."""
+    cells: list[int] = []
+    held: list[int] = []
+    for row in range(counts.size):
+        if row and counts.cell(row) - counts.cell(row - 1) <= _STRIDE:
+            for cell in range(counts.cell(row - 1) + 1, counts.cell(row)):
+                cells.append(cell)
+                held.append(0)
+        cells.append(counts.cell(row))
+        held.append(min(counts.count(row), ceiling))
+    out.runs(cells, origin)
+    out.number(ceiling, 2)
+    out.runs([row for row, count in enumerate(held) if count == ceiling], 0)
+    if held := [count for count in held if count < ceiling]:
+        usual = sorted(held)[len(held) // 2]
+        out.number(usual, 1)
+        out.rice(
+            [min(count, 2 * (count - usual)) if count >= usual else 2 * (usual - count) - 1 for count in held]
+        )
 
 
 def _read_gaps(source: Reader, scale: Scale) -> CellCounts:
@@ -354,7 +387,7 @@ def _read_gaps(source: Reader, scale: Scale) -> CellCounts:
 
 
 def _read_crowded(source: Reader, scale: Scale, most: int) -> CellCounts:
-    runs = source.run_bounds(scale.origin, most)
+    runs = source.run_bounds(scale.origin, most * _STRIDE)
     ceiling, size = min(source.number(2), _MAX_NUMBER), _members(runs)
     full = source.run_bounds(0, size)
     if runs[0][0] < 0 or runs[-1][1] > scale.size:
@@ -363,17 +396,25 @@ def _read_crowded(source: Reader, scale: Scale, most: int) -> CellCounts:
         raise DecodeError("a summary's full buckets are not among its buckets")
     if not 0 < ceiling < _MAX_NUMBER:
         raise DecodeError("a summary's counts are out of range")
-    counts, shift = CellCounts(size), source.rice_shift(size - _members(full))
+    usual = min(source.number(1), ceiling) if size > _members(full) else 0
+    counts, shift, row = CellCounts(size), source.rice_shift(size - _members(full)), 0
     full.reverse()
     full_from, full_stop = full.pop()
     for start, stop in runs:
         for cell in range(start, stop):
-            if counts.size == full_stop and full:
+            if row == full_stop and full:
                 full_from, full_stop = full.pop()
-            count = ceiling if full_from <= counts.size < full_stop else source.rice_code(shift) + 1
+            if full_from <= row < full_stop:
+                count = ceiling
+            else:
+                count = source.rice_code(shift)
+                if count < 2 * usual:
+                    count = usual - (count + 1 >> 1) if count & 1 else usual + (count >> 1)
             if count > ceiling:
                 raise DecodeError("a summary's counts are out of range")
-            counts.add(cell, count)
+            if count:
+                counts.add(cell, count)
+            row += 1
     return counts
 
 

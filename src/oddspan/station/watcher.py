@@ -16,7 +16,7 @@ from oddspan.alarms import watched
 from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Wanted
 from oddspan.detect.cost import Scene
-from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
+from oddspan.detect.query import HIGHEST, Lane, Query
 from oddspan.detect.watch import Watch
 from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
@@ -59,9 +59,7 @@ class Watcher:
         return self._plan
 
     def attach(self, plan: Query) -> Query:
-        return Query(
-            tuple(replace(lane, watch=own) for lane, own in zip(plan.lanes, self._watches, strict=True))
-        )
+        return Query(tuple(map(_watching, plan.lanes, self._watches)))
 
     def lacking(self, scenes: Sequence[Scene], absent: Ranges, fresh: bool) -> list[int]:
         """The sensors whose values are due, and not in these scenes. `fresh` is in a leader's first round."""
@@ -116,14 +114,20 @@ class Watcher:
         return parted
 
 
+def _watching(lane: Lane, watch: Watch) -> Lane:
+    watched = dict(watch)
+    return replace(
+        lane, watch=watch, regulars=tuple(each for each in lane.regulars if each[0] not in watched)
+    )
+
+
 def _with_guesses(sensors: list[int], scene: Scene, lane: Lane) -> Watch:
-    """The last reading, about as coarse as the deciding distance. None for one that the lane would name."""
-    picture, unit, naming = scene.finding.picture, scene.bar, lane.scale(NAMES).zones
+    """The lane's own, or else the last reading. They are about as coarse as the noise."""
+    picture, unit = scene.finding.picture, (scene.bar + 1) // 2
 
     def guess(reading: int) -> int:
         rounded = round(reading / unit) * unit
-        needless = abs(rounded) > HIGHEST or any(zone.low <= reading <= zone.high for zone in naming)
-        return 0 if needless else rounded
+        return 0 if abs(rounded) > HIGHEST else rounded
 
-    last = picture.named | picture.watched
-    return tuple((sensor, guess(last.get(sensor, 0))) for sensor in sensors)
+    known = picture.named | picture.watched | dict(lane.regulars)
+    return tuple((sensor, guess(known.get(sensor, 0))) for sensor in sensors)

@@ -97,7 +97,7 @@ def test_a_gateway_that_stands_by_takes_over_from_a_dead_one(tmp_path):
 def test_outdated_readings_cost_a_further_pass_only_in_the_first_round(tmp_path, sensors):
     """In a deep mesh such a pass leaves no time for the letters that would end it."""
     with watched(
-        Collector, "ask", lambda collector, *_: bool(collector.files.outdated - collector.withheld)
+        Collector, "ask", lambda collector, *_: bool(collector.files.outdated & collector.present)
     ) as asks:
         _, decisions = revised(tmp_path, "new_resolution", 2, sensors=sensors)
     assert sum(each.status == "partial" for each in decisions) > 5
