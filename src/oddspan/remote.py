@@ -110,11 +110,12 @@ class Remote(StationSource):
         with self._reading() as client:
             site = self._page(client, "site", SiteInfo)
         stations = deque([self, *(Remote(url, self._token) for url in site.stations.values())])
-        saved, saved_s = None, time.monotonic()
+        saved, saved_s, round_s = None, time.monotonic(), site.round_seconds
         while True:
-            is_still = time.monotonic() - saved_s > PATIENCE_S + _STILL_ROUNDS * site.round_seconds
+            is_still = time.monotonic() - saved_s > PATIENCE_S + _STILL_ROUNDS * round_s
             try:
                 status = stations[0].status()
+                round_s = max(round_s, status.pace_s or 0)
                 if (status.last_saved, status.notes) != saved or is_still or status.reason == PLAYED_OUT:
                     progress(now := stations[0].snapshot(round, readings=False))
                     if now.state != "fetching" or (status.last_saved, status.notes) == saved:

@@ -2,11 +2,13 @@
 
 import csv
 import shutil
+import time
 from contextlib import suppress
 
 import numpy as np
 
 from harness.deployment import HOST, Deployment
+from harness.feeds import Fed, Logger, append, wired_site
 from harness.fetching import reasons, true_history, true_snapshot
 from harness.processes import assert_exact, assert_refused, oddspan, until
 from harness.sites import edit_site, random_site
@@ -114,3 +116,12 @@ def test_a_run_fetches_as_a_cluster_does_and_keeps_it_in_its_folder(tmp_path):
     (history,), (snapshot,) = results.histories(), results.snapshots()
     assert len(true_history([site], history).readings) == BREAK + 1
     assert (true_snapshot([site], snapshot).round, snapshot.values) == (BREAK, SENSORS)
+
+
+def test_a_feeds_snapshot_is_whole_at_once(tmp_path, processes):
+    site, path = wired_site(tmp_path / "site"), tmp_path / "pier.csv"
+    logger, fed = Logger(site, int(time.time()) - 300 * 30), Fed(processes, site, "--feed", path)
+    append(path, logger.header + logger.lines(range(5)))
+    fed.await_records(logger, 5)
+    assert Remote(fed.url).take_snapshot(2).state == "done"
+    assert [each.value for each in Remote(fed.url).snapshot(2).readings] == logger.values(2)

@@ -134,3 +134,15 @@ def test_a_second_history_asks_only_for_what_is_new_unless_the_first_was_given_u
         return [sum(each.length for each in spans if each.hourly == hourly) for hourly in (False, True)]
 
     assert [asked(30_000), asked(30_130), asked(31_000)] == [[240, 168], [130, 1], [240, 168]]
+
+
+def test_a_snapshot_gives_a_sensor_that_has_just_gone_unreached_time_to_come_back(cluster):
+    cluster.save(values=[Value(sensor, 1, None) for sensor in range(39)], unreached=[(39, 40)])
+    station = Remote(cluster.urls[0])
+    assert station.take_snapshot().state == "fetching"
+    assert eventually(lambda: cluster.backends[0].wants) == {0: {Span(0).code: [39]}}
+    cluster.save(unreached=[(39, 40)], times=10)
+    assert station.await_snapshot(0).state == "waiting"
+    answer(cluster, lambda *_: 7)
+    eventually(lambda: station.snapshot(0).state == "done")
+    assert station.snapshot(0).recovered == 1

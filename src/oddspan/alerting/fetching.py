@@ -25,6 +25,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.fetches import Pieces, Request, fetch_in
 from oddspan.log.store import StoreError
 from oddspan.mesh.recorded import hour_rounds, recent_rounds
+from oddspan.net.trouble import Trouble
 
 _EVENTS_AT_ONCE: Final = 2000
 _REMEMBERED_HOURS: Final = 27
@@ -40,28 +41,39 @@ class Fetching:
         self._notes: int | None = None
         self._events = 0
         """How many of each it has read."""
+        self._followed = -1
+        """The number of notes whose alarms it has all seen."""
+        self._done: object = None
 
     async def run(self) -> None:
+        """No trouble here stops rounds or alarms."""
+        trouble = Trouble("histories and snapshots are fetched again")
         while True:
-            if self._watch.serving:
+            try:
                 with suppress(Unavailable, StoreError, TimeoutError):
                     await self._step()
+                trouble.end()
+            except Exception as error:
+                trouble.report("cannot fetch histories and snapshots", "trying again", bug=error)
             await self._watch.next_round_or_tick()
 
     async def _step(self) -> None:
         backend, status, newest = self._backend, self._watch.status, self._watch.rounds - 1
-        if (offers := backend.offers()) is None:
+        if (offers := backend.offers()) is None or not self._watch.serving:
             return
-        if not (leads := status.saving and status.leader == status.name):
+        if not (status.saving and status.leader == status.name):
             offers = []
-        if leads:
+        elif self._followed != status.notes:
             with suppress(Unavailable):  # Replies are saved even while the alarms are behind.
                 await self._follow_alarms(newest)
+        if self._done == (state := (newest, status.notes, offers)):
+            return
         async with self.turn:
             await self.catch_up()
             pieces = await asyncio.to_thread(self.fetches.pieces, offers, newest, backend.site)
             await self.save(*pieces)
             backend.set_wants(await asyncio.to_thread(self.fetches.wants, backend.site))
+        self._done = state
 
     async def catch_up(self) -> None:
         if self._notes != (notes := self._watch.status.notes):
@@ -95,6 +107,7 @@ class Fetching:
                 self.fetches.take(fetch)
 
     async def _follow_alarms(self, newest: int) -> None:
+        notes = self._watch.status.notes
         oldest = newest - recent_rounds(self._backend.site.round_slots)
 
         def risen(index: AlarmIndex) -> tuple[int, list[Event]]:
@@ -118,4 +131,4 @@ class Fetching:
                         rises, decision, site, newest, self._backend.recorded
                     ):
                         await self.save(request)
-        self._events = last
+        self._followed, self._events = notes if last == self._events else -1, last

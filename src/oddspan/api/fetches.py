@@ -7,6 +7,7 @@ from functools import cache, lru_cache
 from typing import Any, Final, Protocol, cast
 
 import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from oddspan.api.backend import Unavailable
 from oddspan.api.fetched import (
@@ -21,15 +22,19 @@ from oddspan.api.fetched import (
     State,
 )
 from oddspan.api.views import Views
-from oddspan.log.decision import Decision, members, revision_of, time_of
+from oddspan.log.decision import Decision, Ranges, members, revision_of, time_of
 from oddspan.log.fetches import Pieces, Request, fetch_in, pieces_of
 from oddspan.log.record import Entry, Note
 from oddspan.log.values import Value, values_of
 from oddspan.mesh.recorded import Gap, Sample, Span, decode_samples, hour_rounds
-from oddspan.site.model import Site
+from oddspan.site.model import Site, within
 
-_USUAL_ROUNDS: Final = 18
-"""For so long it waits for a sensor that has gone out of reach since the round."""
+_USUAL_ROUNDS: Final = 19
+"""For so long it waits for a sensor that has gone out of reach since the round, and for the last few."""
+_FEW_PART: Final = 200
+"""One in so many may still deliver its readings while neither its parent nor a parcel gets through to it."""
+_RETURN_ROUNDS: Final = 10
+"""After the round, for one that was unreached in it. Most are back by then."""
 _STALLED_ROUNDS: Final = 30
 """After so many without a reply, all that have yet to answer count as out of reach."""
 
@@ -46,6 +51,10 @@ def _lacks(reasons: Iterable[Reason | None]) -> tuple[State, list[Lack]]:
     counts = Counter(reasons)
     state: State = "fetching" if counts["pending"] else "waiting" if counts["unreached"] else "done"
     return state, [Lack(reason, counts[reason], why) for reason, why in WHY.items() if counts[reason]]
+
+
+def _among(sensors: ArrayLike, some: Ranges) -> NDArray[np.bool_]:
+    return within(np.array(some, np.int64).ravel(), sensors)
 
 
 def _regauged(sites: Sequence[Site], sensors: list[int], revisions: tuple[int, int]) -> set[int]:
@@ -97,15 +106,16 @@ class FetchViews:
         for pieces in sorted(notes, key=lambda each: -each.round):
             came |= {(code, s): body for code, own in pieces.spans.items() for s, body in own.items()}
             last = max(last, pieces.round)
-        usual: Reason = "unreached" if self._newest >= last + _STALLED_ROUNDS else "pending"
+        is_overdue, asked = self._newest >= request.asked + _USUAL_ROUNDS, [*members(request.sensors)]
+        left = len(request.spans) * np.count_nonzero(~_among(asked, request.known)) - len(came)
+        is_stalled = self._newest >= last + _STALLED_ROUNDS or (is_overdue and left * _FEW_PART <= len(asked))
+        usual: Reason = "unreached" if is_stalled else "pending"
         usual = "not_saved" if not request.spans else "unheard" if self._newest > request.until else usual
-        reasons = dict.fromkeys(members(request.sensors), usual)
-        if usual == "pending":
-            rounds = [self._newest] + [request.round] * (self._newest < request.asked + _USUAL_ROUNDS)
-            sensors = np.array([*reasons], np.int64)
-            for round in rounds:
-                ends = np.array(self._decision(round).unreached, np.int64).ravel()
-                sensors = sensors[np.searchsorted(ends, sensors, "right") % 2 == 1]
+        reasons = dict.fromkeys(asked, usual)
+        if usual == "pending" and self._newest >= request.round + _RETURN_ROUNDS:
+            sensors = np.array(asked, np.int64)
+            for round in (self._newest,) if is_overdue else (self._newest, request.round):
+                sensors = sensors[_among(sensors, self._decision(round).unreached)]
             reasons.update(dict.fromkeys(sensors.tolist(), "unreached"))
         return came, reasons
 
@@ -118,8 +128,7 @@ class FetchViews:
             sensors.sort(key=order.item)
         outdated = cache(lambda revision: _regauged(self._sites, sensors, (revision, decision.revision)))
         unreached, blank = (
-            (np.searchsorted(np.array(own, np.int64).ravel(), sensors, "right") % 2 == 1).tolist()
-            for own in (decision.unreached, decision.no_reading)
+            _among(sensors, own).tolist() for own in (decision.unreached, decision.no_reading)
         )
         readings = []
         for sensor, is_unreached, is_blank in zip(sensors, unreached, blank, strict=True):

@@ -1,6 +1,7 @@
 """Snapshots and histories on the real firmware. `Scene` holds every verdict and value against the truth."""
 
 import numpy as np
+import pytest
 
 from harness.fetching import Scene, reasons
 from harness.scenes import event, power, unreached
@@ -107,3 +108,27 @@ def test_a_flood_of_alarms_fetches_only_the_worst_within_the_budget(tmp_path):
     histories = scene.histories()
     assert [each.state for each in histories] == ["done"] * BUDGETS[HISTORY, "outlier"][0]
     assert "S59" in {each.sensor for each in histories}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_all_that_is_fetched_through_random_faults_and_revisions_is_true(tmp_path, seed):
+    rng, sensors, rounds = np.random.default_rng(seed), 300, 130
+    readings = np.where(rng.random((rounds, sensors)) < 0.01, np.nan, calm(sensors, rounds))
+    site = site_of(tmp_path, readings, gateways=1 + seed % 2)
+    for number in 20, 35:
+        zeros = {f"S{sensor}": number for sensor in rng.choice(sensors, 30)}
+        edit_site(tmp_path, tmp_path / f"revisions/{number}", sensors=with_cells("zero", **zeros))
+    rebooted = [*rng.choice(sensors, 20, replace=False).tolist(), sensors]
+    events = [event(site, number, 0, "link_loss", -1, -1, loss) for number, loss in ((25, 0.3), (30, 0.05))]
+    for node, number in zip(rebooted, rng.integers(6, 50, len(rebooted)).tolist(), strict=True):
+        events += power(site, [node], number, rng.uniform(0, 29), "off") + power(
+            site, [node], number + 2, 1, "on"
+        )
+    wishes = {number: snapshot_of(number - int(rng.integers(10))) for number in range(12, 56, 9)}
+    wishes |= {number: lambda s: s.ask_for_history(int(rng.integers(sensors))) for number in range(13, 56, 9)}
+    scene = Scene(load_site(tmp_path)).play(wishes, *events, seed=seed)
+    assert [each.state for each in (*scene.snapshots(), *scene.histories())] == ["done"] * 10
+    for snapshot in scene.snapshots():
+        lost = {site.number(name) for name, why in reasons(snapshot).items() if why == "restarted"}
+        assert lost <= set(rebooted)
+        assert all(each.unreached for each in snapshot.readings if each.reason in ("outdated", "no_clock"))
