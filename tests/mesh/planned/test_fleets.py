@@ -10,12 +10,13 @@ from harness.scenes import event, schedule_of, unreached
 from harness.sites import random_site
 from oddspan.detect.plan import Planner
 from oddspan.mesh.planned.gateway.deposits import opened
+from oddspan.mesh.planned.gateway.mends import Mends
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 from oddspan.station.deputies import Deputies
 from tests.mesh.planned.test_repairs import no_new_schedule
-from tests.mesh.planned.test_rounds import SENSORS, busiest_parent, installed, long_strip
+from tests.mesh.planned.test_rounds import SENSORS, cut, installed, long_strip
 
 
 def test_among_many_gateways_a_lost_sensor_delays_no_verdict_and_whole_deposits_take_turns(tmp_path):
@@ -47,9 +48,9 @@ def test_a_query_breaks_off_a_repair_so_that_one_pass_serves_both(tmp_path):
 
 def test_a_mend_s_deposit_is_small_and_gives_all_routes(tmp_path, firmware):
     site, station = long_strip(tmp_path, 22), Deputies()
-    with no_new_schedule():
+    with no_new_schedule(), patch.object(Mends, "_guard"):
         answers = played_by_the_clock(
-            site, event(site, 12, 0, "sensor_off", busiest_parent(installed(site)))
+            site, cut(site, 12, installed(site)[SENSORS].role.children[0].node, SENSORS)
         )[1]
     for answer in answers:
         station.note(answer)

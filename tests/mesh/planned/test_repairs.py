@@ -4,10 +4,8 @@ from unittest.mock import patch
 
 import numpy as np
 
-from harness.known import known_issue
 from harness.scenes import event, power, unreached
 from oddspan.detect.plan import Planner
-from oddspan.mesh.planned.gateway import mends
 from oddspan.mesh.planned.gateway.gateway import Gateway
 from oddspan.mesh.planned.gateway.shifts import Shifts
 from oddspan.mesh.planned.install import Kit
@@ -95,7 +93,6 @@ def test_an_aggregator_that_dies_alone_costs_only_its_own_reading_until_it_is_ba
     assert decisions[-1].status == "complete"
 
 
-@known_issue("heirs are named only while many die, so its members come by name until the next schedule")
 def test_an_aggregator_that_dies_alone_gets_an_heir(tmp_path, firmware):
     dead, cluster, _, counts = lone_death(tmp_path, firmware)
     (heir,) = (node for node in range(SENSORS) if firmware[node].held.route.cluster == cluster)
@@ -111,15 +108,18 @@ def test_an_aggregator_that_reboots_keeps_its_cluster(tmp_path, firmware):
     assert firmware[node].held.route.cluster == routes[node].cluster
 
 
-def test_the_children_of_dead_parents_get_new_seats(tmp_path, firmware):
-    site = long_strip(tmp_path, 24)
+def test_a_sensor_whose_parent_and_helpers_have_died_gets_a_new_way_to_its_aggregator(tmp_path, firmware):
+    site, counts = long_strip(tmp_path, 24), []
     members = (routes := installed(site))[largest_cluster(routes)].cluster.members
-    dead = [node for node in sorted(members) if routes[node].families and not routes[node].role][::2]
-    with no_new_schedule(), patch.object(mends, "_LEAST_ORPHANS", 3):
-        result = played(site, *power(site, dead, 5, 0, "off"))
-    seats = [firmware[node].held.route.seat for node in members.difference(dead)]
-    assert not [seat for seat in seats if seat and seat.parent in dead]
-    assert unreached(result.decisions[-1]) == set(dead)
+    ways = ({way.node for way in routes[node].backup.ways} for node in sorted(members))
+    dead = next(own for own in ways if own and not any(routes[node].role for node in own))
+    with no_new_schedule():
+        events = power(site, dead, 5, 0, "off")
+        result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
+    held = (firmware[node].held.route.backup.ways for node in members - dead)
+    assert not [own for own in held if own and dead >= {way.node for way in own}]
+    assert min(counts[5:9]) > min(counts[-4:]) == 0
+    assert unreached(result.decisions[-1]) == dead
 
 
 def test_a_schedule_that_loses_an_aggregator_while_it_is_sent_is_made_again(tmp_path, firmware):

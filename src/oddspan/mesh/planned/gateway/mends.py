@@ -15,8 +15,7 @@ from oddspan.mesh.planned.gateway import strays
 from oddspan.mesh.planned.gateway.shifts import AWAY_ROUNDS, Shifts
 from oddspan.mesh.planned.gateway.trees import Aggregators
 from oddspan.mesh.planned.notes import receipt_for
-from oddspan.mesh.planned.planner import escorts, repairs
-from oddspan.mesh.planned.planner.backups import borrow
+from oddspan.mesh.planned.planner import escorts, heirs, repairs
 from oddspan.mesh.planned.planner.schedule import finish
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.routes import Role, Route
@@ -32,13 +31,12 @@ _MOURNING_ROUNDS: Final = 3
 """An aggregator gets an heir once it has been missing for so long, while its members came by name."""
 _DYING_PART: Final = 100
 _DYING_ROUNDS: Final = 120
-"""But only if one sensor in so many has gone within so many rounds, as no new schedule would then last. At
-other times most are just rebooting, and a hub's members may have no way to an heir."""
+_PATIENT_ROUNDS: Final = 11
+"""Unless one sensor in so many has gone within so many rounds, it waits this long. Most only reboot."""
 _WITNESS_PART: Final = 2
 """One member in so many must have. With fewer, the aggregator may hold their values and only be cut off."""
-_LEAST_ORPHANS: Final = 12
-"""A cluster gets new seats once so many of its members have lost their parents. For fewer, the backups cost
-less than the mends would."""
+_STRANDED_ROUNDS: Final = 4
+"""A sensor gets a new way in the backups once all of its own have been missing for so long."""
 
 
 class Mends:
@@ -56,6 +54,8 @@ class Mends:
         """For how many rounds running each report has gone by a detour."""
         self._mourned = Counter[int]()
         """For how many rounds running each aggregator has seemed dead."""
+        self._led: dict[int, int] = {}
+        """From which round each aggregator's members may get new ways again."""
         self._superseded = False
         """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
         self.count = 0
@@ -88,8 +88,7 @@ class Mends:
         )
         for node in dead:
             self._replace(node, sound, absent)
-        if not dead:
-            self._mend_seats(absent)
+        self._mend_ways(absent)
         calm = self._routes[self._gateway].sweeps == USUAL_SWEEPS
         if (beats := traffic.escorts(calm, self.guarded)) or self.guarded:
             self._guard(absent, beats, traffic.afresh().escorts(calm))
@@ -233,61 +232,40 @@ class Mends:
             if cluster and len(cluster.members - absent.keys()) * _WITNESS_PART >= len(cluster.members) - 1:
                 mourned[node] = self._mourned[node] + 1
         self._mourned = mourned
-        due = (node for node in mourned if mourned[node] >= _MOURNING_ROUNDS and self._is_settled(node))
-        return sorted(due) if gone * _DYING_PART > len(self._routes) else []
+        patience = _MOURNING_ROUNDS if gone * _DYING_PART > len(self._routes) else _PATIENT_ROUNDS
+        return sorted(node for node in mourned if mourned[node] >= patience and self._is_settled(node))
 
     def _replace(self, dead: int, sound: Set[int], absent: Mapping[int, int]) -> None:
         """Its cluster keeps its number and its members, and one of them becomes its aggregator."""
-        shifts, routes, old = self._shifts, self._routes, self._routes[dead]
-        assert old.cluster and old.role
+        shifts, routes, role = self._shifts, self._routes, self._routes[dead].role
+        assert role
         self._issued[dead] = self._round
-        inner = repairs.inner_tries(shifts.graph, shifts.tries, old.cluster.members, absent)
-        for heir in repairs.heirs(shifts.graph, inner):
+        succession = heirs.Succession(shifts.graph, shifts.tries, routes, dead, absent)
+        for heir in succession.heirs():
             relay = routes[heir].role
-            if (
-                way := {heir: relay}
-                if relay
-                else self._reattach(heir, old.role._replace(parent=dead), sound, absent)
-            ):
-                self._issue(heir, replace(routes[heir], cluster=old.cluster))
+            way = {heir: relay} if relay else self._reattach(heir, role._replace(parent=dead), sound, absent)
+            if way:
+                for node, route in succession.ways_to(heir).items():
+                    self._issue(node, route)
                 shifts.ledger.heirs.add(heir)
-                self._issue(dead, replace(old, cluster=None))
                 self._recast(way)
-                self._reseat(heir, old.cluster.members, absent)
                 return
 
-    def _mend_seats(self, absent: Mapping[int, int]) -> None:
-        """Those of the cluster that needs it most, once the last one's have arrived."""
-        routes, ledger = self._routes, self._shifts.ledger
-        gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
-        if (
-            not gone
-            or self._shifts.will_reseat(gone)
-            or len(ledger.unmended - absent.keys()) > 5 * _LEAST_ORPHANS
-        ):
+    def _mend_ways(self, absent: Mapping[int, int]) -> None:
+        """Those of the cluster in which most sensors have lost all of theirs."""
+        shifts, routes = self._shifts, self._routes
+        gone = {node for node, since in absent.items() if self._round - since >= _STRANDED_ROUNDS}
+        if not gone or shifts.notice:
             return
-        orphans = {node for node, route in routes.items() if route.seat and route.seat.parent in gone}
-        orphans -= absent.keys()
-        clusters = {node: each.cluster.members for node, each in routes.items() if each.cluster}
-        able = sorted(clusters.keys() & self._shifts.graph.positions.keys() - absent.keys())
-        worst = max(able, key=lambda node: len(clusters[node] & orphans), default=None)
-        if worst is not None and len(clusters[worst] & orphans) >= _LEAST_ORPHANS:
-            self._reseat(worst, clusters[worst], absent)
-
-    def _reseat(self, aggregator: int, members: Set[int], absent: Mapping[int, int]) -> None:
-        shifts, graph = self._shifts, self._shifts.graph
-        inner = repairs.inner_tries(graph, shifts.tries, members, absent)
-        fading = self._routes[aggregator].backup.fading
-        families, seats, backups = repairs.reseat(
-            graph, inner, shifts.wear.excess(), aggregator, fading, self._round
-        )
-        outside = {node: self._routes[node] for node in self._routes.keys() - members - absent.keys()}
-        for node in members & graph.positions.keys():
-            at = graph.positions[node]
-            backup = (
-                backups[at] if node == aggregator else borrow(graph, shifts.tries, at, backups[at], outside)
-            )
-            route = replace(
-                self._routes[node], seat=seats.get(at), families=families.get(at, ()), backup=backup
-            )
-            self._issue(node, route)
+        counts = {
+            node: len(heirs.stranded(routes, cluster.members - absent.keys(), gone))
+            for node, route in routes.items()
+            if (cluster := route.cluster) and node not in absent and node in shifts.graph.positions
+            if self._round >= self._led.get(node, 0)
+        }
+        if any(counts.values()):
+            worst = max(counts, key=counts.__getitem__)
+            self._led[worst] = self._round + _SETTLING_ROUNDS
+            succession = heirs.Succession(shifts.graph, shifts.tries, routes, worst, absent)
+            for node, route in succession.ways_to(worst).items():
+                self._issue(node, route)

@@ -1,6 +1,6 @@
 """Each sensor's helpers, and the cells in which they and its parent listen for what its seat has left."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from math import ceil, expm1
 from typing import Final
 
@@ -11,7 +11,7 @@ from oddspan.mesh.planned.planner import trunk
 from oddspan.mesh.planned.planner.cells import windows
 from oddspan.mesh.planned.planner.clusters import Forest
 from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
-from oddspan.mesh.planned.routes import Backup, Route, Way
+from oddspan.mesh.planned.routes import Backup, Way
 from oddspan.mesh.radio import IDLE_LISTEN_UC
 
 _HELPERS: Final = 2
@@ -76,18 +76,6 @@ def choose(
         backups[node] = backups[node]._replace(ways=tuple(ways))
     sweeps = len(graph.timetable.backup_sweeps) if fading else OPEN_SWEEPS
     return backups, IDLE_LISTEN_UC * sweeps * np.array([each.width for each in backups], float)
-
-
-def borrow(graph: Graph, tries: Floats, at: int, backup: Backup, outside: Mapping[int, Route]) -> Backup:
-    """With helpers from among these routes, which stay as they are, if it has too few ways of its own."""
-    edges = graph.edges(at)
-    neighbours = sorted(zip(tries[edges].tolist(), graph.nodes[graph.heads[edges]].tolist(), strict=True))
-    ways = (
-        Way(node, outside[node].backup.cells[-1], bool(backup.ways))
-        for each, node in neighbours
-        if each < _WORST_TRIES and node in outside and outside[node].backup.width
-    )
-    return backup._replace(ways=(*backup.ways, *ways)[: 1 + _HELPERS])
 
 
 def _cells(

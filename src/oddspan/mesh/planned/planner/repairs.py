@@ -1,29 +1,18 @@
-"""Small changes to a schedule that serves: a way round a break in the trunk, an heir for a dead aggregator,
-and new seats for a cluster. No change moves a sensor to another cluster, so every label keeps its meaning.
-"""
+"""A way round a break in the trunk of the schedule that serves."""
 
 from collections.abc import Collection
 from typing import Final
 
 import numpy as np
 
-from oddspan.mesh.planned.planner import backups, cells
-from oddspan.mesh.planned.planner.clusters import Forest
 from oddspan.mesh.planned.planner.graph import Floats, Graph
-from oddspan.mesh.planned.planner.schedule import finish
-from oddspan.mesh.planned.routes import Backup, Branch, Family, Role, Seat
+from oddspan.mesh.planned.routes import Branch, Role
 
 _MOST_RELAYS: Final = 5
 _HOP_SLOTS: Final = 9
 """A way round that leaves its hops less time than this makes the pass late."""
 _LATE_SLOTS: Final = 2
 """So many slots of lateness are as bad as one more relay."""
-_HEIRS: Final = 8
-"""So many of a cluster's best linked members are considered."""
-_UNSEATED_HOPS: Final = 12
-"""A member that has no way to the heir within its cluster counts as so far from it."""
-_SEAT_TRIES: Final = 4
-"""A link that takes more is worse than no seat, as the backups then serve."""
 
 
 def reattach(
@@ -79,29 +68,3 @@ def tidy(roles: dict[int, Role], needed: Collection[int]) -> dict[int, Role]:
         else roles[node]._replace(children=tuple(sorted(own)))
         for node, own in children.items()
     }
-
-
-def inner_tries(graph: Graph, tries: Floats, members: Collection[int], absent: Collection[int]) -> Floats:
-    """By edge, from child to parent. Infinite unless it could be a seat in this cluster."""
-    inside, away = np.isin(graph.nodes, list(members)), np.isin(graph.nodes, list(absent))
-    usable = inside[graph.tails] & (inside & ~away)[graph.heads] & (tries < _SEAT_TRIES)
-    return np.where(usable, tries, np.inf)
-
-
-def heirs(graph: Graph, inner: Floats) -> list[int]:
-    """The members that could be a cluster's aggregator, the most central first."""
-    linked, lengths = np.bincount(graph.heads, 1 / inner, graph.size), inner[graph.reverse] ** 2
-    best = [at for at in np.argsort(-linked, kind="stable")[:_HEIRS].tolist() if linked[at]]
-    best.sort(key=lambda at: graph.search(lengths, at)[0].clip(0, _UNSEATED_HOPS).sum())
-    return [graph.addresses[at] for at in best]
-
-
-def reseat(
-    graph: Graph, inner: Floats, excess: Floats, aggregator: int, fading: bool, seed: int
-) -> tuple[dict[int, tuple[Family, ...]], dict[int, Seat], list[Backup]]:
-    """A cluster's families, seats and backups, by position."""
-    rng, roots = np.random.default_rng(seed), [graph.positions[aggregator]]
-    forest = Forest(graph, inner, excess, roots)
-    finish(forest.improve(rng))
-    families, seats = cells.seat(forest, rng)
-    return families, seats, backups.choose(forest, seats, inner, roots, fading, True, rng)[0]
