@@ -17,7 +17,6 @@ GAPS = {
         "a_very_low_threshold_is_decided_in_a_deep_mesh[8]",
     ],
     "all repair waits for the gateway to notice, and for its downlink": [
-        "a_reboot_costs_under_10_000_uc_and_the_sensor_is_usually_covered_in_its_first_whole_round",
         "a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts",
         "a_revision_takes_effect_in_time_and_costs_no_sensor_that_it_does_not_touch[add_gateway-2]",
         "an_outage_delays_no_verdict_and_its_end_costs_nothing[links-10]",

@@ -10,7 +10,6 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.scenes import event, power, schedule_of, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from oddspan.detect.bits import Writer
@@ -158,7 +157,6 @@ def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(on_a_wrong
     assert 2000 < on_a_wrong_survey[0] < LIMIT_BYTES
 
 
-@known_issue("the first six rounds cover 0.86")
 def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(on_a_wrong_survey):
     assert on_a_wrong_survey[1] > 0.95
 

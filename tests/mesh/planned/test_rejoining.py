@@ -32,9 +32,10 @@ def test_a_crew_that_changes_a_twentieth_of_the_batteries_costs_only_those_readi
     assert decisions[-1].status == "complete"
 
 
-def test_a_parent_hails_a_child_from_its_second_silent_round():
-    roll = RollCall()
-    assert [roll.lanes(silent) for silent in ([], [7], [7], [7], [])] == [0, 0, 2, 2, 0]
+def test_a_parent_hails_a_child_from_its_first_silent_round_unless_links_fade():
+    calm, fading, rounds = RollCall(), RollCall(), ([], [7], [7], [7], [])
+    assert [calm.lanes(silent) for silent in rounds] == [0, 1, 1, 2, 0]
+    assert [fading.lanes(silent, fading=True) for silent in rounds] == [0, 0, 0, 2, 0]
 
 
 def test_a_child_on_a_poor_link_costs_its_parent_few_hails():

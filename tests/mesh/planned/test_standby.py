@@ -122,7 +122,6 @@ def test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh(tmp_path, firmware):
     assert helpers <= {*own}
 
 
-@known_issue("only a parent or a new schedule ends the way that a hail gave it")
 def test_a_sensor_that_overheard_the_standbys_hail_leaves_it_for_its_own_gateway(tmp_path, firmware):
     def overhear(decision):
         if decision.round == 30:

@@ -7,9 +7,8 @@ other neighbours.
 from collections.abc import Collection, Hashable
 from typing import Final
 
-_LANES: Final = {2: 2, 3: 2, 4: 2, 5: 1, 6: 1, 8: 1}
-"""By the rounds of silence, in how many lanes it hails. Two cover both frequencies. One silent round is most
-often a fade."""
+_LANES: Final = {1: 1, 2: 1, 3: 2, 4: 1, 5: 1, 6: 1, 7: 1, 8: 1}
+"""By the rounds of silence, in how many lanes it hails. Two cover both frequencies."""
 _MOST_TRAINS: Final = sum(_LANES.values())
 _TRAIN_ROUNDS: Final = 100
 """It can afford one more train after so many, so children on poor links cost it at most 10 µC a round."""
@@ -34,11 +33,15 @@ class RollCall:
     def lanes(self, silent: Collection[Hashable], fading: bool = False) -> int:
         """Call this once in each round, with the places of the children that it has not heard.
 
-        Where links are `fading`, two silent rounds are most often two fades, so it begins a round later.
+        A short silence may be a fade. It lets two rounds pass where links are `fading`, and one if it has
+        spent most of its trains.
         """
         self._silent = {each: self._silent.get(each, self._before) + 1 for each in silent} if silent else {}
         self._before, self._trains = 0, min(_MOST_TRAINS, self._trains + 1 / _TRAIN_ROUNDS)
-        wanted = max(_LANES.get(rounds - fading, 0) for rounds in self._silent.values()) if silent else 0
+        if not silent:
+            return 0
+        patience = 2 if fading else 2 * self._trains < _MOST_TRAINS
+        wanted = max(_LANES.get(rounds, 0) * (rounds > patience) for rounds in self._silent.values())
         lanes = min(wanted, int(self._trains))
         self._trains -= lanes
         return lanes

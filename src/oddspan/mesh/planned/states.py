@@ -3,7 +3,7 @@
 | state | confirms its children | takes other cargo | sends its value | scans for beacons |
 |---|---|---|---|---|
 | ATTACHED | yes | yes | by every way | no |
-| BLOCKED | yes | no, so that it goes elsewhere | by every way | no |
+| BLOCKED | yes | only in the backups, while its seat works | by every way | no |
 | UNCALLED | yes | yes | by every way | when a train could come |
 | DETACHED | no, so that they use their backups | no | by every way | when a train could come |
 | RESTING | yes, and tells them to rest | no | to its parent | no |

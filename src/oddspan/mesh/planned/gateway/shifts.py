@@ -273,6 +273,11 @@ class Shifts:
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
 
+    def doubt_routes(self, sensors: Set[int]) -> None:
+        """They may hold routes that no gateway knows any more, so theirs are sent again."""
+        self.ledger.owed |= sensors & self.latest.routes.keys()
+        self.ledger.owed_fallback |= sensors & self.ledger.fallbacks.keys()
+
     def note_meter(self, sensor: int, mean_uc: float, number: int) -> None:
         if (at := self.graph.positions.get(sensor)) is not None:
             self.wear.note_meter(at, mean_uc, number)
@@ -349,10 +354,6 @@ class Shifts:
         return self.ledger.measured and any(
             2 * len(each & missing.keys()) <= len(each) + 1 for each in clusters
         )
-
-    def will_reseat(self, gone: Set[int]) -> bool:
-        """Whether the seats under these dead sensors had best wait for the schedule that is on its way."""
-        return bool(self.notice or (self.ledger.coming and len(gone) * _STRAINED_PART <= self.graph.size))
 
     def _gone(self, by: int, missing: Mapping[int, int]) -> list[int]:
         """Those that went missing after the latest schedule was made, and by that round."""

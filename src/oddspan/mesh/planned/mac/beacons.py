@@ -7,6 +7,7 @@
   it spreads in every direction and over any link that works.
 
 Hails and floods use the same two frequencies on the whole site, and a blind sensor scans one at a time.
+It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
 """
 
 from collections.abc import Iterable
@@ -27,6 +28,8 @@ _SPREAD: Final = 1
 _HAIL: Final = 2
 _COMMON: Final = (4, 14)
 """Frequencies. No one band of interference takes both."""
+_FIRST_ROUNDS: Final = 2
+"""A blind sensor keeps to the first of them for so long."""
 _EAGER_ROUNDS: Final = 64
 """A blind sensor scans once in each train's length for so long, while its hails are frequent."""
 _LATE_TRAINS: Final = 4
@@ -61,7 +64,7 @@ def hail(link: Link, lane: int, rank: int, spread: bool) -> Steps[None]:
     """A sensor keeps whoever has hailed it as one more way."""
     length = link.timetable.train_slots
     start, head = link.timetable.trains + lane * length, _head(rank, _HAIL | _SPREAD * spread)
-    return _send(link, range(start, start + length), _COMMON[(link.round + lane) % 2], head)
+    return _send(link, range(start, start + length), _COMMON[lane % 2], head)
 
 
 def wake_up(link: Link, rank: int, error: int) -> Steps[None]:
@@ -120,7 +123,7 @@ def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None
     timetable, length, count = link.timetable, link.timetable.train_slots, _scans_for_a_train(link)
     trains = [(_middle(link, rank), beacon_frequency(node, link.round)) for node, rank in wakers]
     for lane in range(TRAIN_LANES):
-        trains.append((timetable.trains + lane * length + length // 2, _COMMON[(link.round + lane) % 2]))
+        trains.append((timetable.trains + lane * length + length // 2, _COMMON[lane % 2]))
     scans = sorted(
         (middle + (each - count // 2) * length, on) for middle, on in trains for each in range(count)
     )
@@ -134,15 +137,15 @@ def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None
     return None
 
 
-def scan_blindly(link: Link, rank: int, neighbours: int, relays: bool) -> Steps[Beacon]:
-    """It keeps each frequency for a round. If it `relays` for others it starts a flood for them."""
+def scan_blindly(link: Link, rank: int, neighbours: int) -> Steps[Beacon]:
+    """It keeps each frequency for a round."""
     round_slots, slots = link.timetable.round_slots, 0
     while True:
         rounds = slots // round_slots
         stride = link.timetable.train_slots * (_LATE_TRAINS if rounds >= _EAGER_ROUNDS else 1)
-        heard = yield SCAN, stride - 1, 1, _COMMON[draw(2, link.node, rounds)]
+        heard = yield SCAN, stride - 1, 1, _COMMON[rounds >= _FIRST_ROUNDS and draw(2, link.node, rounds)]
         if beacon := (yield from _read(link, heard, round_slots)):
-            if beacon.spread or relays:
+            if beacon.spread:
                 yield from _flood(link, rank, neighbours, stride)
                 link.enter(link.base + link.now - 1)
                 link.now += 1
