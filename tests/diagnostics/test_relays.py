@@ -2,16 +2,19 @@
 
 import csv
 import json
+from contextlib import closing
 
 import numpy as np
 import pytest
 
+from harness.feeds import Bench, Logger, wired_site
 from harness.processes import oddspan
 from harness.scenes import check, event, played, unreached
 from harness.sites import edit_site, random_readings, random_site, with_cells, write_site
 from harness.web.fake import served
 from harness.web.helpers import answered, http, small_site
 from oddspan import Remote, Results, UserError
+from oddspan.log.values import values_of
 from oddspan.mesh.wire import Answer
 from oddspan.sim.local import play
 from oddspan.site.history import History
@@ -136,3 +139,18 @@ def test_a_station_lets_the_alarm_of_a_sensor_turned_relay_be_reset_and_keeps_it
         assert answered(f"{url}/api/site")["sensors"] == 39
         assert answered(f"{url}/api/sensor/trend", name="S2")["channel"] == "relay"
         assert http.post(f"{url}/api/sensor/pin", json={"name": "S2"}).status_code == 422
+
+
+def test_a_feed_awaits_no_record_of_a_relay_and_gives_each_sensor_its_own(tmp_path):
+    logger, path = (
+        Logger(wired_site(folder := tmp_path / "site"), start_s := 1_800_000_000),
+        tmp_path / "pier.csv",
+    )
+    edit_site(folder, folder, sensors=lambda rows: [rows[0] | {"sensor": "R1", "channel": "relay"}, *rows])
+    with closing(Bench(tmp_path / "feed", load_site(folder, live=True), path, now_s=start_s)) as bench:
+        path.write_text(logger.header + logger.lines([0]))
+        (verdict,) = bench.run(3)
+    assert (verdict.status, verdict.unreached, verdict.no_reading) == ("complete", [], [])
+    assert {sensor: each.value for sensor, each in values_of(verdict).items()} == dict(
+        enumerate(logger.values(0), 1)
+    )

@@ -8,37 +8,42 @@ from harness.charts import DOOR, troubled_site
 from harness.processes import kill, until
 
 
-def test_every_station_explains_the_mesh_after_a_restart_and_a_leaders_death(tmp_path, processes):
-    site, _ = troubled_site(tmp_path / "site", rounds=3000)
-    with (site.folder / "site.toml").open("a") as settings:
-        settings.write('[learning]\nsensors = ["S0"]\n')
-    _, cluster = processes.up(site, tmp_path / "data", "--speed", 100)
+class Stations:
+    def __init__(self, folder, processes, rounds):
+        site, _ = troubled_site(folder / "site", rounds)
+        with (site.folder / "site.toml").open("a") as settings:
+            settings.write('[learning]\nsensors = ["S0"]\n')
+        self.processes, self.cluster = processes, processes.up(site, folder / "data", "--speed", 100)[1]
+        processes.rounds(self.cluster["a"]["url"], at_least=60)
 
-    def explains(name):
+    @property
+    def leader(self):
+        return until(lambda: self.processes.status(self.cluster["a"]["url"]).get("leader"))
+
+    def explains(self, name):
         with suppress(httpx.HTTPError):
-            ask = (
-                processes.http.get(f"{cluster[name]['url']}/api/{path}")
-                for path in ("links", "missing?sensor=S63")
-            )
-            links, missing = (each.raise_for_status().json() for each in ask)
+            urls = (f"{self.cluster[name]['url']}/api/{path}" for path in ("links", "missing?sensor=S63"))
+            links, missing = (self.processes.http.get(url).raise_for_status().json() for url in urls)
             ways = [way["parent"] for group in missing["groups"] for way in group["ways_out"]]
-            return links["poor"] and missing["round"] > 45 and ways == [f"S{DOOR}"]
+            return links["poor"] and ways == [f"S{DOOR}"]
 
-    def restart(*names):
+    def restart(self, names):
         for name in names:
-            kill(cluster[name])
+            kill(self.cluster[name])
         for name in names:
-            cluster[name]["pid"] = processes.spawn(cluster[name]["argv"]).pid
+            self.cluster[name]["pid"] = self.processes.spawn(self.cluster[name]["argv"]).pid
 
-    until(lambda: all(map(explains, "abc")))
-    leader = until(lambda: processes.status(cluster["a"]["url"])["leader"])
-    follower, other = sorted(set("abc") - {leader})
-    # The next whole deposit comes with the next schedule, in about round 360.
-    restart(follower)
-    until(lambda: explains(follower))
-    assert len(processes.rounds(cluster[follower]["url"])) < 300
-    kill(cluster[leader])
-    until(lambda: explains(follower) and explains(other))
-    cluster[leader]["pid"] = processes.spawn(cluster[leader]["argv"]).pid
-    restart(*"abc")
-    until(lambda: all(map(explains, "abc")))
+
+def test_a_restarted_station_borrows_what_no_gateway_will_deposit_again(tmp_path, processes):
+    stations = Stations(tmp_path, processes, rounds=60)
+    for name in "abc":
+        stations.restart(name)
+        until(lambda name=name: stations.explains(name))
+
+
+def test_the_mesh_is_explained_after_all_stations_restart_and_after_the_leaders_death(tmp_path, processes):
+    stations = Stations(tmp_path, processes, rounds=3000)
+    stations.restart("abc")
+    until(lambda: all(map(stations.explains, "abc")))
+    kill(stations.cluster[leader := stations.leader])
+    until(lambda: all(map(stations.explains, set("abc") - {leader})))
