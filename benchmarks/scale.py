@@ -29,7 +29,6 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from statistics import median
-from unittest.mock import patch
 
 import httpx
 import msgspec
@@ -118,11 +117,10 @@ def prepare(
     named = [
         Station(NAMES[row], address, f"127.0.0.1:{http_port + row}") for row, address in enumerate(stations)
     ]
-    cluster = Cluster("site", tuple(named), Hosts(tuple(hosts), cut_across), seed=seed)
+    cluster = Cluster("site", tuple(named), Hosts(tuple(hosts), cut_across), seed=seed, protocol="planned")
     (plan / "cluster.toml").write_bytes(msgspec.toml.encode(cluster))
     cluster = load_cluster(plan / "cluster.toml")
-    with patch("os.fsync"):  # These keys need outlast no loss of power, and 40,000 syncs take minutes.
-        make_keys(Path(cluster.keys), cluster.addresses)
+    make_keys(Path(cluster.keys), cluster.addresses)
     count = len(cluster.host_addresses)
     kills = Kills(sorted(rng.permutation(count)[: -(-count // 100)].tolist()), *kill_rounds)
     (plan / "kills.json").write_bytes(msgspec.json.encode(kills))
@@ -166,14 +164,14 @@ def serve(plan, name, data, out):
     from oddspan.station.process import run_station
 
     note, receive = out / f"{name}.start", Desk.receive
-    earliest_s = float(note.read_text()) if note.exists() else float("inf")
+    earliest_s = float(note.read_text()) if (restarted := note.exists()) else float("inf")
     kill_slot = Kills.of(plan).leader_round * load_site(plan / "site").round_slots + KILL_S * SLOTS_PER_SECOND
 
     def timed(desk, host, report, now_s):
         nonlocal earliest_s, kill_slot
         if report.slot >= kill_slot:
             kill_slot = float("inf")
-            if desk.clock.term is not None:
+            if desk.clock.term is not None and not restarted:
                 answers.flush()
                 signal.raise_signal(signal.SIGKILL)
         arrived_s = time.time() - (time.monotonic() - now_s)
@@ -195,7 +193,7 @@ def serve(plan, name, data, out):
 
     Desk.receive, collecting_s = timed, 0
     gc.callbacks.append(note_pause)
-    with (out / f"{name}.answers.csv").open("a") as answers:
+    with (out / f"{name}.answers.csv").open("a", buffering=1) as answers:
         print("round,gateway,slot,queries,missing,mending,last,arrived_s", file=answers)
         run_station(load_cluster(plan / "cluster.toml"), name, data, None)
 

@@ -1,0 +1,10 @@
+# A thousand simulated meshes
+
+## The questions
+
+1. Do 1,000 fully simulated meshes on the planned firmware, with reboots and kills, get their verdicts saved in 10 s (median) and 15 s (worst),
+   with none `incomplete` and none wrong?
+2. What does a real loss of power at the stations cost under that load? A killed process keeps its unsynced writes, so one machine cannot tell.
+
+One machine cannot hold them: a host of one mesh takes 290 MB and 1.5 CPU-seconds a round, most of them in the round's first 8 s.
+Five meshes to a core should keep up with the clock, so the smallest cluster has 25 machines of 8 cores for the hosts, and 3 of 2 for the stations.
