@@ -13,7 +13,7 @@ def site(tmp_path_factory):
 
 
 def deposit(row, number, *wards, since=0, links=b"links"):
-    return Deposit(row, [row, *wards], since, number, b"routes", links)
+    return Deposit(row, [row, *wards], since, number, b"routes", links, 0)
 
 
 def mandates(deputies, site, number, custodies, up=None):

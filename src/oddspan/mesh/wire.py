@@ -46,7 +46,9 @@ class Deposit(Struct, frozen=True):
     round: int
     routes: bytes
     links: bytes
-    """Empty for those of its last deposit."""
+    """Empty but in a whole deposit."""
+    base: int
+    """The round of the whole one that its routes are to be read with."""
 
 
 class Custody(Struct, frozen=True, omit_defaults=True):

@@ -52,7 +52,8 @@ class Deputies:
         row = answer.gateway
         self._first = answer.round if self._first is None else self._first
         self._answered[row] = answer.round, custody
-        if not (deposit := custody.deposit) or not (deposit.links or row in self._latest):
+        deposit, last = custody.deposit, self._latest.get(row)
+        if not deposit or not (deposit.links or (last and last.base == deposit.base)):
             return
         deposit = structs.replace(deposit, gateway=row, links=deposit.links or self._latest[row].links)
         self._latest[row] = deposit

@@ -11,6 +11,7 @@ from harness.sites import random_site
 from oddspan.detect.plan import Planner
 from oddspan.mesh.planned.gateway.deposits import opened
 from oddspan.mesh.planned.gateway.mends import Mends
+from oddspan.mesh.wire import Answer, Custody, Deposit, Finish
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -58,3 +59,13 @@ def test_a_mend_s_deposit_is_small_and_gives_all_routes(tmp_path, firmware):
     assert 10 * len(deposit.routes) < len(deposit.links)
     routes = opened(deposit)[0].ledger.current.routes
     assert routes == firmware[SENSORS].shifts.ledger.current.routes != installed(site)
+
+
+def test_a_station_that_has_missed_a_whole_deposit_keeps_the_last_and_asks_again(tmp_path):
+    site, station = random_site(tmp_path), Deputies()
+    for number, links, base in (0, b"old", 0), (9, b"", 8):
+        custody = Custody(number, Deposit(0, [0], 0, number, bytes([number]), links, base))
+        station.note(Answer(0, number + 1, 0, [], [], [], [], [], 0, 0, custody=custody))
+    assert station.holding(0).deposit.routes == bytes([0])
+    ((_, _, finish),) = station.instruct([(0, 0, Finish(10, 1, b""))], site, {0})
+    assert finish.mandate.lacking

@@ -88,7 +88,7 @@ def opened(deposit: Deposit) -> tuple[Routes, Links]:
 
 class Depositor:
     def __init__(self, row: int) -> None:
-        self._row, self._round = row, -1
+        self._row, self._round, self._base = row, -1, -1
         self._unsent: Deposit | None = None
         self._served: object = (), 0
         """Its wards and `since` in its last whole deposit. A change of those waits for no turn."""
@@ -110,12 +110,12 @@ class Depositor:
         has_turn = not (number + self._row) % min(-(-gateways // _AT_ONCE), _MOST_TURNS)
         links = latest.name, served, book.census
         if links != self._links and (has_turn or served != self._served):
-            self._links, self._served, whole = links, served, self._whole(shifts)
+            self._links, self._served, self._base, whole = links, served, number, self._whole(shifts)
         news = {*ledger.unmended}, {*absent}, unheard, book.news
         routes = self._links, ledger.current.name, latest.start, news
         if self._bases and routes != self._routes:
             changes, meshes = self._changes(ledger, absent, unheard), [self._row, *ledger.wards]
-            self._unsent = Deposit(self._row, meshes, ledger.since, number, changes, whole)
+            self._unsent = Deposit(self._row, meshes, ledger.since, number, changes, whole, self._base)
             self._round, self._routes = number, routes
 
     def _whole(self, shifts: Shifts) -> bytes:
