@@ -1,6 +1,6 @@
 """A gateway of the generated bridge without radios, whose sensors each reboot about once a month.
 
-It summarizes its span's real readings. Its times are those of a simulated mesh of 6,000 with such reboots.
+It summarizes its span's real readings. Its times are those of a planned mesh of 6,000 with such reboots.
 """
 
 from bisect import bisect_left
@@ -13,16 +13,18 @@ from benchmarks.scale import MONTH_S
 from oddspan.detect.cells import CellCounts
 from oddspan.detect.query import NAMES, Query
 from oddspan.detect.summary import LaneSummary, Tally, encode_summary, summarize_lane
+from oddspan.mesh.planned.timetable import CENSUS_PERIOD, CENSUS_ROUNDS
 from oddspan.mesh.wire import Answer, Ask, roll_of
 from oddspan.site.settings import SLOTS_PER_SECOND
 
-FIRST_SLOTS, SLOW_SLOTS, SLOW_SHARE = (420, 510), (510, 850), 0.05
+FIRST_SLOTS, SLOW_SLOTS, SLOW_SHARE = (780, 800), (800, 900), 0.1
 """When the standing pass ends: mostly, and in so many rounds otherwise."""
-RESCUE_SLOTS = (1200, 1290)
-SECOND_RESCUE_SLOTS, SECOND_RESCUE_SHARE = 600, 0.005
-PASS_SLOTS = 330
-SPINE_SHARE, SPINE_SLOTS, GRAFTED_SLOTS = 20 / 6000, (1900, 2200), (780, 1410)
-"""So many reboots cut off a part of the spine. Then the repair ends late, and the next standing pass too."""
+TRUNK_END, FALLBACK_END, CENSUS_SLOT = 1137, 1659, 2339
+"""The trunk can be called at the first in round 0, and later at the second. A census begins at the third."""
+PASS_SLOTS = 315
+TRUNK_SHARE = 22 / 6000
+"""So many reboots break the trunk. Its pass then ends late, and a call fetches the branch."""
+MISSED_ROUNDS = 2
 REPORTING_ROUNDS = 5760
 """A sensor reports its charge about once in two days."""
 
@@ -63,7 +65,7 @@ class ModelGateway:
         self._site, self._row, self._plan, self._seed = site, row, plan, seed
         self._sensors = site.members(row)
         self._readings, self._channels = site.readings(self._sensors), site.channels_of(self._sensors)
-        self._round, self._grafted, self._roll = -1, False, roll_of(self._sensors)
+        self._round, self._rebooted, self._roll = -1, {}, roll_of(self._sensors)
 
     def begin(self, number):
         """The Answers that it gives unasked. Each names the slot in which it is due."""
@@ -71,20 +73,24 @@ class ModelGateway:
         self._round, self._steps, self._missing, self._known = number, self._readings(number), [], {}
         reporting = self._sensors[number % REPORTING_ROUNDS :: REPORTING_ROUNDS].tolist()
         self._charges = [(sensor, 2_000_000 + sensor % 1000 * 10_000) for sensor in reporting]
-        first = GRAFTED_SLOTS if self._grafted else SLOW_SLOTS if rng.random() < SLOW_SHARE else FIRST_SLOTS
-        self._unrepaired = None
-        self._free_slot, self._grafted, answers = rng.randint(*first), False, []
-        exposed_slots = self._site.round_slots if number else self._free_slot
+        self._free_slot = rng.randint(*SLOW_SLOTS if rng.random() < SLOW_SHARE else FIRST_SLOTS)
+        self._call_slot = FALLBACK_END if number else TRUNK_END
+        self._end = CENSUS_SLOT if number % CENSUS_PERIOD < CENSUS_ROUNDS else self._site.round_slots
+        self._rebooted = {place: at for place, at in self._rebooted.items() if number < at + MISSED_ROUNDS}
+        exposed_slots, cut_off, broken = self._site.round_slots if number else self._free_slot, [], False
         if rng.random() < size * exposed_slots / (MONTH_S * SLOTS_PER_SECOND):
-            self._grafted = spine = rng.random() < SPINE_SHARE
-            cut_off = rng.randrange(size // 2) + 1 if spine else min(int(rng.paretovariate(0.9)), size // 60)
-            self._missing = rng.sample(range(size), cut_off)
-            answers.append(self._answer([self._plan], mending=True))
-            self._unrepaired = self._missing, self._free_slot
-            self._missing, self._known = self._missing[:1], {}
-            self._free_slot = max(self._free_slot, rng.randint(*SPINE_SLOTS if spine else RESCUE_SLOTS))
-            self._free_slot += SECOND_RESCUE_SLOTS * (rng.random() < SECOND_RESCUE_SHARE)
-        return [*answers, self._answer([self._plan])]
+            broken = rng.random() < TRUNK_SHARE
+            count = rng.randrange(size // 2) + 1 if broken else min(int(rng.paretovariate(3)), size // 60)
+            cut_off = rng.sample(range(size), count)
+            self._rebooted[cut_off[0]], self._free_slot = number, TRUNK_END if broken else self._free_slot
+        self._missing, self._unrepaired = sorted({*cut_off, *self._rebooted}), None
+        if not self._missing:
+            return [self._answer([self._plan])]
+        first, self._unrepaired = self._answer([self._plan], mending=True), self._free_slot
+        if len(cut_off) > 1:
+            self._missing, self._known = [*self._rebooted], {}
+        self._free_slot = FALLBACK_END + PASS_SLOTS * broken
+        return [first, self._answer([self._plan])]
 
     def hear(self, word, slot):
         """The Answers to a station's word, which came in this slot of the round.
@@ -94,15 +100,12 @@ class ModelGateway:
         if word.round != self._round:
             return []
         if not isinstance(word, Ask):
-            self._plan = word.plan
+            self._plan = word.plan if slot + PASS_SLOTS // 2 < self._end else self._plan
             return []
-        if self._unrepaired and slot < self._free_slot:
-            (self._missing, self._free_slot), self._known = self._unrepaired, {}
-        self._unrepaired = None
-        self._free_slot = max(self._free_slot, slot) + PASS_SLOTS * (
-            not self._known.keys() >= {*word.queries}
-        )
-        return [self._answer(word.queries)] if self._free_slot < self._site.round_slots else []
+        self._free_slot, self._unrepaired = max(self._unrepaired or self._free_slot, slot), None
+        if not self._known.keys() >= {*word.queries}:
+            self._free_slot = max(self._free_slot, self._call_slot) + PASS_SLOTS
+        return [self._answer(word.queries)] if self._free_slot < self._end else []
 
     def _answer(self, queries, mending=False):
         for data in {*queries} - self._known.keys():
@@ -113,6 +116,7 @@ class ModelGateway:
             lanes = [(lane, channels == row) for row, lane in enumerate(Query.decode(data).lanes)]
             summary = [summary_of(lane, sensors[own], values[own]) for lane, own in lanes]
             self._known[data] = encode_summary(Query.decode(data), summary)
+        start = max(self._free_slot, self._call_slot)
         return Answer(
             self._row,
             self._round,
@@ -123,8 +127,9 @@ class ModelGateway:
             guests=[],
             no_reading=[],
             branches=1,
-            pass_slots=PASS_SLOTS,
-            last=self._free_slot + PASS_SLOTS > self._site.round_slots,
+            pass_slots=start - self._free_slot + PASS_SLOTS,
+            passes=None if self._round else (self._end - start) * 3 // 4 // PASS_SLOTS,
+            last=start + PASS_SLOTS > self._end,
             mending=mending,
             charges=self._charges,
             roll=(self._roll - (roll_of(self._sensors[self._missing]) if self._missing else 0)) % 2**64,

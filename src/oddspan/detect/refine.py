@@ -91,7 +91,9 @@ def refinements(scene: Scene) -> list[Lane]:
         return []
     region = _bridged(scene, picture.spans(vague), _VALUE_BITS)
     values = limited(scene, Lane(spans.zones((region, VALUES, 1))))
-    lanes = [values, replace(values, cells=max(SPLIT_CELLS, 2 * len(region)))]
+    # A histogram with no more cells than are known is cheap, tells nothing, and would be asked for again.
+    cells = max(SPLIT_CELLS, 2 * len(region))
+    lanes = [values, *[replace(values, cells=cells)] * bool(cells >= 2 * vague.sum())]
     width = scene.bar // 3
     if width > 1 and spans.lengths(region).sum() // width < min(MAX_CELLS // 2, 8 * scene.readings):
         lanes.append(limited(scene, Lane(spans.zones((region, COUNT, width)))))

@@ -72,6 +72,10 @@ Word = tuple[int, int, Ask | Finish]
 """A gateway's row, the absolute slot of sending, and the message."""
 
 
+def _is_blind(plan: Query) -> bool:
+    return all(len(lane.zones) == 1 for lane in plan.lanes)
+
+
 class _Round:
     def __init__(self, number: int, start_slot: int, evaluator: Evaluator) -> None:
         self.number, self.evaluator = number, evaluator
@@ -483,8 +487,9 @@ class Conductor:
             evaluation = this.evaluator.evaluate(this.queries, others)
         if not evaluation or evaluation.decided or not evaluation.consistent:
             return owing
-        # The Finish of a round that has overrun would have come too late, so its plan goes out now.
-        if not self._overran or (query := self._plan()) in this.queries:
+        # A Finish that came too late has left them without a plan, so that goes out now.
+        unplanned = _is_blind(Query.decode(this.queries[0])) and not _is_blind(self._planner.plan)
+        if not (self._overran or unplanned) or (query := self._plan()) in this.queries:
             refinement = self._strategy.next_query(evaluation.scenes, audience.passes_left)
             query = evaluation.beyond.settled_by(refinement).encode()
         this.queries = [*this.queries, query]
