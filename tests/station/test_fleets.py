@@ -33,7 +33,8 @@ def test_a_cold_round_asks_for_no_histogram_that_it_already_has(tmp_path):
     with patch("benchmarks.model_gateway.PASS_SLOTS", 250):
         (decision,) = decisions_of(tmp_path, 16, 1)
     assert decision.status != "incomplete"
-    assert len(decision.explanation.passes) <= 3
+    blind, second, *_ = decision.explanation.passes
+    assert second.summary_bytes > blind.summary_bytes
 
 
 def test_meshes_that_no_plan_has_reached_are_asked_the_plan_in_their_one_pass(tmp_path):
