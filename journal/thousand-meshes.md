@@ -8,3 +8,6 @@
 
 One machine cannot hold them: a host of one mesh takes 290 MB and 1.5 CPU-seconds a round, most of them in the round's first 8 s.
 Five meshes to a core should keep up with the clock, so the smallest cluster has 25 machines of 8 cores for the hosts, and 3 of 2 for the stations.
+
+A second run of the same size asks whether the cures for what the first found hold: a cold start with no `incomplete` round, late branches in the verdict,
+and gateways that find a station again within seconds of its loss of power.

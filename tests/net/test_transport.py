@@ -385,3 +385,20 @@ def test_a_message_that_is_too_long_costs_its_connection_and_not_its_sender(clus
         assert "host-0 cannot be sent" in station.endpoint.troubles()[0]
 
     play(scenario)
+
+
+@pytest.mark.skipif(not hasattr(socket, "TCP_KEEPIDLE"), reason="this system's probes cannot be timed")
+def test_the_kernel_probes_a_quiet_host_s_connection_long_before_its_next_beat(cluster):
+    """One machine cannot lose a connection as a loss of power does, without a word."""
+    spare = tuple(f"127.0.0.2:{port}" for port in range(1, 300))
+    crowd = structs.replace(cluster, hosts=Hosts(cluster.hosts.addresses + spare))
+
+    async def scenario(start):
+        await start(crowd, "a")
+        host = (await start(crowd, "host-0", dial="a")).endpoint
+        await until(lambda: host.is_up("a"))
+        connection = host._up["a"].transport.socket
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 5
+
+    play(scenario)

@@ -1,48 +1,50 @@
-"""Many gateways on the planned mesh's timetable, where a further pass takes a third of the round."""
+"""Many gateways, for which a further pass takes a third of the round."""
 
 from unittest.mock import patch
 
 import numpy as np
 
-from benchmarks.model_gateway import ModelGateway
-from benchmarks.oracle import Oracle
-from benchmarks.station_rounds import play_round
 from harness.paper_mesh import PaperMesh
-from oddspan.detect.query import ChannelQuery
-from oddspan.mesh.wire import Ask
-from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
-from oddspan.station.setup import conductor_for, settings_for
-from tests.station.test_conductor import paced
+from oddspan.detect.cost import Mesh
+from oddspan.detect.method import assess
+from oddspan.detect.plan import blind
+from oddspan.detect.query import ChannelQuery, Query
+from oddspan.detect.refine import refinements
+from oddspan.detect.summary import decode_summary, encode_summary, summarize
+from tests.station.test_conductor import STEPS, cold, mend, paced
 
 
-def decisions_of(folder, spans, rounds):
-    write_generated(folder, Bridge(spans, seed=1))
-    site = load_site(folder)
-    settings = settings_for(site, "detector")
-    conductor = conductor_for(site, settings, lockstep=False)
-    conductor.lead(1, 0)
-    gateways = [ModelGateway(site, row, settings.first_plan, 1) for row in range(spans)]
-    decisions = [play_round(conductor, gateways, each, settings.round_slots)[0] for each in range(rounds)]
-    assert not any(map(Oracle(site).decision_fault, decisions))
-    return decisions
+def test_no_refinement_asks_for_a_histogram_that_is_known_already():
+    readings, query = [(sensor, 0, sensor % 10_000) for sensor in range(50_000)], ChannelQuery(10, None, 10)
+
+    def scene_after(*lanes):
+        queries = [Query((lane,)) for lane in lanes]
+        answered = [(q, decode_summary(q, encode_summary(q, summarize(q, readings)))) for q in queries]
+        return assess([query], answered, [len(readings)], [0], Mesh(0.1, 5000))[0]
+
+    first = blind(query)
+    known = scene_after(first)
+    for lane in refinements(known):
+        assert len(scene_after(first, lane).finding.picture.low) > len(known.finding.picture.low)
+    assert refinements(known)
 
 
-def test_a_cold_round_asks_for_no_histogram_that_it_already_has(tmp_path):
-    with patch("benchmarks.model_gateway.PASS_SLOTS", 250):
-        (decision,) = decisions_of(tmp_path, 16, 1)
-    assert decision.status != "incomplete"
-    blind, second, *_ = decision.explanation.passes
-    assert second.summary_bytes > blind.summary_bytes
+def test_meshes_that_no_plan_has_reached_are_asked_the_plan_in_their_one_pass():
+    mesh = cold(np.arange(len(STEPS)) % 3, STEPS)
+    with patch.object(type(mesh.gateways[0]), "finish"):
+        paced(mesh)
+    plan = mesh.conductor._plan()
+    decision, said = paced(mesh)
+    assert (decision.status, said[0][2].queries[1:]) == ("complete", [plan])
 
 
-def test_meshes_that_no_plan_has_reached_are_asked_the_plan_in_their_one_pass(tmp_path):
-    hear = ModelGateway.hear
-    with patch.object(ModelGateway, "hear", lambda *told: hear(*told) if isinstance(told[1], Ask) else []):
-        decision = decisions_of(tmp_path, 16, 2)[1]
-    assert decision.status != "incomplete"
-    assert len(decision.explanation.passes) == 2
+def test_a_lost_branch_is_waited_for_until_nearly_half_of_the_round_and_a_lost_sensor_is_not():
+    steps = np.random.default_rng(0).normal(0, 3000, 60_000).round()
+    mesh, branch = cold(np.arange(len(steps)) % 60, steps), range(2, 1800, 60)
+    paced(mesh, steps=steps)
+    assert mend(mesh, [2], 1300, steps=steps).decided_slot < 1000
+    assert mend(mesh, branch, 1300, steps=steps).status == "complete"
+    assert 1300 < mend(mesh, branch, 2000, steps=steps).decided_slot < 1450
 
 
 def test_a_plan_s_buckets_narrow_before_the_top_s_cut_falls_below_them():

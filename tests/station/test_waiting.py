@@ -128,9 +128,11 @@ def test_with_many_gateways_even_a_repair_that_has_just_begun_is_sent_the_query(
 
 
 def test_among_many_gateways_a_sensor_that_always_needs_a_repair_is_soon_waited_for():
-    mesh, covered = large(), []
+    steps = np.random.default_rng(0).normal(0, 3000, 6000).round()
+    mesh, covered = cold(np.arange(len(steps)) % 100, steps), []
+    paced(mesh, steps=steps)
     for _ in range(LATE_ROUNDS + 3):
-        covered.append(mend(mesh, [102], 1600).status == "complete")
+        covered.append(mend(mesh, [102], 1600, steps=steps).status == "complete")
     assert covered == [False] * LATE_ROUNDS + [True] * 3
-    paced(mesh)
-    assert mend(mesh, [202], 1600).decided_slot < 1600
+    paced(mesh, steps=steps)
+    assert mend(mesh, [202], 1600, steps=steps).decided_slot < 1600

@@ -235,11 +235,6 @@ def _jumped(before: Scene, after: Scene) -> bool:
     return bool(spans.held(lonely, after.sample).sum() > 3 * spans.held(lonely, before.sample).sum() + 30)
 
 
-def _is_too_coarse(lane: Lane, scene: Scene) -> bool:
-    """A bucket that is wider than the deciding distance cannot prove itself crowded."""
-    return any(zone.width > scene.bar for zone in lane.zones)
-
-
 def _fits(lanes: Sequence[Lane], scenes: Sequence[Scene]) -> bool:
     room_bytes = scenes[0].mesh.room_bytes
     return not room_bytes or sum(map(len, map(Scene.sent, scenes, lanes))) <= room_bytes
@@ -272,8 +267,7 @@ class Planner:
         missed = scenes[0].finding.picture.queries > 1 + self._expects_pull
         missed |= not all(scene.finding.decided for scene in scenes)
         jumped = any(track.jumps[-1] and not track.restless for track in self._tracks)
-        coarse = hurried and not self._expects_pull and any(map(_is_too_coarse, self.plan.lanes, scenes))
-        self._failed |= missed or jumped or coarse
+        self._failed |= missed or jumped
         if self._failed and not overdue:
             self.idle()
 

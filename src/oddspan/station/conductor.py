@@ -63,6 +63,10 @@ MOST_JUDGING: Final = 0.2
 REPAIR_PART: Final = 1000
 """Beyond FEW_GATEWAYS, a paced verdict waits for all repairs only while they could add one in so many of the
 site's sensors."""
+BRANCH_PART: Final = 50
+BRANCHES_CALL: Final = 0.46
+"""A gateway that seeks one in so many of its own sensors lacks a branch, which mostly comes by this part of
+the round. The verdict waits so long."""
 SLOW_PART: Final = 10
 """While fewer than one gateway in so many is slow, queries and plans are made without regard to them."""
 MOST_STEPS: Final = 48
@@ -90,8 +94,10 @@ class _Round:
         self.late: set[int] = set()
         self.held: set[int] = set()
         """The gateways that the verdict waits for, but that could not be asked at the last step."""
+        self.branching: set[int] = set()
+        """Those of them that it waits for only because they lack a branch."""
         self.news = False
-        """One of those, or one that was asked, has answered since."""
+        """One that is held, or that was asked, has answered since."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
         self.fetched = False
         """It has asked for watched values that the plan lacked."""
@@ -353,6 +359,8 @@ class Conductor:
         return {gateway for gateway in gateways if self._now < self._held_until(gateway, straggling)}
 
     def _held_until(self, gateway: int, straggling: bool) -> int:
+        if gateway in self._round.branching:
+            return self._end - round((1 - BRANCHES_CALL) * self._round_slots)
         if gateway not in self._round.late:
             return self.last_call
         slots, took = self._round_slots, 0 if gateway in self._heard else self._took(gateway)
@@ -408,6 +416,7 @@ class Conductor:
 
     def _worth_holding(self, reports: dict[int, ParsedAnswer]) -> set[int]:
         this = self._round
+        this.branching = set()
         mending = {g for g, report in reports.items() if report.answer.mending}
         # One that was silent throughout the last round is most likely broken.
         silent = {g for g in this.late if g in self._heard or self._took(g) < self._round_slots}
@@ -416,15 +425,17 @@ class Conductor:
         evaluation = this.evaluator.evaluate(this.queries, reports)
         if not evaluation or not (evaluation.decided or evaluation.owing):
             return busy
-        sought = sum(self._latecomers.sought(reports[gateway].answer) for gateway in mending & busy)
-        worthwhile = self._roster.gateways <= FEW_GATEWAYS or sought * REPAIR_PART >= self._roster.sensors
-        return {
+        roster, sought = self._roster, {g: self._latecomers.sought(reports[g].answer) for g in mending & busy}
+        worthwhile = roster.gateways <= FEW_GATEWAYS or sum(sought.values()) * REPAIR_PART >= roster.sensors
+        needed = {
             gateway
             for gateway in busy
             if gateway not in evaluation.answers
             or (gateway in evaluation.owing and not evaluation.decided)
             or (gateway in mending and (worthwhile or self._latecomers.lacks_a_regular(gateway)))
         }
+        this.branching = {g for g, count in sought.items() if count * BRANCH_PART > roster.sizes[g]} - needed
+        return needed | self._still_held(this.branching)
 
     def _slow(self, evaluation: Evaluation) -> bool:
         """Whether a further pass would come late: after slow standing passes, or after somebody's repair."""

@@ -21,13 +21,13 @@ class _Repair(NamedTuple):
 class Latecomers:
     def __init__(self) -> None:
         self._repairs: dict[int, _Repair] = {}
-        self._lost: dict[int, list[int]] = {}
-        """By gateway: its latest repair, and whom it lacked when it had last ceased to look."""
+        self._settled: dict[int, tuple[list[int], list[int]]] = {}
+        """By gateway: its latest repair, and its missing and guests when it had last ceased to look."""
 
     def note(self, answer: Answer) -> None:
         repair = self._repairs.get(answer.gateway)
         if not answer.mending:
-            self._lost[answer.gateway] = answer.missing
+            self._settled[answer.gateway] = answer.missing, answer.guests
         if repair and repair.round == answer.round:
             found = {*repair.missing}.difference(answer.missing) | {*answer.guests}.difference(repair.guests)
             repair.brought.update({sensor: repair.earlier.get(sensor, 0) + 1 for sensor in found})
@@ -37,7 +37,8 @@ class Latecomers:
 
     def sought(self, answer: Answer) -> int:
         """How many sensors it has newly lost."""
-        return len({*answer.missing}.difference(self._lost.get(answer.gateway, ())))
+        missing, guests = self._settled.get(answer.gateway, ([], []))
+        return len({*answer.missing}.difference(missing)) + len({*guests}.difference(answer.guests))
 
     def lacks_a_regular(self, gateway: int) -> bool:
         """One that is always late would else be in no verdict."""
