@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS, PaperMesh
 from harness.workloads import USUAL, WORKLOADS
 from oddspan.detect import plan
-from oddspan.detect.cost import FRAME_BYTES
+from oddspan.detect.cost import FRAME_BYTES, RELAY_BYTES
 from oddspan.detect.query import NAMES, Query
 
 
@@ -127,6 +127,17 @@ def test_a_slow_mesh_is_not_given_a_plan_for_which_it_has_no_room():
         return max(max(bill.up[0]) for _, bill in late_mesh("uniform", 8, ROUND_SLOTS * 2 // 3, **limits)[3:])
 
     assert longest(room_bytes=1500) < 1500 < longest()
+
+
+def test_a_verdict_that_no_relay_could_hold_comes_in_several_passes():
+    rng, sensors = np.random.default_rng(7), 3000
+    mesh, level = PaperMesh([USUAL] * 10, np.arange(sensors) % 10, branches=1), rng.uniform(0, 9000, sensors)
+    (gateway,) = mesh.gateways
+    gateway.answer = lambda ask, answer=gateway.answer: replace(answer(ask), room_bytes=3000)
+    for steps in np.rint(level + rng.normal(0, 30, (3, sensors))):
+        decision = mesh.play(steps)
+        assert decision.channels == mesh.truth(steps, decision)
+        assert np.max(gateway.bill.up) < 1.1 * RELAY_BYTES < np.sum(gateway.bill.up)
 
 
 def test_a_plan_that_could_not_reach_the_whole_mesh_waits_one_round_and_no_more():

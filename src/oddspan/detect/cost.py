@@ -31,6 +31,8 @@ PASS_UC: Final = 220
 """To wake for one more pass, whatever it carries."""
 MEAN_BYTE_UC: Final = BYTE_UC + FRAME_UC / FRAME_BYTES
 """Channels share frames, so a lane is charged for its part of one."""
+RELAY_BYTES: Final = 3600
+"""The longest summary that is asked of a mesh with limited room. A relay holds it, and its frames too."""
 CUT_MARGIN: Final = 1.5
 """In deviations of a count of n. More puts more readings in doubt, and less makes more guesses fail."""
 _SAMPLE_READINGS: Final = 30_000
@@ -48,6 +50,9 @@ class Mesh(NamedTuple):
     """The longest summary of the busiest branch that a standing pass can carry in time. 0 for any."""
     pass_uc: float = PASS_UC
     """The price of a plan's needing a further pass. A mesh on poor links must keep spare ways open for it."""
+
+    def can_hold(self, size: float) -> bool:
+        return not self.room_bytes or size <= RELAY_BYTES
 
 
 class Price(NamedTuple):
@@ -161,12 +166,23 @@ class Scene:
         return Scene(self.query, finding, self.readings, self.mesh)
 
 
-def cheapest(options: Sequence[Sequence[Price]], pass_uc: float) -> tuple[list[Price], float]:
-    """One option for each channel, and their cost. A further pass is paid once, however many need it."""
+def cheapest(
+    options: Sequence[Sequence[Price]], pass_uc: float, weight: float = 1
+) -> tuple[list[Price], float]:
+    """One option for each channel, and their cost. A further pass is paid once, however many need it.
+
+    In the choice, the first pass's bytes count `weight` times.
+    """
 
     def choose(each_pass_uc: float) -> tuple[list[Price], float]:
-        chosen = [min(own, key=lambda p: p.now_uc + p.later_uc + p.another * each_pass_uc) for own in options]
+        chosen = [
+            min(own, key=lambda p: weight * p.now_uc + p.later_uc + p.another * each_pass_uc)
+            for own in options
+        ]
         another = 1 - float(np.prod([1 - price.another for price in chosen]))
         return chosen, sum(price.now_uc + price.later_uc for price in chosen) + another * pass_uc
 
-    return min(choose(1e9), choose(pass_uc), choose(0), key=lambda choice: choice[1])
+    def weighed(choice: tuple[list[Price], float]) -> float:
+        return choice[1] + (weight - 1) * sum(price.now_uc for price in choice[0])
+
+    return min(choose(1e9), choose(pass_uc), choose(0), key=weighed)

@@ -24,7 +24,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.cost import CUT_MARGIN, MEAN_BYTE_UC, PASS_UC, Price, Scene, cheapest
+from oddspan.detect.cost import CUT_MARGIN, MEAN_BYTE_UC, PASS_UC, Mesh, Price, Scene, cheapest
 from oddspan.detect.outlook import Drift, Outlook, safety_for
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUES, ChannelQuery, Lane, Query
@@ -235,6 +235,10 @@ def _jumped(before: Scene, after: Scene) -> bool:
     return bool(spans.held(lonely, after.sample).sum() > 3 * spans.held(lonely, before.sample).sum() + 30)
 
 
+def _is_held(prices: Sequence[Price], mesh: Mesh) -> bool:
+    return mesh.can_hold(sum(price.now_uc for price in prices) / MEAN_BYTE_UC)
+
+
 def _fits(lanes: Sequence[Lane], scenes: Sequence[Scene]) -> bool:
     room_bytes = scenes[0].mesh.room_bytes
     return not room_bytes or sum(map(len, map(Scene.sent, scenes, lanes))) <= room_bytes
@@ -288,14 +292,20 @@ class Planner:
         if self._hurried and self._review_in_a_hurry(drafters, failed):
             return
         options = [each.one_pass(lane) for each, lane in zip(drafters, self.plan.lanes, strict=True)]
-        pass_uc = self._tracks[0].history[-1].mesh.pass_uc
+        mesh = self._tracks[0].history[-1].mesh
+        pass_uc = mesh.pass_uc
         kept, kept_uc = cheapest([own[:1] for own in options], pass_uc)
         chosen, chosen_uc = cheapest(options, pass_uc)
-        if chosen_uc > pass_uc:
+        if chosen_uc > pass_uc or not _is_held(chosen, mesh):
             options = [own + each.two_pass() for own, each in zip(options, drafters, strict=True)]
-            chosen, chosen_uc = cheapest(options, pass_uc)
+            # A summary that is too long is lost with all its readings, so its bytes grow dearer until it fits.
+            for weight in 1, 1.5, 2, 4, 100:
+                chosen, chosen_uc = cheapest(options, pass_uc, weight)
+                if _is_held(chosen, mesh):
+                    break
         fresh = Query(tuple(price.lane for price in chosen))
-        if (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC:
+        repays = (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC
+        if repays or _is_held(chosen, mesh) > _is_held(kept, mesh):
             self.plan, kept = fresh, chosen
         self._expects_pull = any(price.another > 0.5 for price in kept)
         # A plan that expects a pull has no margins to wear away, so it needs looking at less often.

@@ -53,6 +53,13 @@ def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
         ]
         for row, price in zip(open_rows, cheapest(options, pass_uc)[0], strict=True):
             lanes[row] = price.lane
+    size = 0
+    for row in costs if passes_left > 1 else ():  # What a relay could not hold waits for the next pass.
+        own = len(scenes[row].sent(lanes[row]))
+        if size and not scenes[row].mesh.can_hold(size + own):
+            lanes[row] = Lane()
+        else:
+            size += own
     return Query(tuple(lanes))
 
 
