@@ -1,5 +1,7 @@
 """What `oddspan check` predicts."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,7 @@ from harness.sites import random_readings, random_site, write_site
 from oddspan.cli.sites import check
 from oddspan.net.life import life_words, projected_uc
 from oddspan.sim import trial as trials
+from oddspan.sim.local import play
 from oddspan.sim.trial import trials_of
 from oddspan.site.load import load_site
 
@@ -37,6 +40,14 @@ def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_pat
     )
     assert trial.share == pytest.approx(air_bytes / raw_bytes, rel=0.2)
     assert not list(trial.warnings())
+
+
+def test_a_planned_mesh_is_not_judged_by_its_census_and_its_installers_schedule(tmp_path, monkeypatch):
+    monkeypatch.setattr(trials, "play", partial(play, protocol="planned"))
+    monkeypatch.setattr(trials, "_READINGS", 1)  # As few rounds as a bridge gets.
+    site = random_site(tmp_path, "strip", 300, readings=bell_curve(300, 140), degree=14)
+    trial, settled = trial_of(site), play(site, "planned", warmup=90).meters
+    assert trial.unrelieved_uc == pytest.approx(settled.total_uc.max() / settled.rounds, rel=0.25)
 
 
 def usual_and_listing_all(folder, sensors):

@@ -126,7 +126,7 @@ def _predict(site: "Site") -> None:
         return
     worst, several = trials[0], site.gateways > 1
     readings = "the first readings" if site.rounds else "made-up readings that seldom pass a threshold"
-    print(f"Predicted from {worst.mesh.rounds} rounds, with the surveyed links, no events and {readings}:")
+    print(f"Predicted from {worst.rounds} rounds, with the surveyed links, no events and {readings}:")
     if several:
         print(f"  meshes tried, each alone, the most loaded first: {len(trials):,} of {site.gateways:,}")
     where = f", among {worst.mesh.names[-1]}'s {worst.mesh.sensors:,} sensors" * several

@@ -298,7 +298,7 @@ class Planner:
         chosen, chosen_uc = cheapest(options, pass_uc)
         if chosen_uc > pass_uc or not _is_held(chosen, mesh):
             options = [own + each.two_pass() for own, each in zip(options, drafters, strict=True)]
-            # A summary that is too long is lost with all its readings, so its bytes grow dearer until it fits.
+            # A summary that is too long is lost with all its readings, so bytes grow dearer until it fits.
             for weight in 1, 1.5, 2, 4, 100:
                 chosen, chosen_uc = cheapest(options, pass_uc, weight)
                 if _is_held(chosen, mesh):

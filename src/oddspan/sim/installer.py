@@ -14,6 +14,7 @@ from oddspan.mesh.install import Kit
 from oddspan.mesh.planned.install import VALUE_BYTES
 from oddspan.mesh.planned.install import Kit as PlannedKit
 from oddspan.mesh.planned.planner.graph import HUB_LINKS
+from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.planned.surveys import Surveys
 from oddspan.mesh.post.editions import Editions
@@ -23,6 +24,7 @@ from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.settings import Settings
 from oddspan.net.health import hops_and_parents
 from oddspan.net.life import MOST_HOPS
+from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 
 FLASH_VERSION: Final = 3
@@ -55,7 +57,10 @@ class Installer:
             if before
             else Surveys(settings.round_slots, VALUE_BYTES.get(settings.protocol, 0))
         )
-        self._firmware = PlannedKit(settings, site.timed.extent, self._surveys) if self.planned else self.kit
+        settled = Traffic(breaks=bool(site.burst_slots)) if isinstance(site, Excerpt) else None
+        self._firmware = (
+            PlannedKit(settings, site.timed.extent, self._surveys, settled) if self.planned else self.kit
+        )
         self._editions: Editions = (
             before._editions if before else Editions(site, partial(_lay_out, settings), not self.planned)
         )

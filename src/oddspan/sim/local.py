@@ -49,6 +49,7 @@ def play(
     trace: bool = False,
     warmup: int = WARMUP_ROUNDS,
     *,
+    first_round: int = 0,
     hosts: int = 1,
     cut_across: bool = False,
     events: Iterable[Event] = (),
@@ -75,9 +76,8 @@ def play(
         share = Share(site, replace(staging, index=index))
         world = share.with_flash(flash if flash is not None else {} if boot else share.installer.commission())
         tracer = Trace(traces[index].__setitem__) if trace else None
-        media.append(
-            Medium(world, Border(share.around, partial(carry, index)), trace=tracer, purpose=purpose)
-        )
+        border, start = Border(share.around, partial(carry, index)), first_round * world.round_slots
+        media.append(Medium(world, border, start=start, trace=tracer, purpose=purpose))
         shares.append([share])
         for later, change in share.scripted(history):
             media[-1].plan(change)
@@ -89,8 +89,9 @@ def play(
     decisions = []
     with rare_collections(site.sensors):
         for decision in _run(media, turns):
-            decisions.append(decision)
-            on_decision(decision)
+            if decision.round >= first_round:
+                decisions.append(decision)
+                on_decision(decision)
     whole = merge(
         [
             Part.of(

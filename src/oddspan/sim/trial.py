@@ -2,14 +2,18 @@
 
 A formula would be quicker, but it could not see a query's second pass, a deep mesh's late rounds or the
 planner's choices, and it would go stale with each change of the protocol.
+
+It begins after the first census. That, and the installer's wary schedule, cost far more than a lasting round.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from math import ceil
 from typing import Final
 
 import numpy as np
 
+from oddspan.mesh.planned.timetable import CENSUS_ROUNDS
 from oddspan.net.life import LEAST_YEARS, cautious_uc, is_too_short, life_words, projected_uc, years_of
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt
@@ -18,14 +22,14 @@ from oddspan.site.reach import most_loaded, wired_gateways
 
 MOST_SHARE: Final = 0.2
 LEAST_COVERAGE: Final = 0.99
-_FEWEST_ROUNDS: Final = 12
+_FEWEST_ROUNDS: Final = 7
 _MOST_ROUNDS: Final = 100
-_ROUNDS_BY_ROOT: Final = 1900
-"""Over the root of the sensors: 24 rounds of 6,000. A small mesh is quicker, and needs more to even out."""
+_READINGS: Final = 42_000
+"""Sensors times rounds, in one trial. A small mesh is quicker, and needs more rounds to even out."""
 _SETTLING_PART: Final = 3
 """One part in so many of the trial is its warm-up."""
 _MOST_READINGS: Final = 600_000
-"""Sensors times rounds, in all trials: four meshes of 6,000, or twenty of 300. The most loaded go first."""
+"""Sensors times rounds, in all trials: 14 meshes of 6,000, or twenty of 300. The most loaded go first."""
 _LONG_LIST: Final = 200
 """Naming so many readings can cost the relays more than all else that they carry."""
 _DEARER: Final = 1.15
@@ -50,6 +54,10 @@ class Trial:
     """Readings in a verdict."""
     brief: "Trial | None" = None
     """The same mesh with the shortest of lists, if a long one may be the cause of a warning."""
+
+    @property
+    def rounds(self) -> int:
+        return self.mesh.rounds - CENSUS_ROUNDS
 
     def warnings(self) -> Iterator[str]:
         brief = self.brief or self
@@ -81,21 +89,23 @@ def trials_of(site: Site) -> list[Trial]:
         if row in wired:
             continue
         sensors = len(site.members(row))
-        rounds = int(np.clip(_ROUNDS_BY_ROOT / sensors**0.5, _FEWEST_ROUNDS, _MOST_ROUNDS))
+        rounds = int(np.clip(_READINGS / sensors, _FEWEST_ROUNDS, _MOST_ROUNDS))
         if trials and readings + sensors * rounds > _MOST_READINGS:
             break
-        trial = _trial(Excerpt(site, row, rounds))
+        trial = _trial(Excerpt(site, row, CENSUS_ROUNDS + rounds))
         if trial.listed >= _LONG_LIST and any(trial.warnings()):
-            trial = replace(trial, brief=_trial(Excerpt(site, row, rounds, brief=True)))
+            trial = replace(trial, brief=_trial(Excerpt(site, row, CENSUS_ROUNDS + rounds, brief=True)))
         trials.append(trial)
         readings += sensors * rounds
     return sorted(trials, key=lambda trial: -trial.unrelieved_uc)
 
 
 def _trial(mesh: Site) -> Trial:
-    warmup = mesh.rounds // _SETTLING_PART
-    result = play(mesh, warmup=warmup)
-    decisions, loads = result.decisions[warmup:], result.meters.loads
+    warmup = ceil((mesh.rounds - CENSUS_ROUNDS) / _SETTLING_PART)
+    result = play(mesh, warmup=warmup, first_round=CENSUS_ROUNDS)
+    decisions, meters = result.decisions[warmup:], result.meters
+    settled_uc = meters.radio_uc[meters.loads.sensor] / meters.rounds
+    loads = meters.loads._replace(radio_uc=np.minimum(meters.loads.radio_uc, settled_uc))
     exact = [each for each in decisions if each.status in ("complete", "partial")]
     heard = sum(mesh.sensors - sum(stop - start for start, stop in each.unreached) for each in exact)
     listed = sum(max(len(said.threshold), len(said.top)) for each in decisions for said in each.channels)
@@ -103,11 +113,11 @@ def _trial(mesh: Site) -> Trial:
     # Raw collection is of the covered sensors, if there are any.
     raw_bytes = np.mean([each.raw_bytes for each in radio]) or mesh.raw_bytes(np.arange(mesh.sensors)).sum()
     # A battery that ran out in the trial leaves no load behind.
-    emptied_uc = mesh.battery.capacity_uc / mesh.rounds if result.meters.empty else 0
+    emptied_uc = mesh.battery.capacity_uc / mesh.rounds if meters.empty else 0
     return Trial(
         mesh,
-        float(projected_uc(loads, result.meters.basis, margin=0).max(initial=emptied_uc)),
-        float(cautious_uc(loads, result.meters.basis).max(initial=emptied_uc)),
+        float(projected_uc(loads, meters.basis, margin=0).max(initial=emptied_uc)),
+        float(cautious_uc(loads, meters.basis).max(initial=emptied_uc)),
         float(loads.rest_uc.max(initial=0)),
         float(np.mean([each.air_bytes for each in radio]) / raw_bytes),
         float(raw_bytes),

@@ -32,7 +32,11 @@ VALUE_BYTES: Final = {"packed": packed.VALUE_BYTES, "classic": 1.0}
 class Kit:
     """All that is the same for every node of a site."""
 
-    def __init__(self, settings: Settings, extent: Extent, surveys: Surveys) -> None:
+    def __init__(
+        self, settings: Settings, extent: Extent, surveys: Surveys, settled: Traffic | None = None
+    ) -> None:
+        """A trial's mesh is `settled`: installed as if it had measured its links, and this traffic."""
+        self._settled = settled
         self.settings, self.timetable = settings, Timetable.of(settings.round_slots, extent)
         self._kinds, self._surveys = Kinds(settings.channels), surveys
         self._sensor: type[Sensor] = packed.PackedSensor if settings.protocol == "packed" else Sensor
@@ -52,10 +56,12 @@ class Kit:
         )
         everyone, tries = np.ones(graph.size, bool), Estimates(graph).tries()
         if len(nodes) == graph.size:
-            givens = schedule.Givens(tries, everyone, ~everyone, Traffic(), {}, 0, False)
+            givens = schedule.Givens(
+                tries, everyone, ~everyone, self._settled or Traffic(), {}, 0, bool(self._settled)
+            )
             draft = schedule.finish(schedule.draft(graph, Wear(graph), givens))
             ledger = Ledger(Schedule.of(draft, graph, edition, -1 - edition.revision, 0), draft.fallbacks)
-            fallbacks = ledger.fallbacks
+            fallbacks, ledger.measured = ledger.fallbacks, givens.measured
         else:
             ledger = Ledger(Schedule.none(gateway), {})
             fallbacks = fallback.choose(graph, tries, Wear(graph).excess(), {})

@@ -112,7 +112,7 @@ def event_notices(path: Path, site: Site) -> tuple[list[str], list[str]]:
     ]
     notices += [f"{path}: not read: the value in row {number}, as only a loss has one" for number in idle[:1]]
     notices += [f"{path}: {notice}" for notice in table.notices]
-    if (late := sum(event.slot >= site.rounds * site.round_slots for event in site.events)) and site.rounds:
+    if (end := site.rounds * site.round_slots) and (late := sum(event.slot >= end for event in site.events)):
         notices.append(f"{path}: events after the last round, which never apply: {late:,}")
     pairs = {(min(event.a, event.b), max(event.a, event.b)) for event in site.events if event.b >= 0}
     if pairs:
