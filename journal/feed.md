@@ -66,3 +66,14 @@ a subscriber that paused during the burst got 1,020 of the 6,000 under 3.1.1, an
 
 A small site's backlog goes at 830 to 1,150 rounds a second, also with 100,000 rounds. The stations are the limit: the feed takes 0.4 ms a round, and the leader 1 to 1.6 ms for the log, alarms and trends.
 Live records wait behind a backlog, since rounds are in order. A folder of 10,000 files takes 12 s to read, and 0.09 s for each later look.
+
+## An overload across the end of an outage
+
+Late verdicts and rounds had separate timers, so two late records and one timely record of an overload raised nothing.
+
+| option | outcome |
+|---|---|
+| Hand the late timers to the next round | Not built. A long backlog is judged in batches between live rounds, so its end can come after the round that follows it |
+| Replay the neighbouring rounds from the log into the late timers | Not built. The rules would have to read the log, for every late verdict |
+| Keep the latest listings by clock and tick, and credit a timer with all that adjoin | A late verdict on a saved round then counted that round twice, and raised an alarm after two listings |
+| **The same, but only the verdict that completes `on_rounds` ticks running is credited** | Chosen, in `alarms/streaks.py`. An overload that flickers across the end is still counted apart on each side |

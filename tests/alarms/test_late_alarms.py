@@ -68,3 +68,28 @@ def test_a_relapse_in_late_verdicts_raises_an_acknowledged_alarm_again(cluster):
     (alarm,) = alarms(cluster).values()
     assert (alarm["state"], alarm["resettable"], alarm["late"]) == ("new", False, True)
     assert alarm["escalated"]["time"] == "2027-03-02T07:31:00Z"
+
+
+@pytest.mark.parametrize("backlog_first", [True, False])
+@pytest.mark.parametrize("length", [2, 3])
+@pytest.mark.parametrize("first", [4, 5, 10, 11])
+def test_an_overload_across_an_end_of_an_outage_counts_as_one(cluster, first, length, backlog_first):
+    def verdict(tick):
+        return decide(cluster.site, tick, outliers=[4] * (first <= tick < first + length))
+
+    for tick in range(3, 6):
+        cluster.save(verdict(tick))
+    cluster.save(unreached=[(4, 5)], times=6)
+    backlog = [(cluster.save_late, replace(verdict(tick), time_ms=30_000 * tick)) for tick in range(6, 12)]
+    live = [(cluster.save, verdict(tick)) for tick in range(12, 20)]
+    for save, decision in backlog + live if backlog_first else live + backlog:
+        save(decision)
+    assert sum(name.startswith("outlier-4-") for name in alarms(cluster)) == (length == 3)
+
+
+def test_a_late_verdict_on_a_saved_round_does_not_count_its_outlier_twice(cluster):
+    cluster.save(outliers=[4], unreached=[(8, 9)], times=2)
+    for tick in 3, 4:
+        cluster.save_late(replace(decide(cluster.site, tick, outliers=[4]), time_ms=30_000 * tick))
+    cluster.save()
+    assert [*alarms(cluster)] == ["outlier-6-2"]

@@ -241,3 +241,10 @@ def test_a_run_alarms_a_strike_and_an_overload_that_make_no_outlier_alarm(tmp_pa
     assert breach.sensors == [f"S{sensor}" for sensor in range(1, 60, 2)]
     columns = "limits", "furthest", "value", "threshold"
     assert results.frame("events")[columns].rows()[0] == ("high_high", "S0", 3000, None)
+
+
+def test_a_breach_that_begins_in_rounds_and_ends_in_a_late_verdict_raises_its_alarm(bridge):
+    bridge.play({}, 898)
+    assert bridge.play({5: 200}) == bridge.play({5: 200, 6: 200}) == []
+    (event,) = bridge.play_late([{5: 200, 6: 200}])
+    assert event.rise.sensors == [(5, 6)]

@@ -15,6 +15,7 @@ from oddspan.alarms.events import Alarm, AlarmId, Deed, Event, Rise, Shelf
 from oddspan.alarms.latch import Heed
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import LATCHED, Tracker
+from oddspan.alarms.streaks import Streaks
 from oddspan.alarms.stretches import common
 from oddspan.api.models import ChangeKind
 from oddspan.log.decision import Decision, Ranges
@@ -42,6 +43,7 @@ class Panel(Struct, omit_defaults=True):
     """By tag."""
     late: dict[int, Tracker] = field(default_factory=dict)
     """By clock, of the last run of late verdicts."""
+    streaks: Streaks = field(default_factory=Streaks)
     quiet: list[Alarm] = field(default_factory=list)
     """Those that judging has changed without an event of their own. Whoever files them empties this."""
     paged: dict[str, int] = field(default_factory=dict)
@@ -93,6 +95,7 @@ class Panel(Struct, omit_defaults=True):
 
     def take_round(self, decision: Decision, site: Site) -> list[Event]:
         """`site` is under the decision's revision."""
+        self.streaks.credit(self.tracker, decision, site.alarms.on_rounds, late=False)
         step = self.tracker.take(decision, site, self._heed())
         self.paged = {name: round for name, round in self.paged.items() if round > decision.round}
         freed = [alarm for tag in self._run_out(site) for alarm in self._with_tag(tag) if alarm.shelf]
@@ -114,6 +117,7 @@ class Panel(Struct, omit_defaults=True):
         others = [each for each in self.late.items() if each[0] != decision.clock]
         self.late = dict([*others, (decision.clock, run)][-_LATE_CLOCKS:])
         heed = self._heed()
+        self.streaks.credit(run, decision, site.alarms.on_rounds, late=True)
         for rise in run.take(decision, site).raised:
             if rise.alarm.kind in LATCHED:
                 run.reset(rise.alarm)  # It goes on among the saved rounds, where it can be reset.
