@@ -200,6 +200,19 @@ def test_a_round_awaits_its_temperatures_and_late_ones_give_a_late_verdict(begin
     assert [(each.tick, readings(each)) for each in bench.run()] == [(1, COMPENSATED)]
 
 
+def test_temperatures_that_come_before_a_batch_make_no_empty_rounds(begin, path):
+    warmth = path.with_name("air.csv")
+    bench, logger = begin(columns=BASELINES, temperatures=(str(warmth),))
+    append(path, logger.header)
+    append(warmth, logger.header)
+    for record in range(6):
+        append(warmth, f"{logger.stamp(record)}{',20' * 8}\n")
+        bench.run(30)
+    append(path, "".join(f"{logger.stamp(record)},{CELLS}\n" for record in range(6)))
+    bench.run()
+    assert [readings(each) for each in bench.verdicts()] == [COMPENSATED] * 6
+
+
 def test_one_toa5_file_may_hold_the_temperatures_too(begin, path):
     headings = ", ".join(
         [*(f'{n + 3} = ""' for n in range(1, 9)), *(f'{n + 11} = "H{n}"' for n in range(1, 9))]
@@ -231,6 +244,7 @@ PAIRS = ", ".join(f'"{name}": {value}' for name, value in zip(NAMES, VALUES, str
         f'[{{"Timestamp": 1805961600.0, {PAIRS}}}]',
         f'{{"ts": 1805961600000, "values": {{{PAIRS}}}}}',
         f"NAME,VALUE,{TIME}",
+        f"NAME,VALUE,{TIME}\0",
         f"time;{';'.join(NAMES)}\n{TIME};{CELLS.replace(',', ';')}",
     ],
 )
@@ -263,8 +277,10 @@ def test_a_message_may_bring_its_temperature(begin, path, form):
         (b"\xff\x00\n\x80\n\x01", "bridge/H1"),
         (f"H9,900,{TIME}", "sensor 'H9' is not in sensors.csv"),
         ('{"value": 900, "time": 12}', "a live record needs its date and time"),
+        (f"H9,900,{TIME}\nEND", "'END' is not in the form"),
+        (f"{TIME},H1,900", "is not in the form H1,601.2,"),
     ],
-    ids=range(8),
+    ids=range(10),
 )
 def test_an_unfit_message_is_named_and_costs_no_other(begin, path, payload, warning):
     bench, _ = begin(path.parent)

@@ -3,7 +3,7 @@
 import csv
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Final
 
 import msgspec
@@ -19,12 +19,15 @@ _NO_TIME: Final = (
     "has no time, so it may have waited at the broker for any length of time;"
     ' send {"sensor": "H1", "value": 601.2, "time": "2027-03-02T08:50:30Z"}'
 )
-_BARE: Final = re.compile(r"[^,]+,[^,]*,[^,]*(\d:\d\d|\d{8})[^,]*(,[^,]*)?")
+_NOT_BARE: Final = "is not in the form H1,601.2,2027-03-02T08:50:30Z, and has no header above it"
+_TIME: Final = r"\d:\d\d|\d{8}"
+_BARE: Final = re.compile(rf"[^,]+,[^,]*,[^,]*({_TIME})[^,]*(,[^,]*)?")
 _JSON: Final = msgspec.json.Decoder()
 
 
-def lines_in(topic: str, text: str) -> list[tuple[str, str]] | None:
+def lines_in(topic: str, text: str, warn: Callable[[str], None]) -> list[tuple[str, str]] | None:
     """Each with its header. None if the message is a table with a head of its own. Raises UserError."""
+    text = text.rstrip("\0")  # A program in C may send its string's end along.
     if text.lstrip().startswith(("{", "[")):
         try:
             # Python and many loggers write these three, though JSON lacks them.
@@ -35,9 +38,12 @@ def lines_in(topic: str, text: str) -> list[tuple[str, str]] | None:
         return [_line(cells) for record in records for cells in _rows(topic, record)]
     lines = [line.strip() for line in lines_of(text) if line.strip()]
     if lines and _BARE.fullmatch(lines[0]):
-        return [(WITH_TEMPERATURE if line.count(",") > 2 else HEADER, f"{line}\n") for line in lines]
+        whole = [line for line in lines if line.count(",") >= 2]
+        for line in sorted({*lines} - {*whole})[:1]:
+            warn(f"{topic}: {shown(line)} {_NOT_BARE}")
+        return [(WITH_TEMPERATURE if line.count(",") > 2 else HEADER, f"{line}\n") for line in whole]
     if len(lines) == 1:
-        raise UserError(f"{shown(text)} {_NO_TIME}")
+        raise UserError(f"{shown(text)} {_NOT_BARE if re.search(_TIME, text) else _NO_TIME}")
     return None if lines else []
 
 

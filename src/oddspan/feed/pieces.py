@@ -2,6 +2,7 @@
 
 A piece has no head of its own, so the first lines of each file are kept as its *opening*. Lines that cannot
 be read are *held*: they stay in the spool, and are tried again under each new revision and at each start.
+That is as of their first reading, so a time that lay ahead then does not come true by waiting.
 """
 
 import io
@@ -73,22 +74,24 @@ class Pieces:
 
     def read(self, now_us: int) -> tuple[list[tuple[int, Taken]], bool]:
         """Some records, each with its layer, and whether more wait. Store them in the same transaction."""
-        db, pieces, size = self._spool.db, dict[int, Piece](), 0
+        db, size = self._spool.db, 0
+        by_time = defaultdict[int, dict[int, Piece]](dict)
         unread = db.execute(
-            "SELECT id, layer, origin, stream, row, body FROM pieces WHERE held = 0 ORDER BY id"
+            "SELECT id, read_us, layer, origin, stream, row, body FROM pieces WHERE held = 0 ORDER BY id"
         )
         while size < STEP_BYTES and (found := unread.fetchone()):
-            pieces[found[0]] = Piece(*found[1:])
+            by_time[found[1] or now_us][found[0]] = Piece(*found[2:])
             size += len(found[-1])
         unread.close()
-        self._now_us, self._taken = now_us, []
-        held = self._messages({key: each for key, each in pieces.items() if not each.stream})
-        held |= {key: body for key, each in pieces.items() if each.stream and (body := self._lines(each))}
-        db.executemany(
-            "UPDATE pieces SET held = 1, body = ? WHERE id = ?", [(held[key], key) for key in held]
-        )
-        db.executemany("DELETE FROM pieces WHERE id = ?", [(key,) for key in pieces if key not in held])
-        if pieces and time.monotonic() >= self._tidy_s:
+        self._taken = []
+        for read_us, own in by_time.items():
+            self._now_us = read_us
+            held = self._messages({key: each for key, each in own.items() if not each.stream})
+            held |= {key: body for key, each in own.items() if each.stream and (body := self._lines(each))}
+            rows = [(self._now_us, body, key) for key, body in held.items()]
+            db.executemany("UPDATE pieces SET held = 1, read_us = ?, body = ? WHERE id = ?", rows)
+            db.executemany("DELETE FROM pieces WHERE id = ?", [(key,) for key in own if key not in held])
+        if by_time and time.monotonic() >= self._tidy_s:
             self._tidy_s = time.monotonic() + TIDY_S
             db.execute(_TIDY)
         return self._taken, size >= STEP_BYTES
@@ -197,7 +200,7 @@ class Pieces:
         for key, piece in pieces.items():
             text = piece.body.decode("utf-8-sig", "replace")
             try:
-                found = lines_in(piece.origin, text)
+                found = lines_in(piece.origin, text, self._notices.warn)
             except UserError as error:
                 self._notices.warn(f"{piece.origin}: {error}")
                 continue

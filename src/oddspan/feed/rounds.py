@@ -61,7 +61,7 @@ class Rounds:
         self._spool, self._state, self._notices = spool, spool.state, notices
         self._wired = WiredSensors()
         self._news_s = self._started_s = now_s
-        """When the last new record came, and since when any could."""
+        """When the last record of the newest round came, and since when any could."""
         self._latest_us = np.zeros(0, np.int64)
         self._valued = np.zeros(0, np.int64)
         """By sensor, the time of its latest record, and the last place at which it had a reading."""
@@ -133,9 +133,12 @@ class Rounds:
             name = self._site.names[sensors[index]]
             self._notices.warn(f"{name} has two values for {when:%F %T} UTC, and the first to come counts")
         for row in np.unique(rows[best]).tolist():
-            this, self._news_s = rounds[row], now_s
+            this = rounds[row]
             this.cells[:, layer], this.touched_s = table[row], now_s
-            this.opened_s = now_s if this.opened_s is None else this.opened_s
+            if this.opened_s is None and not np.isnan(this.cells["offset_s"][:, Layer.READINGS]).all():
+                this.opened_s = now_s
+            if layer == Layer.READINGS and this.place >= self._state.newest:
+                self._state.newest, self._news_s = this.place, now_s
             stored = this.place, this.opened_s, now_s, _packed(this.covered), this.cells.tobytes()
             self._spool.db.execute(f"REPLACE INTO rounds ({_COLUMNS}) VALUES (?, ?, ?, ?, ?)", stored)
 
@@ -164,9 +167,8 @@ class Rounds:
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
         late, timely = (list(self._ready(now_s, side, size)) for side in ("<", ">="))
         if late and self._time_us((state.head or 0) - 2) > now_s * SECOND_US + AHEAD_US:
-            state.head = (
-                None  # The clock has been set back, and all records would be late until it caught up.
-            )
+            # The clock has been set back, and all records would be late until it caught up.
+            state.head, state.newest = None, 0
             return True
         if timely and not self._spool.db.execute("SELECT 1 FROM outbox").fetchone():
             self._prune()
@@ -175,8 +177,8 @@ class Rounds:
                 self._send(this.place, decision)
                 age_s = this.touched_s - self._time_us(this.place) / SECOND_US
                 self._notices.warn(
-                    f"records came {age_s:.0f} s after their time,"
-                    " and gave a late verdict; if that is usual, raise late_seconds in site.toml's [feed]"
+                    f"records came {age_s:.0f} s after their time, and gave a late verdict;"
+                    " if that is usual, set the logger's clock, or raise late_seconds in site.toml's [feed]"
                 )
             self._close(this)
         for this, decision in zip(timely, self._verdicts(timely), strict=True):

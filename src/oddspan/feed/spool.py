@@ -35,7 +35,7 @@ CREATE TABLE cursors (
 CREATE TABLE openings (stream INTEGER, row INTEGER, text TEXT, PRIMARY KEY (stream, row));
 CREATE TABLE pieces (
     id INTEGER PRIMARY KEY, layer INTEGER, origin TEXT, stream INTEGER, row INTEGER, body BLOB,
-    held INTEGER DEFAULT 0
+    held INTEGER DEFAULT 0, read_us INTEGER
 );
 CREATE INDEX unread ON pieces (held, id);
 CREATE TABLE rounds (place INTEGER PRIMARY KEY, opened_s REAL, touched_s REAL, covered BLOB, cells BLOB);
@@ -83,6 +83,8 @@ class State(Struct):
     """The place of that clock's tick 0."""
     head: int | None = None
     """The place of the next round."""
+    newest: int = 0
+    """The last place that has a reading."""
     known: Names = ()
     serial: int = 0
     """Of the next verdict."""

@@ -23,6 +23,7 @@ from oddspan.site.formats.dates import proved_order
 from oddspan.site.formats.logger_file import CLOCKS, FP2_LIMIT, LONG_NAN, field_names, logger_of
 from oddspan.site.formats.markers import Markers
 from oddspan.site.formats.numerals import NOT_A_NUMBER, SET_MARK, BadNumber, Numerals
+from oddspan.site.formats.repeated_hour import Trail
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sheet import SEPARATORS
 from oddspan.site.formats.sources import Batch, CsvSource, Written
@@ -52,7 +53,7 @@ class Habits(Struct):
 
     decimal_mark: str | None = None
     date_order: str | None = None
-    last_us: int | None = None
+    trail: Trail = Trail()
 
 
 class Taken(NamedTuple):
@@ -158,16 +159,16 @@ class LiveSource(CsvSource):
             except UserError as error:
                 if habits.decimal_mark or habits.date_order:
                     with suppress(UserError):  # If they can be read without, a damaged line taught those.
-                        taken = read(Habits(last_us=habits.last_us), now_us)
+                        taken = read(Habits(trail=habits.trail), now_us)
                         habits.decimal_mark = habits.date_order = None
                         return taken
                 rows = range(row + part.start, row + part.stop)
                 return Refused(rows, self._layout.worded(str(error), origin))
 
         def hopeless(part: range) -> bool:
-            last_us, probes = habits.last_us, part[:: -(-len(part) // PROBES)]
+            trail, probes = habits.trail, part[:: -(-len(part) // PROBES)]
             refused = all(isinstance(attempt(range(each, each + 1)), Refused) for each in probes)
-            habits.last_us = last_us
+            habits.trail = trail
             return refused
 
         parts = [range(len(lines))]
@@ -192,7 +193,7 @@ class LiveSource(CsvSource):
             raise self.error(row, f"{doubt}; {SET_MARK}")
         if batches:
             self._check_units()
-            times = self._times(batches, habits, now_us)
+            times = self._times(batches, habits, now_us, row <= self.head_lines + 1)
             habits.decimal_mark = numerals.decimal_mark
             ends = np.cumsum([len(batch.rows) for batch in batches])
             taken = list(map(self._taken, batches, np.split(times, ends)))
@@ -229,7 +230,7 @@ class LiveSource(CsvSource):
         for name in sorted(self.strangers.keys() - self._others)[:1]:
             yield f"{self.sensors.why_not(name)}; to pass it over, {how_to_add(self.stated, ignore=[name])}"
 
-    def _times(self, batches: list[Batch], habits: Habits, now_us: int) -> Times:
+    def _times(self, batches: list[Batch], habits: Habits, now_us: int, anew: bool) -> Times:
         """Of each row."""
         stated = structs.replace(self.stated, date_order=self.stated.date_order or habits.date_order)
         cells, numerals = list(self.stamps), Numerals(self._table.separator, stated.decimal_mark)
@@ -245,24 +246,13 @@ class LiveSource(CsvSource):
             )
             raise self.error(next(rows), f"the time {shown(cells[bad.index])} {bad.cause}") from None
         own = np.concatenate([batch.stamps for batch in batches])
-        times = self._in_order(stamps.first[own], stamps.second[own], habits.last_us, now_us)
+        meanings = stamps.first[own], stamps.second[own]
+        times, trail = habits.trail.continued(batches, meanings, now_us, AHEAD_US, self.columns.long, anew)
         if not stamps.zoned and now_us - times[-1] > BEHIND_US:
             self.notices.append(
                 f"its times name no zone, and are old if they are UTC; {how_to_set('time_zone')}"
             )
-        habits.date_order, habits.last_us = stated.date_order or proved_order(cells, stated), int(times[-1])
-        return times
-
-    def _in_order(self, times: Times, second: Times, last_us: int | None, now_us: int) -> Times:
-        """In autumn's repeated hour, a time has its second meaning once the first would be a step back."""
-        slack_us = AHEAD_US if self.columns.long else 0
-        for index in np.flatnonzero((second != times) & (second <= now_us + AHEAD_US)):
-            before_us = times[index - 1] if index else last_us
-            if before_us is None:
-                is_second = now_us - second[index] <= AHEAD_US
-            else:
-                is_second = times[index] <= before_us - slack_us
-            times[index] = second[index] if is_second else times[index]
+        habits.date_order, habits.trail = stated.date_order or proved_order(cells, stated), trail
         return times
 
     def _taken(self, batch: Batch, times: Times) -> Taken:

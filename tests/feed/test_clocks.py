@@ -1,0 +1,75 @@
+"""A logger whose clock is wrong, or repeats an hour, puts no record in the place of another."""
+
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from harness.feeds import append, readings, wired_site
+
+BERLIN = '[readings]\ntime_zone = "Europe/Berlin"'
+AUTUMN_S = datetime(2027, 10, 30, 23, tzinfo=UTC).timestamp()
+LONG = "time,sensor,value\n"
+
+
+def misdated(logger, record, rounds):
+    return logger.lines([record]).replace(logger.stamp(record), logger.stamp(record + rounds))
+
+
+def local(logger, record, long):
+    time = f"{datetime.fromisoformat(logger.stamp(record)).astimezone(ZoneInfo('Europe/Berlin')):%F %T}"
+    if long:
+        return "".join(f"{time},H{n},{value}\n" for n, value in enumerate(logger.values(record), 1))
+    return logger.lines([record]).replace(logger.stamp(record), time)
+
+
+def judged(bench):
+    return [readings(each) for each in bench.verdicts()]
+
+
+def test_a_record_that_was_dated_ahead_does_not_come_true_by_waiting(begin, path, tmp_path):
+    bench, logger = begin(round_seconds=600)
+    append(path, logger.header)
+    for record in range(12):
+        append(path, misdated(logger, record, 6).replace("+00:00", ""))
+        bench.run(600)
+    bench.restart()
+    assert bench.run(60) == [] and "lies ahead" in bench.warning
+    bench.revise(wired_site(tmp_path / "revised", 8, 600, '[readings]\ntime_zone = "+01:00"'))
+    assert [(each.time_ms / 1000, readings(each)) for each in bench.run()] == [
+        (logger.start_s + 600 * n, logger.values(n)) for n in range(12)
+    ]
+
+
+def test_a_logger_whose_clock_was_reset_hides_no_outage(begin, path):
+    bench, logger = begin()
+    append(path, logger.header)
+    for record in range(12):
+        append(path, misdated(logger, record, -900_000 * bool(record)))
+        bench.run(30)
+    assert [each.tick for each in bench.verdicts() if each.status == "refused"] == list(range(1, 12))
+    assert "logger's clock" in bench.warning
+
+
+@pytest.mark.parametrize("live", [False, True])
+@pytest.mark.parametrize("long", [False, True])
+@pytest.mark.parametrize("overlap", [0, 3, 7])
+def test_overlapping_files_keep_the_two_hours_of_autumn_apart(begin, path, overlap, long, live):
+    bench, logger = begin(path.parent, at=0 if live else 24, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    for record in range(24):
+        lines = (local(logger, n, long) for n in range(max(0, record - overlap), record + 1))
+        path.with_name(f"{record:02}.csv").write_text((LONG if long else logger.header) + "".join(lines))
+        bench.run(600 * live)
+        bench.restart()
+    assert judged(bench) == [logger.values(n) for n in range(24)]
+
+
+@pytest.mark.parametrize("live", [False, True])
+def test_an_hourly_long_file_has_two_records_of_the_repeated_hour(begin, path, live):
+    bench, logger = begin(at=0 if live else 4, more=BERLIN, round_seconds=3600, start_s=AUTUMN_S)
+    append(path, LONG)
+    for record in range(4):
+        append(path, local(logger, record, long=True))
+        if live or record == 3:
+            bench.run(3600)
+    assert judged(bench) == [logger.values(n) for n in range(4)]
