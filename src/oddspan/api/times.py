@@ -11,7 +11,7 @@ from oddspan.log.record import Entry
 from oddspan.site.model import Site
 
 _UNIX: Final = datetime(1970, 1, 1)
-_CACHED_ROUNDS: Final = 65_536
+_CACHED_ROUNDS: Final = 8192
 
 
 class DatedLog(Protocol):
