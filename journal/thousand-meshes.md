@@ -11,3 +11,6 @@ Five meshes to a core should keep up with the clock, so the smallest cluster has
 
 A second run of the same size asks whether the cures for what the first found hold: a cold start with no `incomplete` round, late branches in the verdict,
 and gateways that find a station again within seconds of its loss of power.
+
+In that run the hosts lagged by up to 16 s in the census rounds, which take 4 to 5 CPU-seconds a mesh. So a third, with three meshes to a core on 42 machines,
+asks whether the cold start holds on hosts that keep time, and whether every gateway is back in the round of a loss of power.

@@ -400,5 +400,6 @@ def test_the_kernel_probes_a_quiet_host_s_connection_long_before_its_next_beat(c
         connection = host._up["a"].transport.socket
         assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
         assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 5
+        assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL) <= 5
 
     play(scenario)
