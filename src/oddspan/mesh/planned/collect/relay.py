@@ -197,7 +197,6 @@ class Relay:
         """Returns whether its parent took the report. While it awaits a late child it keeps these `cells`."""
         link = self._link
         link.errands += (self._offers,)
-        self.members.keep(self._cargo.values)
         start = link.timetable.backups.stop
         end = max(link.timetable.trunk_end, start + role.span)  # A deputy's trunk crosses several meshes.
         times = Pass.between(start, end, role.span, self.stretch)
@@ -207,6 +206,7 @@ class Relay:
         doubtful = self._doubtful
         self._late = turn.dues(role.children)
         absent = yield from self._gather(turn, self._late.keys(), doubtful)
+        self.members.keep(self._cargo.values)
         self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
         for node in absent & doubtful:
             if not detours.skips(link, node):
