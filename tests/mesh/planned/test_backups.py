@@ -62,3 +62,13 @@ def test_two_families_that_collide_in_a_first_try_seldom_do_so_in_each():
     tries = [[retry_frequency(node, 1000, attempt) for attempt in range(4)] for node in range(2000)]
     pairs = [(a, b) for a, b in pairwise(sorted(tries, key=lambda each: each[0])) if a[0] == b[0]]
     assert sum(a == b for a, b in pairs) < len(pairs) / 20
+
+
+def test_a_proxy_carries_a_cut_seat_so_that_its_value_needs_no_backup_beyond_one_step(tmp_path, hops):
+    site = long_strip(tmp_path, 8, loss=0)
+    routes = installed(site)
+    child = next(node for node in leaves(routes) if routes[node].seat.proxied)
+    with no_new_schedule():
+        result = played(site, cut(site, 4, child, routes[child].seat.parent))
+    assert {each.covered for each in result.decisions} == {SENSORS}
+    assert [sender for number, sender, sensors in hops if number > 4 and child in sensors] == [child] * 3

@@ -39,9 +39,9 @@ def test_an_update():
     route = Route(
         HEADING.schedule,
         HEADING.start,
-        Seat(710, Family(120, 7, 6), 4, 2),
+        Seat(710, Family(120, 7, 6), 4, 2, True, (0, 6)),
         (Family(30, 12, 5),),
-        Backup(40, 3, 4, (Way(699, 60), Way(12, 8, True))),
+        Backup(40, 3, 4, (Way(699, 60), Way(701, 9, proxy=True), Way(12, 8, True))),
         8,
         ROLE,
         Cluster(9, frozenset({3, NODE, 5999})),

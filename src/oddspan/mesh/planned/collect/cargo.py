@@ -42,7 +42,7 @@ Notes = dict[tuple[int, int], bytes]
 
 
 class Cargo:
-    __slots__ = ("call", "eager", "more", "notes", "reports", "values")
+    __slots__ = ("call", "eager", "more", "notes", "reports", "seat", "values")
 
     def __init__(self, held: Values, notes: Notes, reports: list[Report]) -> None:
         self.values, self.notes, self.reports = held, notes, reports
@@ -52,6 +52,8 @@ class Cargo:
         """In the same: the number of the call that it answers, as it may come long after that one's pass."""
         self.eager = False
         """In the same: its sender and all below it will listen for an early call."""
+        self.seat = 0
+        """In a message to a proxy: all of it has been sent in the seat that begins just before this slot."""
 
     def __bool__(self) -> bool:
         return bool(self.values or self.notes or self.reports)
@@ -162,10 +164,12 @@ def encode(cargo: Cargo, sender: int, kinds: int, number: int) -> bytes:
     out.flag(cargo.more)
     out.flag(cargo.eager)
     out.number(cargo.call)
+    out.number(cargo.seat)
     return out.to_bytes()
 
 
 def decode(body: bytes, sender: int, kinds: int, number: int) -> Cargo:
     cargo = read_cargo(source := Reader(body), sender, kinds, number)
     cargo.more, cargo.eager, cargo.call = source.flag(), source.flag(), source.number()
+    cargo.seat = source.number()
     return cargo

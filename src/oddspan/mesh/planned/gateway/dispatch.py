@@ -26,6 +26,8 @@ _ROUND_HOPS: Final = 4
 """A hop to a sensor that listens too early loses a round, which counts as so many hops."""
 _WORN_HOPS: Final = 2
 """The toll for each e-fold of a sensor's price. The dearest then carry no long parcel beside the first."""
+_SPARED_EXCESS: Final = -2.0
+"""From this price on, a sensor's wear counts."""
 _NOISE: Final = 0.5
 """Costs differ by so much from one spell to the next, so an update that was lost goes another way next
 time."""
@@ -77,7 +79,10 @@ class Dispatch:
         if engaged is not None:
             early = 1.0 * ~stages(graph, np.array(self._ranks), tries, engaged)[1]
         noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
-        toll = _WORN_HOPS * np.logaddexp(0, wear.excess()).clip(0, 6) + noise
+        toll = (
+            _WORN_HOPS * np.logaddexp(0, np.maximum(wear.excess(), wear.ahead) - _SPARED_EXCESS).clip(0, 6)
+            + noise
+        )
         toll[[graph.positions[node] for node in tolls]] += list(tolls.values())
         self._costs = np.minimum(tries, 30) ** 3 + toll[graph.tails]
         self._costs[np.isin(graph.nodes, list(busy))[graph.heads]] *= _BUSY_COST

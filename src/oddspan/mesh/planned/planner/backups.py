@@ -1,31 +1,38 @@
 """Each sensor's helpers, and the cells in which they and its parent listen for what its seat has left."""
 
-from collections.abc import Collection
+from collections.abc import Mapping
 from math import ceil, expm1
 from typing import Final
 
 import numpy as np
 
 from oddspan.mesh.planned.collect.backups import OPEN_SWEEPS
-from oddspan.mesh.planned.planner import trunk
+from oddspan.mesh.planned.planner import proxies, trunk
 from oddspan.mesh.planned.planner.cells import windows
 from oddspan.mesh.planned.planner.clusters import Forest
-from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
-from oddspan.mesh.planned.routes import Backup, Way
+from oddspan.mesh.planned.planner.graph import Floats
+from oddspan.mesh.planned.routes import Backup, Seat, Way
 from oddspan.mesh.radio import IDLE_LISTEN_UC
 
 _HELPERS: Final = 2
-_ASIDE: Final = 0.7, 0.15, 0.03
+_ASIDE: Final = 0.7, 0.15, 0.03, 0.03
 """The part of a seat's failures that goes to each of its helpers."""
 _WORST_TRIES: Final = 6
 _DEPTH_HOPS: Final = 0.4
 _SIBLING_HOPS: Final = 1.0
 """For a helper that needs the same parent."""
 _FOREIGN_HOPS: Final = 6.0
+"""For one in another cluster, from which values go by name up the whole trunk."""
+_PASSING_HOPS: Final = 3.5
+"""The same where the trunk leads them past their own aggregator."""
 _SPARED_EXCESS: Final = -3.0
 """From this price on, a helper's wear counts."""
+_RESTING_PART: Final = 40
+"""The dearest sensor in so many, if it has no children, helps only those that have no other helper."""
 _LEAST_FAILING: Final = 0.005
 """Links and parents die."""
+_PROXIED_PART: Final = 0.3
+"""Of its failures are left to a seat that has a proxy."""
 _DOUBTED_FAILING: Final = 0.15
 _CELL_LOADS: Final = 0.55
 """Senders share a cell until so many loads are expected in it. Fewer would collide less, and listen more."""
@@ -43,9 +50,10 @@ Loads = dict[int, dict[int, float]]
 
 def choose(
     forest: Forest,
-    seated: Collection[int],
+    seats: dict[int, Seat],
     tries: Floats,
     roots: list[int],
+    tree: Mapping[int, int],
     fading: bool,
     doubted: bool,
     rng: np.random.Generator,
@@ -53,13 +61,23 @@ def choose(
     """By position: the backups, and what their cells cost in a round. `tries` are from child to parent.
 
     A seat's retries do not help where links are `fading`. Those that are `doubted` fail whatever their tries.
+    The `seats` get their proxies. `tree` gives the parents on the trunk.
     """
     graph, parents = forest.graph, forest.parents()
     passing, upward = np.ones(graph.size), parents[graph.tails] == graph.heads
     passing[graph.tails[upward]] = 1 / tries[upward]
-    failing = 1 - passing if fading else (1 - passing**0.5) ** 2
-    failing += _DOUBTED_FAILING if doubted else _LEAST_FAILING
-    helpers = _helpers(graph, parents, tries, roots, forest.excess(), rng)
+    failing = _LEAST_FAILING + (1 - passing if fading else (1 - passing**0.5) ** 2)
+    helpers = _helpers(forest, tries, roots, {} if doubted else tree, rng)
+    appointed = proxies.appoint(forest, seats, tries, rng)
+    for node, proxy in appointed.items():
+        failing[node] *= _PROXIED_PART
+        helpers[node] = list(dict.fromkeys((proxy, *helpers.get(node, ()))))
+    excess = forest.excess()
+    spared = excess > np.sort(excess)[-1 - graph.size // _RESTING_PART]
+    spared[parents[parents >= 0]] = False
+    for node, own in () if doubted or fading else helpers.items():
+        helpers[node] = [each for each in own if not spared[each]] or own[:1]
+    failing += _DOUBTED_FAILING * doubted
     loads: Loads = {}
     for node, own in helpers.items():
         for row, helper in enumerate(own):
@@ -67,12 +85,20 @@ def choose(
     children, depth = np.flatnonzero(parents >= 0).tolist(), trunk.depths(parents)
     for node in sorted(children, key=depth.__getitem__, reverse=True):
         expected = failing[node] / 2 + sum(loads.get(node, {}).values())
-        loads.setdefault(forest.parent[node], {})[node] = -expm1(-expected) if node in seated else 1
+        loads.setdefault(forest.parent[node], {})[node] = -expm1(-expected) if node in seats else 1
     backups, slots = _cells(forest, loads, fading, rng)
     home = trunk.roots(parents).tolist()
     for node in children:
         above = (each for each in (forest.parent[node], *helpers.get(node, ())) if (node, each) in slots)
-        ways = (Way(graph.addresses[each], slots[node, each], home[each] != home[node]) for each in above)
+        ways = (
+            Way(
+                graph.addresses[each],
+                slots[node, each],
+                home[each] != home[node],
+                each == appointed.get(node),
+            )
+            for each in above
+        )
         backups[node] = backups[node]._replace(ways=tuple(ways))
     sweeps = len(graph.timetable.backup_sweeps) if fading else OPEN_SWEEPS
     return backups, IDLE_LISTEN_UC * sweeps * np.array([each.width for each in backups], float)
@@ -110,8 +136,9 @@ def _cells(
 
 
 def _helpers(
-    graph: Graph, parents: Ints, tries: Floats, roots: list[int], excess: Floats, rng: np.random.Generator
+    forest: Forest, tries: Floats, roots: list[int], tree: Mapping[int, int], rng: np.random.Generator
 ) -> dict[int, list[int]]:
+    graph, parents, excess = forest.graph, forest.parents(), forest.excess()
     tails, heads, home = graph.tails, graph.heads, trunk.roots(parents)
     below, sibling, above = np.zeros(len(heads), bool), np.zeros(len(heads), bool), heads
     while (above >= 0).any():
@@ -120,7 +147,14 @@ def _helpers(
         above = np.where(above < 0, -1, parents[above])
     foreign = home[tails] != home[heads]
     costs = tries**2 + _DEPTH_HOPS * np.array(trunk.depths(parents))[heads] + _SIBLING_HOPS * sibling
-    costs += _FOREIGN_HOPS * foreign + np.logaddexp(0, excess - _SPARED_EXCESS)[heads] / 2
+    upper, passing, above = np.full(graph.size + 1, -1), np.zeros(len(heads), bool), home[heads]
+    upper[list(tree)] = list(tree.values())
+    while ((above := upper[above]) >= 0).any():
+        passing |= above == home[tails]
+    costs += (
+        np.where(passing, _PASSING_HOPS, _FOREIGN_HOPS * foreign)
+        + np.logaddexp(0, excess - _SPARED_EXCESS)[heads] / 2
+    )
     usable = (parents[tails] >= 0) & np.isin(home[heads], roots) & (heads != parents[tails]) & ~below
     costs = np.where(usable & (tries < _WORST_TRIES), costs + rng.random(len(heads)) / 2, np.inf)
     places, helpers = graph.places(costs), dict[int, list[int]]()
