@@ -47,7 +47,7 @@ def test_a_planned_mesh_is_not_judged_by_its_census_and_its_installers_schedule(
     monkeypatch.setattr(trials, "_READINGS", 1)  # As few rounds as a bridge gets.
     site = random_site(tmp_path, "strip", 300, readings=bell_curve(300, 140), degree=14)
     trial, settled = trial_of(site), play(site, "planned", warmup=90).meters
-    assert trial.unrelieved_uc == pytest.approx(settled.total_uc.max() / settled.rounds, rel=0.25)
+    assert 1 < trial.unrelieved_uc / (settled.total_uc.max() / settled.rounds) < 1.5
 
 
 def usual_and_listing_all(folder, sensors):

@@ -26,6 +26,10 @@ _FEWEST_ROUNDS: Final = 7
 _MOST_ROUNDS: Final = 100
 _READINGS: Final = 42_000
 """Sensors times rounds, in one trial. A small mesh is quicker, and needs more rounds to even out."""
+_CONFIRMING_ROUNDS: Final = 24
+"""A warning rests on at least so many, as the first plans have wide margins."""
+_UNSEEN_PART: Final = 0.25
+"""Faults and new schedules, which no trial sees, are taken to add so much to the radio's charge."""
 _SETTLING_PART: Final = 3
 """One part in so many of the trial is its warm-up."""
 _MOST_READINGS: Final = 600_000
@@ -42,7 +46,7 @@ class Trial:
     worst_uc: float
     """The worst-off sensor's projected charge a round, if relays take exactly even turns."""
     unrelieved_uc: float
-    """The same, if no relay is ever relieved."""
+    """The same, if no relay is ever relieved, and with a margin."""
     rest_uc: float
     """The most that a sensor spends on sampling and sleep."""
     share: float
@@ -93,10 +97,12 @@ def trials_of(site: Site) -> list[Trial]:
         if trials and readings + sensors * rounds > _MOST_READINGS:
             break
         trial = _trial(Excerpt(site, row, CENSUS_ROUNDS + rounds))
+        if rounds < _CONFIRMING_ROUNDS and any(trial.warnings()):
+            trial = _trial(Excerpt(site, row, CENSUS_ROUNDS + _CONFIRMING_ROUNDS))
         if trial.listed >= _LONG_LIST and any(trial.warnings()):
             trial = replace(trial, brief=_trial(Excerpt(site, row, CENSUS_ROUNDS + rounds, brief=True)))
         trials.append(trial)
-        readings += sensors * rounds
+        readings += sensors * trial.rounds
     return sorted(trials, key=lambda trial: -trial.unrelieved_uc)
 
 
@@ -106,6 +112,7 @@ def _trial(mesh: Site) -> Trial:
     decisions, meters = result.decisions[warmup:], result.meters
     settled_uc = meters.radio_uc[meters.loads.sensor] / meters.rounds
     loads = meters.loads._replace(radio_uc=np.minimum(meters.loads.radio_uc, settled_uc))
+    burdened = loads._replace(radio_uc=loads.radio_uc * (1 + _UNSEEN_PART))
     exact = [each for each in decisions if each.status in ("complete", "partial")]
     heard = sum(mesh.sensors - sum(stop - start for start, stop in each.unreached) for each in exact)
     listed = sum(max(len(said.threshold), len(said.top)) for each in decisions for said in each.channels)
@@ -117,7 +124,7 @@ def _trial(mesh: Site) -> Trial:
     return Trial(
         mesh,
         float(projected_uc(loads, meters.basis, margin=0).max(initial=emptied_uc)),
-        float(cautious_uc(loads, meters.basis).max(initial=emptied_uc)),
+        float(cautious_uc(burdened, meters.basis).max(initial=emptied_uc)),
         float(loads.rest_uc.max(initial=0)),
         float(np.mean([each.air_bytes for each in radio]) / raw_bytes),
         float(raw_bytes),
