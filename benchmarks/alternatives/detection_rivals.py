@@ -1,4 +1,4 @@
-"""Designs that lost to the detector's, each as a patch over it. journal/detection.md has the numbers."""
+"""Designs that lost to the detector's, each as a patch over it. The journal has the numbers."""
 
 from contextlib import nullcontext
 from dataclasses import replace
@@ -35,6 +35,8 @@ RIVALS = {
     "a new plan whenever it is cheaper": _plan(REVIEW_ROUNDS=1, PAYBACK_ROUNDS=10**6),
     "half a deviation less safety": _plan(safety_for=lambda odds: outlook.safety_for(odds) - 0.5),
     "half a deviation more": _plan(safety_for=lambda odds: outlook.safety_for(odds) + 0.5),
+    "surveys of 6, 8 or 12 buckets to D": _plan(SURVEY_PARTS=(6, 8, 12)),
+    "surveys name no edges": _plan(SURVEY_SAFETY=plan._DESERTED),
     "no regulars": _plan(MOST_REGULARS=0),
     "top-n cut never guessed": partial(patch.object, refine, "_GUESS_SAVING_UC", 10**9),
 }
