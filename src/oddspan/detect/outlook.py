@@ -109,8 +109,12 @@ class Outlook:
     def risk(self, lane: Lane) -> float:
         """The chance that a lane which leaves no gap leaves a doubt."""
         lows, _, kinds, widths = np.array(lane.zones).T
-        zone = np.searchsorted(lows, self._places, "right") - 1
-        safety = np.where((kinds[zone] == NAMES) | ~self._peopled, np.inf, self._safety(widths[zone]))
+        # A wide bucket is of no use to the readings beside it either.
+        zones = np.searchsorted(
+            lows[1:], self._places + np.array([[0], [-1], [1]]) * (self.bar // 2), "right"
+        )
+        harmless = (kinds[zones[0]] == NAMES) | ~self._peopled
+        safety = np.where(harmless, np.inf, self._safety(widths[zones].max(axis=0)))
         vague = spans.without(spans.of(each[:2] for each in lane.zones if each.width > 1), self._shielded)
         near = spans.touches(vague, self._places - self.bar, self._places + self.bar)
         safety = np.where(near, np.minimum(safety, self._exact_safety), safety)

@@ -19,6 +19,8 @@ from oddspan.detect.query import HIGHEST, LOWEST, NAMES, Lane, Scale
 from oddspan.detect.spans import Mask, Spans
 from oddspan.detect.summary import LaneSummary
 
+_EDGE: Final = 4
+"""So many pieces at each end of a run of full ones are taken to hide fewer readings."""
 EVERYONE: Final = 2**40
 """A horizon beyond every sensor number."""
 
@@ -112,7 +114,8 @@ class Picture:
     def estimate(self, readings: int) -> Ints:
         """Counts, with the readings that caps have hidden shared among the pieces that may hold them."""
         hidden = max(0, readings - int(self.count.sum()))
-        weight = (self.count + 1) * self.more
+        near = np.convolve(np.append(self.more, False), np.ones(2 * _EDGE + 1))[_EDGE : -_EDGE - 1]
+        weight = (self.count + 1) * self.more * (near - _EDGE).clip(1) ** 2
         totals = np.rint(np.append(0, np.cumsum(weight)) * (hidden / max(1, int(weight.sum()))))
         return np.asarray(self.count + totals[1:] - totals[:-1], np.int64)
 

@@ -42,7 +42,7 @@ NAME_BYTES: Final = 1.5
 VALUE_SAFETY: Final = 0.7
 """More than that of names, since a value costs less."""
 DIRECT_PARTS: Final = 3
-SURVEY_PARTS: Final = (3, 4, 5, 7, 12)
+SURVEY_PARTS: Final = (4, 6, 8, 12)
 """Buckets to the deciding distance."""
 SURVEY_SAFETY: Final = 1.2
 """A survey names what a pull would often have to."""
@@ -113,7 +113,7 @@ class Drafter:
         for parts in SURVEY_PARTS:
             prices[parts] = self._price(self.survey(parts, SURVEY_SAFETY), 1)
             best = min(reversed(prices), key=lambda each: prices[each].now_uc + prices[each].later_uc)
-            if parts > best + 1:
+            if parts != best:
                 break
         others = self.survey(best, _DESERTED), blind(self.trials[0].query)
         return [prices[best], *(self._price(lane, 1) for lane in others)]
@@ -151,9 +151,9 @@ class Drafter:
         if latest.readings > STATION_NAMES and latest.likely_within(names) > STATION_NAMES:
             names = names[:0]
         thin = self._outlook.unsafe(safety, coarse)
-        # A coarse bucket proves nothing of the values beside it, so fine ones lie between.
+        # A coarse bucket proves nothing of the readings beside it, so those must be as crowded.
         dense = self._whole_buckets(
-            spans.outside(spans.union(spans.grown(values, coarse * 2 // 3), thin)), coarse
+            spans.outside(spans.grown(spans.union(values, thin), coarse * 2 // 3)), coarse
         )
         # A short zone saves less than its edges cost.
         dense = dense[(spans.lengths(dense) >= 2 * coarse) | (spans.held(dense, latest.sample) > crowd)]
