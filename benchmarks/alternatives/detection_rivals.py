@@ -31,7 +31,7 @@ RIVALS = {
     "always name at once": partial(patch.object, plan.Drafter, "two_pass", lambda self: []),
     **{f"always count, {parts} buckets to D": _survey_only(parts) for parts in (3, 6, 12)},
     "counts do not saturate": _plan(blind=lambda query: replace(_blind(query), cap=MAX_CELLS)),
-    "drift not followed": partial(patch.object, outlook, "_TREND_ROUNDS", 10**9),
+    "drift not followed": partial(patch.object, outlook, "TREND_ROUNDS", 10**9),
     "a new plan whenever it is cheaper": _plan(REVIEW_ROUNDS=1, PAYBACK_ROUNDS=10**6),
     "half a deviation less safety": _plan(safety_for=lambda odds: outlook.safety_for(odds) - 0.5),
     "half a deviation more": _plan(safety_for=lambda odds: outlook.safety_for(odds) + 0.5),

@@ -33,7 +33,9 @@ _LIKENESS: Final = 0.3
 """When a round recurs, it differs by this part of a Poisson count's deviation."""
 _PLACES: Final = 6
 """To the deciding distance."""
-_TREND_ROUNDS: Final = 12
+TREND_ROUNDS: Final = 12
+_SLOPE_NOISE: Final = 5
+"""Turns the slopes' median deviation into about three standard errors of a speed."""
 
 
 class Drift:
@@ -41,7 +43,7 @@ class Drift:
 
     def __init__(self, history: Sequence[Scene]) -> None:
         self._edges, self._speeds = np.zeros(1, np.int64), np.zeros(1)
-        if len(history) < _TREND_ROUNDS:
+        if len(history) < TREND_ROUNDS:
             return
         crowded = [spans.outside(scene.lonely) for scene in history]
         crowds = spans.union(*crowded)
@@ -55,7 +57,10 @@ class Drift:
         # The median slope of all pairs of rounds, which a passing load does not tilt.
         earlier, later = np.triu_indices(len(history), len(history) // 4)
         track = np.array(middles).T
-        speeds = np.median((track[:, later] - track[:, earlier]) / (later - earlier), axis=1)
+        slopes = (track[:, later] - track[:, earlier]) / (later - earlier)
+        speeds = np.median(slopes, axis=1)
+        noise = _SLOPE_NOISE * np.median(np.abs(slopes - speeds[:, None]), axis=1) / len(history) ** 0.5
+        speeds[np.abs(speeds) < noise] = 0
         self._edges, self._speeds = crowds.ravel(), speeds.repeat(2)
 
     def carried(self, values: Ints, rounds: float) -> Ints:
@@ -109,12 +114,15 @@ class Outlook:
     def risk(self, lane: Lane) -> float:
         """The chance that a lane which leaves no gap leaves a doubt."""
         lows, _, kinds, widths = np.array(lane.zones).T
-        # A wide bucket is of no use to the readings beside it either.
-        zones = np.searchsorted(
-            lows[1:], self._places + np.array([[0], [-1], [1]]) * (self.bar // 2), "right"
-        )
-        harmless = (kinds[zones[0]] == NAMES) | ~self._peopled
-        safety = np.where(harmless, np.inf, self._safety(widths[zones].max(axis=0)))
+        places, half = self._places, self.bar // 2
+        zone, below, above = (np.searchsorted(lows[1:], places + step, "right") for step in (0, -half, half))
+        width = widths[zone]
+        middles = places - (places - lows[zone]) % width + width // 2
+        safety = self._safety(width)[np.searchsorted(self._lows[1:], middles, "right")]
+        # Readings beside a wide bucket must find their neighbours on their own side.
+        beside = np.maximum(widths[below], widths[above]) > np.maximum(width, half)
+        safety = np.where(beside, self._safety(int(self._bars.min())), safety)
+        safety[(kinds[zone] == NAMES) | ~self._peopled] = np.inf
         vague = spans.without(spans.of(each[:2] for each in lane.zones if each.width > 1), self._shielded)
         near = spans.touches(vague, self._places - self.bar, self._places + self.bar)
         safety = np.where(near, np.minimum(safety, self._exact_safety), safety)

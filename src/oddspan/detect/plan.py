@@ -25,7 +25,7 @@ import numpy as np
 
 from oddspan.detect import spans
 from oddspan.detect.cost import CUT_MARGIN, MEAN_BYTE_UC, PASS_UC, Mesh, Price, Scene, cheapest
-from oddspan.detect.outlook import Drift, Outlook, safety_for
+from oddspan.detect.outlook import TREND_ROUNDS, Drift, Outlook, safety_for
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUES, ChannelQuery, Lane, Query
 from oddspan.detect.refine import RELAY_READINGS, finishing_uc
@@ -37,7 +37,7 @@ HISTORY_ROUNDS: Final = 32
 REVIEW_ROUNDS: Final = 8
 PAYBACK_ROUNDS: Final = 20
 """A new plan must repay its sending within this many rounds."""
-NAME_BYTES: Final = 1.5
+NAME_BYTES: Final = 2
 """A place is named if its chance of a doubt, times the price of a pass, is more than a name's price."""
 VALUE_SAFETY: Final = 0.7
 """More than that of names, since a value costs less."""
@@ -211,7 +211,8 @@ class _Track:
         before = self.history[-1] if self.history else scene
         self.jumps.append(_jumped(before, scene) or _jumped(scene, before))
         self.history.append(scene)
-        while len(self.history) > 1 and len(self.history) * len(scene.sample) > _HISTORY_READINGS:
+        rounds = _HISTORY_READINGS // max(1, len(scene.sample))
+        while len(self.history) > max(1, rounds, min(TREND_ROUNDS, 4 * rounds)):  # The drift is worth more.
             self.history.popleft()
             self.jumps.popleft()
 

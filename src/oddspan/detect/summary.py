@@ -211,13 +211,7 @@ def encode_summary(query: Query, summary: Summary, *, wired: bool = False) -> by
         if lane.limits:
             write_excesses(out, lane.limits, excesses, lane.roll * factor)
     if sensors:
-        # A subtree's sensors usually lie close together in the roster. The base is rounded to be short.
-        base = min(sensors) >> 8
-        width = (max(sensors) - (base << 8)).bit_length()
-        out.number(base, 3)
-        out.fixed(width, 5)
-        for sensor in sensors:
-            out.fixed(sensor - (base << 8), width)
+        _write_sensors(out, sensors)
     return out.to_bytes()
 
 
@@ -255,13 +249,37 @@ def decode_summary(query: Query, data: bytes) -> Summary:
         excesses = read_excesses(source, lane.limits) if lane.limits else ()
         summary.append(LaneSummary(tallies, first, watched, excesses))
     if unnamed:
-        base, width = source.number(3), source.fixed(5)
-        if base >= _MAX_NUMBER >> 8:
-            raise DecodeError("a summary names a sensor beyond any roster")
+        sensors = iter(_read_sensors(source, sum([len(each[0]) for each in unnamed])))
         for cells, names in unnamed:
-            names += [(cell, (base << 8) + source.fixed(width)) for cell in cells]
+            names += zip(cells, sensors, strict=False)
             names.sort()
     return summary
+
+
+def _write_sensors(out: Writer, sensors: list[int]) -> None:
+    """A subtree's lie close together in the roster. Codes beyond its range are spare, and shorten others."""
+    base = min(sensors) >> 8 << 8
+    width = (last := max(8, max(sensors) - base)).bit_length()
+    spare = (2**width - 1 - last) >> width - 4 << width - 4
+    out.number(base >> 8, 3)
+    out.fixed(width - 4, 5)
+    out.fixed(spare >> width - 4, 3)
+    for sensor in sensors:
+        if sensor - base < spare:
+            out.fixed(sensor - base, width - 1)
+        else:
+            out.fixed(sensor - base + spare, width)
+
+
+def _read_sensors(source: Reader, count: int) -> list[int]:
+    base, width = source.number(3), source.fixed(5) + 4
+    if base >= _MAX_NUMBER >> 8 or width > 31:
+        raise DecodeError("a summary names a sensor beyond any roster")
+    spare, sensors = source.fixed(3) << width - 4, []
+    for _ in range(count):
+        code = source.fixed(width - 1)
+        sensors.append((base << 8) + (code if code < spare else 2 * code + source.flag() - spare))
+    return sensors
 
 
 def _readings(lane: Lane, names: list[tuple[int, int]]) -> dict[int, int]:
