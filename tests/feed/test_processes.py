@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import time
 
@@ -49,6 +50,37 @@ def test_each_line_of_a_growing_file_is_judged_once_through_kills(processes, tmp
     assert (len(fed.get("rounds", limit=1000)), fed.get("late")) == (300, [])
     values = until(lambda: (found := fed.get("sensor/values", name="H7", limit=1000))[299:] and found)
     assert [each["value"] for each in values] == [logger.values(record)[6] for record in range(300)]
+
+
+@pytest.mark.parametrize("running", [True, False])
+def test_rounds_that_a_restore_has_lost_are_judged_again(processes, tmp_path, path, running):
+    site = wired_site(tmp_path / "site")
+    logger, fed = (
+        Logger(site, int(time.time()) - 40 * 30, range(12, 17)),
+        Fed(processes, site, "--feed", path),
+    )
+    append(path, logger.header + logger.lines(range(10)))
+    fed.await_records(logger, 10)
+    assert oddspan("backup", fed.data / "a", tmp_path / "backup").returncode == 0
+    append(path, logger.lines(range(10, 20)))
+    fed.await_records(logger, 20)
+    fed.kill(*"abc", *[FEED] * (not running))
+    for name in "abc":
+        shutil.rmtree(fed.data / name)
+    shutil.copytree(tmp_path / "backup", fed.data / "a")
+    path.write_text(logger.header + logger.lines(range(20, 30)))
+    fed.start(*"abc")
+    for name in "ab":
+        fed.url = fed.members[name]["url"]
+        until(lambda: "have lost data" in (fed.status.get("reason") or ""))
+        fed.kill(name)
+        options = "--cluster", fed.data / "cluster.toml", "--wait", 60, "--accept-loss"
+        assert oddspan("replace-station", name, *options).returncode == 0
+        fed.start(name)
+    fed.start(*[FEED] * (not running))
+    append(path, logger.lines(range(30, 40)))
+    assert fed.await_records(logger, 40) == {record: [8] for record in range(40)}
+    until(lambda: ["H4"] in [each["sensors"]["names"] for each in fed.get("events") if each["sensors"]])
 
 
 def test_an_overload_that_was_buffered_in_an_outage_raises_a_late_alarm(processes, tmp_path, path):

@@ -114,6 +114,7 @@ class Link:
                     " that folder away"
                 )
             client.change_log(reply.log)
+        self._mind_restore(reply)
         client.hear(station, reply)
         client.follower.take(reply)
         client.keep_revisions()
@@ -121,6 +122,13 @@ class Link:
         if (revisions := lent(self.history, reply)) or reply.revisions or reply.kept:
             self.uplink.send(self._report(revisions=revisions))
         self._wake()
+
+    def _mind_restore(self, reply: StationToGateway) -> None:
+        """Notes where a restored log ends, before any verdict that waits here is added to it."""
+        state = self._spool.state
+        if reply.saved and not state.kept_ms and (not reply.digest or reply.last_loss != state.last_loss):
+            with self._spool.transaction():
+                state.kept_ms = reply.saved[1]
 
     def _forget(self, station: str) -> None:
         self._client.drop(station)

@@ -86,6 +86,12 @@ class Feed:
             self._vouched = digest
             with spool.transaction():
                 self._rounds.judge_again(history.digests)
+        if voice.leads:
+            state, end_ms = spool.state, voice.saved[1] if voice.saved else 0
+            with spool.transaction():
+                if voice.last_loss != state.last_loss:
+                    self._rounds.reopen_after(1000 * min(end_ms, state.kept_ms or end_ms))
+                state.last_loss, state.kept_ms = voice.last_loss, None
         return True
 
     def _join(self, voice: StationToGateway, history: History) -> bool:
@@ -93,7 +99,7 @@ class Feed:
         state = self._spool.state
         if voice.leads:
             with self._spool.transaction():
-                state.log = voice.log
+                state.log, state.last_loss = voice.log, voice.last_loss
                 if voice.saved and state.since_us is None:
                     state.since_us = 1000 * voice.saved[1] + round(history.site.round_seconds * SECOND_US / 2)
         return voice.leads

@@ -310,6 +310,18 @@ class Rounds:
                     "REPLACE INTO outbox VALUES (?, ?, ?, ?)", (serial, place, self._digest, new.encode())
                 )
 
+    def reopen_after(self, time_us: int) -> None:
+        """The log has lost the later rounds, so those whose records are still kept are judged again."""
+        state, first = self._state, int(self._timeline.rounds(np.array([time_us]))[0]) + 1
+        sql = "SELECT place FROM rounds WHERE place >= ? AND cells IS NOT NULL AND length(covered) > 0"
+        found = self._spool.db.execute(f"{sql} ORDER BY place LIMIT 1", (first,)).fetchone()
+        if found and state.head:
+            state.head = max(state.origin, min(state.head, found[0]))
+            self._wired = WiredSensors()
+            self.revise(self._site, self._digest)
+        self._spool.db.execute(f"UPDATE rounds SET opened_s = touched_s WHERE place IN ({sql})", (first,))
+        self._spool.db.execute("UPDATE rounds SET covered = x'' WHERE place >= ?", (first,))
+
     def _prune(self) -> None:
         """Which readings were covered is kept for good."""
         kept = KEPT_BYTES // (self._site.sensors * len(Layer) * _CELL.itemsize)

@@ -75,6 +75,10 @@ class State(Struct):
     name: int = field(default_factory=draw_id)
     """Of its sessions at brokers, and the clock of late verdicts that lie before the present clock."""
     log: str = ""
+    last_loss: int = 0
+    """The log's, as a leader last told it."""
+    kept_ms: int | None = None
+    """The last round's time at the first station since then with a backup, or with another loss."""
     since_us: int | None = None
     """Earlier records are passed over."""
     phase_us: int | None = None
