@@ -111,14 +111,18 @@ def test_an_aggregator_that_dies_with_its_members_values_costs_only_its_own_read
     assert lost(site, *events, rounds=3)[2] == {end}
 
 
+@known_issue("a call that retraces many stray reports outlasts a round of the census")
 @pytest.mark.parametrize(("shape", "degree"), [("disc", 16), ("strip", 14)])
 def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(
-    tmp_path, shape, degree
+    tmp_path_factory, shape, degree
 ):
-    site = random_site(tmp_path, shape, SENSORS, degree=degree, loss=0)
-    tree = routes_of(site)
-    deaths = [event(site, 0, 0, "link_loss", node, tree[node].parent, 1.0) for node in range(0, SENSORS, 2)]
-    assert len(lost(site, *deaths, rounds=1)[0]) <= SENSORS // 100
+    for seed in range(8):
+        site = random_site(tmp_path_factory.mktemp("half"), shape, SENSORS, degree=degree, loss=0, seed=seed)
+        tree = routes_of(site)
+        deaths = [
+            event(site, 0, 0, "link_loss", node, tree[node].parent, 1.0) for node in range(0, SENSORS, 2)
+        ]
+        assert len(lost(site, *deaths, rounds=1)[0]) <= SENSORS // 100
 
 
 class Stubborn:

@@ -9,6 +9,7 @@ from harness.sites import random_site
 from oddspan.mesh.planned.meter import HORIZON_ROUNDS, METER_ROUNDS, Meter, decode_mean_uc
 from oddspan.mesh.planned.planner import trunk
 from oddspan.mesh.planned.planner.estimates import Estimates
+from oddspan.mesh.planned.planner.foresight import rehearse
 from oddspan.mesh.planned.planner.graph import Graph
 from oddspan.mesh.planned.planner.schedule import finish
 from oddspan.mesh.planned.planner.wear import IDLE_UC, PRICE_UC, Wear
@@ -69,3 +70,12 @@ def test_the_trunk_goes_round_worn_sensors_but_does_not_grow_late_for_them(graph
     assert np.sum((first >= 0) & (second >= 0)) < np.sum(first >= 0) / 4
     scattered = grown(np.random.default_rng(0).uniform(-6, 3, graph.size))
     assert max(trunk.depths(scattered)) < 1.6 * max(trunk.depths(first))
+
+
+def test_a_rehearsal_raises_the_price_of_those_that_later_trunks_will_need(graph):
+    wear, tries, alive = Wear(graph), Estimates(graph).tries(), np.ones(graph.size, bool)
+    before = wear.excess()
+    needed = finish(trunk.grow(graph, tries, before, alive, trunk.Traffic())) >= 0
+    finish(rehearse(graph, wear, np.zeros(graph.size), tries, alive, trunk.Traffic()))
+    assert (wear.excess() == before).all()
+    assert np.median(wear.ahead[needed] - before[needed]) > 1 > np.median(wear.ahead[:-1] - before[:-1])
