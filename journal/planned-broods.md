@@ -52,3 +52,16 @@ That includes a smaller backup in each route, and fragments without acknowledgem
 On `decay`, a schedule was made in a round that had lost one branch. Missing sensors could not be aggregators, so that half of the bridge got none:
 one cluster had 1,164 members and 18 levels, and lost 100 to 800 readings in each round. A region that has been missing for under 12 rounds now counts as present.
 That run's new schedule then lost 14 to 31 a round.
+
+## Hails held up the first schedule
+On `field` with seed 7101, the installed schedule served until round 222, at 64% of raw. Its 200 to 400 missing sensors drew 100 to 200 hails a round. No two parcels may
+share a sensor, so those left room for one or two long parcels, and about 60 routes a round.
+
+| hails a round | the first measured schedule starts in round |
+|---|---|
+| Any number | 222 |
+| At most 16 | A third of the routes were still owed in round 87 |
+| None | 76 |
+| **None while it has over 350 routes to send** | 87 |
+
+With a draft of the new detours, the last rule gave 203. That is not traced.

@@ -89,3 +89,30 @@ first rounds of that schedule lost up to 320 readings. Its cells had 132 slots, 
 | The same with 150 | 0 | 50 |
 
 With 150, a small mesh with hubs loaded them more in its first hour, and its projected life was 7% shorter over four seeds.
+
+## Prices that look ahead
+Real days gave `traffic` three years. The ledger now books each idle listen to its duty, and has no quick day any more. In rounds 120 to 899 of seed 7101, the 20 worst paid 2,064 µC:
+579 for detours, 346 for backups and 239 for the fallback. They got no rest: those that had been worst off spent 1,555 and 1,584 in the following shifts.
+
+On paper the worst were hubs that carry the trunk in four or five shifts of eight. In their first turns they were still cheap, and got 8 to 14 children as well.
+So the planner now rehearses the next trunks, and prices a sensor at the highest that it will reach. That adds about a second to each schedule.
+
+These are the 20 worst's µC on paper, over eight shifts with a recorded census. Each row is one change to the first, or to the bold one if it begins with "and". About 40 is noise.
+
+| planner | `traffic` 7101 | `traffic` 7102 | `steady` |
+|---|---|---|---|
+| As it was | 1,157 | 1,090 | 581 |
+| **Five trunks are rehearsed** | 1,004 | 987 | 561 |
+| Three, or eight | 1,046, 1,026 | | |
+| The price after the last of five, in place of the highest | 1,226 | | |
+| The price is 1 for one sensor in 40 | 1,122, with five times the poor seats | | |
+| The trunk may take 80% or 110% of the pass's time | 1,024, 976 | | |
+| A trunk hop's risk counts to the 4th power, in place of the 12th | 1,070 | | |
+| and a helper's wear counts eightfold | 1,028 | | |
+
+A higher price never freed a hub from being a helper, as one of its 200 neighbours always chose it. The dearest sensor in 40 now helps only those that have no other helper.
+A like rule by price gained 10 to 45 on paper. Parcels and the fallback's ways also go by the rehearsed price, which was not measured alone.
+
+Played by itself with the former detours, the rehearsal showed little: 1,958 µC in rounds 120 to 719, as escorts then set the worst. With [the proxies](planned-proxies.md) and a draft of
+the detours that wake on need, rounds 120 to 1,199 gave 1,273, and the worst off rested at 532 and 563. Of that, 553 is summaries and calls, 178 the fallback, 115 children, 107 backups, 77 the downlink and 71 detours.
+The largest lever left is a deeper trunk, for which the standing pass has no time.
