@@ -1,10 +1,13 @@
 """Sensors that have lost the clock are back soon, and cost others nothing."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 
-from harness.scenes import played, power, unreached
-from harness.sites import random_site
+from harness.scenes import event, played, power, unreached
+from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.planned.gateway.shifts import Shifts
 from oddspan.mesh.planned.rollcall import RollCall
 
 
@@ -41,3 +44,21 @@ def test_a_parent_hails_a_child_from_its_first_silent_round_unless_links_fade():
 def test_a_child_on_a_poor_link_costs_its_parent_few_hails():
     roll = RollCall()
     assert sum(roll.lanes([7] * bool(number % 3)) for number in range(3000)) <= 40
+
+
+def test_a_sensor_whose_only_working_link_leads_into_another_mesh_is_hailed_from_there(tmp_path):
+    links = [(4, 0), (0, 1), (1, 2), (2, 3), (3, 5)]
+    site = write_site(tmp_path, random_readings(4, 70), links, gateways=2)
+    assert 1 in site.members(0) and 2 in site.members(1)
+    reboot = power(site, [1], 6, 0, "off") + power(site, [1], 7, 0, "on")
+    decisions = played(site, event(site, 6, 0, "link_loss", 0, 1, 1.0), *reboot, protocol="planned").decisions
+    assert [unreached(each) for each in (decisions[10], *decisions[-5:])] == [{1}, *[set()] * 5]
+
+
+def test_a_region_that_stays_lost_is_owed_its_routes_again(tmp_path, firmware):
+    """A deputy may have given it others, and then have dropped them."""
+    site, region = random_site(tmp_path, "strip", 60, rounds=60, degree=10), {*range(15)}
+    with patch.object(Shifts, "_is_due", return_value=False):
+        played(site, *power(site, region, 30, 0, "off"), protocol="planned")
+    ledger = firmware[60].shifts.ledger
+    assert {*range(10)} <= ledger.owed & ledger.owed_fallback <= region

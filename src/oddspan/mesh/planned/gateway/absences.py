@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from oddspan.mesh.planned.gateway.borders import among
 from oddspan.mesh.planned.mac.hopping import draw
 from oddspan.mesh.planned.planner.graph import Floats, Graph
 from oddspan.mesh.planned.routes import Route
@@ -110,9 +111,7 @@ class Absences:
             if node in self.since and held[0] > number and held[2] < 2 * len(self.since) + _FLURRY
         }
         if unreached is not None:
-            edges = np.array(unreached, np.int64).ravel()
-            missing = np.array(list(self.since), np.int64)
-            self._elsewhere = set(missing[np.searchsorted(edges, missing, "right") % 2 == 0].tolist())
+            self._elsewhere = self.since.keys() - among(np.array(list(self.since), np.int64), unreached)
 
     def cut_off(self, number: int, routes: dict[int, Route]) -> set[int]:
         """Those that have lately gone missing with their aggregator. They are most likely still awake."""

@@ -8,8 +8,9 @@ import numpy as np
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.gateway import handover
+from oddspan.mesh.planned.gateway.borders import Borders
 from oddspan.mesh.planned.gateway.deposits import Depositor
-from oddspan.mesh.planned.gateway.shifts import Ledger, Shifts
+from oddspan.mesh.planned.gateway.shifts import Ledger, Schedule, Shifts
 from oddspan.mesh.planned.gateway.wards import Wards
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.routes import NO_SCHEDULE
@@ -36,7 +37,8 @@ class Charge:
         self._surveys, self._layout, self._row = surveys, layout, row
         self._wards, self._depositor = Wards(ledger.wards, ledger.since), Depositor(row)
         self._informed = -1
-        self._grafted = 0
+        self._grafted = self._dated = 0
+        """The round of its last graft, and that from which a graft that was made ahead serves."""
         self._graft_due, self._rushed_until, self._waiting = False, 0, frozenset[int]()
         self._wants: dict[int, frozenset[int]] = {}
         """By their former meshes, the sensors that a revision has given it, until it has asked for those."""
@@ -53,7 +55,7 @@ class Charge:
         self._meshes = {
             row: frozenset(sensors[self.homes == row].tolist()) for row in (self._row, *ledger.wards)
         }
-        self.own = self._meshes[self._row]
+        self.own, self.borders = self._meshes[self._row], Borders(site, graph)
 
     def _note_newcomers(self) -> None:
         if earlier := self._layout.earlier:
@@ -80,8 +82,8 @@ class Charge:
 
     def may_mend(self, number: int) -> bool:
         """A graft that is on its way would look like so many breaks."""
-        settled = number > self.shifts.ledger.since + handover.RETURN_ROUNDS or not self.shifts.ledger.since
-        return self.may_write(number) and settled and not self.waiting(number)
+        settled = number >= self.shifts.ledger.since + handover.LEAD_ROUNDS or not self.shifts.ledger.since
+        return self.may_write(number) and settled and number >= self._dated and not self.waiting(number)
 
     def may_plan(self, number: int) -> bool:
         return self.may_write(number) and (self.shifts.resurveyed or not self._wards.on_trial(number))
@@ -117,20 +119,25 @@ class Charge:
         """Call this as a round begins. Returns whether other routes serve from now on.
 
         A schedule that was announced before a handover starts all the same, and then needs a graft too.
+        A ward's gets that a few rounds ahead.
         """
         shifts, ledger = self.shifts, self.shifts.ledger
         before, unmended, heirs = ledger.current, ledger.unmended, ledger.heirs
-        turned, due = shifts.turn(number), [each for each in ledger.adopted if each.start <= number]
-        if not (due or (turned and shifts.resurveyed)):
+        turned, ledger.adopted = (
+            shifts.turn(number),
+            [each for each in ledger.adopted if each.routes or each.start > number],
+        )
+        if not (self._imminent(number) or (turned and shifts.resurveyed)):
             return turned
         routes = ledger.current.routes if turned else {}
-        for each in due:
-            routes = routes | each.routes
-        ledger.adopted = [each for each in ledger.adopted if each.start > number]
         ledger.current.routes = before.routes | routes
         ledger.unmended, ledger.heirs = unmended - routes.keys(), heirs - routes.keys()
         self._graft(number, absent, traffic, before.graph == shifts.graph.fingerprint())
         return True
+
+    def _imminent(self, number: int) -> list[Schedule]:
+        adopted = self.shifts.ledger.adopted
+        return [each for each in adopted if each.routes and each.start <= number + handover.LEAD_ROUNDS]
 
     def review(
         self, number: int, mandate: Mandate, heard: Set[int], absent: Mapping[int, int], traffic: Traffic
@@ -175,7 +182,14 @@ class Charge:
         self._grafted, self._waiting = number, frozenset(node for node in routes if routes[node].role)
         # Within its own mesh the downlink serves, and a deputy's final calls may keep the trunk from waiting.
         self._rushed_until = number + (1 if surveyed and not shifts.ledger.wards else _RUSHED_ROUNDS)
-        handover.regraft(shifts, gateways, self._gone(number, absent), traffic, number)
+        for each in self._imminent(number):
+            shifts.ledger.unmended -= each.routes.keys()
+            shifts.ledger.heirs -= each.routes.keys()
+            routes |= each.routes
+            self._dated, each.routes = max(self._dated, each.start), {}
+        handover.regraft(
+            shifts, gateways, self._gone(number, absent), traffic, number, max(number, self._dated)
+        )
         shifts.not_before = number + _PATIENT_ROUNDS * bool(shifts.ledger.wards)
         current = shifts.ledger.current
         whole = surveyed and handover.is_whole(current, shifts.graph.positions.keys())

@@ -17,8 +17,8 @@ from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.routes import Route
 from oddspan.mesh.wire import Deposit
 
-RETURN_ROUNDS: Final = 3
-"""The mends that take a mesh back are dated so far ahead. Half of them would leave it to neither gateway."""
+LEAD_ROUNDS: Final = 4
+"""Mends for a mesh that works are dated so far ahead. Half of them would leave it to no gateway."""
 
 
 def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number: int) -> dict[int, int]:
@@ -32,7 +32,7 @@ def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number
         unsure = known & theirs.unmended
         changed = {node for node in known if theirs.current.routes[node] != own.routes[node]}
         changed = changed if own.name in names else unsure
-        _reinstate(ledger, theirs, changed, number + RETURN_ROUNDS * (2 * len(unsure) < len(changed)))
+        _reinstate(ledger, theirs, changed, number + LEAD_ROUNDS * (2 * len(unsure) < len(changed)))
         return {}
     ledger.current.routes |= {node: theirs.current.routes[node] for node in sorted(known)}
     ledger.current.load_uc |= {node: theirs.current.load_uc.get(node, 0) for node in sorted(known)}
@@ -68,9 +68,14 @@ def _reinstate(ledger: Ledger, theirs: Ledger, changed: Iterable[int], number: i
 
 
 def regraft(
-    shifts: Shifts, gateways: Collection[int], absent: Mapping[int, int], traffic: Traffic, number: int
+    shifts: Shifts,
+    gateways: Collection[int],
+    absent: Mapping[int, int],
+    traffic: Traffic,
+    number: int,
+    start: int,
 ) -> None:
-    """Have all its sensors' reports come to this gateway. `gateways` are all that the site has had."""
+    """Have all its sensors' reports come here from the round `start`. `gateways` are all that it has had."""
     ledger, graph = shifts.ledger, shifts.graph
     before = ledger.current.routes
     routes = before | (orphans := gather_orphans(graph, shifts.tries, before, gateways, (graph.row, number)))
@@ -78,7 +83,7 @@ def regraft(
     ledger.current.routes = routes
     for node, route in list(graft(graph, shifts.tries, routes, absent, traffic).items()):
         if route != before[node]:
-            _issue(ledger, node, before[node], route, number)
+            _issue(ledger, node, before[node], route, start)
     ledger.unmended.discard(graph.addresses[graph.root])
     ledger.unmended &= routes.keys()
     ledger.heirs |= {node for node, route in orphans.items() if route.cluster}
