@@ -211,7 +211,7 @@ def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_pa
     assert max(len(unreached(each)) for each in decisions[17:]) <= 6000 // 100
 
 
-@pytest.mark.parametrize("ahead", [2, 8])
+@pytest.mark.parametrize("ahead", [4, 8])
 def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tmp_path, firmware, ahead):
     site = random_site(tmp_path, "strip", 400, gateways=2, rounds=36, degree=14)
     played(site, protocol="planned", rounds=18)

@@ -5,6 +5,7 @@ from contextlib import suppress
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.gateway import handover
@@ -119,25 +120,29 @@ class Charge:
         """Call this as a round begins. Returns whether other routes serve from now on.
 
         A schedule that was announced before a handover starts all the same, and then needs a graft too.
-        A ward's gets that a few rounds ahead.
+        A deputy makes that a few rounds ahead.
         """
         shifts, ledger = self.shifts, self.shifts.ledger
         before, unmended, heirs = ledger.current, ledger.unmended, ledger.heirs
-        turned, ledger.adopted = (
-            shifts.turn(number),
-            [each for each in ledger.adopted if each.routes or each.start > number],
-        )
+        turned = shifts.turn(number)
+        ledger.adopted = [each for each in ledger.adopted if each.routes or each.start > number]
         if not (self._imminent(number) or (turned and shifts.resurveyed)):
             return turned
-        routes = ledger.current.routes if turned else {}
+        routes = {node: new for node, new in ledger.current.routes.items() if new != before.routes.get(node)}
         ledger.current.routes = before.routes | routes
         ledger.unmended, ledger.heirs = unmended - routes.keys(), heirs - routes.keys()
         self._graft(number, absent, traffic, before.graph == shifts.graph.fingerprint())
         return True
 
     def _imminent(self, number: int) -> list[Schedule]:
-        adopted = self.shifts.ledger.adopted
-        return [each for each in adopted if each.routes and each.start <= number + handover.LEAD_ROUNDS]
+        """The next schedules to need a graft, if it is time for that. A sensor holds one dated mend."""
+        ledger, gateway = self.shifts.ledger, self.shifts.graph.addresses[-1]
+        waiting = [each for each in ledger.adopted if each.routes]
+        if ledger.wards and (own := ledger.coming) and own.graph != self.shifts.graph.fingerprint():
+            waiting += [own] * (ledger.current.routes[gateway].schedule != own.name)
+        first = max(number, min((each.start for each in waiting), default=number))
+        due = self._dated <= number and first <= number + handover.LEAD_ROUNDS
+        return [each for each in waiting if each.start <= first and due]
 
     def review(
         self, number: int, mandate: Mandate, heard: Set[int], absent: Mapping[int, int], traffic: Traffic
@@ -182,14 +187,23 @@ class Charge:
         self._grafted, self._waiting = number, frozenset(node for node in routes if routes[node].role)
         # Within its own mesh the downlink serves, and a deputy's final calls may keep the trunk from waiting.
         self._rushed_until = number + (1 if surveyed and not shifts.ledger.wards else _RUSHED_ROUNDS)
-        for each in self._imminent(number):
-            shifts.ledger.unmended -= each.routes.keys()
-            shifts.ledger.heirs -= each.routes.keys()
+        ledger, gateway = shifts.ledger, shifts.graph.addresses[-1]
+        held, imminent = routes[gateway], self._imminent(number)
+        for each in imminent:
+            ledger.unmended -= each.routes.keys()
+            ledger.heirs -= each.routes.keys()
             routes |= each.routes
-            self._dated, each.routes = max(self._dated, each.start), {}
-        handover.regraft(
-            shifts, gateways, self._gone(number, absent), traffic, number, max(number, self._dated)
-        )
+        self._dated = max(self._dated, number, *(each.start for each in imminent))
+        handover.regraft(shifts, gateways, self._gone(number, absent), traffic, number, self._dated)
+        routes = ledger.current.routes
+        for each in imminent:
+            own = each.routes.keys() & routes.keys() if each is ledger.coming else ()
+            each.routes = {
+                node: routes[node] if routes[node].schedule == each.name else each.routes[node]
+                for node in sorted(own)
+            }
+            if own:  # Its own route cannot be dated.
+                routes[gateway] = replace(held, schedule=each.name)
         shifts.not_before = number + _PATIENT_ROUNDS * bool(shifts.ledger.wards)
         current = shifts.ledger.current
         whole = surveyed and handover.is_whole(current, shifts.graph.positions.keys())
