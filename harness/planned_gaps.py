@@ -23,9 +23,8 @@ GAPS = {
         "an_outage_delays_no_verdict_and_its_end_costs_nothing[power-10]",
         "the_post_regains_its_pace_after_a_storm",
     ],
-    "censuses and hails are dear": [
+    "a census is dear": [
         "every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent",
-        "sensors_that_brown_out_again_and_again_do_not_drain_their_neighbours[70]",
     ],
 }
 

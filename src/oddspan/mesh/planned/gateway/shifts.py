@@ -60,6 +60,9 @@ _DEAD_ROUNDS: Final = 12
 """A sensor that has been missing for so long gets no seat."""
 _DYING_PART: Final = 100
 """If one sensor in so many has lately gone, more are likely to."""
+_FLAKY_LAPSES: Final = 6
+_LAPSE_MEMORY: Final = 0.99
+"""A sensor that has gone missing alone so often in about 100 rounds is given no work for others."""
 _STRAINED_PART: Final = 50
 _STRAINED_ROUNDS: Final = 30
 """A shift ends early once one sensor in so many has been without its seat or its trunk for so long.
@@ -203,7 +206,7 @@ class Shifts:
         """A start is announced a round after it is set. By then a deputy could learn it from the stations."""
         self.not_before = 0
         """Until this round only strain ends a shift."""
-        self._strained_rounds = 0
+        self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
         self._ailing = deque[int](maxlen=AWAY_ROUNDS)
         """How many sensors did badly in each of the last rounds."""
         self._load_uc = self._current_load()
@@ -304,6 +307,9 @@ class Shifts:
         ledger, size = self.ledger, self.graph.size
         too_many = strained * (_FADING_STRAINED_PART if traffic.fading else _STRAINED_PART) > size
         too_many |= remarked * _STRAINED_PART > size
+        lapsed = np.zeros(size, bool)
+        lapsed[[self.graph.positions[node] for node, since in missing.items() if since == number]] = True
+        self._lapses = _LAPSE_MEMORY * self._lapses + (lapsed & ~_in_region(self.graph, lapsed))
         self._ailing.append(min(size, strained + len(missing)))
         # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
         resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
@@ -396,6 +402,7 @@ class Shifts:
         doubtful &= ~(lately & _in_region(graph, doubtful))
         # After that, nothing shows whether it is dead or cut off.
         alive = ~doubtful | lately | _in_region(graph, doubtful)
+        doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
         dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
         givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
         return schedule.draft(graph, self.wear.after(self._load_uc, self._lead), givens)
