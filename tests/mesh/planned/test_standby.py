@@ -217,4 +217,4 @@ def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tm
     played(site, protocol="planned", rounds=18)
     start = firmware[400].shifts.ledger.coming.start
     counts = missing(site, *away(site, 400, start - ahead))
-    assert counts[start - ahead] > 100 and not any(counts[start - ahead + 3 :])
+    assert counts[start - ahead] > 100 and not any(counts[start:])

@@ -24,6 +24,8 @@ from oddspan.mesh.radio import BROADCAST, Steps
 
 _TRIES: Final = 5
 """In so many further rounds. By then the gateway sends a parcel again."""
+_ROUSING_TRIES: Final = 2
+"""A deputy sends such parcels again sooner, and they must not outlast its work."""
 _BLAMING_AGES: Final = (1, _TRIES)
 """In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
 _LATEST_ROUNDS: Final = 24
@@ -255,7 +257,8 @@ class Porter:
         for held in map(self._joined, waiting):
             size = sum(len(payload) for each in self.outgoing for payload in each.unacknowledged)
             body, age = encode(held.heading, held.parcel, link.round), link.round - held.came
-            if age <= _TRIES and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
+            tries = _ROUSING_TRIES if held.heading.rousing else _TRIES
+            if age <= tries and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
                 rousing = held.heading.rousing
                 rests, cells = held.rests(link), _slots(link, held.to, rousing or len(body) > LONG_BYTES)
                 later = (each for each in cells[1:] if draw(2, link.node, link.base + each))
