@@ -204,10 +204,17 @@ def test_a_deputy_wakes_a_mesh_that_has_lost_the_clock_and_takes_it_over(tmp_pat
 
 @known_issue("a mend that comes late leaves a branch to neither gateway")
 def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_path):
-    write_generated(tmp_path / "bridge", Bridge(3, 2000, None, 644))
+    """About one bridge in three shows it."""
+    for seed in 620, 644, 630, 707, 603, 611, 612, 613:
+        (folder := tmp_path / str(seed)).mkdir()
+        hand_back(folder, seed)
+
+
+def hand_back(tmp_path, seed):
+    write_generated(tmp_path / "bridge", Bridge(3, 2000, None, seed))
     site = load_site(tmp_path / "bridge")
     events = power(site, [6001], 4, 6, "off") + power(site, [6001], 16, 6, "on")
-    decisions = played(site, *events, protocol="planned", seed=644, rounds=23).decisions
+    decisions = played(site, *events, protocol="planned", seed=seed, rounds=23).decisions
     assert max(len(unreached(each)) for each in decisions[17:]) <= 6000 // 100
 
 

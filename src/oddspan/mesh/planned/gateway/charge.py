@@ -78,8 +78,11 @@ class Charge:
 
     def may_write(self, number: int) -> bool:
         """Not while another gateway may be at work on the same sensors, whose mends its own would undo."""
-        informed = number < self._informed + _UNINFORMED_ROUNDS or self._layout.site.gateways == 1
-        return informed and not self._wards.parting
+        return self.is_informed(number) and not self._wards.parting
+
+    def is_informed(self, number: int) -> bool:
+        """Whether it would know if it had a deputy."""
+        return number < self._informed + _UNINFORMED_ROUNDS or self._layout.site.gateways == 1
 
     def may_mend(self, number: int) -> bool:
         """A graft that is on its way would look like so many breaks."""
