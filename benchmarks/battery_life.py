@@ -3,9 +3,11 @@
 python -m benchmarks.battery_life errors SITE...    each rule's projection over a long run's life, by length
 python -m benchmarks.battery_life deaths            a small bridge with small batteries, until they run out
 python -m benchmarks.battery_life days SITE...      day by day: what that day projects, and what has happened
+python -m benchmarks.battery_life aged SITE...      the first deaths of small batteries, far apart in time
 """
 
 import argparse
+import shutil
 import tempfile
 from itertools import pairwise
 from pathlib import Path
@@ -14,7 +16,7 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks.tables import print_table
-from harness.scenes import played, unreached
+from harness.scenes import played, power, unreached
 from oddspan.net.life import Basis, ChargeRecord, cautious_uc, projected_uc, years_of
 from oddspan.sim.local import WARMUP_ROUNDS
 from oddspan.sim.meter import Meters
@@ -25,6 +27,7 @@ from oddspan.site.write import write_generated
 
 LENGTHS = 25, 50, 100, 200, 400, 800, 1600
 DAY_WARMUP = 240
+DEATH_ROUNDS = 60
 
 
 def recorded(site, rounds, seed, note, protocol="detector"):
@@ -127,9 +130,45 @@ def days(folder, seed, protocol):
         )
 
 
+def aged(folder, capacity_mah, seed, protocol):
+    """Small batteries put the deaths of months into minutes, and let each repair empty the next sensor.
+
+    So only their order is taken. The same sensors then die one at a time, among full batteries.
+    """
+    with tempfile.TemporaryDirectory() as scratch:
+        small = shutil.copytree(folder, Path(scratch, "site"))
+        with (small / "site.toml").open("a") as settings:
+            settings.write(f"[battery]\ncapacity_mah = {capacity_mah}\n")
+        site = load_site(small)
+        rounds = round(site.battery.capacity_uc / 800)
+        empty = np.array(recorded(site, rounds, seed, Meters.empty, protocol)[1])
+    order = np.argsort(-empty.sum(0), kind="stable")[: min(empty[-1].sum(), site.sensors // 20)].tolist()
+    site = load_site(folder)
+    times = range(DAY_WARMUP, DAY_WARMUP + DEATH_ROUNDS * len(order), DEATH_ROUNDS)
+    events = [
+        each for node, at in zip(order, times, strict=True) for each in power(site, [node], at, 0, "off")
+    ]
+    result = played(site, *events, rounds=times.stop, seed=seed, protocol=protocol)
+    rows = []
+    for count in range(5, len(order) + 1, 5):
+        span = result.decisions[times[count - 5] : times[count - 1] + DEATH_ROUNDS]
+        exact = [each.covered * (each.status in ("complete", "partial")) for each in span]
+        alive = ~np.isin(np.arange(site.sensors), order[:count])
+        rows.append(
+            {
+                "empty": count,
+                "the rest with a path": reachable(site, alive),
+                "covered, mean": f"{np.mean(exact):.1f}",
+                "median": f"{np.median(exact):.0f}",
+                "least": min(exact),
+            }
+        )
+    return rows
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("what", choices=["errors", "deaths", "days"])
+    parser.add_argument("what", choices=["errors", "deaths", "days", "aged"])
     parser.add_argument("sites", nargs="*", type=Path)
     parser.add_argument("--rounds", type=int, default=2880)
     parser.add_argument("--sensors", type=int, default=600)
@@ -142,6 +181,8 @@ def main():
     for folder in options.sites:
         if options.what == "days":
             days(folder, options.seed, options.protocol)
+        elif options.what == "aged":
+            print_table(aged(folder, options.capacity_mah, options.seed, options.protocol))
         else:
             print_table(errors(folder, options.rounds, options.seed, options.protocol))
 
