@@ -20,7 +20,7 @@ A model, which is not in this repository, played 100,000 loggers' lives. Half ha
 | The same, with a zone required | 15,894 | 3,826, 2,449 |
 | **A bookmark, three exact cases, and otherwise a question** | 1,942 | 0, 151 |
 
-Going by time fails because a record's time changes when its zone is corrected. [The manual](../docs/downloads.md) has the rules that were built.
+Going by time fails because a record's time changes when its zone is corrected. [The manual](../docs/runbook.md#a-loggers-next-download) has the rules that were built.
 
 `harness/downloads.py` plays such lives on the real readers, hosts' and stations' placing, and replicated log. Three in four are troubled,
 and three in five of those have readings that stick or repeat. Seeds 0 to 1,999 gave:

@@ -85,3 +85,26 @@ A request that has left cannot be recalled, so Cancel could only mislead. Lockin
 a try can take 30 s, and the alarms behind a modal dialog are out of reach meanwhile. The button becomes "Close", and a
 banner follows the action to its end. A retry keeps its `Idempotency-Key` only while its words are the same: a station
 refuses other words under a key that it has saved.
+
+## Frame rates, and what is left out to keep them
+
+At 60,000 sensors, with the pointer sweeping the elevation and two rounds arriving each second:
+
+| the round has | first shown after | frames a second | worst frame | the same at double pixel density |
+|---|---|---|---|---|
+| 40 outliers, 6 unreached | 1.2 s | 58 | 100 ms | 1.2 s, 59, 33 ms |
+| 40 outliers, 30,000 unreached | 1.1 s | 54 | 67 ms | 1.1 s, 50, 83 ms |
+| 1,000 outliers, 6,000 unreached | 1.3 s | 52 | 83 ms | 1.4 s, 50, 117 ms |
+
+Each is the worst of three runs of `python -m benchmarks.dashboard --seed 3`, and `--scale 2`, in Chromium 156
+without a GPU, on a 32-core EPYC at a load average of about 3. 60 is the browser's limit.
+
+| beyond | the page |
+|---|---|
+| 100,000 sensors | draws an even sample of them, unreached ones included. Outliers are still all drawn, and any sensor can be found by its whole name |
+| 400 marks of one kind | draws them as dots |
+| 2,000 flags in a channel | draws the furthest |
+| 1,000 alarms | marks no alarms of a state that it has only in part. Their outliers are still drawn, and shelves are still listed |
+| 100 rows in a list | turns pages |
+
+The elevation's heading says when sensors, outliers or alarms are left out.

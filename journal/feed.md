@@ -77,3 +77,14 @@ Late verdicts and rounds had separate timers, so two late records and one timely
 | Replay the neighbouring rounds from the log into the late timers | Not built. The rules would have to read the log, for every late verdict |
 | Keep the latest listings by clock and tick, and credit a timer with all that adjoin | A late verdict on a saved round then counted that round twice, and raised an alarm after two listings |
 | **The same, but only the verdict that completes `on_rounds` ticks running is credited** | Chosen, in `alarms/streaks.py`. An overload that flickers across the end is still counted apart on each side |
+
+## From the writing to the saved round
+
+These are from `python -m benchmarks.feed`, with three stations on one busy 32-core machine. Each is the worst of three runs, from the writing to the saved round.
+
+| source | a live round, median | a backlog |
+|---|---|---|
+| 8 sensors in a file | 0.13 s | 24 s for a week of 30 s rounds |
+| 6,000 sensors in a wide file | 0.20 s | 7.7 s for four hours |
+| 6,000 sensors in a long file | 0.22 s | 7.1 s for 50 minutes |
+| 6,000 sensors, with an MQTT message each | 0.84 s | 3.6 s for 30,000 messages |

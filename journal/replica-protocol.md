@@ -102,3 +102,53 @@ and could not show this. It was found by reading, and has a test.
 An idle station synced at every tick, because the check for "nothing changed" compared an empty list with an
 empty tuple. Every test of safety and recovery passed, and the CPU use of a real process gave it away. A test
 now counts the syncs. The figures above were taken again afterwards; before, the worst failover was 2.28 s.
+
+## Failover, measured
+
+One run each, on a 32-core Xeon virtual machine with Python 3.11 and SQLite 3.40. Other work kept its load average
+at 9 to 45, and at 45 to 78 in the run on 2 cores. The stations are three processes with real stores and TLS on
+loopback, without a mesh or HTTP.
+
+The longest time in which nothing was saved, median / worst of 20 trials, with a round every 0.1 s.
+
+| fault | as it is | on 2 cores beside 8 busy processes |
+|---|---|---|
+| the leader is killed | 1.46 / 1.56 s | 1.56 / 1.63 s |
+| the leader is paused | 1.46 / 2.14 s | 1.54 / 1.63 s |
+| its partner is killed | 0.12 / 0.14 s | 0.16 / 0.18 s |
+
+A week of pending rounds (20,000) is saved in 6 to 8 s, at a load average of about 65. The first column shared its disk with the
+three-year benchmark of the store.
+
+```
+python -m benchmarks.replica_processes /tmp
+taskset -c 0,1 python -m benchmarks.replica_processes /tmp --busy 8
+python -m benchmarks.replica_processes /tmp --backlog 20000
+```
+
+## What the explorer and the simulation covered
+
+**The explorer** runs the real `Replica` through every order of events within bounds, and checks in each state
+that no log forks and that every saved round is on enough disks. Any message may be lost. A *held* message may
+also arrive any number of times at any later moment. `python -m benchmarks.replica_explore` takes 23
+CPU-minutes, and finds no violation in these 32,096,171 states:
+
+| stations | campaigns | rounds | faults | states |
+|---|---|---|---|---|
+| 3 | 2 | 1 | an empty disk, a held message | 6,123,149 |
+| 3 | 2 | 1 | an old disk, a held message | 8,699,249 |
+| 3 | 2 | 1 | an empty disk, a restart | 2,961,038 |
+| 3 | 2 | 1 | an old disk, a restart | 4,602,566 |
+| 3 | 2 | 1 | an empty and an old disk, one after the other | 3,502,703 |
+| 3 | 2 | 2 | an empty disk | 1,284,769 |
+| 3 | 2 | 2 | an old disk | 2,004,686 |
+| 3 | 3 | 2 | lost messages only | 200,452 |
+| 3 | 3 | 1 | an empty disk | 1,171,276 |
+| 3 | 1 | 1 | three restarts | 199,216 |
+| 3 | 1 | 1 | an empty disk, without the explorer's one reduction | 117,613 |
+| 2 | 2 | 2 | a restart, an empty and an old disk | 756,613 |
+| 2 | 2 | 1 | an empty and an old disk, a held message | 472,841 |
+
+**The simulation** runs whole stations on fake disks and a fake network, with a minute of seeded faults, and
+then requires recovery. `python -m benchmarks.replica_faults --first 30000 --seeds 1000` saved 154,468 rounds
+and 17,998 notes and broke no promise. Its slowest recovery took 2.6 simulated seconds.

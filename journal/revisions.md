@@ -96,3 +96,44 @@ On small meshes with 5% loss, over 16 seeds for each kind:
 
 The simulated link or relay goes at once, before any letter can warn its children. Keeping the old and new links side by
 side for a while would hide that, but no installer's work is so tidy.
+
+## What each change cost on grown trees
+
+`python -m benchmarks.revisions` plays each change in round 30 of the built-in bridge, with 6,000 sensors. Every verdict
+is exact. The last three columns are for rounds 50 to 337, from one run each.
+
+| change | unreached, round by round | letters on the air | share of raw | radio µC a round, mean | dearest sensor |
+|---|---|---|---|---|---|
+| None | 0 | 0 | 10.3% | 241 | 811 |
+| `k` | 0 | 0 | 10.4% | 241 | 807 |
+| The roster's order | 0 | 0 | 10.3% | 241 | 865 |
+| One zero | 1, 1, 0 | 1.5 kB | 10.4% | 241 | 825 |
+| Every zero | 6,000, 3,337, 396, 2, 1, 0 | 1.4 MB | 10.9% | 243 | 767 |
+| Every zero, to 17 digits | 6,000, 5,097, 3,943, 2,782, 1,623, 473, 4, 0 | 3.3 MB | 10.9% | 244 | 799 |
+| A new channel for some sensors | 1,619, 381, 3, 0 | 0.3 MB | 10.8% | 244 | 927 |
+| One sensor added | 1, 0 | 69 kB | 10.4% | 241 | 865 |
+| One sensor replaced | 1, 1, 0 | 54 kB | 10.4% | 242 | 802 |
+| 20 sensors added | 20, 10, 4, 0 | 1.2 MB | 10.6% | 244 | 815 |
+| A gateway added | 0 | 3.4 MB | 10.9% | 251 | 937 |
+
+Stamps are the lasting cost: under 1% of the mean radio charge, once every sensor has one. The dearest sensor's figure
+varies by some 7% with changes that send nothing. A site that has the channel from the start gives 244 and 863 µC, and
+one that has the gateway gives 250 and 960.
+
+`python -m benchmarks.soak --revisions 4` mixes revisions with every other fault, and kills leaders while they save one.
+`--upsets` adds re-sorted gateways, a host that is cut off across the first revision, and a restore to before one.
+
+## Limits of the design
+
+- Taking away a relay or a link in use is like its failure. The sensors behind it are mostly rescued within the round,
+  but can be `unreached` in it.
+- A round in which every sensor still waits for its letter is `refused`, and says so.
+- When every node is installed afresh, a round or more is lost while they find the clock.
+- While most sensors wait for their letters, the few that are covered look sparse, and some are listed as outliers that
+  are not `certain`. Those raise no alarm until the letters are through, so damage in those rounds alarms that much later.
+- Once the roster's order differs from the sensors' numbers, a tie at the end of `top` is settled by naming every tied
+  reading. That costs nothing measurable on the built-in bridge, but would where hundreds of readings tie there.
+- A round too short for any [window](../docs/mesh.md#a-round) carries letters to aggregators only.
+- A host that starts works through every resurvey in the log, at about 0.4 s each for 6,000 sensors. A station reads the
+  tables only of revisions that version 0.2.0 or an earlier one saved, at 0.1 to 0.3 s each.
+- A stamp does not say which log's revision it counts. After a restore it is the host that installs its sensors afresh.

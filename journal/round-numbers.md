@@ -82,3 +82,22 @@ A start with 20,000 pending verdicts takes 0.5 s, and the last page of 20,000 la
 | Gaps between clocks are filled | 40 | made up |
 | No gap is filled | 6 | a skipped tick |
 | The wait has no end | 7 | stuck |
+
+## The waits that were chosen
+
+A station that is away may hold verdicts that the next round would make late, so the leader waits for it:
+
+| the leader would save | it waits for |
+|---|---|
+| Several refusals at once | As long as no round had been saved, but 1 to 10 minutes |
+| A round of a new clock | As long as a round had been overdue, but 3 to 30 s; or up to 10 minutes, if its gateways know of several ticks that the log lacks |
+| One refusal | 3 s |
+| An `incomplete` round, just after gateways have returned or a time with no leader | 3 s |
+
+It does not wait in a failover, when it has overheard the gateways itself. During a wait, new rounds are judged and stay pending. After 3 s the leader's
+status says `saving: false`, and names the station in `awaiting`. A new leader counts the time that the pair has waited.
+
+While a station is away and no gateway can be reached either, the pair refuses nothing, since the gateways may be with that
+station. A last round that their loss left `incomplete` stays pending too. The `reason` says that no gateway is reached, and the rounds are saved once either is back.
+
+If a station loses its last host or gateway while that owes an Answer, it keeps the round open for 10 s.

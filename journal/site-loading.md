@@ -55,3 +55,18 @@ The percentage of links that cross a cut into 8 equal slices:
 Roster order is as good as any only when the roster happens to be sorted by place. With `links.csv`, positions
 may be mere placeholders, so the axis and the hops are both tried and the better cut is kept. Only stable sorts
 and whole hop counts are used, as every machine must arrive at the same cut by itself.
+
+## The chosen design, measured
+
+A reading takes 9 bytes in the cache, or 12 with a time. While a file is read, it can need 60 more in `$TMPDIR`, and 60 bytes of
+memory for each distinct time.
+
+CPU seconds and peak memory to load a site and go through all its rounds, imports included
+(`python -m benchmarks.site_loading`, the worst of three runs on a lightly loaded 32-core EPYC, Python 3.11):
+
+| sensors × rounds | hosts | the first process | each host | each station |
+|---|---|---|---|---|
+| 6,000 × 120, CSV | 1 | 1.5 s, 86 MB | 0.5 s, 53 MB | 0.5 s, 43 MB |
+| 6,000 × 2,880, Parquet | 1 | 8.1 s, 437 MB | 0.8 s, 53 MB | 0.4 s, 43 MB |
+| 60,000 × 120, Parquet | 10 | 7.5 s, 462 MB | 1.0 s, 90 MB | 0.9 s, 66 MB |
+| 6,000,000 × 120, generated | 1,000 | 0.3 s, 42 MB | 0.7 s, 65 MB | 0.4 s, 88 MB |

@@ -70,3 +70,17 @@ rule, and it raised the healthy gauges named from 17 to 19. Twelve of those were
 
 With the spikes gone the edge fell to two steps, and the two gauges that had read just what the broken one did were
 named too: they had lost a twin. Where most values are shared, the gap between them is now the least edge.
+
+## What channels and zeros gain
+
+On the built-in bridge, hangers' raw values are about 560 to 680 microstrain over a day, and the deck 80 to 250. The table
+shows whether the median hanger is flagged after it sheds some strain, with k = 10 and a threshold of 20. It is
+`oddspan.verdict` on every tenth round of `oddspan new DIR --rounds 2880 --no-baselines`, with zeros from round 0.
+
+| it sheds | and reads about | one strain channel | a channel of hangers | hangers, with `zero` |
+|---|---|---|---|---|
+| 20 | 600 | no | no | in 2 rounds of 288 |
+| 50 | 570 | no | no | yes |
+| 100 | 520 | yes | yes | yes |
+| 250 | 370 | yes | yes | yes |
+| 450 | 170 | **no: it reads like the deck** | yes | yes |

@@ -90,3 +90,28 @@ system, a start with one damaged note went from 33 lines with a traceback to 7 w
 
 Following each failed read turned up a worse fault. If a stream's client left while its round was being read, and
 the read then failed, nobody looked at the exception, which ends a station. A test now holds that.
+
+## CPU and memory, measured
+
+The first row is three stations over 17 minutes, start-up included, on a busy 32-core Xeon. It used the mesh's
+first protocol. The others are one run each on a 32-core EPYC at a load average of about 40.
+
+| load | CPU | memory | from saving a round to its last client |
+|---|---|---|---|
+| `oddspan up`, 6,000 sensors, real time | 2.0 to 2.1% of a core | 85 to 95 MB | |
+| 1,000 hosts and 1,000 streaming clients | 22% of a core | 200 MB | median 0.09 s, worst 0.11 s |
+| The same, while the station computes without a break | 112% | 203 MB | median 0.34 s, worst 0.47 s |
+
+The last two rows come from `python -m benchmarks.station_load`, without and with `--busy`. In it, five hosts play a
+tiny site and the rest only report, so the rows leave out the cost of deciding over 1,000 gateways. Each process
+raises its own limit on open files to 65,536, or as far as the system allows.
+
+A polled station's memory nearly levels off once its caches are full. On a bridge of 200 sensors, with one of two hosts dead and a revision every
+1,000 rounds, `python -m benchmarks.station_memory` gave:
+
+| rounds | 1,250 | 5,000 | 10,000 | 20,000 | 30,000 | 40,000 | 50,000 |
+|---|---|---|---|---|---|---|---|
+| resident MiB | 133 | 148 | 153 | 155 | 161 | 163 | 169 |
+
+What still grows is a cache of rounds' times, by 0.2 KB a round, until it holds 65,536, and the
+[alarms' database](../docs/operating.md#what-a-station-needs).

@@ -104,3 +104,39 @@ The first version passed every test that damaged rows by SQL. Damaging the file'
 
 The format's version is kept in a row with a digest, not in the header, so that a flipped bit reads as damage
 and not as a store from a later release.
+
+## Three years, measured
+
+This is one run, on a 32-core virtual EPYC that was fully loaded with other work. Reads are the worst of 200, each series after
+dropping the file from the machine's page cache.
+
+| | the built-in bridge's decisions, of 813 B |
+|---|---|
+| on disk | 911 B a round, 2.91 GB |
+| read 1 / 100 / 1,000 rounds | 5.1 / 4.4 / 9.8 ms |
+| open the store | 2.0 ms |
+| from launching the processes to saving, without the check of many notes | 1.4 s |
+| an empty station catches up | 83 s |
+| longest gap between saves meanwhile | 0.18 s |
+| `verify` / `backup` | 15 / 21 s |
+
+```
+python -m benchmarks.store_three_years /tmp
+```
+
+At a start SQLite checks every table but `rounds`, which takes 0.4 s for 120,000 notes and 6 s for a million.
+
+## The tables of format 1
+
+| table | holds |
+|---|---|
+| `meta` | `version`; `identity` (log id, start time, site fingerprint, station names); `state` (term, end of the log, proposal, whether data was lost); `saved` (the end of the log again, for readers); `disks` (which of each station's disks is the present one); `gaps` (where the placeholders are); `unfinished` (whether a replacement has yet to check them) |
+| `rounds` | `number`, `previous`, `digest`, and `body`, the encoded decision with its name, time and revision |
+| `notes` | the same, with `id` and `rounds_before` |
+| `pending` | the station's queue of verdicts, by position |
+| `damaged` | what a row held before a repair or a placeholder; and, with `chain` = `late`, the late verdicts that a version before 0.4.0 kept apart, which are saved at the next start |
+
+A late verdict is the note `late-` and its digest. The notes `clock-ID-0`, `clock-ID-1` and so on hold each amount, other than 0, by which that clock's ticks have been ahead of their numbers.
+
+A placeholder's `body` ends with the bytes `placeholder` and the digest of `["placeholder", record]`, where the record
+is the row without these two, after a tag of 0 for a round or 1 for a note.

@@ -90,3 +90,43 @@ misses, as rendering and sending then take the whole budget. The other ways cost
 Its stream is alive and its keep-alives arrive, so a client that fails over only on silence would wait there for ever.
 Probing the other stations from the client would stall it on each dead one. The keep-alive therefore says whether the
 station is saving, and a client with another URL moves on when it is not.
+
+## The stream and the history, measured
+
+One station, in three runs on a 32-core EPYC at a load average of about 3:
+
+| `python -m benchmarks.web_stream` | from saving to the client: medians | worst |
+|---|---|---|
+| 1,000 clients | 86 to 125 ms | 347 ms |
+| `--stalled 100 --readers 2` | 225 to 265 ms | 544 ms |
+| `--unreached 6000` | 230 to 258 ms | 571 ms |
+
+With three years in the store (3,200,000 rounds of the built-in bridge), at random places, on a 32-core EPYC at a
+load average of about 3:
+
+| `python -m benchmarks.web_history DIR` | median | worst of 50 |
+|---|---|---|
+| One round | 3.7 ms | 5.3 ms |
+| One view | 5.5 ms | 9.6 ms |
+| A page of 100 | 12 ms | 17 ms |
+| A page of 1,000 | 87 ms | 122 ms |
+| A sensor's history | 46 ms | 108 ms |
+| A list of 200 alarms | 20 ms | 35 ms |
+
+A page of 1,000 misses the target of 50 ms. Its time grows with the entries and the missing sensors in it. Four runs
+with `--rounds 60000` on an idle 32-core EPYC gave:
+
+| | a page of 100: medians | worst | a page of 1,000: medians | worst |
+|---|---|---|---|---|
+| The bridge: 1.5 KB a round | 16 to 21 ms | 30 ms | 125 to 133 ms | 222 ms |
+| `--uneven`: 2.7 KB a round | 22 to 29 ms | 60 ms | 196 to 219 ms | 330 ms |
+
+The index of alarms fills about 110 bytes a round, and a start loads three years of it in 1 s. The tables' runs had no [saved values](../docs/alarms.md#trends).
+With `--rounds 1051200`, a year, and 131,072 events, on 32 busy cores:
+
+| start | takes |
+|---|---|
+| Alarms, with no [derived file](../docs/operating.md#what-a-station-needs) | 1.4 to 3.9 s. The 700,000 events of an untuned site's year take 20 s |
+| Sensors' histories, with no derived file | About 4 minutes |
+| [Converting a log of 0.3.0](../docs/operating.md#upgrading), with its derived file | 2.9 s |
+| The same, without | From 11 minutes to hours, by how many sensors were listed |

@@ -33,7 +33,7 @@ steadier than the worst-off sensor's life, which in so short a run depends on wh
 - Leaving sensors in alarm off the list, because the plan names them, would save some 50 bytes a plan. But a value
   would be lost in just the round in which a failing hanger enters the crowd.
 
-Half a day at commit fcb5e82, checked against a centralized computation, is in [the manual](../docs/trends.md#cost). The
+Half a day at commit fcb5e82, checked against a centralized computation, is in [the manual](../docs/alarms.md#trends). The
 worst-off sensor lost a year on `steady` and gained 0.4 on `drift`. I take both for the luck of the trees: on `steady`
 the twenty worst-off spent the same as without a list, and on `drift` the gateway's neighbours spent 4.7% more. No whole
 day has been run both ways.
@@ -74,3 +74,26 @@ A longer plan shifted a few frames in the test of a gateway's return after 30 ro
 fails for three of the first six seeds too: the last sensors come back after 9 to over 12 rounds, and it allows 10. One
 cause is mended: a helper that also missed a child spent its errand's train on its own frequencies. Over eight seeds
 that took the tail from 278 sensor-rounds to 239, which is within the noise. Three of them still take over 10 rounds.
+
+## The chosen design, measured
+
+The list rides with the standing plan, and the values with the standing pass, so watching adds no pass. Only a round whose plan
+lacks a value that is due, as after a revision or a restart, asks for it in a pass of its own, if there is time for two. A value costs
+about a byte on each link above its aggregator, and nothing if the plan names it anyway.
+
+| 6,000 sensors, 100 of them watched | the radios of the gateway's neighbours | share of raw | values saved | a round's record |
+|---|---|---|---|---|
+| `steady` | +4.1% | 12.3% to 12.4% | 176 | 1,060 B; at most 1,300 |
+| `drift` | +5.0% | 13.6% to 13.7% | 151 | 1,010 B; at most 1,320 |
+
+These are from `python -m benchmarks.alternatives.watch_lists SITE --rounds 308 --designs none chosen`.
+
+Over 1,460 rounds of `oddspan run`, with `watched_sensors` at 0 and at 100:
+
+| | whole charge of the gateway's neighbours, mean | of the 20 worst-off, mean | the worst-off sensor's life, as metered | as projected |
+|---|---|---|---|---|
+| `steady` | 463 to 476 µC | 577 to 575 µC | 10.6 to 9.6 years | 11.3 to 10.7 |
+| `drift` | 764 to 800 µC | 661 to 673 µC | 7.8 to 8.2 years | 8.3 to 7.7 |
+
+Each is one run, with an earlier firmware that had shifts of 48 rounds. The two grow different trees, which moves a single sensor's charge by 100 µC either way, so the means
+say more than the lives do. Expect watching to cost up to 5% of the life.
