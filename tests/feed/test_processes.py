@@ -10,6 +10,7 @@ import pytest
 
 from harness.feeds import FEED, MOSQUITTO, Fed, Logger, Mosquitto, append, wired_site
 from harness.processes import assert_refused, oddspan, until
+from oddspan import Remote
 
 needs_a_broker = pytest.mark.skipif(not MOSQUITTO, reason="needs mosquitto")
 
@@ -186,3 +187,14 @@ def test_a_wired_site_can_be_checked_and_backtested_but_has_no_mesh_to_play(tmp_
     assert logger.covered(rounds) == {record: [8] for record in range(5)}
     (site.folder / "links.csv").write_text("a,b,loss\nH1,logger,0.1\n")
     assert_refused(oddspan("check", site.folder), "it must be from 1 to 120")
+
+
+def test_a_snapshot_recovers_the_readings_that_came_late(processes, tmp_path, path):
+    site = wired_site(tmp_path / "site", more="[feed]\nlate_seconds = 1")
+    logger, fed = Logger(site, int(time.time()) - 3 * 30), Fed(processes, site, "--feed", path)
+    append(path, logger.header + logger.lines([0, 3]))
+    processes.rounds(fed.url, 4)
+    append(path, logger.lines([1, 2]))
+    fed.await_records(logger, 4)
+    assert Remote(fed.url).take_snapshot(1).recovered == 8
+    assert [each.value for each in Remote(fed.url).snapshot(1).readings] == logger.values(1)

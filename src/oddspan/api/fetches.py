@@ -1,5 +1,6 @@
 """Snapshots and fetched histories, read from the log."""
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import asdict
@@ -24,6 +25,7 @@ from oddspan.api.fetched import (
 from oddspan.api.views import Views
 from oddspan.log.decision import Decision, Ranges, members, revision_of, time_of
 from oddspan.log.fetches import Pieces, Request, fetch_in, pieces_of
+from oddspan.log.late import LATE, verdict_of
 from oddspan.log.record import Entry, Note
 from oddspan.log.values import Value, values_of
 from oddspan.mesh.recorded import Gap, Sample, Span, decode_samples, hour_rounds
@@ -119,11 +121,28 @@ class FetchViews:
             reasons.update(dict.fromkeys(sensors.tolist(), "unreached"))
         return came, reasons
 
+    def _late_values(self, decision: Decision) -> dict[int, Value]:
+        """Those that late verdicts on this round have saved, under its revision."""
+        found, numbers = dict[int, Value](), sorted(self._log.notes_named(LATE))
+
+        def follows(number: int) -> bool:
+            return any(note.rounds_before > decision.round for note in self._log.notes(number, 1))
+
+        for number in numbers[bisect_left(numbers, True, key=follows) :]:
+            for late in map(verdict_of, self._log.notes(number, 1)):
+                if (late.name, late.revision) == (decision.name, decision.revision):
+                    found = values_of(late) | found
+                    if late.status == "complete":
+                        return found
+        return found
+
     def snapshot(self, request: Request) -> Snapshot:
         """What the round itself has saved of a sensor stands, whatever has become of the sensor since."""
         decision, (came, reasons) = self._decision(request.round), self._replies(request)
         site, views = self._sites[decision.revision], self._views.under(decision.revision)
         sensors, saved, code = [*reasons], values_of(decision), Span(request.round).code
+        if not request.spans and decision.status != "complete":
+            saved = self._late_values(decision) | saved
         if (order := site.order) is not None:
             sensors.sort(key=order.item)
         outdated = cache(lambda revision: _regauged(self._sites, sensors, (revision, decision.revision)))
