@@ -130,6 +130,8 @@ def batteries(
     found = Remote(url, token).batteries(sensor=sensor, gateway=gateway, limit=limit)
     if json:
         return _print_json(found)
+    if not found.count:
+        return print("There are no batteries.")
     print(
         "A battery is due when a tenth is left. Dates err on the early side, most of all in the first weeks."
     )
@@ -178,7 +180,9 @@ def _print_sources(sources: Iterable["MeshSource"]) -> None:
         facts = [
             "it is not answering" if each.answering is False else "",
             f"{each.served_by} serves its mesh" if each.served_by not in (None, each.gateway) else "",
-            f"routes as of {each.as_of}" if each.as_of else "the stations have no routes from it",
+            f"routes as of {each.as_of}"
+            if each.as_of
+            else "the stations have no routes from it, which only the planned mesh sends",
             f"links probed at {each.census}" if each.census else "no link is measured",
         ]
         print(printable(f"Gateway {each.gateway}: {'; '.join(filter(None, facts))}."))

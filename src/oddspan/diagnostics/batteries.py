@@ -46,6 +46,8 @@ def drain_of(
 
 def forecasts(atlas: Atlas, facts: LogFacts, sensors: Ints) -> list[BatteryForecast]:
     """Of whole meshes. The soonest due come first, and those without a date last."""
+    if atlas.site.wired:
+        sensors = sensors[np.isin(sensors, list(facts.charges))]
     site, round, numbers = atlas.site, max(facts.round, 0), sensors.tolist()
     capacity_uc, now_s = site.battery.capacity_uc, atlas.views.time_ms(round) / 1000
     installed, missing = facts.installed(sensors).tolist(), facts.missing_since(sensors).tolist()

@@ -19,7 +19,7 @@ from oddspan.diagnostics.log_facts import LogFacts
 from oddspan.diagnostics.missing import Absentees
 from oddspan.errors import UserError
 from oddspan.log.decision import revision_of
-from oddspan.site.model import Site
+from oddspan.site.model import Links, Site
 
 WHOLE_SENSORS: Final = 100_000
 """A larger site is answered for one gateway at a time."""
@@ -54,7 +54,7 @@ class Inspector:
     async def links(self, about: int | None, only_poor: bool, offset: int, limit: int) -> MeshLinks:
         atlas, _, nodes = await self._open(about)
         return await self._work(
-            lambda: LinkTable(atlas, self._site.links(nodes)).page(only_poor, offset, limit)
+            lambda: LinkTable(atlas, self._radio_links(nodes)).page(only_poor, offset, limit)
         )
 
     async def routes(self, about: int | None) -> MeshRoutes:
@@ -85,7 +85,7 @@ class Inspector:
         """Each once, some at a time."""
 
         def own(atlas: Atlas, sensors: Ints) -> LinkTable:
-            links = self._site.links(sensors)
+            links = self._radio_links(sensors)
             return LinkTable(atlas, links.where(np.isin(links.a, sensors)))
 
         async for part in self._each_mesh():
@@ -98,6 +98,10 @@ class Inspector:
             found = await self._forecasts(*part)
             for first in range(0, len(found), _AT_ONCE):
                 yield found[first : first + _AT_ONCE]
+
+    def _radio_links(self, nodes: Ints) -> Links:
+        links = self._site.links(nodes)
+        return links.where(np.zeros(len(links.a), bool)) if self._site.wired else links
 
     async def _each_mesh(self) -> AsyncIterator[tuple[Atlas, Ints]]:
         meshes = self._all_meshes()

@@ -6,6 +6,7 @@ among neighbours that are still heard, and those behind a blocked link go togeth
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
+from functools import cache
 from typing import Final
 
 import numpy as np
@@ -29,6 +30,7 @@ class Absentees:
     def __init__(self, atlas: Atlas, facts: LogFacts, among: Ints) -> None:
         """Of these rising sensors."""
         self._atlas, self._facts, site = atlas, facts, atlas.site
+        self._answers = cache(self._is_there)
         sensors = among[facts.missing_since(among) >= 0]
         since = facts.missing_since(sensors)
         heard = np.where(since > facts.installed(sensors), since - 1, -1)
@@ -41,6 +43,7 @@ class Absentees:
         links = site.links(sensors)
         ends = np.array(links.where(links.loss < 1)[:2])
         inner = np.searchsorted(sensors, ends[:, np.isin(ends, sensors).all(axis=0)])
+        inner = np.hstack([inner, self._beside_silent_gateways(ends, sensors, since)])
         a, b = inner[:, abs(since[inner[0]] - since[inner[1]]) <= TOGETHER_ROUNDS]
         graph = csr_array((np.ones(len(a)), (a, b)), (len(sensors),) * 2)
         labels = connected_components(graph, directed=False)[1]
@@ -53,6 +56,15 @@ class Absentees:
             sides[:, border].ravel().tolist(), ends[::-1, border].ravel().tolist(), strict=True
         ):
             self._around[label].add(other)
+
+    def _beside_silent_gateways(self, ends: Ints, sensors: Ints, since: Ints) -> Ints:
+        """Pairs of rows in `sensors`. A gateway that is missing too links its neighbours."""
+        near, gateways = np.sort(ends[:, ends.max(axis=0) >= self._atlas.site.sensors], axis=0)
+        own = np.unique(gateways)
+        silent = ~np.isin(gateways, own[np.array(self._are_heard(own.tolist()), bool)])
+        rows, gateways = np.searchsorted(sensors, near[silent]), gateways[silent]
+        order = np.lexsort((since[rows], gateways))
+        return np.array([rows[order][:-1], rows[order][1:]])[:, np.diff(gateways[order]) == 0]
 
     def listing(self, about: Ints, limit: int) -> Missing:
         """The groups that hold any of those sensors. Each lists `limit` members, with those first."""
@@ -70,12 +82,13 @@ class Absentees:
 
     def _group(self, members: list[int], shown: list[int], around: set[int]) -> MissingGroup:
         ways, heard = self._ways_out(members), sum(self._are_heard(sorted(around)))
+        on_air = not self._atlas.site.wired
         summary = [
             self._when(members),
             *_ways_in_words(len(members), ways),
-            _neighbours_in_words(len(members), len(around), heard),
+            *[_neighbours_in_words(len(members), len(around), heard)] * on_air,
             *self._gateways_in_words(members),
-            self._batteries_in_words(members),
+            *[self._batteries_in_words(members)] * (on_air or any(map(self._facts.charges.get, members))),
         ]
         sensors = list(self._described(shown))
         return MissingGroup(len(members), " ".join(summary), len(around), heard, ways[:MOST_WAYS], sensors)
@@ -99,7 +112,7 @@ class Absentees:
             for node, missing in zip(nodes, since.tolist(), strict=True)
         ]
 
-    def _answers(self, mesh: int) -> bool:
+    def _is_there(self, mesh: int) -> bool:
         """One that makes no deposits shows that it is there only by its sensors' readings."""
         if (answering := self._atlas.is_answering(mesh)) is not None:
             return answering
@@ -135,6 +148,8 @@ class Absentees:
                 yield "The survey has no path from there to a gateway."
             elif self._atlas.is_answering(home) is False:
                 yield f"The gateway {site.names[site.sensors + home]} is not answering."
+            elif not self._answers(home):
+                yield f"Nothing comes through the gateway {site.names[site.sensors + home]}."
 
     def _batteries_in_words(self, members: list[int]) -> str:
         charges = list(filter(None, map(self._facts.charges.get, members)))
