@@ -183,7 +183,7 @@ class Outage:
             )
 
     def _stay(self):
-        """docs/guarantees.md allows "a few dozen" unreached sensors while a host is taken back in."""
+        """tests/promises/README.md allows dozens of unreached sensors while a host is taken back in."""
         most = (1 - ENOUGH) * self.truth.in_use.sum()
         for number in self._served(self.end, self.calm_s):
             if number - 1 not in self.history.rounds:

@@ -27,7 +27,7 @@ STORM_S = 25.0
 MEAN_GAP_S = 2.5
 FAULT_S = 0.5, 14.0
 PATIENCE_S = 60.0
-"""docs/replication.md: after a short outage, a leader waits so long for a station that is away."""
+"""journal/round-numbers.md: after a short outage, a leader waits so long for a station that is away."""
 CLOCK_ERRORS_S = -400 * 86400, -3600, -20, -4, 4, 20, 3600, 400 * 86400
 SETTINGS = """\
 name = "Storms"

@@ -1,4 +1,4 @@
-"""Each recovery of docs/replication.md, on a revised site whose host is left running."""
+"""Each recovery of docs/runbook.md, on a revised site whose host is left running."""
 
 import os
 import resource
