@@ -29,7 +29,7 @@ from oddspan.detect.outlook import TREND_ROUNDS, Drift, Outlook, safety_for
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUES, ChannelQuery, Lane, Query
 from oddspan.detect.refine import RELAY_READINGS, finishing_uc
-from oddspan.detect.regulars import MOST_REGULARS, Regulars
+from oddspan.detect.regulars import MOST_REGULARS, Regulars, room_for_regulars
 from oddspan.detect.spans import Spans
 
 HISTORY_ROUNDS: Final = 32
@@ -60,6 +60,7 @@ _DESERTED: Final = -3
 _COARSE_SAFETY: Final = 3
 _ZONE_VALUES: Final = 8
 """So many cost about as much as a zone of a few counts."""
+_BRANCH_PART: Final = 0.1
 _REHEARSALS: Final = 2
 _BLIND_CELLS: Final = 256
 _BLIND_NAMES: Final = 64
@@ -281,19 +282,26 @@ class Planner:
         if self._failed:
             self._failed = False
             self._review(failed=True)
-        elif self._rest <= 0 and self._seen:
+        elif self._rest <= 0 and self._seen and not self._lacks_a_branch:
             self._review()
 
+    @property
+    def _lacks_a_branch(self) -> bool:
+        """It would come back with the old plan, and cost a pass."""
+        usual = sum(max(scene.readings for scene in track.history) for track in self._tracks)
+        return sum(track.history[-1].readings for track in self._tracks) < usual * (1 - _BRANCH_PART)
+
     def _review(self, failed: bool = False) -> None:
+        mesh = self._tracks[0].history[-1].mesh
+        most = min(MOST_REGULARS, room_for_regulars(mesh))
         named = [len(track.history[-1].finding.picture.named) for track in self._tracks]
         drafters = [
-            Drafter(*track.split(), MOST_REGULARS * own // max(1, sum(named)))
+            Drafter(*track.split(), most * own // max(1, sum(named)))
             for track, own in zip(self._tracks, named, strict=True)
         ]
         if self._hurried and self._review_in_a_hurry(drafters, failed):
             return
         options = [each.one_pass(lane) for each, lane in zip(drafters, self.plan.lanes, strict=True)]
-        mesh = self._tracks[0].history[-1].mesh
         pass_uc = mesh.pass_uc
         kept, kept_uc = cheapest([own[:1] for own in options], pass_uc)
         chosen, chosen_uc = cheapest(options, pass_uc)

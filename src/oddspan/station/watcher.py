@@ -16,7 +16,7 @@ from oddspan.alarms import watched
 from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Wanted
 from oddspan.detect.cost import Scene
-from oddspan.detect.query import HIGHEST, Lane, Query
+from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
 from oddspan.detect.watch import Watch
 from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
@@ -122,12 +122,15 @@ def _watching(lane: Lane, watch: Watch) -> Lane:
 
 
 def _with_guesses(sensors: list[int], scene: Scene, lane: Lane) -> Watch:
-    """The lane's own, or else the last reading. They are about as coarse as the noise."""
+    """The lane's own, or the last reading. A lane without regulars has found no gain in those of names."""
     picture, unit = scene.finding.picture, (scene.bar + 1) // 2
 
     def guess(reading: int) -> int:
         rounded = round(reading / unit) * unit
-        return 0 if abs(rounded) > HIGHEST else rounded
+        needless = not lane.regulars and any(
+            low <= reading <= high for low, high, *_ in lane.scale(NAMES).zones
+        )
+        return 0 if needless or abs(rounded) > HIGHEST else rounded
 
     known = picture.named | picture.watched | dict(lane.regulars)
     return tuple((sensor, guess(known.get(sensor, 0))) for sensor in sensors)
