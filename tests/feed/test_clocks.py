@@ -73,3 +73,28 @@ def test_an_hourly_long_file_has_two_records_of_the_repeated_hour(begin, path, l
         if live or record == 3:
             bench.run(3600)
     assert judged(bench) == [logger.values(n) for n in range(4)]
+
+
+@pytest.mark.parametrize("live", [False, True])
+def test_records_after_a_clock_was_set_back_are_judged_too_and_only_once(begin, path, live):
+    bench, logger = begin(at=0 if live else 12)
+    append(path, logger.header)
+    for record in range(12):
+        append(path, misdated(logger, record, 4 * (record < 6)))
+        if live:
+            bench.run(30)
+    bench.run(15)
+    assert sorted(judged(bench)) == sorted(logger.values(n) for n in range(12))
+    assert "two values" in bench.warning
+    bench.restart()
+    path.write_text("\n" + path.read_text())
+    assert bench.run(15) == []
+
+
+def test_a_fast_logger_with_coarse_times_gives_no_late_verdicts(begin, path):
+    bench, logger = begin()
+    append(path, logger.header)
+    for record in range(9):
+        append(path, misdated(logger, record, record // 3 - record))
+        bench.run(10)
+    assert judged(bench) == [logger.values(n) for n in (0, 3, 6)]

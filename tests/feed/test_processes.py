@@ -198,3 +198,13 @@ def test_a_snapshot_recovers_the_readings_that_came_late(processes, tmp_path, pa
     fed.await_records(logger, 4)
     assert Remote(fed.url).take_snapshot(1).recovered == 8
     assert [each.value for each in Remote(fed.url).snapshot(1).readings] == logger.values(1)
+
+
+def test_an_overload_just_after_a_logger_s_clock_was_set_back_raises_an_alarm(processes, tmp_path, path):
+    site = wired_site(tmp_path / "site", more="[feed]\nlate_seconds = 1")
+    logger, fed = Logger(site, int(time.time()) - 9 * 30), Fed(processes, site, "--feed", path)
+    append(path, logger.header + logger.lines(range(10)))
+    fed.await_records(logger, 10)
+    append(path, Logger(site, logger.start_s - 5 * 30, overloads=range(10, 14)).lines(range(10, 15)))
+    (event,) = until(lambda: fed.get("events"))
+    assert (event["kind"], event["late"], event["sensors"]["names"]) == ("outlier", True, ["H4"])

@@ -6,6 +6,7 @@
    refused when the `unreached` alarm is due. So records that come in batches still make rounds.
 4. Records for a round that is past give a late verdict, among all of that round's records. A reading that a
    verdict has covered never changes, and gives no further verdict.
+5. Another value for the very same time is a *rival*, and gives a late verdict in the first one's place.
 """
 
 import zlib
@@ -17,6 +18,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from oddspan.feed import rivals
 from oddspan.feed.judge import Judge
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import Layer, Spool, draw_id
@@ -78,6 +80,7 @@ class Rounds:
         self._roster = sensors[self._in_use]
         self._wired.revise(site, self._roster)
         self._latest_us, self._valued = np.zeros((2, site.sensors), np.int64)
+        self._last_us = np.zeros((len(Layer), site.sensors), np.int64)
         self._round_us = site.round_slots * SECOND_US // SLOTS_PER_SECOND
         stated_s = site.settings.feed.late_seconds
         self._late_s = float(np.clip(site.round_seconds / 2, *USUAL_LATE_S)) if stated_s is None else stated_s
@@ -104,11 +107,14 @@ class Rounds:
         places, new = self._timeline.rounds(times), np.zeros(len(times), _CELL)
         new["offset_s"], new["value"] = self._timeline.offsets(times) / SECOND_US, values
         own, rows = np.unique(places, return_inverse=True)
-        size = STEP_CELLS // self._site.sensors + 1
+        size, returns = (
+            STEP_CELLS // self._site.sensors + 1,
+            rivals.returning(times, sensors, self._last_us[layer]),
+        )
         for first in range(0, len(own), size):
             part = (rows >= first) & (rows < first + size)
             rounds = [self._load(place) for place in own[first : first + size].tolist()]
-            self._merge(rounds, layer, rows[part] - first, sensors[part], new[part], now_s)
+            self._merge(rounds, layer, rows[part] - first, sensors[part], new[part], returns[part], now_s)
 
     def _merge(
         self,
@@ -117,6 +123,7 @@ class Rounds:
         rows: NDArray[np.int64],
         sensors: NDArray[np.int64],
         new: NDArray[np.void],
+        returns: NDArray[np.bool_],
         now_s: float,
     ) -> None:
         table = np.array([each.cells[:, layer] for each in rounds])
@@ -127,11 +134,14 @@ class Rounds:
         best = best[(_remoteness(new[best]) < _remoteness(table[at])) & ~covered[at]]
         table[rows[best], sensors[best]] = new[best]
         kept = table[rows, sensors]
-        differs = np.abs(kept["value"] - new["value"]) >= self._resolutions[sensors]
-        for index in np.flatnonzero(differs & (kept["offset_s"] == new["offset_s"]))[:1]:
+        gaps = np.abs(kept["value"] - new["value"]) * (kept["offset_s"] == new["offset_s"])
+        found = np.flatnonzero((gaps > 0) & returns)
+        records = ((rounds[rows[n]].place, int(sensors[n]), float(new["value"][n])) for n in found)
+        rivals.keep(self._spool.db, layer, records, now_s)
+        for index in np.flatnonzero(gaps >= self._resolutions[sensors])[:1]:
             when = as_datetime(self._time_us(rounds[rows[index]].place))
             name = self._site.names[sensors[index]]
-            self._notices.warn(f"{name} has two values for {when:%F %T} UTC, and the first to come counts")
+            self._notices.warn(f"{name} has two values for {when:%F %T} UTC; its round takes the first")
         for row in np.unique(rows[best]).tolist():
             this = rounds[row]
             this.cells[:, layer], this.touched_s = table[row], now_s
@@ -188,8 +198,19 @@ class Rounds:
             self._send(this.place, structs.replace(decision, motions=reports.motions, lines=reports.lines))
             self._close(this)
             state.head = this.place + 1
+        rivalled = list(self._rivalled(now_s, size))
+        for this, decision in zip(rivalled, self._verdicts(rivalled), strict=True):
+            self._send(this.place, decision)
         self._mind_silence(now_s)
-        return bool(late or timely)
+        return bool(late or timely or rivalled)
+
+    def _rivalled(self, now_s: float, size: int) -> Iterator[_Round]:
+        came_s = now_s - min(self._late_s, USUAL_LATE_S[1])
+        for place, values in rivals.due(self._spool.db, self._state.head or 0, came_s, size):
+            this = self._load(place)
+            for cell, value in values.items():
+                this.cells["value"][cell] = value
+            yield this
 
     def _ready(self, now_s: float, side: str, size: int) -> Iterator[_Round]:
         """The first rounds on that side of the head that wait for nothing more."""
@@ -321,12 +342,15 @@ class Rounds:
             self.revise(self._site, self._digest)
         self._spool.db.execute(f"UPDATE rounds SET opened_s = touched_s WHERE place IN ({sql})", (first,))
         self._spool.db.execute("UPDATE rounds SET covered = x'' WHERE place >= ?", (first,))
+        self._spool.db.execute("UPDATE rivals SET came_s = 0 WHERE place >= ?", (first,))
 
     def _prune(self) -> None:
         """Which readings were covered is kept for good."""
         kept = KEPT_BYTES // (self._site.sensors * len(Layer) * _CELL.itemsize)
         sql = "UPDATE rounds INDEXED BY kept SET cells = NULL WHERE cells IS NOT NULL AND opened_s IS NULL"
-        self._spool.db.execute(f"{sql} AND place < ?", ((self._state.head or 0) - kept,))
+        sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
+        for each in f"{sql} AND place < ?", "DELETE FROM rivals WHERE came_s IS NULL AND place < ?":
+            self._spool.db.execute(each, ((self._state.head or 0) - kept,))
 
 
 def _remoteness(cells: NDArray[np.void]) -> NDArray[np.float64]:

@@ -1,7 +1,7 @@
 """All that a feed keeps on disk: one SQLite file, in which a record passes through three tables.
 
     pieces    lines and messages as they came, until they are read
-    rounds    each round's records, and which of them a verdict has covered
+    rounds    each round's records, and which of them a verdict has covered; `rivals` has further ones
     outbox    verdicts, until the stations have saved them
 
 Each step to the next table is one transaction. So is the first, with its file's cursor. A kill at any moment
@@ -41,6 +41,11 @@ CREATE INDEX unread ON pieces (held, id);
 CREATE TABLE rounds (place INTEGER PRIMARY KEY, opened_s REAL, touched_s REAL, covered BLOB, cells BLOB);
 CREATE INDEX unjudged ON rounds (place) WHERE opened_s IS NOT NULL;
 CREATE INDEX kept ON rounds (place) WHERE cells IS NOT NULL;
+CREATE TABLE rivals (
+    place INTEGER, sensor INTEGER, value REAL, layer INTEGER, came_s REAL,
+    UNIQUE (place, sensor, layer, value)
+);
+CREATE INDEX waiting ON rivals (place) WHERE came_s IS NOT NULL;
 CREATE TABLE outbox (serial INTEGER PRIMARY KEY, place INTEGER, digest BLOB, body BLOB);
 PRAGMA user_version = {_VERSION};
 COMMIT;
