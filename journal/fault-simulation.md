@@ -179,3 +179,14 @@ The traits have random streams of their own, so every earlier seed still means t
 Of the first 11 seeds, one did not end whole: seed 10, with fades of 3 s, a poor survey and a crew, left five sensors out.
 It now ends whole, as does seed 32 with `--protocol planned`. A later run was cut short after ten minutes, with no failure so far. It
 found that `packed`'s prices became NaN when most sensors were missing. No long run has been made.
+
+## What it found in the planned mesh
+
+`--protocol planned` from seed 1000 ran for an hour on one core, and was stopped after seed 1319. No verdict was wrong. Two seeds did not end whole.
+
+| seed | cause | the rule now |
+|---|---|---|
+| 1203 | A deputy without a deposit gave its ward new routes, and dropped them when the gateway was back. That gateway never learned of them | A region that has been lost for 24 rounds is sent its routes again |
+| 1319 | Two sensors' only working links led into the next mesh, and only their own gateway asked for hails | The next gateway hails them too, ever more rarely, and awaits them |
+
+Seed 1203 took another course once the stations had changed, so its fix is tested by its rule and not by that seed.

@@ -42,6 +42,23 @@ most rounds, so a parent can afford one in 100 rounds, and saves up to nine.
 - A sensor that had rested took no time from its parent, because it had bypassed that parent before the rest. It rejoined a millisecond out, and passed that on.
 - Sensors that sent wake-ups left out the downlink for four rounds, which held up the mends that a returning gateway needs. The train now ends before their cell.
 
+## Hails that collided
+
+Only 32 of 60 rebooted sensors were back in their first whole round. I took that for hails that came too late. A list of the trains around each sensor showed plenty of
+them, often four in one lane, where two already serve nobody. Each row adds to the one before, on a strip of 700.
+
+| change | back, of 60 | trains |
+|---|---|---|
+| A blind sensor begins on a known frequency, parents and helpers have lanes of their own, and a parent hails from the first silent round | 33 | 995 |
+| The gateway asks for no train in a lane in which the sensor already hears one | 37 | 684 |
+| A relay that is woken starts no flood, which ran into its next round and cost that reading | 44 | 674 |
+| A region needs a third of a sensor's neighbours missing. A woken relay sends one hail, and only its hearers flood | 48 | 657 |
+
+On `faults`, rounds 60 to 199, the readings lost to a missing clock were 51 after the first row and 12 after the third.
+
+Ten sensors that rebooted every 70 s cost a neighbour 3,457 µC a round. Hails were the lesser part. The planner liked those ten as aggregators, presumably as they had spent least.
+It now gives no work to a sensor that keeps going missing alone, which by itself took 3,461 to 2,167.
+
 ## Still open
 
-A sensor that is off for under two rounds misses one round more than it would with a hail in its first silent round. That would cost a hail for every fade.
+A region that has been cut off for ten rounds can come back with a few families on a clock of their own. In one run, 17 of 1,500 sensors took ten more rounds.

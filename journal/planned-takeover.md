@@ -73,9 +73,26 @@ Other work on this mesh came between the two columns for it, so the differences 
 `outage` and `storms-2` were played before the last two changes, for sleeping wards and dated mends. `outage-2` gave 0.9955 and 0.9884 on two earlier versions.
 Each time the takeover cost two rounds. The rest is single rounds in which the ward lost a branch.
 
+## A change of shift during a takeover
+
+Seed 7101 of `outage-2` covered 0.984. Its gateway dies two rounds before an announced change of shift, so the ward was grafted twice and lost six rounds.
+A deputy now grafts an announced schedule four rounds ahead, with mends dated to its start. That holds for its own as well as its ward's. Each row adds to the one before.
+
+| change | rounds lost in the takeover | settled coverage |
+|---|---|---|
+| None | 6 | 0.984 |
+| No requests for hails for a ward that only awaits its graft. They collided with its parcels | 5 | 0.989, partly by luck: a later break did not recur |
+| Grafts are made ahead | 3 | 0.993 |
+
+Three more causes showed in tests.
+
+- Each repeat of a graft took new ways, and collided with the parcels that were still held. With steady ways, a blind ward of 88 was whole 5 rounds after its power, where it had taken 8 or never come.
+- A deputy's parcels outlived its work, and turned sensors away from a gateway that was back. They are now given up after two rounds.
+- A gateway without stations went on calling its former children, which then ignored their deputy's calls. Half of a ward stayed out. It now calls only those that report to it.
+
 ## Still open
 
-- In five of ten runs on bridges, the hand-back still lost 580 to 1,600 readings in one round, most likely as a mend was late. Sending them in every round did not help.
+- In one of five runs on bridges now, and five of ten before, the hand-back lost 580 to 1,600 readings in one round, most likely as a mend was late. Sending them in every round did not help.
   A way that needs no downlink would: the deputy could name the round in its final call, with roles that were sent long before.
 - The fallback cannot cross two deep meshes in one sweep, so a distant ward has none. A break in its trunk then costs the branch for that round.
 - One deputy takes all of a mesh. Sharing it between two neighbours would shorten the trunk by a third, and reach a part that is cut off from the first.

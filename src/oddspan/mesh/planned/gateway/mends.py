@@ -1,4 +1,4 @@
-"""Mending the schedule that serves: a break in the trunk, a dead aggregator, or seats under dead parents.
+"""Mending the schedule that serves: a break in the trunk, a dead aggregator, or dead backups.
 
 A *mend* is a new route for one sensor, which uses it as soon as it comes. Any order of arrival is safe. Until
 all have theirs, cargo fails as before, and goes by the backups and the fallback.
