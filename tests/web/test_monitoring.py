@@ -3,12 +3,14 @@
 import json
 import shutil
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 
 import httpx
 import pytest
 
+from harness.feeds import FEED, Fed, Logger, wired_site
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import random_site
 from harness.web.fake import decide, served
@@ -121,6 +123,18 @@ def test_a_station_that_cannot_save_says_so_and_pages_for_its_pending_rounds(man
         until(lambda: not manager.firing("OddspanNotSaving"))
         (saved,) = manager.firing()
         assert saved["labels"] == unsaved["labels"] and "unsaved" not in saved["annotations"]
+
+
+def test_a_dead_feed_pages_until_it_is_back(manager, processes, tmp_path):
+    site, path = wired_site(tmp_path / "site"), tmp_path / "pier.csv"
+    path.write_text((logger := Logger(site, int(time.time()))).header + logger.lines([0]))
+    fed = Fed(processes, site, "--feed", path, "--alertmanager", manager.url)
+    processes.rounds(fed.url, 1)
+    fed.kill(FEED)
+    (alert,) = until(lambda: manager.firing("OddspanNotSaving"))
+    assert "has no rounds to save: no running gateway" in alert["annotations"]["summary"]
+    fed.start(FEED)
+    until(lambda: not manager.firing("OddspanNotSaving"))
 
 
 def test_a_flood_of_alarms_arrives_whole(manager, tmp_path):

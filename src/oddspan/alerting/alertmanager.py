@@ -56,7 +56,7 @@ class Alertmanager:
         self._indexer = indexer
         self._unsaved = unsaved
         self._views = views
-        self._outage = Delay()
+        self._outage, self._standstill = Delay(), Delay()
         self._trouble = Trouble(f"the Alertmanager at {self.name} takes alerts again")
         self.is_up: bool | None = None
         """At the last try."""
@@ -79,10 +79,15 @@ class Alertmanager:
             self._outage.end()
         else:
             self._outage.begin(status.reason or "it has no pair")
+        if status.leader == status.name and (cause := status.stalls.get("rounds")):
+            self._standstill.blame(cause)
+        else:
+            self._standstill.end()
         if self._outage.stall:
             return status.pending, None
         if status.saving and status.serving and status.leader == status.name:
-            return status.term, await self._indexer.ask(lambda index: index.memory.mark.events)
+            events = await self._indexer.ask(lambda index: index.memory.mark.events)
+            return status.term, events, bool(self._standstill.stall)
         return None
 
     async def _try(self) -> None:
@@ -115,6 +120,8 @@ class Alertmanager:
         firing = msgspec.json.decode(answer.raise_for_status().content, type=list[Alert])
         await self._catch_up()
         wanted = await self._unacknowledged()
+        if cause := self._standstill.stall:
+            wanted.append(self._not_saving(f"has no rounds to save: {cause}"))
         await self._fire(client, wanted)
         identities = {each.identity for each in wanted}
         others = [each for each in firing if each.identity not in identities]
@@ -171,12 +178,15 @@ class Alertmanager:
 
     async def _call_for_help(self, client: httpx.AsyncClient) -> None:
         """Its saved alarms may be outdated, so it sends only what it alone may know."""
-        station, cluster = self._watch.status.name, self._cluster
-        summary = f"Station {station} cannot save rounds: {self._watch.status.reason}"
-        labels = {"alertname": NOT_SAVING, **cluster, "station": station}
-        await self._fire(client, [Alert(labels, {"summary": summary, "dashboard": self._dashboard})])
+        cluster = self._cluster
+        await self._fire(client, [self._not_saving(f"cannot save rounds: {self._watch.status.reason}")])
         rises = (each.change for each in await self._unsaved.raised() if not each.change.shelved)
         await self._fire(client, [alert_of(each, cluster, self._dashboard) for each in rises])
+
+    def _not_saving(self, trouble: str) -> Alert:
+        station = self._watch.status.name
+        labels = {"alertname": NOT_SAVING, **self._cluster, "station": station}
+        return Alert(labels, {"summary": f"Station {station} {trouble}", "dashboard": self._dashboard})
 
     async def _fire(self, client: httpx.AsyncClient, alerts: list[Alert]) -> None:
         """An Alertmanager keeps the start that it has."""
