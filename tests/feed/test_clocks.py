@@ -6,6 +6,7 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from harness.known import known_issue
 
 BERLIN = '[readings]\ntime_zone = "Europe/Berlin"'
 AUTUMN_S = datetime(2027, 10, 30, 23, tzinfo=UTC).timestamp()
@@ -98,3 +99,13 @@ def test_a_fast_logger_with_coarse_times_gives_no_late_verdicts(begin, path):
         append(path, misdated(logger, record, record // 3 - record))
         bench.run(10)
     assert judged(bench) == [logger.values(n) for n in (0, 3, 6)]
+
+
+@known_issue("they look like a fast logger's spare records")
+def test_records_after_a_clock_was_set_back_are_judged_though_their_times_are_new(begin, path):
+    bench, logger = begin()
+    append(path, logger.header)
+    for record in range(12):
+        append(path, misdated(logger, record, 4.2 * (record < 6)))
+        bench.run(30)
+    assert sorted(judged(bench)) == sorted(logger.values(n) for n in range(12))
