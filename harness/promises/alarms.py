@@ -11,6 +11,7 @@ from itertools import count, takewhile
 
 import numpy as np
 
+from harness.promises import limits
 from harness.promises.outliers import Episode, Outliers, in_steps, new_id
 from harness.promises.truth import EXACT
 
@@ -74,7 +75,8 @@ def groundless_pages(history, truth):
     verdicts = [*history.bodies.values(), *(v for each in history.events["late"] for v in each["verdicts"])]
     for page in _pages(history):
         sensors = [sensor for span in page["sensors"]["ranges"] for sensor in range(*span)]
-        evidence = (_evidence(each, truth.of(each)) for each in verdicts if each["tick"] == page["round"])
+        own = (each for each in verdicts if each["tick"] == page["round"])
+        evidence = (_evidence(each, truth.of(each)) | {"limit": limits.beyond(each, truth)} for each in own)
         if not any(page["kind"] in each and each[page["kind"]][0][sensors].all() for each in evidence):
             yield "alarms", f"{page['alarm']} was paged, but no verdict on round {page['round']} lists it"
 
@@ -172,7 +174,7 @@ def episodes(history, truth):
             elif event["alarm"] not in found and event["kind"] == "outlier":
                 entry = in_steps(event["reading"], truth)
                 outliers.open(event["alarm"], Episode(number, 1, between=True), entry, truth)
-    return found, len(numbers)
+    return found | limits.episodes(history, truth), len(numbers)
 
 
 def late_alarms(history, truth, found):

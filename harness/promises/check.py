@@ -8,7 +8,18 @@ from pathlib import Path
 
 import numpy as np
 
-from harness.promises import alarms, events, late, pending, restores, revisions, times, webhook
+from harness.promises import (
+    alarms,
+    events,
+    fetched,
+    late,
+    limits,
+    pending,
+    restores,
+    revisions,
+    times,
+    webhook,
+)
 from harness.promises import history as rules
 from harness.promises.history import History
 from harness.promises.outages import MOST_OF_RAW, outages, steady_shares
@@ -44,6 +55,7 @@ PROMISES = {
     "in force": "each round names its revision, which comes into force in time and never goes back",
     "letters": "the sensors that a revision adds or changes are covered within 10 rounds",
     "restored": "a restored log holds all that its backup did, and the webhook is told what is new",
+    "fetched": "snapshots and histories hold only true readings, say why any is lacking, and are kept",
     "radio": "steady rounds send under 20% of raw collection's bytes",
     "evidence": "the record holds exact rounds, stream events and confirmed acknowledgements",
 }
@@ -69,11 +81,13 @@ def judge(truth, history, faults, speed, before=None, lost=None):
         *alarms.listings(history, episodes, rounds),
         *alarms.late_alarms(history, truth, episodes),
         *alarms.groundless_pages(history, truth),
+        *limits.breaches(history, truth, episodes),
         *alarms.refusals(history, episodes),
         *pending.breaches(history, faults),
         *late.breaches(history, truth, faults, restored=bool(before)),
         *events.breaches(history),
         *revisions.breaches(history, truth, faults),
+        *fetched.breaches(history, truth, faults),
     ]
     if before:
         found += restores.breaches(before, history, faults[0]["backup"])
@@ -134,9 +148,15 @@ def report(site, record, faults_file, speed, control=None, drafts=None, before=N
     for outage in costs:
         figures = (f"{k}={v:.2f}" if isinstance(v, float) else f"{k}={v}" for k, v in outage.figures.items())
         print(f"  after round {outage.before:3}, {outage.fault['what']}:", *figures)
+    for kind in "snapshot", "history":
+        held = {key for _, body in fetched.reads(history, kind) for key in fetched.values(body)}
+        print(f"{len(held):,} values came in a {kind}")
+    for line in fetched.progress(history, faults):
+        print(" ", line)
     judged = {"alarms": history.events["alarms"], "webhook": deliveries and not before, "radio": shares}
     judged |= {"events": history.events["events"], "once": tries, "restored": before}
     judged |= {"revised": proposals, "letters": proposals and not truth.eventful}
+    judged |= {"fetched": history.events["fetched"]}
     for promise, text in PROMISES.items():
         breaches = broken.get(promise, [])
         clear = "no breach " if judged.get(promise, True) else "not judged"

@@ -134,8 +134,9 @@ def caught_up(history, faults):
 
 def answers(history):
     reads = "open", "page", "single", "pending", "status", "alarms", "events", "health", "revisions"
-    for kind in (*reads, "ack", "try", "shelved", "reset"):
-        allowed = (None, 200, 503, 404 if kind == "single" else None if kind in reads else 409)
+    reads += "snapshot", "history"
+    for kind in (*reads, "ack", "try", "shelved", "reset", "wish"):
+        allowed = (None, 200, 503, 404 if kind in ("single", "snapshot") else None if kind in reads else 409)
         for event in history.events[kind]:
             status = event.get("status")
             if event["code"] not in allowed:

@@ -24,6 +24,8 @@ class Episode:
     """Those after which late verdicts raised it again."""
     between: bool = False
     """It rose between two rounds, from late verdicts or from a page."""
+    sizes: dict = field(default_factory=dict)
+    """By round, if further sensors have joined it."""
 
     def can_be_reset(self, number, seen):
         """After that round, by an operator who has seen the list of round `seen`."""

@@ -20,6 +20,7 @@ from pathlib import Path
 
 import httpx
 
+from harness.promises.fetcher import Fetcher
 from harness.promises.receiver import Receiver
 from harness.promises.truth import FILES
 
@@ -341,6 +342,7 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
             readers = recorder.read, recorder.read_pending, recorder.poll, recorder.tail
             jobs = *readers, recorder.operate, recorder.insist, recorder.watch
             others = [group.create_task(job(station)) for job in jobs for station in stations]
+            others.append(group.create_task((fetcher := Fetcher(recorder)).run()))
             with suppress(TimeoutError):
                 await asyncio.wait_for(stop.wait(), seconds)
             await _end(others)
@@ -356,6 +358,7 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
             # A follower learns of the last action a moment after it is confirmed.
             await asyncio.sleep(WATCH_S)
             await asyncio.gather(*(recorder.audit_events(station) for station in stations))
+            await asyncio.gather(*(fetcher.audit(station, time.time() + SETTLE_S) for station in stations))
         recorder.log("end")
 
 

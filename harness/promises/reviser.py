@@ -16,7 +16,7 @@ from itertools import count
 import httpx
 import polars as pl
 
-from harness.promises.truth import FILES, readings
+from harness.promises.truth import FILES, has_temperatures, readings
 
 PATIENCE_S = 120.0
 
@@ -91,12 +91,18 @@ def _add_sensors(site, folder, dice):
     """Three. Their readings go into `site` first: a neighbour's, but for the last one, which is far out."""
     of = {f"added-{dice.getrandbits(32):08x}": old for old in _inner(folder, dice, 3)}
     _twins(folder, "sensors.csv", of)
-    table, added = readings(site), []
-    far = 2 * table["value"].abs().max() + dice.randint(1000, 2000)
-    for (name, old), offset in zip(of.items(), (0, 0, far), strict=True):
+    far = 2 * readings(site)["value"].abs().max() + dice.randint(1000, 2000)
+    if has_temperatures(site):
+        _add_values(site, "temperatures", of, (0, 0, 0))
+    _add_values(site, "readings", of, (0, 0, far))
+
+
+def _add_values(site, stem, of, offsets):
+    table, added = readings(site, stem), []
+    for (name, old), offset in zip(of.items(), offsets, strict=True):
         added.append(table.filter(sensor=old).with_columns(pl.col("value") + offset, sensor=pl.lit(name)))
-    pl.concat([table, *added]).write_parquet(site / "readings.new")
-    (site / "readings.new").replace(site / "readings.parquet")
+    pl.concat([table, *added]).write_parquet(site / f"{stem}.new")
+    (site / f"{stem}.new").replace(site / f"{stem}.parquet")
 
 
 def add_gateway(folder, dice):
@@ -138,8 +144,9 @@ def swap_channels(folder, dice):
 
 def copy_site(site, copy):
     """For a cluster to play, with readings to which a new sensor's can be added."""
-    shutil.copytree(site, copy, ignore=shutil.ignore_patterns("readings.*"))
-    readings(site).write_parquet(copy / "readings.parquet")
+    shutil.copytree(site, copy, ignore=shutil.ignore_patterns("readings.*", "temperatures.*"))
+    for stem in ("readings", *["temperatures"] * has_temperatures(site)):
+        readings(site, stem).write_parquet(copy / f"{stem}.parquet")
     return copy
 
 

@@ -11,6 +11,7 @@ import numpy as np
 import polars as pl
 
 EXACT = ("complete", "partial")
+LIMITS = {"low_low": -1, "low": -1, "high": 1, "high_high": 1}
 FILES = "site.toml", "sensors.csv", "gateways.csv", "links.csv"
 
 
@@ -39,16 +40,25 @@ class Truth:
         self.names = list(dict.fromkeys(name for each in (folder, *revised) for name in _nodes(each)))
         """By number. A gateway takes one too, and is never in use."""
         self.number = {name: number for number, name in enumerate(self.names)}
-        table = readings(folder).filter(pl.col("sensor").is_in(self.names))
-        self.values = np.full((table["round"].max() + 1, len(self.names)), np.nan)
-        columns = table["sensor"].replace_strict(self.number).to_numpy()
-        self.values[table["round"].to_numpy(), columns] = table["value"].to_numpy()
+        table = readings(folder)
+        self.values = self._by_round(table, table["round"].max() + 1)
+        self.temperatures = np.full_like(self.values, np.nan)
+        if has_temperatures(folder):
+            self.temperatures = self._by_round(readings(folder, "temperatures"), len(self.values))
+            self.temperatures[(self.temperatures < -100) | (self.temperatures > 200)] = np.nan
         self.under = {0: self}
         """The truth under each revision."""
         self._take_terms(folder)
         for number, files in enumerate(revised, 1):
             self.under[number] = copy.copy(self)
             self.under[number]._take_terms(files)
+
+    def _by_round(self, table, rounds):
+        table = table.filter(pl.col("sensor").is_in(self.names), pl.col("round") < rounds)
+        values = np.full((rounds, len(self.names)), np.nan)
+        columns = table["sensor"].replace_strict(self.number).to_numpy()
+        values[table["round"].to_numpy(), columns] = table["value"].to_numpy()
+        return values
 
     def _take_terms(self, folder):
         settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
@@ -60,11 +70,13 @@ class Truth:
         self.place = np.array([row.get("place", -1) for row in roster])
         self.channel_of = np.array([row.get("channel", "") for row in roster])
         self.zero = np.array([float(row.get("zero") or 0) for row in roster])
+        self.per_kelvin = np.array([float(row.get("per_kelvin") or 0) for row in roster])
         self.step = np.array([self.channels[row["channel"]]["resolution"] if row else 1 for row in roster])
         self._count_steps()
 
     def _count_steps(self):
-        self.steps = np.rint((self.values - self.zero) / self.step)
+        thermal = np.where(self.per_kelvin != 0, self.per_kelvin * self.temperatures, 0)
+        self.steps = np.rint((self.values - (self.zero + thermal)) / self.step)
         self.steps[(self.steps < -(2**31)) | (self.steps >= 2**31)] = np.nan
 
     def mask(self, names):
@@ -118,6 +130,28 @@ class Truth:
             unknown = (own & unreached).sum()
             for promise, text in self._judge(self.channels[name], verdict, status, sensors, steps, unknown):
                 yield promise, f"{name}: {text}"
+            for text in self._judge_limits(self.channels[name], verdict, status, sensors, steps):
+                yield "exact" if status in EXACT else "proved", f"{name}: {text}"
+
+    def _judge_limits(self, query, verdict, status, sensors, steps):
+        given = {each["limit"]: each for each in verdict.get("beyond", ())}
+        for limit, sign in LIMITS.items():
+            bound = math.inf
+            if limit in query:
+                bound = math.floor(sign * Fraction(str(query[limit])) / Fraction(str(query["resolution"])))
+            true = {self.names[each]: steps[each] for each in sensors[sign * steps[sensors] > bound]}
+            breach = given.get(limit, {"sensors": [], "furthest": []})
+            shown = {
+                each["sensor"]: _steps(each["value"], query["resolution"]) for each in breach["furthest"]
+            }
+            furthest = sorted(true.values(), reverse=sign > 0)[:8]
+            if {*breach["sensors"]} - {*true} or shown.items() - true.items():
+                yield f"{breach} is untrue"
+            elif status in EXACT and (sorted(breach["sensors"]), [*shown.values()]) != (
+                sorted(true),
+                furthest,
+            ):
+                yield f"{breach} leaves out some of {true}, which are beyond {limit}"
 
     def _judge(self, query, verdict, status, sensors, steps, unknown):
         k, resolution, values = query["k"], query["resolution"], steps[sensors]
@@ -150,10 +184,14 @@ class Truth:
                 yield "certain", f"{entry} has {near} near it, and {unknown} are unreached"
 
 
-def readings(folder):
+def has_temperatures(folder):
+    return any(folder.glob("temperatures.*"))
+
+
+def readings(folder, stem="readings"):
     """As a long table."""
-    parquet = folder / "readings.parquet"
-    table = pl.read_parquet(parquet) if parquet.exists() else pl.read_csv(folder / "readings.csv")
+    parquet = folder / f"{stem}.parquet"
+    table = pl.read_parquet(parquet) if parquet.exists() else pl.read_csv(folder / f"{stem}.csv")
     if "sensor" not in table.columns:
         table = table.unpivot(index="round", variable_name="sensor")
     return table.select("round", pl.col("sensor").cast(pl.String), pl.col("value").cast(pl.Float64))

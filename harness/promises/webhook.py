@@ -81,7 +81,7 @@ def _of_rounds(history, changes, found):
             *(("hidden", each) for each in episode.hidden),
             ("cleared", episode.cleared),
         ):
-            due[number, change, alarm, episode.sensors] = int(number <= last)
+            due[number, change, alarm, episode.sizes.get(number, episode.sensors)] = int(number <= last)
     given = Counter(
         (change["round"], change["change"], change["alarm"], change["sensors"]["count"])
         for change in changes

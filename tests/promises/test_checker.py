@@ -4,15 +4,18 @@ import copy
 import hashlib
 import json
 import random
+import shutil
 import subprocess
 import sys
+from collections import Counter
 from datetime import datetime, timedelta
 from functools import partial
 
 import numpy as np
+import polars as pl
 import pytest
 
-from harness.promises import reviser
+from harness.promises import limits, reviser
 from harness.promises.alarms import episodes, groundless_pages
 from harness.promises.check import PROMISES, judge
 from harness.promises.history import History, verdicts
@@ -348,7 +351,49 @@ def restore(run):
     return before
 
 
+def snapshot(run, lost=False, **doctored):
+    """Of round 5, which lacks S10 and S11. `doctored` gives the value and the reason of some sensors."""
+    found = {f"S{n}": (value, None) for n, value in enumerate(READINGS)}
+    found |= {"S9": (None, "no_reading"), "S11": (None, "restarted")} | doctored
+    rows = [
+        {"sensor": name, "value": value, "reason": why, "channel": "strain", "unreached": len(name) > 2}
+        for name, (value, why) in found.items()
+    ]
+    lacking = Counter(why for _, why in found.values() if why)
+    body = {"round": 5, "revision": 0, "state": "done", "readings": rows}
+    body |= {"sensors": 12, "values": 12 - lacking.total(), "recovered": 1}
+    serve_fetched(
+        run, "snapshot", body | {"lacking": [{"reason": r, "count": n} for r, n in lacking.items()]}
+    )
+    if lost:
+        run.extra.pop()
+
+
+def past(run, value=500, median=500):
+    reading = {"round": 2, "time": saved_round(2)["time"], "revision": 0, "channel": "strain", "value": value}
+    body = {"round": 5, "sensor": "S6", "state": "done", "lacking": [], "hour_rounds": 4}
+    serve_fetched(run, "history", body | {"readings": [reading], "medians": [reading | {"value": median}]})
+
+
+def serve_fetched(run, kind, body):
+    run.add("fetched", 500, hash=kind, body=body)
+    run.add(kind, 500, hash=kind, audit=False)
+    for station in range(run.stations):
+        run.add(kind, 1202, station=station, hash=kind, audit=True)
+
+
 DOCTORED = {
+    "a snapshot has a wrong value": ("fetched", partial(snapshot, S0=(101, None))),
+    "a snapshot denies a reading": ("fetched", partial(snapshot, S0=(None, "no_reading"))),
+    "a snapshot invents a reboot": ("fetched", partial(snapshot, S0=(None, "restarted"))),
+    "a station loses a snapshot": ("fetched", partial(snapshot, lost=True)),
+    "a confirmed wish is lost": ("fetched", lambda run: run.add("wish", 500, of="snapshot", round=5)),
+    "a history has a wrong value": ("fetched", partial(past, value=501)),
+    "a history has a wrong median": ("fetched", partial(past, median=501)),
+    "a reading is beyond no such limit": (
+        "exact",
+        lambda run: run.lists().update(beyond=[{"limit": "high", "sensors": ["S8"], "furthest": []}]),
+    ),
     "a cut-off station's verdict is thrown away": ("late", drop_a_pending_verdict),
     "a restart loses a verdict": ("late", partial(drop_a_pending_verdict, restart=True, damaged=[1])),
     "a round is saved as late too": ("late", lambda run: serve_late(run, saved_round(2))),
@@ -759,6 +804,35 @@ def test_a_doctored_record_breaks_just_its_promise(truth, case):
     promise, doctor = DOCTORED[case]
     doctor(run := Run())
     assert list(broken(truth, run)) == [promise]
+
+
+def test_a_true_snapshot_and_history_pass(truth):
+    snapshot(run := Run())
+    past(run)
+    assert broken(truth, run) == {}
+
+
+def test_the_truth_subtracts_each_sensors_baseline(folder, tmp_path):
+    shutil.copytree(folder, tmp_path / "site")
+    roster = pl.read_csv(path := tmp_path / "site/sensors.csv").with_columns(zero=10)
+    roster.with_columns(per_kelvin=pl.Series([2.5, None, 1, 1, *[None] * 8])).write_csv(path)
+    (tmp_path / "site/temperatures.csv").write_text("round,S0,S2,S3\n0,3,,201\n")
+    np.testing.assert_equal(Truth(tmp_path / "site").steps[0, :5], [82, 91, np.nan, np.nan, 100])
+
+
+@pytest.mark.parametrize(
+    ("rises", "is_sound"),
+    [({2: [8, 9]}, True), ({}, False), ({1: [8, 9]}, False), ({13: [8, 9]}, False), ({2: [7, 9]}, False)],
+)
+def test_a_limits_alarm_rises_for_just_the_sensors_that_are_due(truth, rises, is_sound):
+    run = Run()
+    for number in range(ROUNDS):
+        run.lists(number)["beyond"] = [{"limit": "high", "sensors": ["S8"]}]
+    for number, span in rises.items():
+        rise = change("raised", "limit-2", number) | {"number": 1, "sensors": {"count": 1, "ranges": [span]}}
+        run.add("events", 1202, events=[rise])
+    history = run.history()
+    assert any(limits.breaches(history, truth, limits.episodes(history, truth))) != is_sound
 
 
 def test_every_promise_has_a_doctored_record():

@@ -1,0 +1,93 @@
+"""The rules for limits' alarms. Which sensors share one depends on shelves, so that is read from the events.
+
+Every sensor of a rise must have been due, and one that is due must be in an alarm within `off_rounds`.
+Only a reset ends such an alarm, once its sensors have been within the limits for `off_rounds`.
+"""
+
+from collections import defaultdict
+
+import numpy as np
+
+from harness.promises.outliers import Episode
+from harness.promises.truth import EXACT, LIMITS
+
+
+def beyond(round, truth, limits=LIMITS):
+    """The sensors that the round shows beyond these limits, and those that it shows within them."""
+    breaches = (each for verdict in round["channels"].values() for each in verdict.get("beyond", ()))
+    listed = truth.mask([name for each in breaches if each["limit"] in limits for name in each["sensors"]])
+    unknown = truth.mask(round["unreached"] + round["no_reading"]) | (round["status"] not in EXACT)
+    return listed, ~listed & ~unknown
+
+
+def _due(verdicts, truth):
+    """Yields each verdict, with the sensors that have been beyond a limit for long enough."""
+    counts = defaultdict(int)
+    for verdict in verdicts:
+        due = False
+        for limit in LIMITS:
+            present, absent = beyond(verdict, truth, [limit])
+            delay = 1 if "_" in limit else truth.of(verdict).alarms["on_rounds"]
+            counts[limit] = np.maximum(counts[limit] + present - absent / 2, 0)
+            due |= counts[limit] >= delay
+            counts[limit] *= counts[limit] < delay
+        yield verdict, np.flatnonzero(due).tolist()
+
+
+def _events(history):
+    """By alarm."""
+    served = {event["number"]: event for page in history.events["events"] for event in page["events"]}
+    own = defaultdict(list)
+    for _, event in sorted(served.items()):
+        if event["alarm"].startswith("limit") and event["change"] in ("raised", "hidden", "reset"):
+            own[event["alarm"]].append(event)
+    return own
+
+
+def _sensors(events, number):
+    rises = (each for each in events if each["change"] == "raised" and each["round"] <= number)
+    return sorted({sensor for each in rises for span in each["sensors"]["ranges"] for sensor in range(*span)})
+
+
+def episodes(history, truth):
+    found = {}
+    for alarm, events in _events(history).items():
+        first, *again = rises = [each for each in events if each["change"] == "raised"]
+        episode = found[alarm] = Episode(first["round"], rises[-1]["sensors"]["count"], between=True)
+        episode.escalations += [each["round"] for each in again]
+        episode.hidden += [each["round"] for each in events if each["change"] == "hidden"]
+        episode.sizes = {each["round"]: len(_sensors(events, each["round"])) for each in events}
+        within = np.zeros(len(truth.names))
+        for number, round in sorted(history.rounds.items()):
+            present, absent = beyond(round, truth)
+            within = (within + absent) * ~present
+            is_calm = (within >= truth.of(round).alarms["off_rounds"]) | ~truth.of(round).in_use
+            if number >= episode.raised and is_calm[_sensors(events, number)].all():
+                episode.resettable.add(number)
+        resets = {each["round"] for each in events if each["change"] == "reset"}
+        episode.cleared = min(resets & episode.resettable, default=episode.cleared)
+    return found
+
+
+def breaches(history, truth, found):
+    events = _events(history)
+    late = max((each["verdicts"] for each in history.events["late"]), key=len, default=())
+    grounds = {sensor for _, due in _due(late, truth) for sensor in due}
+    last = max((stop["last"] for stop in history.events["stop"]), default=-1)
+    for round, due in _due((round for _, round in sorted(history.rounds.items())), truth):
+        number, by = round["round"], round["round"] + truth.of(round).alarms["off_rounds"]
+        active = [own for alarm, own in events.items() if found[alarm].cleared >= number]
+        grave = beyond(round, truth, ["low_low", "high_high"])[0]
+        for sensor in due if by <= last else ():
+            if not any(sensor in _sensors(own, by) for own in active) or (
+                grave[sensor] and not any(sensor in _sensors(own, number) for own in active)
+            ):
+                yield (
+                    "alarms",
+                    f"{truth.names[sensor]} was due at a limit in round {number}, and had no alarm",
+                )
+        grounds.update(due)
+        for alarm, own in events.items():
+            if unfounded := {*_sensors(own, number)} - grounds:
+                grounds |= unfounded
+                yield "alarms", f"{alarm} rose in round {number} for {sorted(unfounded)}, which were not due"
