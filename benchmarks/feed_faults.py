@@ -3,7 +3,8 @@
 python -m benchmarks.feed_faults [--seed 0] [--seconds 90]
 
 Half of the sensors write a file, in pieces and with rotations, and the others publish by MQTT. Every record
-must be in the log, in exact verdicts, and no verdict may repeat another's readings and add none.
+must be in the log, in exact verdicts, and no verdict may repeat another's readings and add none. The promise
+check's clients use the stations meanwhile, and only the overloaded sensor may have an outlier alarm.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import random
 import resource
 import shutil
 import signal
+import sys
 import threading
 import time
 from collections import Counter
@@ -20,6 +22,10 @@ from tempfile import mkdtemp
 
 from harness.feeds import FEED, Fed, Logger, Mosquitto, append, wired_site
 from harness.processes import Processes
+from harness.promises import events, fetched
+from harness.promises import history as rules
+
+OVERLOADS = (*range(2, 6), *range(85, 89))
 
 
 def record(logger, path, broker, broker_up, count, draw):
@@ -64,12 +70,37 @@ def upset(fed, broker, broker_up, draw):
     return fault
 
 
+def check_record(history, logger, count):
+    found = [*rules.unchanged(history), *rules.order(history), *rules.answers(history)]
+    found += [*rules.caught_up(history, ()), *rules.nothing_lost(history), *events.breaches(history)]
+    assert history.confirmed and not found, found[:10]
+    late = [each["verdicts"] for each in history.events["late"]]
+    assert late == late[:1] * history.stations
+    logger.covered(history.bodies.values())
+    for event, body in fetched.reads(history, "snapshot"):
+        round = history.rounds[body["round"]]
+        covered, read = (covered_values(logger, each).items() for each in (round, round | {"unreached": []}))
+        assert covered <= fetched.values(body).items() <= read
+        assert fetched.values(body).items() == read or not event["audit"] or body["round"] >= count
+    rises = [e for e in events.as_served(history).values() if e["change"] == "raised"]
+    alarms = [each["alarm"].rpartition("-")[0] for each in rises if each["alarm"].startswith("outlier")]
+    assert {*alarms} == {"outlier-3"}, rises
+    print(f"{len(history.served):,} rounds served, {len(history.confirmed):,} actions, {len(alarms)} rises")
+
+
+def covered_values(logger, round):
+    read = zip(logger.names, logger.values(round["round"]), strict=True)
+    return {(name, round["round"]): value for name, value in read if name not in round["unreached"]}
+
+
 def check(seed, count, folder, processes):
     site = wired_site(folder / "site", 8, 1, "[feed]\nlate_seconds = 2\n[alarms]\nunreached_rounds = 4")
     broker, broker_up, path = Mosquitto(processes, folder), threading.Lock(), folder / "pier.csv"
     fed = Fed(processes, site, "--feed", path, "--feed", f"mqtt://127.0.0.1:{broker.port}/bridge")
     broker.await_subscription()
-    logger, draw, faults = Logger(site, int(time.time())), random.Random(seed), Counter()
+    logger, draw, faults = Logger(site, int(time.time()), OVERLOADS), random.Random(seed), Counter()
+    clients = [sys.executable, "-m", "harness.promises.record", *(fed.members[name]["url"] for name in "abc")]
+    recorder = processes.spawn([*clients, "--out", folder / "record.gz", "--clients", 20, "--seconds", 3600])
     arguments = logger, path, broker, broker_up, count, random.Random(seed)
     (thread := threading.Thread(target=record, args=arguments, daemon=True)).start()
     while thread.is_alive():
@@ -78,6 +109,13 @@ def check(seed, count, folder, processes):
     assert all(each == sorted(set(each)) for each in covered.values()), covered
     rounds = fed.get("rounds", limit=1000)
     assert [each["time"][:19] for each in rounds] == [logger.stamp(n)[:19] for n in range(len(rounds))]
+    for each in fed.get("values", limit=1000):
+        own = each["channels"].get("strain", {"sensors": [], "values": []})
+        saved = {(name, each["round"]): v for name, v in zip(own["sensors"], own["values"], strict=True)}
+        assert each["round"] >= len(rounds) or saved == covered_values(logger, rounds[each["round"]])
+    recorder.terminate()
+    assert recorder.wait() == 0
+    check_record(rules.History.load(folder / "record.gz"), logger, count)
     print(f"seed {seed}: {dict(faults)}; {dict(Counter(each['status'] for each in rounds[:count]))}", end="")
     print(f"; {fed.status['late']} late; no record lost or repeated")
 

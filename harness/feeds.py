@@ -13,7 +13,7 @@ from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
 from harness.processes import kill, until
-from oddspan.client import verdict
+from harness.promises.truth import kth_gaps
 from oddspan.feed.process import Feed
 from oddspan.feed.sources import FeedOptions
 from oddspan.feed.spool import Spool
@@ -73,11 +73,16 @@ class Logger:
                 datetime.fromisoformat(each["time"]).timestamp() - self.start_s, self.step_s
             )
             assert not rest and not each["no_reading"]
-            heard = ~np.isin(self.names, each["unreached"])
-            true = verdict(np.where(heard, self.values(int(record)), np.nan), K, threshold=THRESHOLD, top=TOP)
-            for query in "threshold", "top":
+            heard = np.flatnonzero(~np.isin(self.names, each["unreached"]))
+            assert each["covered"] == len(heard)
+            assert each["status"] == ("partial" if each["unreached"] else "complete")
+            values = np.array(self.values(int(record)), float)[heard]
+            gaps = kth_gaps(values, K)
+            ranks = np.argsort(-gaps, kind="stable") if len(heard) > K else ()
+            ranked = [(self.names[heard[row]], values[row], gaps[row]) for row in ranks]
+            for query, true in ("threshold", [e for e in ranked if e[2] >= THRESHOLD]), ("top", ranked[:TOP]):
                 listed = [(e["sensor"], e["value"], e["distance"]) for e in each["channels"]["strain"][query]]
-                assert listed == [(self.names[e.row], e.value, e.distance) for e in getattr(true, query)]
+                assert listed == true
             found.setdefault(int(record), []).append(each["covered"])
         return found
 
