@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from harness.fetching import Scene, reasons
-from harness.scenes import event, power, unreached
+from harness.known import known_issue
+from harness.scenes import event, power, unreached, wrong_survey
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.alarms.fetches import BUDGETS
 from oddspan.log.fetches import HISTORY
@@ -44,6 +45,21 @@ def test_a_snapshot_comes_up_a_trunk_and_costs_no_round_a_reading(tmp_path):
     assert (snapshot.state, snapshot.values, reasons(snapshot)) == ("done", 599, {"S40": "no_reading"})
     assert len(values_of(scene.decisions[6])) < 200
     assert {each.status for each in scene.decisions[6:]} == {"complete"}
+
+
+@known_issue("its replies share the standing pass")
+def test_a_snapshot_delays_no_verdict(tmp_path):
+    site = site_of(tmp_path, calm(600, 20), loss=0)
+    usual, fetching = (Scene(site).play(wishes).decisions for wishes in ({}, {7: snapshot_of(6)}))
+    assert max(b.decided_slot - a.decided_slot for a, b in zip(usual, fetching, strict=True)) <= 0
+
+
+@known_issue("a summons goes only by way of the parents, and the orders that follow it are slow")
+def test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes(tmp_path):
+    site = site_of(tmp_path, calm(1200, 32))
+    scene = Scene(site).play({11: snapshot_of(10)}, *wrong_survey(site))
+    away = {site.names[node] for each in scene.decisions[10:] for node in unreached(each)}
+    assert not reasons(scene.snapshots()[0]).keys() - away
 
 
 def test_a_snapshot_recovers_the_unreached_and_says_why_the_rest_are_gone(tmp_path):

@@ -108,6 +108,17 @@ def test_an_aggregator_that_reboots_keeps_its_cluster(tmp_path, firmware):
     assert firmware[node].held.route.cluster == routes[node].cluster
 
 
+def test_the_death_of_half_of_a_clusters_parents_costs_only_their_own_readings(tmp_path, firmware):
+    site, counts = long_strip(tmp_path, 24), []
+    members = (routes := installed(site))[largest_cluster(routes)].cluster.members
+    dead = [node for node in sorted(members) if routes[node].families and not routes[node].role][::2]
+    with no_new_schedule():
+        events = power(site, dead, 5, 0, "off")
+        result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
+    assert min(counts[-4:]) == 0
+    assert unreached(result.decisions[-1]) == set(dead)
+
+
 def test_a_sensor_whose_parent_and_helpers_have_died_gets_a_new_way_to_its_aggregator(tmp_path, firmware):
     site, counts = long_strip(tmp_path, 24), []
     members = (routes := installed(site))[largest_cluster(routes)].cluster.members

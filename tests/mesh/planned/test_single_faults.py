@@ -111,12 +111,15 @@ def test_an_aggregator_that_dies_with_its_members_values_costs_only_its_own_read
     assert lost(site, *events, rounds=3)[2] == {end}
 
 
-@known_issue("a call that retraces many stray reports outlasts a round of the census")
+LONG_CALL = known_issue("a call that retraces many stray reports outlasts a round of the census")
+
+
+@pytest.mark.parametrize("seeds", [[0], pytest.param(range(1, 8), marks=LONG_CALL)], ids=["0", "1-7"])
 @pytest.mark.parametrize(("shape", "degree"), [("disc", 16), ("strip", 14)])
 def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(
-    tmp_path_factory, shape, degree
+    tmp_path_factory, shape, degree, seeds
 ):
-    for seed in range(8):
+    for seed in seeds:
         site = random_site(tmp_path_factory.mktemp("half"), shape, SENSORS, degree=degree, loss=0, seed=seed)
         tree = routes_of(site)
         deaths = [
