@@ -23,6 +23,9 @@ GAPS = {
         "an_outage_delays_no_verdict_and_its_end_costs_nothing[power-10]",
         "the_post_regains_its_pace_after_a_storm",
     ],
+    "an aggregator that dies between two passes leaves no time for a third": [
+        "a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report[6.5]",
+    ],
     "a census is dear": [
         "every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent",
     ],

@@ -11,6 +11,7 @@ from harness.meshes import ON_BOTH_MESHES, grown_only
 from harness.patches import booted
 from harness.scenes import event, played, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
+from oddspan.detect.plan import Drafter
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
@@ -96,7 +97,12 @@ def test_a_row_of_orphans_is_back_in_the_round_after_their_parents_death(tmp_pat
 
 @known_issue("the repair leaves no time for the queries")
 @pytest.mark.parametrize("second", [4.5, 5.5, 6.5])
-def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report(tmp_path, second):
+def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report(
+    tmp_path, second, monkeypatch
+):
+    """So few readings would all be named at once, so the planner is left only its surveys."""
+    monkeypatch.setattr(Drafter, "direct", lambda self, *_: self.survey(6, -99))
+    monkeypatch.setattr(Drafter, "two_pass", lambda self: [])
     rng = np.random.default_rng(0)
     readings = np.rint(rng.uniform(0, 5 * 700, 700) + rng.normal(0, 20, (7, 700)))
     channels = {"strain": {"k": 10, "threshold": 60, "top": 20}}
@@ -104,4 +110,7 @@ def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_re
     routes = routes_of(even)
     spine = {node for node in range(even.sensors) if routes[node].spine}
     end = max(node for node in spine if spine.isdisjoint(routes[node].children))
-    assert played(even, event(even, 6, second, "sensor_off", end)).decisions[-1].status in EXACT
+    *_, before, during = played(even, event(even, 6, second, "sensor_off", end)).decisions
+    if len(before.explanation.passes) < 2:
+        pytest.fail("its rounds need no second pass")
+    assert during.status in EXACT
