@@ -28,6 +28,7 @@ from oddspan.station.watcher import Watcher
 
 WARMUP = 40
 PASS_UC = 350
+ROOM_BYTES = 1700
 PARTS = 24, 8, 4, 2, 1
 """Links are measured that carry one in so many of the sensors."""
 
@@ -38,7 +39,7 @@ class Trunk(PaperGateway):
     pass_uc = PASS_UC
 
     def answer(self, ask=None):
-        return replace(super().answer(ask), pass_uc=self.pass_uc)
+        return replace(super().answer(ask), pass_uc=self.pass_uc, room_bytes=ROOM_BYTES)
 
     def _gather(self, query, heard):
         heard, sent, start = heard[~np.isnan(self.steps[heard])], [], 0

@@ -42,11 +42,19 @@ def test_thousands_of_ties_at_the_cut_form_no_funnel(workload):
 @pytest.mark.parametrize(("workload", "gain"), [("heavy tails", 0.6), ("fresh tails", 1.02)])
 def test_a_plan_lists_the_sensors_that_it_keeps_naming_and_no_others(monkeypatch, workload, gain):
     def radio_bytes():
-        return sum(np.sum(bill.up) + sum(bill.down) for bill in bills(workload, 40, 3000, branches=1)[20:])
+        return sum(
+            np.sum(bill.up) + sum(bill.down) for _, bill in late_mesh(workload, 40, 0, room_bytes=3000)[20:]
+        )
 
     listing = radio_bytes()
     monkeypatch.setattr(plan, "MOST_REGULARS", 0)
     assert listing <= gain * radio_bytes()
+
+
+@pytest.mark.parametrize("workload", ["heavy tails", "40 modes"])
+def test_a_cramped_trunk_gets_a_short_plan(workload):
+    cramped, roomy = (len(late_mesh(workload, 6, 0, room_bytes=room)[-1][0]) for room in (700, 3000))
+    assert cramped < 2 * FRAME_BYTES < roomy
 
 
 def test_a_dearer_pass_buys_wider_margins():

@@ -31,8 +31,9 @@ PASS_UC: Final = 220
 """To wake for one more pass, whatever it carries."""
 MEAN_BYTE_UC: Final = BYTE_UC + FRAME_UC / FRAME_BYTES
 """Channels share frames, so a lane is charged for its part of one."""
-RELAY_BYTES: Final = 3600
+RELAY_BYTES: Final = 4400
 """The longest summary that is asked of a mesh with limited room. A relay holds it, and its frames too."""
+_CRAMPED_BYTES: Final = 1000
 CUT_MARGIN: Final = 1.5
 """In deviations of a count of n. More puts more readings in doubt, and less makes more guesses fail."""
 _SAMPLE_READINGS: Final = 30_000
@@ -50,6 +51,11 @@ class Mesh(NamedTuple):
     """The longest summary of the busiest branch that a standing pass can carry in time. 0 for any."""
     pass_uc: float = PASS_UC
     """The price of a plan's needing a further pass. A mesh on poor links must keep spare ways open for it."""
+
+    @property
+    def spare_plan_bytes(self) -> int:
+        """A long plan falls behind at each hop. A trunk that has little room has no time for that."""
+        return max(0, self.room_bytes - _CRAMPED_BYTES) // 2
 
     def can_hold(self, size: float) -> bool:
         return not self.room_bytes or size <= RELAY_BYTES

@@ -29,7 +29,7 @@ from oddspan.detect.outlook import TREND_ROUNDS, Drift, Outlook, safety_for
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUES, ChannelQuery, Lane, Query
 from oddspan.detect.refine import RELAY_READINGS, finishing_uc
-from oddspan.detect.regulars import MOST_REGULARS, Regulars, room_for_regulars
+from oddspan.detect.regulars import MOST_REGULARS, Regulars
 from oddspan.detect.spans import Spans
 
 HISTORY_ROUNDS: Final = 32
@@ -60,6 +60,10 @@ _DESERTED: Final = -3
 _COARSE_SAFETY: Final = 3
 _ZONE_VALUES: Final = 8
 """So many cost about as much as a zone of a few counts."""
+_REGULAR_BYTES: Final = 2
+_WATCH_BYTES: Final = 8
+"""A watch list grows by so much for each lane among which it is split."""
+_SHORT_PLAN_BYTES: Final = 200
 _BRANCH_PART: Final = 0.1
 _REHEARSALS: Final = 2
 _BLIND_CELLS: Final = 256
@@ -116,8 +120,10 @@ class Drafter:
             best = min(reversed(prices), key=lambda each: prices[each].now_uc + prices[each].later_uc)
             if parts != best:
                 break
-        others = self.survey(best, _DESERTED), blind(self.trials[0].query)
-        return [prices[best], *(self._price(lane, 1) for lane in others)]
+        return [prices[best], self._price(self.survey(best, _DESERTED), 1), self.blindly()]
+
+    def blindly(self) -> Price:
+        return self._price(blind(self.trials[0].query), 1)
 
     def direct(self, safety: float, sharp: bool = False) -> Lane:
         """`sharp` keeps the margin out of a crowd that has a sharp edge."""
@@ -237,6 +243,10 @@ def _jumped(before: Scene, after: Scene) -> bool:
     return bool(spans.held(lonely, after.sample).sum() > 3 * spans.held(lonely, before.sample).sum() + 30)
 
 
+def _plan_bytes(prices: Sequence[Price]) -> int:
+    return len(Query(tuple(price.lane for price in prices)).encode()) + _WATCH_BYTES * len(prices)
+
+
 def _is_held(prices: Sequence[Price], mesh: Mesh) -> bool:
     return mesh.can_hold(sum(price.now_uc for price in prices) / MEAN_BYTE_UC)
 
@@ -293,7 +303,7 @@ class Planner:
 
     def _review(self, failed: bool = False) -> None:
         mesh = self._tracks[0].history[-1].mesh
-        most = min(MOST_REGULARS, room_for_regulars(mesh))
+        most = min(MOST_REGULARS, mesh.spare_plan_bytes // _REGULAR_BYTES)
         named = [len(track.history[-1].finding.picture.named) for track in self._tracks]
         drafters = [
             Drafter(*track.split(), most * own // max(1, sum(named)))
@@ -312,6 +322,13 @@ class Planner:
                 chosen, chosen_uc = cheapest(options, pass_uc, weight)
                 if _is_held(chosen, mesh):
                     break
+        if mesh.room_bytes and _plan_bytes(chosen) > (room := _SHORT_PLAN_BYTES + mesh.spare_plan_bytes):
+            options = [[*own, each.blindly()] for own, each in zip(options, drafters, strict=True)]
+            short = [
+                [p for p in own if p is own[-1] or _plan_bytes([p]) * len(options) <= room] for own in options
+            ]
+            if _is_held((shorter := cheapest(short, pass_uc))[0], mesh):
+                chosen, chosen_uc = shorter
         fresh = Query(tuple(price.lane for price in chosen))
         repays = (kept_uc - chosen_uc) * PAYBACK_ROUNDS > PASS_UC + len(fresh.encode()) * MEAN_BYTE_UC
         if repays or _is_held(chosen, mesh) > _is_held(kept, mesh):

@@ -10,7 +10,6 @@ from typing import Final
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.cost import Mesh
 from oddspan.detect.outlook import LEAD_ROUNDS, Outlook
 from oddspan.detect.spans import Spans
 from oddspan.detect.watch import Watch
@@ -20,12 +19,6 @@ MOST_REGULARS: Final = 256
 _LEAST_USE: Final = 0.2
 """An entry costs 13 bits in each plan on every link, and saves 11 in each round on the links that name its
 sensor. So the busiest link must name it in this part of the rounds."""
-_CRAMPED_BYTES: Final = 1000
-
-
-def room_for_regulars(mesh: Mesh) -> int:
-    """A long plan falls behind at each hop. Little room for summaries means a trunk with no time for that."""
-    return max(0, mesh.room_bytes - _CRAMPED_BYTES) // 3 if mesh.room_bytes else MOST_REGULARS
 
 
 class Regulars:
