@@ -43,7 +43,7 @@ class Shift:
 
     def add(self, spent_uc, routes):
         self.rounds, self.spent_uc = self.rounds + 1, self.spent_uc + spent_uc
-        self.escorts += sum(bool(each.escorts) for each in routes)
+        self.escorts += sum(bool(each.watches) for each in routes)
         self.sweeps += np.mean([each.sweeps for each in routes])
 
     def row(self, earlier):

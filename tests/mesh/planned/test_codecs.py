@@ -53,8 +53,8 @@ def test_an_update():
         backup=route.backup,
         role=ROLE,
         mended=300,
-        detours=(Detour(650, (5, 9, 650)), Detour(731, (8, 4))),
-        escorts=24,
+        detours=(Detour(650, (5, 9, 650), (700, 703)), Detour(731, (8, 4), (1710,))),
+        watches=(700, 826, 1710),
     )
     update = Update(route, fallback, Hail(3, 17, 8, True), mend, Question((0, 4800, 0), [b"ab"]))
     assert Update.decode(update.encode(NODE), HEADING, NODE) == update

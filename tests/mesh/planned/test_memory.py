@@ -84,12 +84,11 @@ def _is_a_view(variable):
 
 
 def _carried_bytes(link):
-    """Of the messages that it offers beside its cargo. Its backlog is one report, on several ways."""
-    backlog = max((each.unacknowledged for each in link.backlog), key=len, default=())
+    """Of the messages that it offers beside its cargo."""
     errands = (
         payload for errand in link.errands for each in errand.outgoing for payload in each.unacknowledged
     )
-    return sum(map(len, [*backlog, *errands]))
+    return sum(map(len, errands))
 
 
 def peak_bytes(site, *events, protocol="planned", **options):

@@ -33,10 +33,6 @@ def blind_plans():
         yield
 
 
-def escorts(firmware):
-    return sum(bool(firmware[node].held.route.escorts) for node in range(SENSORS))
-
-
 def test_calls_follow_the_reports_though_a_mend_has_arrived_only_in_part(tmp_path, blind_plans):
     """As far as the gateway knows, for no receipt reaches it."""
     site = calling(tmp_path, 13)
@@ -76,15 +72,33 @@ def test_a_trunk_that_needs_calls_gets_them_before_the_fallback_is_over(tmp_path
     assert after < before - 150
 
 
-def test_detours_go_again_once_the_trunk_has_stopped_breaking(tmp_path, firmware):
-    site, counts = long_strip(tmp_path, 135), []
-    roles = [(node, route.role.parent) for node, route in installed(site).items() if route.cluster][::5]
-    events = [cut(site, 5 + at, *link) for at, link in enumerate(roles)]
-    events += [event(site, 6 + at, 0, "link_loss", *link, 0.05) for at, link in enumerate(roles)]
+def test_every_hop_has_detours_whose_escorts_listen_about_three_times_a_round(tmp_path, firmware):
+    played(long_strip(tmp_path, 8))
+    routes = firmware[SENSORS].shifts.ledger.coming.routes
+    for route in (each for each in routes.values() if each.cluster):
+        assert sum(way.nodes[-1] == route.role.parent for way in route.detours) == 2
+    watches = [len(each.watches) for each in routes.values() if each.watches]
+    assert min(watches) == 3
+    assert np.mean(watches) < 6
+
+
+def test_a_report_gets_round_a_cut_at_once_and_is_still_merged(tmp_path, firmware):
+    def note(decision):
+        rounds.append((decision.status, {each.stray for each in firmware[SENSORS].collector.standing}))
+
+    site, rounds = long_strip(tmp_path, 7), []
+    node = busiest_aggregator(routes := installed(site))
     with no_new_schedule():
-        played(site, *events, on_decision=lambda _: counts.append(escorts(firmware)))
-    assert counts[20] > 20
-    assert counts[-1] == 0
+        played(site, cut(site, 6, node, routes[node].role.parent), on_decision=note)
+    assert rounds[6] == ("complete", {None})
+
+
+def test_a_link_that_fails_between_two_passes_costs_nothing(tmp_path, blind_plans):
+    site = calling(tmp_path, 27)
+    node = busiest_aggregator(routes := installed(site))
+    failure = event(site, 26, 11, "link_loss", node, routes[node].role.parent, 1.0)
+    last = played(site, failure).decisions[-1]
+    assert (last.status, len(last.explanation.passes) > 1) == ("complete", True)
 
 
 def test_an_aggregator_keeps_the_standing_plan_through_a_reboot(tmp_path, firmware):
@@ -98,6 +112,6 @@ def test_an_aggregator_keeps_the_standing_plan_through_a_reboot(tmp_path, firmwa
 def test_an_escort_takes_its_changed_route_though_the_schedule_has_started_meanwhile(tmp_path, firmware):
     played(long_strip(tmp_path, 3))
     sensor = firmware[17]
-    route = replace(sensor.held.route, mended=1, escorts=6)
+    route = replace(sensor.held.route, mended=1, watches=(700, 826))
     sensor._apply(Update(route).encode(17), Heading(route.schedule, route.start))
     assert sensor.held.route == route

@@ -273,7 +273,6 @@ def test_a_reply_is_heard_though_the_call_s_acknowledgement_never_was(tmp_path):
     assert decision.decided_slot < 2400
 
 
-@known_issue("one round is incomplete")
 def test_a_schedule_arrives_though_every_pass_runs_far_into_the_downlink(tmp_path, firmware):
     def slow(collector, *arguments):
         """The stations think until most sensors' cells in the downlink are over."""

@@ -31,8 +31,7 @@ class Memory:
     def make_room(self, wanted: int) -> bool:
         """For so many bytes of unfinished messages. Returns whether it has."""
         link, cargo, porter = self._link, self._carrier.cargo, self._porter
-        # The backlog is one report, on several ways.
-        excess = wanted + cargo.size + max((_size([each]) for each in link.backlog), default=0) - POOL_BYTES
+        excess = wanted + cargo.size - POOL_BYTES
         excess += sum(_size(errand.outgoing) for errand in link.errands)
         excess += max(0, self.history_bytes - HISTORY_BYTES)
         if not porter.is_open and excess + _size(porter.outgoing) > 0:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence, Set
 from contextlib import suppress
+from functools import partial
 from typing import Final, NamedTuple
 
 from oddspan.errors import DecodeError
@@ -17,6 +18,7 @@ from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import SLOW_BEAT, beats_of
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.routes import Branch, Role, Route
+from oddspan.mesh.planned.timetable import MOST_SWEEPS
 from oddspan.mesh.radio import Steps
 
 _FINAL_PATIENCE_PART: Final = 4
@@ -27,8 +29,11 @@ _LEAST_BEATS: Final = 3
 """However late it is, a call is awaited and offered for so many slow beats."""
 _RIDING_BYTES: Final = 400
 """Longer notes follow the report in a message of their own. With it they would make it late at every hop."""
-_SKIP_DELAYS: Final = 2
-"""An answer skips its parent once it has gone unacknowledged for so many times a detour's delay."""
+_STANDING_BEATS: Final = 20
+"""After so many a standing report takes the fallback too, which would else be over. On measured links
+it waits twice as long."""
+_DEAF_STARTS: Final = 2
+"""After so many it listens for a child that has missed its acknowledgement."""
 _DOUBTFUL_BEATS: Final = 5
 _DOUBTFUL_ROUNDS: Final = 3
 """A child that has been absent for so many is awaited for those few beats. All above it would wait too."""
@@ -82,7 +87,7 @@ class Relay:
         self.eager = True
         """As its last final call said. The first round has no plan, and so is sure to need calls."""
         self.detoured = False
-        """Whether its last standing report went by a detour, while its parent never answered directly."""
+        """Whether its parent never answered its last standing report directly."""
         self.absent: dict[int, int] = {}
         """For how many rounds each child on the trunk has been."""
         self._offers = Offers(self._hear)
@@ -156,16 +161,17 @@ class Relay:
             self.stretch, self.eager = call.times.stretch, call.eager
         else:  # One that a fade has held up is still passed on, as late replies are carried.
             until = max(call.times.limit(call.lead), trunk.late_end(link, call.times) - call.lead)
+        times = call.times.delayed(link.now - trunk.call_due(self._next_due(), call.lead))
         branches = [each for each in self.feeders.branches(call.reach) if each.node != sender]
         self._offers.make(link, call, branches, self._next_due(), until, self._doubtful - self.feeders.all)
         self._last, self._due, self._lead = call, call.times.top, call.lead
         if plan := call.plan or (call.question and call.question.is_standing and call.question):
             self.plan = plan
         if call.question or call.final:
-            self._call, self._asked = _Turn(sender, call.lead, call.gap, call.times), call.number
+            self._call, self._asked = _Turn(sender, call.lead, call.gap, times), call.number
             self._late, self._promised, self._passed = self._call.dues(branches), set(), set()
             if self._sending:  # It is of no more use, and would hold up the answer.
-                self._sending.slots = self._sending.copies = ()
+                self._sending.slots = ()
 
     def _take_cargo(self, sender: int, load: Cargo) -> None:
         link, late = self._link, self._late
@@ -175,10 +181,10 @@ class Relay:
         self._cargo.add(load)
         if not load.call:  # One that is always late must still be waited for.
             self.absent.pop(sender, None)
-            detours.send_receipts(link, sender)
         if load.call != self._asked:
             return
-        self._passed |= {child for child in late if sender in detours.skips(link, child)}
+        self._passed |= {child for child in late if sender in self._beyond(child)}
+        self._passed |= late.keys() & {each.stray for each in load.reports}
         if self._asked:
             self._offers.note_answer(sender)
         if load.more:
@@ -187,6 +193,15 @@ class Relay:
         else:
             late.pop(sender, None)
             self._promised.discard(sender)
+
+    @property
+    def _is_measured(self) -> bool:
+        """Many links of an installer's schedule may be dead, and there the fallback is the surer way."""
+        return self._route.schedule[1] >= 0
+
+    def _beyond(self, child: int) -> set[int]:
+        """The nodes whose detours skip it."""
+        return {way.nodes[-1] for way in self._route.detours if way.neighbour == child} - {child}
 
     def _next_due(self) -> int:
         timetable = self._link.timetable
@@ -200,21 +215,21 @@ class Relay:
         start = link.timetable.backups.stop
         end = max(link.timetable.trunk_end, start + role.span)  # A deputy's trunk crosses several meshes.
         times = Pass.between(start, end, role.span, self.stretch)
-        if self._route.detours:
-            times = times.extended(detours.slots_needed(link.timetable), role.span)
+        # The gateway awaits a lacking branch for so long anyway, and giving up splits the pass.
+        patience = link.timetable.fallback_end(MOST_SWEEPS) - trunk.late_end(link, times)
+        times = times.extended(max(patience * self._is_measured, detours.period(link.timetable)), role.span)
         turn = _Turn(role.parent, role.lead, role.gap, times)
         doubtful = self._doubtful
         self._late = turn.dues(role.children)
-        absent = yield from self._gather(turn, self._late.keys(), doubtful)
+        absent = yield from self._gather(turn, self._late.keys(), doubtful, cells)
         self.members.keep(self._cargo.values)
         self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
         for node in absent & doubtful:
-            if not detours.skips(link, node):
+            if not self._beyond(node):
                 self._late.pop(node, None)
         self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
         self.detoured = False
         if taken := (yield from self._send_up(turn)):
-            self._taker = role.parent if self._route.cluster or self.is_fed else None
             yield from self._follow_up(turn, link.timetable.downlink, cells)
         if self.eager and not self._last:
             end = trunk.call_due(link.timetable.fallback_end(self._route.sweeps), role.lead)
@@ -249,8 +264,6 @@ class Relay:
                 if not call.question:
                     self._offers.end_by(max(free, link.now + soon))
                     yield from link.send(*self._offers.outgoing)
-                    if not (call.plan or call.notice):  # Escorts have it, and it brings no news.
-                        self._offers.end_by(link.now + detours.slots_needed(timetable))
                     return call
                 yield from self._answer(turn, call, call.question)
                 continue
@@ -259,6 +272,8 @@ class Relay:
                 link, link.node, due, link.end if self._asked or self._due > start else until
             )
             if not (messages := (yield from link.receive(beats, for_time=True))):
+                if self._asked:  # Its answer may still be on offer to its parent.
+                    yield from link.run_errands(link.end)
                 self._offers.withdraw()
                 return self._last
             self.unpack(messages)
@@ -279,14 +294,17 @@ class Relay:
         yield from self._send_up(turn)
         yield from self._follow_up(turn, trunk.late_end(self._link, turn.times))
 
-    def _gather(self, turn: _Turn, children: Set[int], doubtful: Set[int] = frozenset()) -> Steps[set[int]]:
+    def _gather(
+        self, turn: _Turn, children: Set[int], doubtful: Set[int] = frozenset(), cells: Sequence[int] = ()
+    ) -> Steps[set[int]]:
         """Returns those that have not reported."""
         link, beat, late, awaited = self._link, self._link.timetable.beat, self._late, set(children)
         while (awaited := awaited & late.keys() - self._promised - self._passed) and not self._call:
             ends = (late[node] + _DOUBTFUL_BEATS * beat if node in doubtful else link.end for node in awaited)
             limit = min(turn.times.limit(turn.lead), link.end, max(ends))
             beats = beats_of(link.node, beat, min(late[node] for node in awaited), limit)
-            if not (messages := (yield from link.receive(beats))):
+            slots = sorted({*beats, *(each for each in cells if each < limit)})
+            if not (messages := (yield from link.receive(slots))):
                 break
             self.unpack(messages)
         return awaited
@@ -297,8 +315,8 @@ class Relay:
         Whoever has waited for a child is late itself, so one loss would otherwise split all above it.
         """
         link, late, cargo = self._link, self._late, self._cargo
-        while self._owing and not self._call and link.now < end:
-            if late:
+        while (self._owing or cargo.reports) and not self._call and link.now < end:
+            if late and not cargo.reports:
                 until = min(link.end, end if self._promised else trunk.late_end(link, turn.times))
                 beats = beats_of(link.node, link.timetable.beat, min(late.values()), until)
                 slots = sorted({*beats, *(each for each in cells if each < until)})
@@ -309,7 +327,7 @@ class Relay:
                         break
                 if self.unpack(messages) or (late and held == (len(cargo.values), len(cargo.reports))):
                     continue
-            if not (yield from self._send_up(turn)) and not self._asked:
+            if not (yield from self._send_up(turn)):
                 break
 
     def _send_up(self, turn: _Turn) -> Steps[bool]:
@@ -322,40 +340,44 @@ class Relay:
         load.eager, load.call = self._eager, self._asked
         if self._call or (load.more and not role and not load):
             return True
-        # After a call the fallback is over, so it has nothing better to do than to keep trying.
-        until = trunk.late_end(link, times) if self._asked else times.limit(turn.lead - turn.gap)
-        due = times.due(turn.lead)
+        due, until = times.due(turn.lead), trunk.late_end(link, times)
+
+        def offer(to: int) -> detours.Guarded:
+            slots, past = trunk.report_beats(link, to, role, due, until), partial(self._encode_strayed, load)
+            return detours.Guarded(link, to, frames.CARGO, self._encode(load), slots, past)
+
         if role and role.parent != turn.to:
-            self._offers.outgoing.append(trunk.report(link, role.parent, due, until, self._encode(load)))
+            self._offers.outgoing.append(offer(role.parent))
             load.reports = strayed(load.reports, link.node)
-        sent = self._sending = trunk.report(link, turn.to, due, until, self._encode(load))
-        if self._asked:
-            sent.copies = [*sent.copies, *self._skip(turn.to, load, max(due, link.now), _SKIP_DELAYS)]
-        taken, others = (yield from link.send(sent, for_time=True)), list[Message]()
-        if sent.detoured and not self._call:
-            link.backlog.append(sent)
-            # An answer gets no receipt. It stays in the cargo, so that no later message can overtake it.
-            if not self._asked:
-                taken, others = yield from detours.await_receipt(link, sent)
-                self.detoured |= not sent.answered
+        sent = self._sending = offer(turn.to)
+        slots = sent.slots
+        # Deaf while it retries, it would hold up its children, and they theirs.
+        if slots and role and role.children:
+            start = slots[: 1 if self._late else _DEAF_STARTS][-1]
+            self._offers.cells = beats_of(link.node, link.timetable.beat, start + 1, slots[-1])
+        if not self._asked:
+            patience = _STANDING_BEATS * link.timetable.beat * (1 + self._is_measured)
+            sent.slots = [each for each in slots if each < slots[0] + patience]
+        if not (yield from link.send(sent, for_time=True)) and not self._call:
+            yield from link.run_errands(sent.receipt_due)
+        taken = sent.is_taken
+        self._offers.cells, self._sending = (), None
+        if not (taken or self._call or self._asked):
+            sent.slots = slots[: 2 * len(sent.slots)]
+            self._offers.outgoing.append(sent)
         if taken:
             cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
-        elif not (self._asked or self._call):
-            link.backlog += self._skip(turn.to, load, link.now, 0)
-        self.unpack(others)
+        if taken and not self._asked and (not sent.takers or turn.to in sent.takers):
+            self._taker = turn.to if self._route.cluster or self.is_fed else None
+        self.detoured |= bool(load.reports and sent.starts) and not (load.call or sent.answered)
+        self.unpack((yield from link.receive(())))
         return taken
 
-    def _skip(self, parent: int, load: Cargo, start: int, delays: int) -> list[Outgoing]:
-        """Copies of its reports for the node above its parent. They are strays, as both may get them."""
-        link = self._link
-        if not (load.reports and detours.skips(link, parent)):
-            return []
-        copy = Cargo({}, {}, strayed(load.reports, link.node))
-        copy.call = load.call
-        body = self._encode(copy)
-        return detours.past(
-            link, parent, frames.CARGO, body, start + delays * detours.slots_needed(link.timetable)
-        )
+    def _encode_strayed(self, load: Cargo) -> bytes:
+        """For the node above its parent. The reports are strays, as both may get them."""
+        copy = Cargo(load.values, load.notes, strayed(load.reports, self._link.node))
+        copy.call, copy.more = load.call, load.more
+        return self._encode(copy)
 
     def _encode(self, cargo: Cargo) -> bytes:
         return cargoes.encode(cargo, self._link.node, self._kinds.count, self._link.round)

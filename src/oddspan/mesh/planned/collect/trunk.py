@@ -19,7 +19,7 @@ from oddspan.mesh.planned.mac import detours, frames
 from oddspan.mesh.planned.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
 from oddspan.mesh.planned.recorder import SUMMONS_BYTES
-from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice
+from oddspan.mesh.planned.routes import NOTICE_BYTES, Branch, Notice, Role
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
@@ -65,6 +65,14 @@ class Pass(NamedTuple):
     def extended(self, more: int, span: int) -> "Pass":
         """With more patience, dealt out along the trunk."""
         return self._replace(end=self.end + more, loose=self.loose + more * EVEN * 2 // (3 * span + 1))
+
+    def delayed(self, slots: int) -> "Pass":
+        """For a branch that is called so late. Each of its nodes would else give up before the next could
+        answer."""
+        spare = self.end - self.top
+        left = max(0, min(spare, spare - slots))
+        loose = self.stretch + (self.loose - self.stretch) * left // max(1, spare)
+        return self._replace(end=max(self.end, self.top + slots), loose=loose)
 
     def due(self, lead: int) -> int:
         return self.top - lead * self.stretch // EVEN
@@ -158,7 +166,7 @@ class Call(NamedTuple):
 def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
     beat, until = link.timetable.beat, min(until, link.end)
     beats, slow = beats_of(node, beat, max(due, link.now), until), due + QUICK_BEATS * beat
-    slow += detours.slots_needed(link.timetable) * bool(link.detours)
+    slow += 2 * detours.period(link.timetable) * bool(link.detours)
     return [each for each in beats if each < slow or is_slow_beat(each, beat)]
 
 
@@ -182,11 +190,14 @@ def _thinned(link: Link, beats: Iterable[int], fifths: int) -> list[int]:
     ]
 
 
-def report(link: Link, to: int, due: int, until: int, body: bytes) -> Outgoing:
-    start = max(link.now, due)
-    end = min(link.end, max(until, start + _LEAST_BEATS * link.timetable.beat))
-    slots = _thinned(link, beats_of(to, link.timetable.beat, start, end), _REPORT_FIFTHS)
-    return detours.prepare(link, to, frames.CARGO, body, slots)
+def report_beats(link: Link, to: int, role: Role | None, due: int, until: int) -> list[int]:
+    start, beat = max(link.now, due), link.timetable.beat
+    beats = beats_of(to, beat, start, min(link.end, max(until, start + _LEAST_BEATS * beat)))
+    if not role or role.parent != to:
+        return _thinned(link, beats, _REPORT_FIFTHS)
+    if role.turns == 1:
+        return [*beats[:_EARLY_BEATS], *_thinned(link, beats[_EARLY_BEATS:], _REPORT_FIFTHS)]
+    return [*beats[:1], *(each for each in beats[1:] if each // beat % role.turns == role.turn)]
 
 
 class Offers:
@@ -217,11 +228,8 @@ class Offers:
             body = own.encode(link.node, link.round)
             if node in doubtful:
                 self.outgoing.append(link.prepare(node, frames.CALL, body, slots[:_DOUBTFUL_STARTS], 1))
-                continue
-            self.outgoing.append(offer := detours.prepare(link, node, frames.CALL, body, slots))
-            if slots:
-                overdue = slots[0] + detours.slots_needed(link.timetable)
-                offer.copies = [*offer.copies, *detours.past(link, node, frames.CALL, body, overdue)]
+            else:
+                self.outgoing.append(detours.Guarded(link, node, frames.CALL, body, slots))
 
     def note_answer(self, sender: int) -> None:
         """Its acknowledgement may have been lost."""
@@ -230,7 +238,7 @@ class Offers:
                 each.unacknowledged.clear()
 
     def end_by(self, slot: int) -> None:
-        for each in (each for offer in self.outgoing for each in (offer, *offer.copies)):
+        for each in self.outgoing:
             each.slots = each.slots[: bisect_left(each.slots, slot)]
 
     def withdraw(self) -> None:

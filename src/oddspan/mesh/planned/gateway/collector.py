@@ -31,7 +31,7 @@ _FINAL_PATIENCE_PART: Final = 5
 _MOST_STRETCH: Final = 12 * EVEN
 _BYTE_SLOTS: Final = 0.8 / FRAGMENT_BYTES
 """What each byte at the top adds to a hop. Half way down the trunk, a report is two thirds as long."""
-_PASS_UC: Final = 350
+PASS_UC: Final = 350
 """A relay takes a call and an answer and passes both on. Each has an acknowledgement, a tally, a stay and
 about two idle beats."""
 _PRIOR_ROUNDS: Final = 8
@@ -119,7 +119,7 @@ class Collector:
         self._open(route.role)
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
         yield from self._parent.collect(route.families, self.cargo, notice)
-        detours.open_round(link, route.detours, 0)
+        detours.open_round(link, route)
         link.errands += (self._offers,)
         yield from self.listen(timetable.backups.stop)
         self._awaited = {child.node for child in self.feeders.branches(Reach.SILENT)}
@@ -156,8 +156,6 @@ class Collector:
                 cargo.reports = self.feeders.note(sender, cargo.reports)
                 self.eager &= cargo.eager
             self.cargo.add(cargo, copies=True)
-            if not cargo.call:
-                detours.send_receipts(self._link, sender)
             if cargo.call == self._asking:
                 self.unfinished = self.unfinished | {sender} if cargo.more else self.unfinished - {sender}
                 self._awaited.discard(sender)
@@ -310,7 +308,7 @@ class Collector:
         yield from wait(end, lambda: is_over() or is_got_round())
         self.orderly = is_over() or is_got_round()
         # They may be alive after all, and just behind.
-        yield from wait(min(end, link.now + detours.slots_needed(link.timetable)), is_over)
+        yield from wait(min(end, link.now + detours.period(link.timetable)), is_over)
         self._given_up |= lacking() & self._passed(self.cargo.reports)
         self._call_stretch = self._stretch(self._call_stretch)
         self.file()
@@ -376,7 +374,6 @@ class Collector:
         until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)
         self._offers.make(link, call, self.feeders.branches(Reach.SILENT), self.call_due, until)
         yield from link.send(*self._offers.outgoing)
-        detours.dismiss(link)
         self._note_traffic()
 
     def _note_traffic(self) -> None:
@@ -399,11 +396,11 @@ class Collector:
             *(m * (a - b) + b for m, a, b in zip(memories, self.traffic, now, strict=True))
         )
 
-    @property
-    def pass_uc(self) -> int:
-        """As in an Answer. On rough links, a trunk whose verdicts need calls gets detours."""
-        rough = self._sweeps != USUAL_SWEEPS
-        return _PASS_UC + rough * round(escorts.duty_uc(self._link.timetable, detours.IDLE_BEAT))
+    def patience(self, slots: int) -> int:
+        """For a pass of so many: the time for its retries, and for a detour to be woken and to serve."""
+        link, timetable = self._link, self._link.timetable
+        asleep = max(0, escorts.late_call(timetable) - link.now)
+        return slots // 3 + (asleep + 2 * detours.period(timetable)) * bool(link.detours)
 
     @property
     def room_bytes(self) -> int:

@@ -19,14 +19,13 @@ from oddspan.mesh.planned.planner import escorts, heirs, repairs
 from oddspan.mesh.planned.planner.schedule import finish
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.routes import Role, Route
-from oddspan.mesh.planned.timetable import USUAL_SWEEPS
 
 _SETTLING_ROUNDS: Final = 6
 """A mend gets so long to arrive before the next is tried."""
 _BREAK_ROUNDS: Final = 2
 """A break in the trunk is mended once it has lasted so long."""
 _FADE_ROUNDS: Final = 4
-"""The same where the trunk has detours, which serve until most breaks have mended themselves."""
+"""The same on measured links. Most of their breaks are fades or reboots, and detours serve meanwhile."""
 _MOURNING_ROUNDS: Final = 3
 """An aggregator gets an heir once it has been missing for so long, while its members came by name."""
 _DYING_PART: Final = 100
@@ -50,8 +49,6 @@ class Mends:
         """The trunk nodes whose reports do not get through, and since which round."""
         self._issued: dict[int, int] = {}
         """The round of each one's last mend."""
-        self._detoured = Counter[int]()
-        """For how many rounds running each report has gone by a detour."""
         self._mourned = Counter[int]()
         """For how many rounds running each aggregator has seemed dead."""
         self._led: dict[int, int] = {}
@@ -59,9 +56,7 @@ class Mends:
         self._superseded = False
         """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
         self.count = 0
-        self.guarded = max(route.escorts for route in self._routes.values())
-        """How the trunk's escorts listen, as in a route."""
-        self._guarded_for: object = None
+        self._guarded: object = self._roles(), set(), False, False
         """All that the detours depend on, as it was when they were last chosen."""
 
     def review(
@@ -81,17 +76,12 @@ class Mends:
         roles = self._roles()
         through = self._aggregators.of(each for each in reports if each.stray is None)
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
-        self._note_detours(detoured & roles.keys())
         dead = self._dead_aggregators(roles, absent)
-        self._mend_breaks(
-            reports, sound, self._unexplained(absent), _FADE_ROUNDS if self.guarded else _BREAK_ROUNDS
-        )
+        self._mend_breaks(reports, detoured, sound, self._unexplained(absent))
         for node in dead:
             self._replace(node, sound, absent)
         self._mend_ways(absent)
-        calm = self._routes[self._gateway].sweeps == USUAL_SWEEPS
-        if (beats := traffic.escorts(calm, self.guarded)) or self.guarded:
-            self._guard(absent, beats, traffic.afresh().escorts(calm))
+        self._guard(absent, traffic)
 
     def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
         for node in receipts.keys() & self._shifts.ledger.unmended:
@@ -130,13 +120,6 @@ class Mends:
                 break
         return way[1:] or way
 
-    def _note_detours(self, detoured: Set[int]) -> None:
-        """A break that detours serve is not mended, as the change would put readings at risk."""
-        self._detoured = Counter({node: self._detoured[node] + 1 for node in detoured})
-        for node, rounds in self._detoured.items():
-            if rounds == _FADE_ROUNDS and (role := self._routes[node].role):
-                self._blame(node, role.parent)
-
     def _blame(self, node: int, parent: int) -> None:
         shifts, positions = self._shifts, self._shifts.graph.positions
         if node in positions and parent in positions:
@@ -170,12 +153,12 @@ class Mends:
     def _mend_breaks(
         self,
         reports: list[Report],
+        detoured: Set[int],
         sound: Set[int],
         absent: Mapping[int, int],
-        patience: int,
     ) -> None:
         shifts, roles, positions = self._shifts, self._roles(), self._shifts.graph.positions
-        strayed = {each.stray for each in reports if each.stray is not None} - sound
+        strayed = {each.stray for each in reports if each.stray is not None} - sound | detoured
         # Of a branch that has not been heard at all, its top is the likeliest to have no way on.
         unheard = self._aggregators.unheard(reports) & roles.keys()
         silent = {node for node in unheard if self._way_up(node)[-1] not in unheard - self._broken.keys()}
@@ -188,6 +171,7 @@ class Mends:
         }
         for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
+            patience = _FADE_ROUNDS if shifts.ledger.measured else _BREAK_ROUNDS
             hopeful = node in strayed or lasted <= 3 * _SETTLING_ROUNDS
             if role and hopeful and lasted >= patience + (node in silent) and self._is_settled(node):
                 if node in strayed:
@@ -195,33 +179,27 @@ class Mends:
                 self._issued[node] = self._round
                 self._recast(self._reattach(node, role, sound, absent))
 
-    def _guard(self, absent: Mapping[int, int], beats: int, coming_beats: int) -> None:
+    def _guard(self, absent: Mapping[int, int], traffic: Traffic) -> None:
         shifts, routes = self._shifts, self._routes
         gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
-        state = (
-            self._roles(),
-            {node for node in gone & routes.keys() if routes[node].escorts},
-            shifts.latest.name,
-            beats,
-        )
-        if state != self._guarded_for and 4 * len(absent) < len(routes):
-            changed = finish(
-                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, beats)
-            )
-            for node, route in changed.items():
+        lost = {node for node in gone & routes.keys() if routes[node].watches}
+        state = self._roles(), lost, traffic.calling, traffic.fading
+        if state != self._guarded and 4 * len(absent) < len(routes):
+            guarding = escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, traffic)
+            for node, route in finish(guarding).items():
                 self._issue(node, route)
-            if coming_beats:
-                self._guard_coming(gone, coming_beats)
-            self._guarded_for, self.guarded = state, beats
+            if coming := shifts.ledger.coming:
+                self._guard_coming(coming.routes, gone, traffic.afresh())
+            self._guarded = state
 
-    def _guard_coming(self, gone: Set[int], beats: int) -> None:
-        """A schedule may have been made before detours were needed. Its changed routes are sent again."""
-        shifts, coming = self._shifts, self._shifts.ledger.coming
-        if coming and not any(route.escorts for route in coming.routes.values()):
+    def _guard_coming(self, routes: dict[int, Route], gone: Set[int], traffic: Traffic) -> None:
+        """A schedule may have been made before links were known to fade. Its changes are sent again."""
+        shifts = self._shifts
+        if traffic.fading:
             changed = finish(
-                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), coming.routes, gone, beats)
+                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, traffic)
             )
-            coming.routes |= {node: replace(route, mended=1) for node, route in changed.items()}
+            routes |= {node: replace(route, mended=route.mended + 1) for node, route in changed.items()}
             shifts.ledger.owed |= changed.keys() - {self._gateway}
 
     def _dead_aggregators(self, roles: dict[int, Role], absent: Mapping[int, int]) -> list[int]:

@@ -1,37 +1,38 @@
-"""Further ways for each hop of the trunk, where it often breaks or verdicts depend on calls.
+"""Further ways for each hop of the trunk, which cost a few listens a round until one is needed.
 
-A *detour* leads from one trunk node to the next through a few *escorts*, which listen on a slow beat while
-passes may be under way. A report or a call that is not acknowledged at once is also sent along each detour,
-in an envelope that names the rest of its way. Its receiver takes the first copy as if it had come directly.
+A *detour* leads from one trunk node to the next through a few *escorts*. An escort listens only in its
+*watches*, which follow each other along the detour just after a message is due on its hop. A sender that is
+stuck uses them to *wake* the escorts with one small frame. It then sends a copy of its message along one
+detour after another, in an envelope that names the rest of its way, until a *receipt* comes back.
 
-An escort cannot tell whether that receiver is alive. So the standing pass sends *receipts* back along the
-detours, and some detours *skip* the receiver and end at the node beyond it. A report takes those if it gets
-no receipt, and a call if it is still not acknowledged when its first copies should have arrived.
+The receiver may be dead, so some detours *skip* it and end at the node beyond. Those are tried last.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.planned.mac import frames
-from oddspan.mesh.planned.mac.hopping import beats_of, draw
+from oddspan.mesh.planned.mac.hopping import SLOW_BEAT, beats_of, draw, is_slow_beat
 from oddspan.mesh.planned.mac.link import Link, Message, Outgoing
-from oddspan.mesh.planned.routes import Detour
-from oddspan.mesh.planned.timetable import USUAL_SWEEPS, Timetable
-from oddspan.mesh.radio import Steps
+from oddspan.mesh.planned.routes import Detour, Route
+from oddspan.mesh.planned.timetable import Timetable
 
-DETOURS: Final = 3
-"""For each hop. With two, about one pass in twenty would lose a branch to fades of 5%."""
-ESCORT_BEAT: Final = 6
-"""An escort listens once in so many beats of the trunk where links fade, and once it has been used."""
-IDLE_BEAT: Final = 4 * ESCORT_BEAT
-"""Elsewhere. A detour then takes seconds more, and its escorts pay under half."""
-_DIRECT_STARTS: Final = 2
-"""So many come before the first copy."""
-_ESCORT_STARTS: Final = 3 * IDLE_BEAT // ESCORT_BEAT
-_LAST_HOP_BEATS: Final = 24
-"""For so many a copy is offered to its receiver, and a call for twice as many."""
+WAKE_SLOTS: Final = 3
+"""From one escort's watch to the next one's: a frame, and the two slots that its receiver stays."""
+_WAKE: Final = 0
+_RECEIPT: Final = frames.CONFIRMATION
+"""These two stand for a message's kind in an envelope."""
+_WATCH_BEATS: Final = 6
+_AWAKE_PERIODS: Final = 2
+"""For so long after an envelope, a node listens on its slow beats."""
+_DIRECT_STARTS: Final = 3
+"""A message is stuck once so many have failed."""
+_MOST_ENVELOPES: Final = 6
+"""An escort holds so many beside the newest, and only one of several frames."""
+_HOP_BEATS: Final = 5
+"""What each hop of a detour adds to the wait for a receipt."""
 
 
 class Envelope(NamedTuple):
@@ -40,13 +41,11 @@ class Envelope(NamedTuple):
     """The nodes after its present receiver."""
     head: int
     """The message's kind and number, as in its first byte on the direct link."""
-    body: bytes
-    turn: int = 0
-    """Which of the copies it is."""
+    body: bytes = b""
+    """In a wake: where in the step each of those nodes has its watches."""
 
     def encode(self, receiver: int) -> bytes:
         out = Writer()
-        out.number(self.turn)
         out.number(len(self.onward))
         for node in self.origin, *self.onward:
             out.signed(node - receiver, 8)
@@ -56,128 +55,158 @@ class Envelope(NamedTuple):
     @staticmethod
     def decode(data: bytes, receiver: int) -> "Envelope":
         source = Reader(data[1:])
-        turn = source.number()
         origin, *onward = (receiver + source.signed(8) for _ in range(1 + source.number()))
-        return Envelope(origin, tuple(onward), data[0], source.blob(), turn)
+        return Envelope(origin, tuple(onward), data[0], source.blob())
 
 
-def slots_needed(timetable: Timetable) -> int:
+def period(timetable: Timetable) -> int:
     """By how much a detour may delay a message."""
-    return 3 * ESCORT_BEAT * timetable.beat
+    return 3 * watch_step(timetable)
 
 
-def dismiss(link: Link) -> None:
-    """An empty envelope ends an escort's round. Only a gateway sends them, as its neighbours wear fastest."""
-    for node in dict.fromkeys(way.nodes[0] for way in link.detours if len(way.nodes) > 1):
-        link.backlog.append(_forward(link, Envelope(link.node, (node, link.node), 0, b""), link.now))
+def watch_step(timetable: Timetable) -> int:
+    """An escort's watches for one detour are multiples of this apart."""
+    return _WATCH_BEATS * timetable.beat
 
 
-def prepare(link: Link, to: int, kind: int, body: bytes, slots: Sequence[int]) -> Outgoing:
-    """As `Link.prepare`, with a copy for each detour that ends at this node."""
-    direct, beat = link.prepare(to, kind, body, slots), link.timetable.beat
-    if len(direct.slots) >= _DIRECT_STARTS:
-        start = slots[_DIRECT_STARTS - 1] + direct.tries
-        direct.copies = _copies(link, direct, kind, body, start)
-        if direct.copies:
-            # Nothing tells it whether a copy has arrived, so it does not give up the direct link.
-            shared = beats_of(to, beat, start + ESCORT_BEAT * beat, slots[-1] + 1)
-            direct.slots = [
-                *(each for each in slots if each < shared.start),
-                *_turns(link, kind, DETOURS, shared),
-            ]
-    return direct
-
-
-def skips(link: Link, neighbour: int) -> list[int]:
-    """The nodes beyond this neighbour to which detours lead."""
-    return sorted({way.nodes[-1] for way in link.detours if way.skips and way.neighbour == neighbour})
-
-
-def past(link: Link, neighbour: int, kind: int, body: bytes, start: int) -> list[Outgoing]:
-    """Copies of a message for those nodes."""
-    messages = (link.prepare(node, kind, body, ()) for node in skips(link, neighbour))
-    return [copy for each in messages for copy in _copies(link, each, kind, body, start)]
-
-
-def _copies(link: Link, message: Outgoing, kind: int, body: bytes, start: int) -> list[Outgoing]:
-    ways = (way.nodes for way in link.detours if way.nodes[-1] == message.to and message.payloads[0])
-    return [
-        _forward(
-            link, Envelope(link.node, way, kind | message.payloads[0][0] & frames.DETAIL, body, turn), start
-        )
-        for turn, way in enumerate(ways)
-    ]
-
-
-def send_receipts(link: Link, child: int) -> None:
-    """If it seems not to know that its report has come."""
-    if child not in link.repeaters:
-        return
-    link.repeaters.remove(child)
-    for way in link.detours:
-        if not way.skips and way.neighbour == child:
-            receipt = Envelope(link.node, way.nodes, frames.CONFIRMATION, b"\0")
-            link.backlog.append(_forward(link, receipt, link.now))
-
-
-def await_receipt(link: Link, sent: Outgoing) -> Steps[tuple[bool, list[Message]]]:
-    """Returns whether the message is known to have arrived, and whatever else has come."""
-    end = min(link.end, link.now + 2 * slots_needed(link.timetable))
-    beats, others = beats_of(link.node, ESCORT_BEAT * link.timetable.beat, link.now, end), list[Message]()
-    while messages := (yield from link.receive(beats)):
-        others += [each for each in messages if each.kind != frames.CONFIRMATION]
-        if any(each.kind == frames.CONFIRMATION for each in messages):
-            sent.unacknowledged.clear()
-            break
-    return not sent.unacknowledged, others
-
-
-def _turns(link: Link, kind: int, turn: int, beats: range) -> list[int]:
-    """A message's copies take turns, and its direct link has the last. Reports leave gaps for siblings."""
-    own = [each for each in beats if each // link.timetable.beat % (DETOURS + 1) == turn]
-    return [each for each in own if kind == frames.CALL or draw(2, link.node, link.base + each)]
+def _watches(link: Link, watch: int, start: int) -> range:
+    """All that an escort with this one may have."""
+    slots = watch_step(link.timetable)
+    return range(start + (watch - start) % slots, min(link.end, link.timetable.trains), slots)
 
 
 def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
     to, rest, beat = envelope.onward[0], envelope.onward[1:], link.timetable.beat
-    slots: Sequence[int]
-    if rest or envelope.head == frames.CONFIRMATION:
-        cells = beats_of(to, ESCORT_BEAT * beat, start, link.end)[: _ESCORT_STARTS if rest else 3]
-        # A copy and its receipt meet at one escort, and would collide in each of its cells.
-        idle = beats_of(to, IDLE_BEAT * beat, start, link.end)
-        thirds = 1 if envelope.head & frames.KIND == frames.CARGO else 2
-        slots = [
-            each
-            for at, each in enumerate(cells)
-            if not (at and rest) or each in idle or draw(3, link.node, link.base + each) < thirds
+    if envelope.head == _WAKE:
+        wake = envelope._replace(onward=rest, body=envelope.body[1:])
+        return link.prepare(to, frames.DETOUR, wake.encode(to), _watches(link, envelope.body[0], start), 1)
+    end = min(link.end, start + _AWAKE_PERIODS * period(link.timetable))
+    is_awaited = not rest and envelope.head & frames.KIND != _RECEIPT
+    beats = beats_of(to, beat if is_awaited else SLOW_BEAT * beat, start, end)
+    # It leaves most beats to its receiver's children. Two envelopes would collide in each of the others.
+    later = (each for each in beats[1:] if not is_awaited or is_slow_beat(each, beat))
+    slots = [*beats[:1], *(each for each in later if draw(4, link.node, link.base + each))]
+    return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots)
+
+
+class Guarded(Outgoing):
+    """A message on the trunk. It counts as acknowledged once a receipt has come."""
+
+    __slots__ = ("_body", "_copies", "_heads", "_kind", "_link", "_past", "_wakes", "_ways", "takers")
+
+    def __init__(
+        self,
+        link: Link,
+        to: int,
+        kind: int,
+        body: bytes,
+        slots: Sequence[int],
+        past: Callable[[], bytes] | None = None,
+    ) -> None:
+        """`past` gives the body for the nodes beyond its receiver, if that differs."""
+        direct = link.prepare(to, kind, body, slots)
+        super().__init__(to, direct.payloads, direct.slots)
+        self._link, self._kind, self._body, self._past = link, kind, body, past
+        self._heads = {to: kind | int.from_bytes(direct.payloads[0][:1]) & frames.DETAIL}
+        self._ways = [way for way in link.detours if to in (way.neighbour, way.nodes[-1])]
+        self._wakes: dict[Detour, Outgoing] = {}
+        self._copies: dict[Detour, Outgoing] = {}
+        self.takers: set[int] = set()
+        """The nodes that have sent receipts."""
+
+    @property
+    def receipt_due(self) -> int:
+        """For the copies that escorts have taken."""
+        hop, copies = _HOP_BEATS * self._link.timetable.beat, self._copies.items()
+        return max((each.heard + hop * len(way.nodes) for way, each in copies if each.is_taken), default=0)
+
+    def chances(self, now: int) -> list[tuple[int, Outgoing]]:
+        if self.starts < (
+            1 if self._link.reached.intersection(self._ways) else _DIRECT_STARTS
+        ) or not super().chances(now):
+            return super().chances(now)
+        # While a copy and its receipt are under way, another try could only collide with them.
+        link, resumed = self._link, max(now, self.receipt_due)
+        if resumed > now:
+            link.woken = max(link.woken, now)
+        others = [
+            chance
+            for each in self._side_messages(max(now, self.heard + SLOW_BEAT * link.timetable.beat))
+            for chance in each.chances(now if each in self._wakes.values() else resumed)
+            if chance[0] <= self.slots[-1]
         ]
-    else:
-        beats, kind = beats_of(to, beat, start, link.end), envelope.head & frames.KIND
-        later = beats[1 : _LAST_HOP_BEATS * (1 + (kind == frames.CALL))]
-        slots = [*beats[:1], *_turns(link, kind, envelope.turn, later)]
-    tries = 1 if envelope.origin == link.node else 3  # More would run into the slot of another copy.
-    return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots, tries)
+        own = super().chances(resumed)
+        # Its own tries must not run into the rare slot of an escort.
+        return others + [each for each in own if not any(0 <= at - each[0] < self.tries for at, _ in others)]
 
+    def _side_messages(self, start: int) -> Iterable[Outgoing]:
+        """For each detour its wake, and then its copy."""
+        link = self._link
+        if self.note_receipt not in link.stuck:
+            link.stuck.append(self.note_receipt)
+            self._wakes = {way: self._wake(way, start) for way in self._ways}
+        for way in self._ways:
+            wake = self._wakes[way]
+            if (copy := self._copies.get(way)) and link.now > max(copy.slots, default=link.end):
+                del self._copies[way]  # A fade on that way may be over by now.
+                wake = self._wakes[way] = self._wake(way, start)
+            if wake.is_taken and way not in self._copies:
+                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + self._delay(way))
+            if way.nodes[-1] not in self.takers:
+                yield self._copies.get(way, wake)
 
-def escort_cells(node: int, timetable: Timetable, beats: int) -> list[int]:
-    """Every escort listens well while a first call may be passing. All idle once its answers should be in."""
-    start, call, delay = timetable.backups.stop, timetable.fallback_end(USUAL_SWEEPS), slots_needed(timetable)
-    busy = (start, call + 7 * delay) if beats == ESCORT_BEAT else (timetable.trunk_end, call + 2 * delay)
-    idle = beats_of(node, IDLE_BEAT * timetable.beat, start, timetable.trains)
-    return sorted(
-        {*idle, *beats_of(node, ESCORT_BEAT * timetable.beat, busy[0], min(busy[1], timetable.trains))}
-    )
+    def _delay(self, way: Detour) -> int:
+        """A receiver that is skipped may be given up, so that waits for a sign of its death."""
+        reached, timetable = {each.nodes[-1] for each in self._link.reached}, self._link.timetable
+        if way.nodes[-1] == self.to:
+            return 0
+        if self.to in reached or self._link.has_heard(self.to):
+            return period(timetable)
+        return 0 if way.nodes[-1] in reached else 2 * _HOP_BEATS * timetable.beat
+
+    def _wake(self, way: Detour, start: int) -> Outgoing:
+        link = self._link
+        if way in link.reached or not way.watches:
+            needless = Outgoing(way.nodes[0], [], ())
+            needless.heard = start
+            return needless
+        watches = bytes(each % watch_step(link.timetable) for each in way.watches)
+        return _forward(link, Envelope(link.node, way.nodes[:-1], _WAKE, watches), start)
+
+    def _copy(self, way: Detour, start: int) -> Outgoing:
+        link, end = self._link, way.nodes[-1]
+        body = self._past() if self._past and end != self.to else self._body
+        if end not in self._heads:
+            self._heads[end] = self._kind | link.number(end, body) & frames.DETAIL
+        return _forward(link, Envelope(link.node, way.nodes, self._heads[end], body), start)
+
+    def note_receipt(self, sender: int, serial: int) -> None:
+        if self.unacknowledged and self._heads.get(sender) == self._kind | serial:
+            self.takers.add(sender)
+            if sender == self.to or self._kind != frames.CALL:  # A receiver that is alive needs the call too.
+                for each in self, *self._wakes.values(), *self._copies.values():
+                    each.unacknowledged.clear()
 
 
 class Envelopes:
-    """One round's errand of an escort, or of a trunk node that detours end at."""
+    """One round's errand of an escort, or of a trunk node."""
 
-    __slots__ = ("_link", "cells", "outgoing")
+    __slots__ = ("_link", "_watches", "outgoing")
 
-    def __init__(self, link: Link, escorts: int) -> None:
+    def __init__(self, link: Link, watches: Sequence[int]) -> None:
         self._link, self.outgoing = link, list[Outgoing]()
-        cells = escort_cells(link.node, link.timetable, escorts) if escorts else ()
-        self.cells: Sequence[int] = [each for each in cells if each < link.end]
+        self._watches = [each for each in watches if each < link.end]
+
+    @property
+    def cells(self) -> Sequence[int]:
+        link, timetable = self._link, self._link.timetable
+        if not link.woken:
+            return self._watches
+        end = min(link.end, link.woken + _AWAKE_PERIODS * period(timetable))
+        watches = (each for watch in self._watches for each in _watches(link, watch, link.now) if each < end)
+        return sorted(
+            {*beats_of(link.node, SLOW_BEAT * timetable.beat, link.now, end), *watches, *self._watches}
+        )
 
     def take(self, message: Message) -> Message | None:
         link = self._link
@@ -187,21 +216,36 @@ class Envelopes:
             envelope = Envelope.decode(message.body, link.node)
         except DecodeError:
             return None
-        if not envelope.body:
-            self.cells = ()
-        elif envelope.onward:
-            self.outgoing = [*self.outgoing[-1:], _forward(link, envelope, link.now)]
-            timetable = link.timetable
-            self.cells = beats_of(
-                link.node, ESCORT_BEAT * timetable.beat, link.now, min(link.end, timetable.trains)
-            )
-        elif envelope.head == frames.CONFIRMATION or link.is_new(
-            envelope.origin, envelope.head & frames.DETAIL
-        ):
-            return Message(envelope.origin, envelope.head & frames.KIND, envelope.body)
+        origin, onward, head, body = envelope
+        kind, serial = head & frames.KIND, head & frames.DETAIL
+        if onward or head == _WAKE:
+            # The round's calls and answers will likely need the same way.
+            link.woken = max(link.woken, link.now if head == _WAKE else link.timetable.last_call)
+            if onward and (head != _WAKE or body):
+                self._pass_on(envelope)
+            return None
+        ways = [way for way in link.detours if (way.nodes[0], way.nodes[-1]) == (message.sender, origin)]
+        link.reached |= set(ways)
+        if kind == _RECEIPT:
+            for note_receipt in link.stuck:
+                note_receipt(origin, serial)
+        else:
+            for way in ways:
+                self._pass_on(Envelope(link.node, way.nodes, _RECEIPT | serial))
+            if link.is_new(origin, serial):
+                return Message(origin, kind, body)
         return None
 
+    def _pass_on(self, envelope: Envelope) -> None:
+        link = self._link
+        pending = [each for each in self.outgoing if each.chances(link.now)]
+        stale = [each for each in pending if len(each.payloads) > 1][:-1]
+        self.outgoing = [
+            *(each for each in pending[-_MOST_ENVELOPES:] if each not in stale),
+            _forward(link, envelope, link.now),
+        ]
 
-def open_round(link: Link, detours: tuple[Detour, ...], escorts: int) -> None:
-    link.detours = detours
-    link.errands += (Envelopes(link, escorts),)
+
+def open_round(link: Link, route: Route) -> None:
+    link.detours, link.woken, link.reached = route.detours, 0, frozenset()
+    link.errands += (Envelopes(link, route.watches),)

@@ -62,9 +62,13 @@ def tidy(roles: dict[int, Role], needed: Collection[int]) -> dict[int, Role]:
     for node in kept:
         if (parent := roles[node].parent) in kept and parent != node:
             children[parent].add(Branch(node, roles[node].gap))
-    return {
+    tidied = {
         node: roles[node]
         if own == set(roles[node].children)
         else roles[node]._replace(children=tuple(sorted(own)))
         for node, own in children.items()
     }
+    for own in children.values():
+        for turn, (node, _) in enumerate(sorted(own)):
+            tidied[node] = tidied[node]._replace(turn=turn, turns=len(own))
+    return tidied
