@@ -384,14 +384,9 @@ class Collector:
         unheard, known = self.aggregators.unheard(self.standing), set[int]().union(*self._breaks)
         self._breaks.append(broken | unheard)
         usual = 2 * usual_bytes(self.sensors / 2)
-        now = Traffic(
-            1 + self.calls,
-            self._bytes / usual,
-            max(len(broken - known), bool(unheard - known)),
-            self._parent.lapses,
-        )
+        now = Traffic(1 + self.calls, self._bytes / usual, max(len(broken - known), bool(unheard - known)))
         self._rounds += 1
-        memories = _TRAFFIC_MEMORY, _TRAFFIC_MEMORY, *2 * [min(_TRAFFIC_MEMORY, 1 - 1 / self._rounds)]
+        memories = _TRAFFIC_MEMORY, _TRAFFIC_MEMORY, min(_TRAFFIC_MEMORY, 1 - 1 / self._rounds)
         self.traffic = Traffic(
             *(m * (a - b) + b for m, a, b in zip(memories, self.traffic, now, strict=True))
         )
