@@ -34,6 +34,7 @@ def _evidence(round, truth):
     flagged = truth.mask([entry["sensor"] for _, verdict in verdicts for entry in verdict["threshold"]])
     judged = np.isin(truth.channel_of, [name for name, verdict in verdicts if not verdict["too_few"]])
     unreached, blank = truth.mask(round["unreached"]), truth.mask(round["no_reading"])
+    unreached |= truth.mask(round.get("lost_relays", ()))
     heard = ~unreached & (round["status"] in EXACT)
     return {
         "outlier": (flagged, heard & ~blank & judged & ~flagged),
@@ -128,11 +129,12 @@ class Shared:
 
     def take(self, round, truth, present, absent):
         number, present = round["round"], present * self.weight(round, truth)
+        in_use = truth.in_use | (truth.relays & (self.kind == "unreached"))
         before, up = {*self.alarm}, self.alarm != ""
         rising = np.maximum(self.streak + present - absent / 2, 0)
-        self.streak = np.where(up, (self.streak + absent) * (present == 0), rising) * truth.in_use
+        self.streak = np.where(up, (self.streak + absent) * (present == 0), rising) * in_use
         turned = self.streak >= np.where(up, truth.alarms["off_rounds"], _delay(self.kind, truth))
-        self.alarm[turned | ~truth.in_use], self.streak[turned] = "", 0
+        self.alarm[turned | ~in_use], self.streak[turned] = "", 0
         for alarm in before - {*self.alarm, ""}:
             self.found[alarm].cleared = number
         self.open(new_id(f"{self.kind}-{number}", self.taken), number, np.flatnonzero(turned & ~up))

@@ -65,6 +65,8 @@ class Truth:
         self.round_seconds, self.channels = settings.get("round_seconds", 30), settings["channels"]
         self.alarms = {"on_rounds": 3, "off_rounds": 10, "unreached_rounds": 10} | settings.get("alarms", {})
         rows = {row["sensor"]: row | {"place": place} for place, row in enumerate(_roster(folder))}
+        relays = [name for name, row in rows.items() if row["channel"] not in self.channels]
+        self.relays, rows = self.mask(relays), {name: rows[name] for name in rows.keys() - relays}
         roster = [rows.get(name, {}) for name in self.names]
         self.in_use = self.mask(rows)
         self.place = np.array([row.get("place", -1) for row in roster])
@@ -105,6 +107,8 @@ class Truth:
         if (self.mask(listed) & self.in_use).sum() < len(listed):
             yield "coverage", "lists a sensor twice, or one that is not in the roster"
             return
+        if (self.mask(lost := round.get("lost_relays", ())) & self.relays).sum() < len(lost):
+            yield "coverage", f"lists {lost} as lost relays"
         steps = self.steps[round["round"]]
         unreached, blank = self.mask(round["unreached"]), self.mask(round["no_reading"])
         covered = self.in_use & ~(unreached | blank)

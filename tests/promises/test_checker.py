@@ -812,6 +812,15 @@ def test_a_true_snapshot_and_history_pass(truth):
     assert broken(truth, run) == {}
 
 
+def test_a_relay_is_in_no_count_and_only_a_relay_can_be_lost(folder, tmp_path):
+    roster = shutil.copytree(folder, tmp_path / "site") / "sensors.csv"
+    roster.write_text(roster.read_text().replace("S0,strain", "S0,relay"))
+    truth, round = Truth(roster.parent), saved_round(0) | {"covered": 10, "lost_relays": ["S0"]}
+    assert not any(truth.faults_of(round))
+    for wrong in {"covered": 11}, {"lost_relays": ["S1"]}, {"unreached": ["S0"], "status": "partial"}:
+        assert any(truth.faults_of(round | wrong))
+
+
 def test_the_truth_subtracts_each_sensors_baseline(folder, tmp_path):
     shutil.copytree(folder, tmp_path / "site")
     roster = pl.read_csv(path := tmp_path / "site/sensors.csv").with_columns(zero=10)
