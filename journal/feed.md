@@ -88,3 +88,13 @@ These are from `python -m benchmarks.feed`, with three stations on one busy 32-c
 | 6,000 sensors in a wide file | 0.20 s | 7.7 s for four hours |
 | 6,000 sensors in a long file | 0.22 s | 7.1 s for 50 minutes |
 | 6,000 sensors, with an MQTT message each | 0.84 s | 3.6 s for 30,000 messages |
+
+## A logger's clock that is set back
+
+Its next records fall in rounds that have one already, and look like a fast logger's spare records. They were dropped until the clock had caught up.
+
+| option | outcome |
+|---|---|
+| Judge a second value for the very same time | Built first. It finds only steps of whole intervals |
+| Judge every record that is older than its sensor's latest | Not built. A fast logger's file that is read again would give a late verdict for each spare record |
+| **The same, but remember each round's spare times** | Chosen. They are kept for the round, not for each sensor, so a logger with one record a round stores none |

@@ -6,7 +6,6 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import append, readings, wired_site
-from harness.known import known_issue
 
 BERLIN = '[readings]\ntime_zone = "Europe/Berlin"'
 AUTUMN_S = datetime(2027, 10, 30, 23, tzinfo=UTC).timestamp()
@@ -101,11 +100,31 @@ def test_a_fast_logger_with_coarse_times_gives_no_late_verdicts(begin, path):
     assert judged(bench) == [logger.values(n) for n in (0, 3, 6)]
 
 
-@known_issue("they look like a fast logger's spare records")
-def test_records_after_a_clock_was_set_back_are_judged_though_their_times_are_new(begin, path):
-    bench, logger = begin()
+@pytest.mark.parametrize("live", [False, True])
+def test_records_after_a_clock_was_set_back_are_judged_though_their_times_are_new(begin, path, live):
+    bench, logger = begin(at=0 if live else 12)
     append(path, logger.header)
     for record in range(12):
         append(path, misdated(logger, record, 4.2 * (record < 6)))
-        bench.run(30)
+        if live:
+            bench.run(30)
+        if record == 6:
+            bench.restart()
+    bench.run(15)
     assert sorted(judged(bench)) == sorted(logger.values(n) for n in range(12))
+    bench.restart()
+    path.write_text("\n" + path.read_text())
+    assert bench.run(15) == []
+
+
+def test_a_fast_logger_s_file_that_comes_again_gives_no_late_verdicts(begin, path):
+    bench, logger = begin()
+    logger.step_s = 4
+    append(path, logger.header)
+    for record in range(17):
+        append(path, logger.lines([record]))
+        bench.run(4)
+    bench.restart()
+    path.write_text("\n" + path.read_text())
+    bench.run(30)
+    assert judged(bench) == [logger.values(n) for n in (0, 7, 15)]

@@ -1,6 +1,7 @@
-"""Further records for a time that has one already, as after a logger's clock was set back.
+"""Further records for a round that has one already, as after a logger's clock was set back.
 
 Each is remembered for as long as its round's records are, so that it is judged once however often it comes.
+So are the times of a fast logger's *spare* records, which no round takes, or their repeats would seem new.
 """
 
 import sqlite3
@@ -23,6 +24,38 @@ def returning(times: Ints, sensors: Ints, last_us: Ints) -> NDArray[np.bool_]:
     found[order] = times != np.where(firsts, last_us[sensors], np.roll(times, 1))
     last_us[sensors[firsts]] = times[np.roll(firsts, -1)]
     return found
+
+
+def behind(db: sqlite3.Connection, layer: int, times: Ints, sensors: Ints) -> NDArray[np.bool_]:
+    """Which records came after a later one of their sensor. It stores each sensor's latest time."""
+    (body,) = db.execute("SELECT times FROM latest WHERE layer = ?", (layer,)).fetchone() or (b"",)
+    stored = np.frombuffer(body, "<i8")
+    latest = np.pad(stored, (0, max(0, sensors.max() + 1 - len(stored))))
+    found, order = times < latest[sensors], np.argsort(sensors, kind="stable")
+    keys = (sensors * len(times) + np.unique(times, return_inverse=True)[1])[order]
+    found[order] |= keys < np.maximum.accumulate(keys)
+    np.maximum.at(latest, sensors, times)
+    db.execute("REPLACE INTO latest VALUES (?, ?)", (layer, latest.tobytes()))
+    return np.asarray(found)
+
+
+class Spares:
+    """Of one round: the sensors that have any, and all their times, as offsets from the round's."""
+
+    def __init__(self, db: sqlite3.Connection, place: int, layer: int) -> None:
+        self._db, self._key = db, (place, layer)
+        sql = "SELECT sensors, offsets FROM spares WHERE place = ? AND layer = ?"
+        sensors, offsets = db.execute(sql, self._key).fetchone() or (b"", b"")
+        self._sensors, self._offsets = np.frombuffer(sensors, "<i4"), np.frombuffer(offsets, "<f4")
+
+    def has(self, sensors: Ints, offsets: NDArray[np.float32]) -> NDArray[np.bool_]:
+        return np.isin(sensors, self._sensors) & np.isin(offsets, self._offsets)
+
+    def add(self, sensors: Ints, offsets: NDArray[np.float32]) -> None:
+        self._sensors = np.union1d(self._sensors, sensors).astype("<i4")
+        self._offsets = np.union1d(self._offsets, offsets)
+        row = *self._key, self._sensors.tobytes(), self._offsets.tobytes()
+        self._db.execute("REPLACE INTO spares VALUES (?, ?, ?, ?)", row)
 
 
 def keep(db: sqlite3.Connection, layer: int, records: Iterable[tuple[int, int, float]], now_s: float) -> None:

@@ -6,7 +6,8 @@
    refused when the `unreached` alarm is due. So records that come in batches still make rounds.
 4. Records for a round that is past give a late verdict, among all of that round's records. A reading that a
    verdict has covered never changes, and gives no further verdict.
-5. Another value for the very same time is a *rival*, and gives a late verdict in the first one's place.
+5. Another value for the very same time is a *rival*, and gives a late verdict in the first one's place. Where
+   a sensor's times have gone back, a round can have a record from before and after. The further is one too.
 """
 
 import zlib
@@ -111,10 +112,48 @@ class Rounds:
             STEP_CELLS // self._site.sensors + 1,
             rivals.returning(times, sensors, self._last_us[layer]),
         )
+        behind = rivals.behind(self._spool.db, layer, times, sensors)
         for first in range(0, len(own), size):
             part = (rows >= first) & (rows < first + size)
             rounds = [self._load(place) for place in own[first : first + size].tolist()]
+            self._set_aside(rounds, layer, rows[part] - first, sensors[part], new[part], behind[part], now_s)
             self._merge(rounds, layer, rows[part] - first, sensors[part], new[part], returns[part], now_s)
+
+    def _set_aside(
+        self,
+        rounds: list[_Round],
+        layer: int,
+        rows: NDArray[np.int64],
+        sensors: NDArray[np.int64],
+        new: NDArray[np.void],
+        behind: NDArray[np.bool_],
+        now_s: float,
+    ) -> None:
+        """Files the values that lose their round to one of another time, as rivals or as spares."""
+        count, db = self._site.sensors, self._spool.db
+        stored = np.array([each.cells[:, layer] for each in rounds]).ravel()
+        held = np.unique(cells := rows * count + sensors)
+        cells, records = np.r_[held, cells], np.concatenate([stored[held], new])
+        behind = np.r_[np.zeros(len(held), bool), behind]
+        remoteness = _remoteness(records)
+        remoteness[: len(held)][np.concatenate([each.covered for each in rounds])[held]] = -1
+        order = np.lexsort((remoteness, cells))
+        order = order[~np.isnan(records["value"][order])]
+        _, firsts, groups = np.unique(cells[order], return_index=True, return_inverse=True)
+        winners = order[firsts][groups]
+        loses = records["offset_s"][order] != records["offset_s"][winners]
+        losers, winners = order[loses], winners[loses]
+        own, starts = np.unique(cells[losers] // count, return_index=True)
+        for row, lost, won in zip(
+            own, np.split(losers, starts)[1:], np.split(winners, starts)[1:], strict=True
+        ):
+            place, whose, offsets = rounds[row].place, cells[lost] % count, records["offset_s"][lost]
+            spares = rivals.Spares(db, place, layer)
+            found = np.flatnonzero((behind[lost] != behind[won]) & ~spares.has(whose, offsets))
+            found = found[np.unique(whose[found], return_index=True)[1]]
+            values = zip(whose[found].tolist(), records["value"][lost[found]].tolist(), strict=True)
+            rivals.keep(db, layer, ((place, *each) for each in values), now_s)
+            spares.add(np.delete(whose, found), np.delete(offsets, found))
 
     def _merge(
         self,
@@ -349,8 +388,8 @@ class Rounds:
         kept = KEPT_BYTES // (self._site.sensors * len(Layer) * _CELL.itemsize)
         sql = "UPDATE rounds INDEXED BY kept SET cells = NULL WHERE cells IS NOT NULL AND opened_s IS NULL"
         sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
-        for each in f"{sql} AND place < ?", "DELETE FROM rivals WHERE came_s IS NULL AND place < ?":
-            self._spool.db.execute(each, ((self._state.head or 0) - kept,))
+        for each in f"{sql} AND", "DELETE FROM rivals WHERE came_s IS NULL AND", "DELETE FROM spares WHERE":
+            self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
 
 
 def _remoteness(cells: NDArray[np.void]) -> NDArray[np.float64]:

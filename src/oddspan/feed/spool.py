@@ -46,6 +46,8 @@ CREATE TABLE rivals (
     UNIQUE (place, sensor, layer, value)
 );
 CREATE INDEX waiting ON rivals (place) WHERE came_s IS NOT NULL;
+CREATE TABLE spares (place INTEGER, layer INTEGER, sensors BLOB, offsets BLOB, PRIMARY KEY (place, layer));
+CREATE TABLE latest (layer INTEGER PRIMARY KEY, times BLOB);
 CREATE TABLE outbox (serial INTEGER PRIMARY KEY, place INTEGER, digest BLOB, body BLOB);
 PRAGMA user_version = {_VERSION};
 COMMIT;
