@@ -3,6 +3,7 @@
 from unittest.mock import patch
 
 import numpy as np
+from msgspec.structs import replace
 
 from harness.paper_mesh import PaperMesh
 from oddspan.detect.cost import Mesh
@@ -56,3 +57,16 @@ def test_a_plan_s_buckets_narrow_before_the_top_s_cut_falls_below_them():
         steps = np.append(crowd, 4000 + np.cumsum(gaps))
         passes.append(len(paced(mesh, steps=steps)[0].explanation.passes))
     assert passes[1:] == [1] * 11
+
+
+def test_a_straggler_whose_first_answer_is_a_mending_one_gets_the_query_that_the_others_have():
+    steps = np.random.default_rng(0).normal(0, 3000, 60_000).round()
+    mesh = cold(np.arange(len(steps)) % 100, steps)
+    mesh.begin(steps)
+    straggler, *others = mesh.gateways
+    for gateway in others:
+        mesh.conductor.receive(gateway.answer())
+    mesh.conductor.tick(1100)
+    ask = mesh.conductor.drain()[0][0][2]
+    mesh.conductor.receive(replace(straggler.answer(), slot=1137, mending=True))
+    assert [(row, word) for row, _, word in mesh.conductor.drain()[0]] == [(0, ask)]

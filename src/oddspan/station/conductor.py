@@ -209,10 +209,11 @@ class Conductor:
             return
         slot = max(this.slot, self._now) + EXCHANGE_SLOTS
         audience = Audience.of({gateway: report.answer}, self._up, self._due - slot - EXCHANGE_SLOTS)
-        # If the others' pass is nearly over, one Ask can bring it their next query too.
-        into_pass = this.number * self._round_slots + report.answer.slot - this.slot
-        ending = audience.pass_slots * 3 // 4 < into_pass < audience.pass_slots * 3 // 2
-        if audience.able and this.queries and not ending and self._behind(report):
+        if not (this.queries and self._behind(report)):
+            return
+        if audience.mending:
+            self._send_ask(self._term, gateway, slot, None)
+        elif audience.able:
             this.held.remove(gateway)
             self._send_ask(self._term, gateway, slot, self._cut_off(slot, audience))
 
