@@ -95,6 +95,22 @@ def test_a_row_of_orphans_is_back_in_the_round_after_their_parents_death(tmp_pat
     assert unreached(played(small).decisions[3]) == {0}
 
 
+def among_many_doubts(tmp_path, second):
+    rng = np.random.default_rng(0)
+    readings = np.rint(rng.uniform(0, 5 * 700, 700) + rng.normal(0, 20, (7, 700)))
+    channels = {"strain": {"k": 10, "threshold": 60, "top": 20}}
+    even = random_site(tmp_path, "strip", 700, degree=14, seed=1, readings=readings, channels=channels)
+    routes = routes_of(even)
+    spine = {node for node in range(even.sensors) if routes[node].spine}
+    end = max(node for node in spine if spine.isdisjoint(routes[node].children))
+    return played(even, event(even, 6, second, "sensor_off", end)).decisions
+
+
+@pytest.mark.parametrize("second", [4.5, 5.5, 6.5])
+def test_a_round_of_even_readings_is_exact_though_the_spines_end_dies_after_its_report(tmp_path, second):
+    assert among_many_doubts(tmp_path, second)[-1].status in EXACT
+
+
 @known_issue("the repair leaves no time for the queries")
 @pytest.mark.parametrize("second", [4.5, 5.5, 6.5])
 def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report(
@@ -103,14 +119,7 @@ def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_re
     """So few readings would all be named at once, so the planner is left only its surveys."""
     monkeypatch.setattr(Drafter, "direct", lambda self, *_: self.survey(6, -99))
     monkeypatch.setattr(Drafter, "two_pass", lambda self: [])
-    rng = np.random.default_rng(0)
-    readings = np.rint(rng.uniform(0, 5 * 700, 700) + rng.normal(0, 20, (7, 700)))
-    channels = {"strain": {"k": 10, "threshold": 60, "top": 20}}
-    even = random_site(tmp_path, "strip", 700, degree=14, seed=1, readings=readings, channels=channels)
-    routes = routes_of(even)
-    spine = {node for node in range(even.sensors) if routes[node].spine}
-    end = max(node for node in spine if spine.isdisjoint(routes[node].children))
-    *_, before, during = played(even, event(even, 6, second, "sensor_off", end)).decisions
+    *_, before, during = among_many_doubts(tmp_path, second)
     if len(before.explanation.passes) < 2:
         pytest.fail("its rounds need no second pass")
     assert during.status in EXACT
