@@ -1,6 +1,7 @@
 """What every long-running process has in common: its log, its limits, and how it ends."""
 
 import asyncio
+import ctypes
 import logging
 import resource
 import signal
@@ -10,6 +11,7 @@ from typing import Any, Final
 
 log = logging.getLogger(__name__)
 
+_M_ARENA_MAX: Final = -8
 OPEN_FILES: Final = 65_536
 
 
@@ -22,6 +24,7 @@ def run_process(name: str, main: Callable[[], Awaitable[None]]) -> None:
     logging.basicConfig(format=f"%(asctime)s {name} %(levelname)s %(message)s")
     logging.getLogger("oddspan").setLevel(logging.INFO)
     raise_open_file_limit()
+    _share_one_heap()
     asyncio.run(_supervise(main))
 
 
@@ -40,6 +43,12 @@ def raise_open_file_limit() -> None:
     wanted = OPEN_FILES if hard == resource.RLIM_INFINITY else min(hard, OPEN_FILES)
     if soft != resource.RLIM_INFINITY and soft < wanted:
         resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
+
+
+def _share_one_heap() -> None:
+    """glibc gives each thread a heap of its own, and each stays as large as its largest request made it."""
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(_M_ARENA_MAX, 1)
 
 
 async def _supervise(main: Callable[[], Awaitable[None]]) -> None:
