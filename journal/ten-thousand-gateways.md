@@ -82,3 +82,15 @@ would cost the batteries more than a rare second pass, so it was left.
   Names are spelt a span at a time, and only as the client takes them. With `ranges=true` it is 485 bytes.
 - Reading a roster of 10,000,000 had not ended after 170 s. Its table of names held tuples, so each young garbage collection walked all of it. It now takes 75 s.
   A station then fell silent for 7 s once, spelling out the roster for a cache's key, and each gateway's neighbours took a sweep over all links.
+
+## Later tries at what was left
+
+| | tried | result |
+|---|---|---|
+| The second query | Redraft a hurried plan once a bucket is wider than a recent deciding distance. The review had compared only the zones | None in 39 warm rounds at 10,000, where the same seed had one in round 7. Summaries grew from 421 to 821 bytes in round 6, and to 720 in round 8 before. It was not kept, as the planner's risk has since come to cover this |
+| Memory, with a client that polls | Nothing | 188 MiB at round 10,000, 197 at 20,000, 206 at 25,000 and 210 at 50,000. Five threads' heaps held 68 MB. The stations that nobody polled had 130 MiB |
+| | One heap for all threads, and 8,192 cached times in place of 65,536, measured only together | 165 MiB at round 10,000, and 167 at 20,000. The run was not taken to 50,000 |
+| `Port.answer` | Rows only for the sensors that it is given | 60 to 4.9 ms, on a site of 1,800,000 |
+| Keys | 64 threads, so that syncs overlap | 425 a second before and 417 after on an idle disk. Beside a writer, 165 and 215 before, and 447 and 495 after. The 17 a second were not seen again |
+| Catching up on 428 MB | Chunks of 8 MB in place of 1 | 10 and 11 s against 13, starts included. Not kept: on a slow link such a chunk holds up the beats. Commits are a third of the stations' busy time |
+| A simulated sensor's 27 KB | Nothing | Cores, not memory, limit how many meshes a machine holds |

@@ -14,3 +14,50 @@ and gateways that find a station again within seconds of its loss of power.
 
 In that run the hosts lagged by up to 16 s in the census rounds, which take 4 to 5 CPU-seconds a mesh. So a third, with three meshes to a core on 42 machines,
 asks whether the cold start holds on hosts that keep time, and whether every gateway is back in the round of a loss of power.
+
+## What one machine showed first
+
+All figures are single runs. The model gateways had kept grown trees' times, and so had hidden all of this.
+
+| found | change | by itself |
+|---|---|---|
+| A gateway that lacked one sensor said nothing until its fallback ended. With 16 meshes the median verdict took 16.6 s | One of over 50 tells what it has after the standing pass | 16.65 to 8.15 s, with 51 small meshes and one dead sensor |
+| A sensor that always comes by the fallback would then be in no verdict | The station waits for one that has been late in six rounds on end | Held by a test only |
+| A repair's pass and the query's came one after the other | The station sends a mending gateway every query. That looks at the wire while it waits, and for 0.3 s before a repair's pass | 28.45 to 23.55 s with two gateways. Looking alone gained nothing, as the station withheld the query from a young repair |
+| Rounds 0 and 1 were `incomplete`: the first call left at 16.6 s, and the census begins at 23.4 | The trunk is eager from its boot | 22.9 to 18.15 s for one real mesh among 999 models. With 16 it gained nothing, as the station still reckoned on one pass and made it huge |
+| | The gateway says how many passes fit | The station then asked for one useless histogram four times. Telling it only the gateway's deadline had left it at one pass |
+| | No histogram is offered that is no finer than the known one | Three queries at 16, 200 and 1,000 models, on four seeds. Dropping refinements that do not repay their bytes changed nothing, and doubling the cells cost a fourth pass |
+| The early call gave up on a burst, and lost 333 of 700 sensors | The first rounds' passes get all the time | Four of eight seeds had a faulty round before, and none after |
+| All deposited 578 KB in round 1, and 158 KB in each of seven rounds after a reboot | Routes as changes; estimates by columns; turns | 22 KB for a mend; 410 KB for the first; 32 gateways a round |
+
+Telling early was not extended to few gateways. Their station waits for every sensor anyway, and a query that is planned without a late branch may need another.
+
+## The three runs
+
+They took 63, 38 and 72 core-hours. The seeds were 61, 73 and 83, and the planner and the firmware changed in between, so few differences have one cause. No verdict was wrong.
+
+| | 28 machines | 28 machines | 45 machines |
+|---|---|---|---|
+| rounds | 33 | 19 | 22 |
+| `incomplete` from cold | 5 | 2 | 0 |
+| saved, median after round 1 | 11.0 s | 14.0 s | 12.8 s |
+| the leader's death | 12.1 s | 14.4 s | 14.7 s |
+| live meshes left out as all stations lost power | 281 | 75 | 0 |
+| a station's peak memory | 543 MB | 533 MB | 595 MB |
+
+- **The cold start fed itself.** Each round waited for a pass that the census had cut off, so its plan went nowhere. Meshes without a plan are now asked the plan.
+- **A loss of power closes no connection,** and a quiet host has a beat only every 30 s. The kernel now probes every 4 s. The first try set only the idle time, so a probe that was lost came again after 75 s.
+  An outage of 45 s in the first run cost the one round that lay wholly within it, which was refused.
+- **After a relay's reboot, up to half of its mesh is 2 to 4 s late, for about five rounds.** The first run left over 1,000 sensors out of 13 rounds in 28 for that. The verdict now waits until 13.8 s.
+  That costs about 2 s of the median, and is in vain about half of the time. It was kept, as half a span unwatched for minutes is worse.
+- **A large site's history was one round too short to show any drift,** so plans wore out: two second queries in 46 rounds of models, and none with twelve rounds kept. A test of the crowds' edges added nothing.
+- **A straggler whose first Answer was a mending one never got the query.** Among 10,000 models that left rounds 1 to 3 `incomplete`, and none after the change. It came after the third run.
+
+## What still misses
+
+| target | now | what would be next |
+|---|---|---|
+| Median 10 s | 12.6 s. The slowest of 1,000 sound standing passes ends at 9.6 to 10 s | A trunk that gets round a rebooted relay within its pass |
+| Worst 15 s | 20.8 s, with a second query | A trunk that is always eager in a large fleet would end it at 14.6 s. Its price in charge was not measured |
+| None `incomplete` | One, after the loss of power | Save which hosts were down, so that a restarted station does not wait for them |
+| 15 s at 10,000 | 15.3 to 17.4 s, and five cold rounds | End the wait for branches sooner by the time that saving takes. Let a gateway keep the plan of a Finish that comes during its census |

@@ -13,6 +13,9 @@ from oddspan.net.health import Gauge
 from oddspan.net.hostlink import HostToStation, Outage
 from oddspan.net.transport import HOSTS_PER_S, beats_of
 from oddspan.sim.host.paced import next_turn_s
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
 from oddspan.station.clock import GATHER_S, REGATHER_S
 from oddspan.station.conductor import REFUSAL_CALL
 from oddspan.station.desk import Desk
@@ -340,3 +343,13 @@ def test_hosts_that_restart_again_are_awaited_afresh_once_the_log_has_begun(desk
     assert tell(desk, 0, 20, ROUND, running=False)[0][0].clock is None
     assert tell(desk, 0, 20 + GATHER_S - 0.1, ROUND, running=False)[0][0].clock is None
     assert tell(desk, 0, 20 + GATHER_S + 0.1, ROUND, running=False)[0][0].clock == ROUND
+
+
+@known_issue("a restarted station does not know which hosts were down before, so it waits 12 s for them")
+def test_a_restarted_station_of_a_thousand_hosts_asks_soon_after_all_live_ones_are_back(tmp_path):
+    write_generated(tmp_path, Bridge(1000, 100))
+    desk = desk_for(load_site(tmp_path), 1000)
+    for host in range(990):
+        desk.receive(host, HostToStation(1800, told=[answer(host, 0)]), host / HOSTS_PER_S)
+    replies, _ = tell(desk, 0, 990 / HOSTS_PER_S + 1, 1900)
+    assert any(reply.words for reply in replies.values())
