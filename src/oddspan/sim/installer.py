@@ -57,7 +57,8 @@ class Installer:
             if before
             else Surveys(settings.round_slots, VALUE_BYTES.get(settings.protocol, 0))
         )
-        settled = Traffic(breaks=bool(site.burst_slots)) if isinstance(site, Excerpt) else None
+        # Where links fade, only the wary schedule bears a cold start.
+        settled = Traffic() if isinstance(site, Excerpt) and not site.burst_slots else None
         self._firmware = (
             PlannedKit(settings, site.timed.extent, self._surveys, settled) if self.planned else self.kit
         )
