@@ -14,8 +14,6 @@ from tests.mesh.test_limits import THREE_YEARS_UC
 
 pytestmark = ON_BOTH_MESHES
 
-NEW_TREE = known_issue("only the first tree bears it, and that ends within 30 rounds")
-
 
 def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, degree=14):
     readings = WORKLOADS[workload](np.random.default_rng(seed), sensors, 34)[2][:rounds]
@@ -29,7 +27,7 @@ def test_a_very_low_threshold_is_decided_in_a_deep_mesh(tmp_path, rounds):
     assert {each.status for each in played(site, seed=201).decisions[1:]} == {"complete"}
 
 
-@pytest.mark.parametrize("rounds", [6, pytest.param(34, marks=NEW_TREE)])
+@pytest.mark.parametrize("rounds", [6, 34])
 def test_forty_channels_stay_under_a_fifth_of_raw(tmp_path, rounds):
     site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 60, "top": 20}] * 40, rounds)
     assert share_of_raw(played(site).radio[2:]) < 0.2
