@@ -46,3 +46,19 @@ three years without it. For a query that lists most readings, shipping them all 
 neighbours, but it knows nothing of a deep mesh's late rounds, of dense or bursty links, or of the sensors far out that
 are the worst-off on an easy site. Its constants would also go stale with each change of the protocol. So `check` plays
 a short trial of the real firmware. That takes 10 to 30 s for 6,000 sensors, and `--quick` leaves it out.
+
+## On the planned mesh
+
+The same edits to `steady`, seed 7101, with [shorter summaries](shorter-summaries.md) in their first form. Rounds are counted after 240 of warm-up. Every verdict was
+checked, and all were exact, with a coverage of at least 0.99999. Each neighbour of the gateway carries the whole mesh in its shifts, so a run of under a day understates the life.
+
+| query | bytes up | rounds | years | of raw |
+|---|---|---|---|---|
+| `top = 500` | 3,900 | 2,640 | 3.6 | 14.4% |
+| threshold 0.5 in place of 6 | 3,200 | 480 | 1.7, where `top = 500` had 1.5 | 14.3% |
+| 40 channels, k = 5, `top = 3`, thresholds 8 times as high | 2,700 | 1,200 | 3.7 | 13.4% |
+| k = 1,000, thresholds 60 times as high | 1,570, without radios | | | |
+
+With the thresholds left as they are, 40 channels and k = 1,000 list most of the mesh, which takes 10 to 13 KB. A relay can hold about 4.5 KB, and a round has time for three
+passes, of which the last must decide. So in `check`'s trial, exact verdicts covered 6% of the sensors and none, and it says so. Grown trees decided both, and lasted two years.
+Letting the trunk end at several of the gateway's neighbours would divide those bytes, as names grow with the sensors. That is not built.
