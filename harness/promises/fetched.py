@@ -52,8 +52,10 @@ def _state(body):
 
 
 def _may_have_restarted(number, history, truth, faults):
-    """Only with its host, unless the site has events."""
-    mask = np.full(len(truth.names), truth.eventful)
+    """Only with its host, unless the site has events. Or it has not been heard since its first start."""
+    earlier = [round for each, round in history.rounds.items() if each <= number]
+    heard = np.any([truth.of(each).in_use & ~truth.mask(each["unreached"]) for each in earlier], axis=0)
+    mask = ~heard | truth.eventful
     for fault in faults:
         if fault.get("hosts") and number <= history.newest_before(fault["end"]) + REJOIN_ROUNDS:
             mask[fault["sensors"] if fault.get("whole_meshes") else slice(None)] = True

@@ -1,6 +1,7 @@
 """The rules for limits' alarms. Which sensors share one depends on shelves, so that is read from the events.
 
-Every sensor of a rise must have been due, and one that is due must be in an alarm within `off_rounds`.
+Every sensor of a rise must have been due, and one that is due must be in an alarm within `off_rounds`, or
+by the next round that is not refused.
 Only a reset ends such an alarm, once its sensors have been within the limits for `off_rounds`.
 """
 
@@ -76,6 +77,8 @@ def breaches(history, truth, found):
     last = max((stop["last"] for stop in history.events["stop"]), default=-1)
     for round, due in _due((round for _, round in sorted(history.rounds.items())), truth):
         number, by = round["round"], round["round"] + truth.of(round).alarms["off_rounds"]
+        while history.rounds.get(by, {}).get("status") == "refused":
+            by += 1
         active = [own for alarm, own in events.items() if found[alarm].cleared >= number]
         grave = beyond(round, truth, ["low_low", "high_high"])[0]
         for sensor in due if by <= last else ():

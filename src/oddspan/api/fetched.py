@@ -21,7 +21,7 @@ WHY: Final[dict[Reason, str]] = {
     "unheard": "gone: the sensor did not answer while it still held the reading",
     "no_reading": "never taken: the gauge gave no reading",
     "no_clock": "never taken: the sensor had lost the time",
-    "restarted": "gone: the sensor was off then or has restarted since, and keeps readings only in RAM",
+    "restarted": "gone: the sensor was off or starting then, or has restarted since, which empties its RAM",
     "overwritten": "gone: overwritten before the sensor was asked",
     "outdated": "left out: taken under another baseline or channel than the round's revision has",
     "not_saved": "gone: not saved with the round, and this site's sensors keep no history",
