@@ -182,7 +182,7 @@ found that `packed`'s prices became NaN when most sensors were missing. No long 
 
 ## What it found in the planned mesh
 
-`--protocol planned` from seed 1000 ran for an hour on one core, and was stopped after seed 1319. No verdict was wrong. Two seeds did not end whole.
+`--protocol planned` from seed 1000 ran for an hour on one core, and was stopped some way past seed 1319. No verdict was wrong. Two seeds did not end whole.
 
 | seed | cause | the rule now |
 |---|---|---|

@@ -56,7 +56,7 @@ them, often four in one lane, where two already serve nobody. Each row adds to t
 
 On `faults`, rounds 60 to 199, the readings lost to a missing clock were 51 after the first row and 12 after the third.
 
-Ten sensors that rebooted every 70 s cost a neighbour 3,457 µC a round. Hails were the lesser part. The planner liked those ten as aggregators, presumably as they had spent least.
+Ten sensors that rebooted every 70 s cost a neighbour 3,457 µC a round. Hails were the lesser part. The planner had made one of the ten an aggregator.
 It now gives no work to a sensor that keeps going missing alone, which by itself took 3,461 to 2,167.
 
 ## Still open
