@@ -31,7 +31,7 @@ class _Effort(NamedTuple):
 _EFFORTS: Final = (
     _Effort(1, 12, 2, 1, 2),
     _Effort(12, 8, 2, 1, 4),
-    _Effort(64, 24, 1, 3, 2),
+    _Effort(64, 12, 2, 3, 2),
     _Effort(np.inf, np.inf, 1, 6, 4),
 )
 _RETURN_SENSORS: Final = 3

@@ -33,6 +33,13 @@ _GONE_PART: Final = 4
 """A graft avoids sensors that have been missing for so long, unless one in so many has."""
 
 
+def _on_a_trunk(shifts: Shifts, absent: Mapping[int, int]) -> frozenset[int]:
+    """While many are missing, relays that have sent no receipts are unlikely to have their roles."""
+    routes, many = shifts.ledger.current.routes, len(absent) * _GONE_PART >= shifts.graph.size
+    unsure = shifts.ledger.unmended if many else ()
+    return frozenset(node for node, own in routes.items() if own.role and (own.cluster or node not in unsure))
+
+
 class Charge:
     def __init__(self, surveys: Surveys, layout: Layout, row: int, ledger: Ledger) -> None:
         self._surveys, self._layout, self._row = surveys, layout, row
@@ -41,6 +48,8 @@ class Charge:
         self._grafted = self._dated = 0
         """The round of its last graft, and that from which a graft that was made ahead serves."""
         self._graft_due, self._rushed_until, self._waiting = False, 0, frozenset[int]()
+        self._waiting_next = self._waiting
+        """Those that a parcel finds on a trunk once a graft's date has come."""
         self._wants: dict[int, frozenset[int]] = {}
         """By their former meshes, the sensors that a revision has given it, until it has asked for those."""
         self._survey(ledger, ledger.wards)
@@ -99,8 +108,8 @@ class Charge:
     def waiting(self, number: int) -> frozenset[int]:
         """While a graft is on its way, the sensors that were on a trunk, and so await calls."""
         if number >= self._rushed_until or not self.shifts.ledger.unmended:
-            self._waiting = frozenset()
-        return self._waiting
+            self._waiting = self._waiting_next = frozenset()
+        return self._waiting if number + 1 < self._dated else self._waiting_next
 
     def is_rousing(self, number: int) -> bool:
         """Whether a graft has had its time, so that whoever does not take it may have lost the clock."""
@@ -187,7 +196,7 @@ class Charge:
         shifts, site = self.shifts, self._layout.site
         gateways = site.addresses(site.sensors + np.arange(site.gateways)).tolist()
         routes = shifts.ledger.current.routes
-        self._grafted, self._waiting = number, frozenset(node for node in routes if routes[node].role)
+        self._grafted, self._waiting = number, _on_a_trunk(shifts, absent)
         # Within its own mesh the downlink serves, and a deputy's final calls may keep the trunk from waiting.
         self._rushed_until = number + (1 if surveyed and not shifts.ledger.wards else _RUSHED_ROUNDS)
         ledger, gateway = shifts.ledger, shifts.graph.addresses[-1]
@@ -196,6 +205,7 @@ class Charge:
             ledger.unmended -= each.routes.keys()
             ledger.heirs -= each.routes.keys()
             routes |= each.routes
+        self._waiting_next = _on_a_trunk(shifts, absent)
         self._dated = max(self._dated, number, *(each.start for each in imminent))
         handover.regraft(shifts, gateways, self._gone(number, absent), traffic, number, self._dated)
         routes = ledger.current.routes

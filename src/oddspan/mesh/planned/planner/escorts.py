@@ -74,7 +74,7 @@ def guard(
             continue
         for end in filter(roles.__contains__, dict.fromkeys((parent, roles[parent].parent))):
             ways = [way for way in held if (way[0], held[way].neighbour, way[-1]) == (node, parent, end)]
-            if not ways or any(each in barred for way in ways for each in way[1:-1]):
+            if not ways or any(each in barred or each not in routes for way in ways for each in way[1:-1]):
                 ways = _ways(graph, risks + wear[graph.tails], node, end, end != parent, traffic)
                 wear[[graph.positions[each] for each in chain(*ways)]] = 0
             ups |= dict.fromkeys(ways, parent)
