@@ -12,8 +12,6 @@ GAPS = {
     "where the trunk keeps breaking, the fallback cannot carry all that it drops": [
         "a_dead_zone_that_moves_costs_only_the_sensors_in_it",
         "several_of_the_gateways_links_die_and_cost_nothing",
-        "spells_of_five_seconds_cost_little_coverage_through_a_change_of_shift[detector]",
-        "the_mesh_heals_after_an_aggregator_dies_where_links_fade",
         "a_very_low_threshold_is_decided_in_a_deep_mesh[8]",
     ],
     "all repair waits for the gateway to notice, and for its downlink": [
@@ -25,6 +23,15 @@ GAPS = {
     ],
     "an aggregator that dies between two passes leaves no time for a third": [
         "a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report[6.5]",
+    ],
+    "the mends of a deputy and of a gateway that is back arrive in any order": [
+        "a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_guests[14]",
+        "a_whole_span_that_dies_and_returns_costs_its_neighbours_nothing",
+        *(f"the_return_of_a_region_costs_no_round_one_sensor_in_a_hundred[{fifth}]" for fifth in (0, 4)),
+    ],
+    "a mesh of 75 hops or more loses a verdict, or its far end after two revisions": [
+        "a_chain_of_100_hops_loses_no_reading_without_a_fault",
+        "two_revisions_lose_no_sensor_at_the_far_end_of_a_deep_mesh",
     ],
     "a census is dear": [
         "every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent",

@@ -190,3 +190,10 @@ found that `packed`'s prices became NaN when most sensors were missing. No long 
 | 1319 | Two sensors' only working links led into the next mesh, and only their own gateway asked for hails | The next gateway hails them too, ever more rarely, and awaits them |
 
 Seed 1203 took another course once the stations had changed, so its fix is tested by its rule and not by that seed.
+
+These two runs followed, before the detours were changed. Neither had a wrong verdict, or a seed that did not end whole. No run has had 100,000 rounds, which would take about 6 CPU-hours, or 14 with `--bridges`.
+
+| options | seeds | saved rounds | rounds to recover: median / most |
+|---|---|---|---|
+| `--protocol planned` | 5000 to 5218 | 12,015 | 1 / 91 |
+| `--bridges`, without the second fix | 300 to 367 | 4,026 | 2 / 84 |

@@ -6,14 +6,13 @@ It does not yet, so both remain.
 
 ## The deletion
 
-The commit "Delete grown trees: the planned mesh is the only firmware" does it, and the next commit reverts it. It takes
-`mesh/` from about 16,400 lines to 10,900. `planned` stays as another name for `detector`, and hosts install their nodes afresh.
-It passes the linters, and its tests are collected. Of 49 that were run, one fails: the port of
-`test_gateways_that_mean_other_sensors_than_the_station_cost_only_coverage`. Three more things are left to do in it:
+The latest commit named "Delete grown trees: the planned mesh is the only firmware" does it, and the next commit reverts it. It takes
+`mesh/` from about 17,800 lines to 12,300. `planned` stays as another name for `detector`, and hosts install their nodes afresh.
+It passes the linters, and its tests are collected. On a slightly earlier firmware, 37 of the 419 tests nearest to it failed. These things are left to do in it:
 
-- Grown trees' `known_issue` marks must go where the planned mesh passes.
+- Grown trees' `known_issue` marks must go where the planned mesh passes, and the port of `test_gateways_that_mean_other_sensors_than_the_station_cost_only_coverage` fails.
 - It drops a kind from each value's key, which changes frames' lengths and may flip marginal tests.
-- The README's figures and known issues, and `docs/measurements.md`, are still grown trees'.
+- Its `docs/mesh.md` is an older `mesh-planned.md`. The README and the other pages are still those of two meshes.
 
 Little outside the mesh depends on the choice. With the planned mesh as the default, 3 of about 3,800 other tests needed a change,
 beside those of the choice itself and of dead relays and gateways.
@@ -22,14 +21,39 @@ beside those of the choice itself and of dead relays and gateways.
 
 Each of grown trees' tests that states a behaviour now runs on both meshes, with the same assertions. Those that test a
 mechanism have successors in `tests/mesh/planned/test_single_faults.py`. At first about 60 of 340 cases failed on the planned mesh.
-Now 24 do that grown trees pass, and `harness/planned_gaps.py` lists all but two. No verdict was wrong in any.
+Now `harness/planned_gaps.py` lists 25. No verdict was wrong in any. Four were closed since the last count, and seven are new.
 
 | what stands against it | cases | next step |
 |---|---|---|
-| A relay that dies after confirming its children costs them that round | 10 | Accept it as a limit. Asking again needs a further listen, 22 µC a round for every sensor |
-| A trunk that keeps breaking. A moving dead zone costs 10% of the sound readings, where grown trees lose under 0.5% | 6 | Trace the moving zone; it has not been |
-| Repair waits for the gateway. 53% of rebooted sensors are back in their first whole round, against over 75% | 6 | Have a parent hail a silent child sooner |
-| A census round takes 32% of raw, and a sensor that keeps rebooting costs its neighbour 3,457 µC a round | 2 | Spread the census, and ration hails |
+| A relay that dies after confirming its children costs them that round | 9 | Accept it as a limit: see below |
+| A trunk that keeps breaking, or an aggregator that dies between two passes | 4 | Trace the moving dead zone |
+| Repair waits for the gateway. A returning region holds an old plan, so its first verdicts take 20 s | 5 | Date a revision's grafts, as a deputy's are |
+| The mends of a deputy and of a returning gateway arrive in any order. These four passed before, and flip with any change of timing | 4 | [The takeover](planned-takeover.md#still-open) |
+| Meshes of 75 hops or more. These two passed before | 2 | Not traced |
+| A census round takes 32% of raw | 1 | Spread it over 16 rounds, beside the downlink |
+
+The scores are single runs, from before the detours were changed. `decay` is over its whole run, and the others are settled.
+
+| site | grown, 7101 | planned before, 7101 | planned, 7101 | planned, 7102 |
+|---|---|---|---|---|
+| `faults` | 0.99998 | 0.9976 | 0.9977 | 0.9937 |
+| `decay` | 1 | 0.979 | 0.991 | 0.995 |
+| `outage-2` | 0.9932 | 0.984 | 0.9931 | 0.9954 |
+
+`faults` is what keeps grown trees. Nearly all of its gap is `incomplete` rounds: one on seed 7101, under 30% loss, and three on seed 7102.
+
+### One more listen
+
+The commit "Have each child check that its parent has outlived the cells" has each parent broadcast twice after the cells. A child that hears neither sends its values again.
+The next commit reverts it. No listen that sensors already make could carry that question, as whoever knows of the death is out of their reach. These are rounds 65 to 119 of `faults`.
+
+| | share of raw | the median radio, µC | the 20 busiest | readings lost with a relay, of 330,000 |
+|---|---|---|---|---|
+| without | 11.0% | 206 | 1,781 | 3 |
+| with | 13.5% | 236 | 2,043 | 0 |
+
+It cured three of the nine cases. The six in which the gateway's neighbour dies were not traced. Overhearing the parent's own frame would save the broadcasts, and was not built:
+at 5% loss, one child in twenty would miss it and send a copy.
 
 `python -m benchmarks.unlike_sites --protocol planned` compares shapes. The first three planned cells are of the final firmware, over
 rounds 60 to 149. The others were measured while it was changing. Cells are coverage and share of raw.

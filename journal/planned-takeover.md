@@ -92,6 +92,9 @@ Three more causes showed in tests.
 
 ## Still open
 
+- If both gateways change shift within four rounds of the takeover, three grafts hold each other up. A ward of 187 then took eight rounds.
+- A deputy's mends for a sleeping ward can still arrive after its own gateway is back. I had a served sensor refuse a late mend that changes its parent. That cured three tests,
+  and stopped every takeover from a gateway that had only lost the stations, as that one still serves. It was not kept. Such a gateway would first have to fall silent.
 - In one of five runs on bridges now, and five of ten before, the hand-back lost 580 to 1,600 readings in one round, most likely as a mend was late. Sending them in every round did not help.
   A way that needs no downlink would: the deputy could name the round in its final call, with roles that were sent long before.
 - The fallback cannot cross two deep meshes in one sweep, so a distant ward has none. A break in its trunk then costs the branch for that round.
