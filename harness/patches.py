@@ -2,10 +2,13 @@
 
 import inspect
 import textwrap
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
-from oddspan.mesh.planned.install import Kit
+from oddspan.mesh import install
+from oddspan.mesh.planned import install as planned
+
+KITS = install.Kit, planned.Kit
 
 
 @contextmanager
@@ -39,11 +42,16 @@ def watched(owner, name, note):
 @contextmanager
 def booted(wrap=lambda firmware: firmware):
     """Yields each sensor's latest firmware, by its number. The medium runs `wrap(firmware)`."""
-    sensors, boot = {}, Kit.boot_sensor
+    sensors = {}
 
-    def booting(kit, node, *more):
-        sensors[node] = boot(kit, node, *more)
-        return wrap(sensors[node])
+    def booting(boot):
+        def keeping(kit, node, *more):
+            sensors[node] = boot(kit, node, *more)
+            return wrap(sensors[node])
 
-    with patch.object(Kit, "boot_sensor", booting):
+        return keeping
+
+    with ExitStack() as patches:
+        for kit in KITS:
+            patches.enter_context(patch.object(kit, "boot_sensor", booting(kit.boot_sensor)))
         yield sensors

@@ -5,9 +5,12 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.radio import SCAN_UC
+
+pytestmark = ON_BOTH_MESHES
 
 SENSORS = 700
 
@@ -18,7 +21,7 @@ def site(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def routes(site):
+def routes(site, which_mesh):
     return routes_of(site)
 
 

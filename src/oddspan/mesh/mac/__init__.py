@@ -1,0 +1,1 @@
+"""One hop: hopping, frames, and the exchanges that get a message across a lossy link."""

@@ -1,0 +1,1 @@
+"""How a sensor finds its place in a tree: offers, growth, beacons and the first tree."""
