@@ -54,7 +54,7 @@ checked, and all were exact, with a coverage of at least 0.99999. Each neighbour
 
 | query | bytes up | rounds | years | of raw |
 |---|---|---|---|---|
-| `top = 500` | 3,900 | 2,640 | 3.6 | 14.4% |
+| `top = 500` | 3,900 | 2,880 | 3.9 | 14.3% |
 | threshold 0.5 in place of 6 | 3,200 | 480 | 1.7, where `top = 500` had 1.5 | 14.3% |
 | 40 channels, k = 5, `top = 3`, thresholds 8 times as high | 2,700 | 1,200 | 3.7 | 13.4% |
 | k = 1,000, thresholds 60 times as high | 1,570, without radios | | | |
