@@ -64,4 +64,4 @@ share a sensor, so those left room for one or two long parcels, and about 60 rou
 | None | 76 |
 | **None while it has over 350 routes to send** | 87 |
 
-With a draft of the new detours, the last rule gave 203. That is not traced.
+With the new detours the last rule gives 68. A draft of them gave 203, which is not traced.

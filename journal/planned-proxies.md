@@ -27,6 +27,7 @@ The roofline is one listen, if a neighbour must be told that it is needed. But a
 - **I expected proxies to halve the backups on `fades`.** Its links are drawn at random, so two children of one parent seldom hear each other. One seat in nine has a proxy there, and two in three on `steel`.
 - **Each sensor deciding for itself whether links fade.** Without more cells the backups collided, and 1,500 sensors made 140 hand-overs a round in the fallback, against 13. `steel-fades` lost 25 readings a round.
 - **The gateway's seats alone as the sign of fades.** In the first 20 rounds `traffic` had 13 lapses and `steel-fades` 18, as one poor link dominates. As a second sign it missed true fades where the gateway has few children.
+  With it, 600 rounds of `steel-fades` covered 0.980 and took 29% of raw.
   It went once the new trunk had ended most false breaks, which were siblings colliding.
 - In the test with reboots, these left more to the fallback than the 107 to 116 loads without them: backing off further after each failure (144), giving siblings different helpers (150 to 169),
   shunning helpers under the same parent (130), one try in a cell (155), and a late slot for every second repeat (134).
