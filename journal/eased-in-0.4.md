@@ -74,3 +74,37 @@ that arrives though every pass is late. The other changes follow new names or si
 
 Unknown parameters now get 422. Every parameter that 0.3.0's manual, client and dashboard use is still taken. Its `watch`, `report`, seven exports and
 dashboard were also run against a new station. Only a link to the dashboard with a foreign parameter, such as a mailer adds, had broken. That is fixed.
+
+## After feeds, snapshots and the new detours
+
+A model that wrote none of those changes read the diff of `tests/` and `harness/` since 18c0ca65, and played the old forms of the doubtful tests.
+It also compared the table of promises, which has moved to `tests/promises/README.md`. That has lost no row, and no limit in it has changed.
+
+| what had been eased or deleted | outcome |
+|---|---|
+| `test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact`, an expected failure, had gone with its line in the README | Both are back. Only the planned mesh has learned to break off a repair; a grown tree's gateway still reads no query during one |
+| The test of round 0 with half of its links dead had got seven more seeds, and one mark for all | The old seed passes on both shapes, and is unmarked again. Eight of the other 14 cases fail, six with no sensor covered. The README now says so |
+| `test_the_children_of_dead_parents_get_new_seats` had a successor with other deaths | Its deaths and its demand on coverage are back as `test_the_death_of_half_of_a_clusters_parents_costs_only_their_own_readings`, and pass |
+| The test of a death among many doubts now forces two passes. That is harder, but nothing played the real planner | The old form is back as `test_a_round_of_even_readings_...`, and its six cases pass |
+| Two misses of snapshots had no test | Both are expected failures. A verdict came 0.29 s later on lossless links. On a wrong survey, 187 of 1,076 sensors that were covered throughout had not answered after 20 rounds |
+
+These cases passed, and **are now expected to fail** on the planned mesh. Their limits and seeds are unchanged, so they are regressions of the firmware.
+
+- `test_a_whole_span_that_dies_and_returns_costs_its_neighbours_nothing`
+- `test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_guests[14]`
+- `test_the_return_of_a_region_costs_no_round_one_sensor_in_a_hundred`, cases 0 and 4
+- `test_a_chain_of_100_hops_loses_no_reading_without_a_fault`
+- `test_two_revisions_lose_no_sensor_at_the_far_end_of_a_deep_mesh`
+- `test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading[4]`, which is newer than 18c0ca65
+
+| still weaker | its successor | why |
+|---|---|---|
+| `test_the_children_of_dead_parents_get_new_seats` demanded that no seat stays under a dead parent | `test_a_sensor_whose_parent_and_helpers_have_died_gets_a_new_way_to_its_aggregator` demands one live way | Reseating is gone |
+| `test_outdated_readings_cost_a_further_pass_only_in_the_first_round` counted each call while an outdated sensor was not withheld | The same name. It counts a call only while a report holds such a reading | The old form counts a second call with 700 sensors, when no report held either of the two outdated readings |
+| `test_detours_go_again_once_the_trunk_has_stopped_breaking` demanded no escorts on a calm trunk | `test_every_hop_has_detours_whose_escorts_listen_about_three_times_a_round` | Detours now stay, and their escorts sleep |
+| Two tests paused the example gateway's reader, or wrote before its start | `test_the_example_takes_only_whole_lines_whose_own_time_is_the_present`, with no process. No test demands the count of stale lines, which is no longer printed | Each line must now bear its own time |
+| The soak priced a further pass at 220 µC divided by its `byte_cost` | It divides the gateway's price, which is 350 µC or more on the planned mesh | Refinement now takes that price. The soak may thus see fewer rounds of many passes; that was not counted |
+| A site without `links.csv` and `[radio]` was refused | `test_a_wired_site_can_be_checked_and_backtested_but_has_no_mesh_to_play` | Such a site is now wired |
+
+The two conductor's tests of when a mending gateway is asked, and those of a parent's first hail and of a watched reading's bytes, state new rules as exactly as the old.
+The ledger's quick day went with its test. Among tests newer than 18c0ca65, `test_a_cold_round_asks_for_no_histogram_that_it_already_has` first lost its limit of three passes, and then went with a rule of the planner.
