@@ -14,6 +14,9 @@ GAPS = {
         "several_of_the_gateways_links_die_and_cost_nothing",
         "a_very_low_threshold_is_decided_in_a_deep_mesh[8]",
     ],
+    "the installed schedule follows a wrong survey until the first measured one starts": [
+        "no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey",
+    ],
     "all repair waits for the gateway to notice, and for its downlink": [
         "a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts",
         "a_revision_takes_effect_in_time_and_costs_no_sensor_that_it_does_not_touch[add_gateway-2]",
@@ -52,7 +55,6 @@ NOT_PLAYED = {
     "evenly_spread_readings_are_decided_in_a_deep_mesh",
     "fades_on_a_wrong_survey_cost_little_coverage",
     "links_that_follow_distance_stay_under_a_fifth_of_raw_with_two_gateways",
-    "no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey",
     "no_round_passes_a_fifth_of_raw_on_a_wrong_survey_while_relays_reboot",
     "relays_that_die_on_a_wrong_survey_cost_only_their_own_readings",
     "the_bridges_first_rounds_stay_under_a_tenth_of_raw",

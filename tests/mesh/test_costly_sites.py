@@ -47,13 +47,11 @@ def test_forty_channels_lose_no_reading_in_a_deep_mesh(tmp_path):
     assert not any(routes[node].spine for node in unreached(decisions[1]))
 
 
-@known_issue("in a grown tree, the passes that 40 channels need do not fit a round")
 def test_forty_channels_lose_no_reading_through_a_change_of_tree(tmp_path):
     site = forty_channels(tmp_path, 32)
     assert coverage(site, played(site).decisions[2:]) >= 0.99
 
 
-@known_issue("on poor links hundreds drop out for a round, with no fault")
 def test_no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey(tmp_path):
     site = bridge(tmp_path, 6000, 22)
     decisions = played(site, *wrong_survey(site), rounds=4).decisions
