@@ -55,6 +55,7 @@ class Relay:
     __slots__ = (
         "_asked",
         "_call",
+        "_callers",
         "_cargo",
         "_due",
         "_eager",
@@ -101,6 +102,8 @@ class Relay:
         self._call: _Turn | None = None
         """Its place in a call that has come and is yet to be served."""
         self._last: Call | None = None
+        self._callers: set[int] = set()
+        """Those that have brought it the last question again. They await its answer too."""
         self._due = self._lead = 0
         """When the next call is due to leave the gateway, and its lead in the last. 0 before the first."""
         self._asked = 0
@@ -152,6 +155,8 @@ class Relay:
         """A call is passed on at once, whatever else the sensor is doing."""
         link, timetable, last = self._link, self._link.timetable, self._last
         call = Call.decode(body, sender, link.round)
+        if call.question and call.number == self._asked and self._is_retraced:
+            self._callers.add(sender)
         if last and (last.final or (call.number <= last.number and not call.final)):
             return
         if call.final and self._taker not in (None, sender):
@@ -170,6 +175,7 @@ class Relay:
         if call.question or call.final:
             self._call, self._asked = _Turn(sender, call.lead, call.gap, times), call.number
             self._late, self._promised, self._passed = self._call.dues(branches), set(), set()
+            self._callers = set()
             if self._sending:  # It is of no more use, and would hold up the answer.
                 self._sending.slots = ()
 
@@ -198,6 +204,11 @@ class Relay:
     def _is_measured(self) -> bool:
         """Many links of an installer's schedule may be dead, and there the fallback is the surer way."""
         return self._route.schedule[1] >= 0
+
+    @property
+    def _is_retraced(self) -> bool:
+        """Its report has left an installer's trunk, and a call comes back by each way that it took."""
+        return self.detoured and not self._is_measured
 
     def _beyond(self, child: int) -> set[int]:
         """The nodes whose detours skip it."""
@@ -288,6 +299,11 @@ class Relay:
         cargo, feeders = self._cargo, self.feeders
         self.members.leave_out(call)
         cargo.reports = []
+        if self._is_retraced:  # Callers that get no acknowledgement would jam the answers.
+            link = self._link
+            beats = beats_of(link.node, link.timetable.beat, link.now, turn.times.due(turn.lead))
+            while not self._call and (messages := (yield from link.receive(beats))):
+                self.unpack(messages)
         yield from self._gather(turn, self._late.keys() - (feeders.all - feeders.prompt))
         if not call.only or self._link.node in call.only:
             cargo.reports = self.members.answer(question, cargo.reports)
@@ -331,7 +347,7 @@ class Relay:
                 break
 
     def _send_up(self, turn: _Turn) -> Steps[bool]:
-        """To its caller, and to its parent too, which may be waiting. Returns whether it was taken."""
+        """To its callers, and to its parent too, which may be waiting. Returns whether it was taken."""
         link, cargo, role, times = self._link, self._cargo, self._route.role, turn.times
         urgent = bool(cargo.values or cargo.reports or self._late or self._asked)
         rides = not urgent or cargo.note_bytes <= _RIDING_BYTES
@@ -349,6 +365,11 @@ class Relay:
         if role and role.parent != turn.to:
             self._offers.outgoing.append(offer(role.parent))
             load.reports = strayed(load.reports, link.node)
+        if role and (others := self._callers - {turn.to, role.parent}):
+            body = self._encode_strayed(load)
+            for to in sorted(others):
+                beats = trunk.report_beats(link, to, role, due, until)
+                self._offers.outgoing.append(link.prepare(to, frames.CARGO, body, beats))
         sent = self._sending = offer(turn.to)
         slots = sent.slots
         # Deaf while it retries, it would hold up its children, and they theirs.
