@@ -36,6 +36,9 @@ GAPS = {
         "a_chain_of_100_hops_loses_no_reading_without_a_fault",
         "two_revisions_lose_no_sensor_at_the_far_end_of_a_deep_mesh",
     ],
+    "on a wrong survey, the installer's schedule loses hundreds in a round": [
+        "no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey",
+    ],
     "a census is dear": [
         "every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent",
     ],
