@@ -66,7 +66,17 @@ The final form also had a new planner, so these gains are not the detours' alone
 | A copy tries two in three of its receiver's beats | Two needless copies of a call jammed the child's answer. It now tries one in four |
 | Telling fades by the gateway's own family | In a small family that sign stayed off for 55 rounds of fades |
 
+## Three fault tests that broke
+| test | the trace | the rule now |
+|---|---|---|
+| The mesh rests without its gateway | A top of the trunk took its neighbours' cargo until the last sweep, and gave the word to rest after its child had stopped listening. That branch rested 18 rounds late | A top that has given its gateway up takes no cargo |
+| A cut between the trunk and the gateway | A top had its mend a round before its new parent and its escorts had theirs. Its other ways had been asleep while detours served, so it took them for dead and spent the fallback on the cut link. 210 of 400 readings were lost | No way is taken for dead while all are silent, the gateway too |
+| Round 0 with half of the links dead | An aggregator answered only its first caller, by a jammed detour, and slept through the others | Off an installer's trunk it acknowledges and answers each caller |
+
+The last is only eased. Of 16 strips, round 0 was lost on 5 before the detours slept and the planner changed, on 11 after, on 10 with the acknowledgements alone, and on 8 with the answers too.
+
 ## What is left
+- A mended node can still have its new detours before their escorts have the watches. Only the fallback serves it then.
 - Under fades an escort listens about 40 times for each set of watches, so it pays as much as before, and a shared one more.
 - The planner takes links of 20 to 30% loss to spare a worn hub, and nothing measures a trunk link that still answers. That is the rest of the rain's cost.
 - The gateway's neighbours off the trunk are nearly all escorts, which costs a calm site charge that it did not pay before.
