@@ -15,6 +15,10 @@ class Audience(NamedTuple):
     pass_slots: int
     """What the slowest of them needs for it."""
     passes_left: int
+    has_slack: bool
+    """Whether one pass would leave time to spare."""
+    willing: set[int]
+    """Those that have not said that their time is up. An early Answer's `pass_slots` includes a wait."""
 
     @classmethod
     def of(cls, answers: Mapping[int, Answer], expected: Container[int], slots_left: int) -> Self:
@@ -25,4 +29,5 @@ class Audience(NamedTuple):
         pass_slots = max((answers[gateway].pass_slots for gateway in able), default=0) + EXCHANGE_SLOTS
         fitting = slots_left * 3 // 4 // max(1, pass_slots)
         passes = min((answers[gateway].passes or fitting for gateway in able), default=fitting)
-        return cls(able, mending, pass_slots, max(1, passes))
+        willing = {g for g, a in present.items() if slots_left > 0 and not (a.last or a.mending)}
+        return cls(able, mending, pass_slots, max(1, passes), passes > 0, willing)

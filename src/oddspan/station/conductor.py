@@ -458,11 +458,17 @@ class Conductor:
         this, slot = self._round, self._next_slot()
         answers = {gateway: report.answer for gateway, report in reports.items()}
         audience = Audience.of(answers, self._up - this.late, self._due - slot - EXCHANGE_SLOTS)
-        if not audience.able or this.steps >= MOST_STEPS:
+        if not audience.willing or this.steps >= MOST_STEPS:
             return False
-        this.queries = this.queries or self._opening([answers[g].queries for g in sorted(audience.able)])
-        asked = self._out_of_step(answers, audience)
-        if len(asked) * SLOW_PART <= len(answers):
+        voters = audience.able or answers.keys() - audience.willing or audience.willing
+        queries = this.queries or self._opening([answers[g].queries for g in sorted(voters)])
+        # One with another plan would be left out of the verdict, so it is asked however late it is.
+        asked = {g for g in audience.willing if answers[g].queries[:1] != queries[:1]}
+        if not (asked or audience.able):
+            return False
+        this.queries = queries
+        asked |= self._out_of_step(answers, audience)
+        if audience.able and len(asked) * SLOW_PART <= len(answers):
             asked |= self._in_doubt(reports, audience)
         if asked or not ((known := this.evaluator.evaluate(this.queries, reports)) and known.decided):
             for gateway in sorted(each for each in audience.mending if self._behind(reports[each])):
@@ -499,8 +505,10 @@ class Conductor:
             evaluation = this.evaluator.evaluate(this.queries, others)
         if not evaluation or evaluation.decided or not evaluation.consistent:
             return owing
-        # A Finish that came too late has left them without a plan, so that goes out now.
+        # A Finish that came too late has left them without a plan, so that goes out now. Its replies are
+        # longer than a refinement's, so they need time to spare.
         unplanned = _is_blind(Query.decode(this.queries[0])) and not _is_blind(self._planner.plan)
+        unplanned &= audience.has_slack
         if not (self._overran or unplanned) or (query := self._plan()) in this.queries:
             refinement = self._strategy.next_query(evaluation.scenes, audience.passes_left)
             query = evaluation.beyond.settled_by(refinement).encode()
