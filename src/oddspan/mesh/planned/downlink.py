@@ -28,12 +28,14 @@ _ROUSING_TRIES: Final = 2
 """A deputy sends such parcels again sooner, and they must not outlast its work."""
 _BLAMING_AGES: Final = (1, _TRIES)
 """In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
-_LATEST_ROUNDS: Final = 24
+LATEST_ROUNDS: Final = 24
 """Hardly any parcel takes longer."""
 _CELL_TRIES: Final = 2
 LONG_BYTES: Final = 200
 PARCEL_SLOTS: Final = 14
 """To hand on the longest parcel."""
+_ROOMY_HOP_SLOTS: Final = PARCEL_SLOTS + 2
+_DEEP_HOPS: Final = 60
 BUSY_ROUNDS: Final = 5
 _BUSY_BEATS: Final = 9
 """For some rounds after a long parcel, a sensor listens so many times more. The next may be late, or
@@ -56,7 +58,7 @@ class Heading(NamedTuple):
 
     def is_overtaken(self, schedule: ScheduleId, number: int) -> bool:
         """Whether that schedule has replaced this one while the parcel was on its way."""
-        return self.schedule[1] < schedule[1] > number - _LATEST_ROUNDS
+        return self.schedule[1] < schedule[1] > number - LATEST_ROUNDS
 
 
 @dataclass(slots=True)
@@ -238,6 +240,8 @@ class Porter:
 
     def _joined(self, held: _Held) -> _Held:
         """With an earlier parcel for the same neighbour, as only one is sure of a cell."""
+        if is_cramped(self._link.timetable):
+            return held
         for row, (other, outgoing) in enumerate(zip(self._held, self.outgoing, strict=True)):
             fits = len(outgoing.unacknowledged) < PARCEL_SLOTS and not (
                 held.parcel.update and other.parcel.update
@@ -280,6 +284,12 @@ class Porter:
             beats = beats_of(node, timetable.beat, timetable.fallback_end(USUAL_SWEEPS), timetable.last_call)
             return [each for each in beats if is_slow_beat(each, timetable.beat)]
         return timetable.fallback_cells(rank, USUAL_SWEEPS) if rank < self._depth else ()
+
+
+def is_cramped(timetable: Timetable) -> bool:
+    """Whether the mesh is deep, and its hops so short that a full parcel loses a round at nearly each."""
+    hops = timetable.ranks // RING_RANKS
+    return hops > _DEEP_HOPS and timetable.downlink_cell(RING_RANKS) - timetable.downlink < _ROOMY_HOP_SLOTS
 
 
 def cell_of(timetable: Timetable, receiver: Neighbour) -> int:

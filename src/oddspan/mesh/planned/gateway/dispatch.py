@@ -8,7 +8,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import depth_first_order
 
-from oddspan.mesh.planned.downlink import LONG_BYTES, PARCEL_SLOTS, Parcel, cell_of
+from oddspan.mesh.planned.downlink import LONG_BYTES, PARCEL_SLOTS, Parcel, cell_of, is_cramped
 from oddspan.mesh.planned.gateway.inward import stages
 from oddspan.mesh.planned.mac.link import FRAGMENT_BYTES
 from oddspan.mesh.planned.planner.graph import Floats, Graph, Ints
@@ -68,6 +68,7 @@ class Dispatch:
         With `engaged`, parcels may go inward.
         """
         self._graph, self._wear = graph, wear
+        self._most_bytes = _PARCEL_BYTES // (2 if is_cramped(graph.timetable) else 1)
         self._cell_of = partial(cell_of, graph.timetable)
         self._ranks: list[int] = np.where(
             np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths
@@ -124,7 +125,7 @@ class Dispatch:
         """
         graph, filled = self._graph, set[int]()
         for at in self._queue(urgent).tolist():
-            if self.sizes.get(int(self._firsts[at]), 0) < _PARCEL_BYTES:
+            if self.sizes.get(int(self._firsts[at]), 0) < self._most_bytes:
                 self._add(at, update)
         while len(filled) < most:
             queues = (self._queue(each - self.packed) for each in (urgent, *others))
@@ -137,7 +138,7 @@ class Dispatch:
                 *np.roll(own, -self._least[own].argmax()).tolist(),
                 *rest[self._firsts[rest] == first].tolist(),
             ]:
-                if self.sizes.get(first, 0) >= _PARCEL_BYTES:
+                if self.sizes.get(first, 0) >= self._most_bytes:
                     break
                 self._add(at, update)
             filled.add(first)
