@@ -27,15 +27,6 @@ GAPS = {
     "an aggregator that dies between two passes leaves no time for a third": [
         "a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report[6.5]",
     ],
-    "the mends of a deputy and of a gateway that is back arrive in any order": [
-        "a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_guests[14]",
-        "a_whole_span_that_dies_and_returns_costs_its_neighbours_nothing",
-        *(f"the_return_of_a_region_costs_no_round_one_sensor_in_a_hundred[{fifth}]" for fifth in (0, 4)),
-    ],
-    "a mesh of 75 hops or more loses a verdict, or its far end after two revisions": [
-        "a_chain_of_100_hops_loses_no_reading_without_a_fault",
-        "two_revisions_lose_no_sensor_at_the_far_end_of_a_deep_mesh",
-    ],
     "on a wrong survey, the installer's schedule loses hundreds in a round": [
         "no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey",
     ],

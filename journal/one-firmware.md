@@ -21,15 +21,13 @@ beside those of the choice itself and of dead relays and gateways.
 
 Each of grown trees' tests that states a behaviour now runs on both meshes, with the same assertions. Those that test a
 mechanism have successors in `tests/mesh/planned/test_single_faults.py`. At first about 60 of 340 cases failed on the planned mesh.
-Now `harness/planned_gaps.py` lists 25. No verdict was wrong in any. Four were closed since the last count, and seven are new.
+Now `harness/planned_gaps.py` lists those that are left. No verdict was wrong in any.
 
 | what stands against it | cases | next step |
 |---|---|---|
 | A relay that dies after confirming its children costs them that round | 9 | Accept it as a limit: see below |
 | A trunk that keeps breaking, or an aggregator that dies between two passes | 4 | Trace the moving dead zone |
 | Repair waits for the gateway. A returning region holds an old plan, so its first verdicts take 20 s | 5 | Date a revision's grafts, as a deputy's are |
-| The mends of a deputy and of a returning gateway arrive in any order. These four passed before, and flip with any change of timing | 4 | [The takeover](planned-takeover.md#still-open) |
-| Meshes of 75 hops or more. These two passed before | 2 | Not traced |
 | A census round takes 32% of raw | 1 | Spread it over 16 rounds, beside the downlink |
 
 The scores are single runs, from before the detours were changed. `decay` is over its whole run, and the others are settled.

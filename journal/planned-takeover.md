@@ -90,11 +90,22 @@ Three more causes showed in tests.
 - A deputy's parcels outlived its work, and turned sensors away from a gateway that was back. They are now given up after two rounds.
 - A gateway without stations went on calling its former children, which then ignored their deputy's calls. Half of a ward stayed out. It now calls only those that report to it.
 
+## A region's return
+
+Four tests of a return failed, and I had blamed a deputy's late mends for all. Traces showed two causes.
+
+| cause | change | what it gains by itself |
+|---|---|---|
+| A parcel's age starts anew at each hop, so a deputy's mends crept on for four rounds after the gateway was back | For six rounds after it is woken, a sensor that has heard a gateway since refuses a deputy's older mend that changes its parent | Two tests. One had lost 58 sensors for two rounds |
+| A gateway that has announced a schedule keeps an old plan, and needs a pass in each round. A neighbour's repair ended at 26 or 27 s. The stations judged that too late, by a `pass_slots` that included a wait long past, and left a whole mesh out | A gateway with another plan is asked however late it is, and waits for that as long as a pass would fit | The other two. A round lacks 8 in place of 415, and 427 in place of 808, of which 407 are dead |
+
+An earlier attempt had every served sensor refuse such a mend. That stopped each takeover from a gateway that had only lost the stations, as that one still serves.
+Its sensors have not slept, so the present rule leaves them alone. Telling a mending gateway the round's plan at once changed nothing, as in lockstep the stations await its repair anyway.
+
 ## Still open
 
 - If both gateways change shift within four rounds of the takeover, three grafts hold each other up. A ward of 187 then took eight rounds.
-- A deputy's mends for a sleeping ward can still arrive after its own gateway is back. I had a served sensor refuse a late mend that changes its parent. That cured three tests,
-  and stopped every takeover from a gateway that had only lost the stations, as that one still serves. It was not kept. Such a gateway would first have to fall silent.
+- A deputy's stale mends that keep a sensor's parent are still taken. Ten sensors were out for one round after one return, perhaps for that reason.
 - In one of five runs on bridges now, and five of ten before, the hand-back lost 580 to 1,600 readings in one round, most likely as a mend was late. Sending them in every round did not help.
   A way that needs no downlink would: the deputy could name the round in its final call, with roles that were sent long before.
 - The fallback cannot cross two deep meshes in one sweep, so a distant ward has none. A break in its trunk then costs the branch for that round.

@@ -252,6 +252,13 @@ class Relay:
         return taken
 
     @property
+    def hears_a_gateway(self) -> bool:
+        """Whether one has called it in this round, or has itself taken its report."""
+        role = self._route.role
+        is_top = role is not None and role.lead == role.gap and self._taker == role.parent
+        return is_top or (self._last is not None and not self._last.rest)
+
+    @property
     def is_called(self) -> bool:
         """The gateway then lacks nobody, or has stopped waiting for the fallback."""
         return self._call is not None
