@@ -27,9 +27,6 @@ GAPS = {
     "an aggregator that dies between two passes leaves no time for a third": [
         "a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report[6.5]",
     ],
-    "on a wrong survey, the installer's schedule loses hundreds in a round": [
-        "no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey",
-    ],
     "a census is dear": [
         "every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent",
     ],
