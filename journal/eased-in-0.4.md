@@ -88,7 +88,7 @@ It also compared the table of promises, which has moved to `tests/promises/READM
 | The test of a death among many doubts now forces two passes. That is harder, but nothing played the real planner | The old form is back as `test_a_round_of_even_readings_...`, and its six cases pass |
 | Two misses of snapshots had no test | Both are expected failures. A verdict came 0.29 s later on lossless links. On a wrong survey, 187 of 1,076 sensors that were covered throughout had not answered after 20 rounds |
 
-These cases passed, and **are now expected to fail** on the planned mesh. Their limits and seeds are unchanged, so they are regressions of the firmware.
+These cases passed, and were then marked as expected to fail on the planned mesh. Later fixes have unmarked the first six, so **only the last is still open.**
 
 - `test_a_whole_span_that_dies_and_returns_costs_its_neighbours_nothing`
 - `test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_guests[14]`

@@ -136,14 +136,15 @@ All run the planned mesh. The small ones had 10 followers. The load was 28 to 76
 | `big failover one_host`, in real time | 9622 | 6dd73eb9 | 23 | **Failed** (1). Its slowest round without a host took 26.2 s |
 | `relays partitions outages disks after_kill --speed 6` | 9623 | 3d4d7d7e | 147 | **Failed** (2). Snapshots recovered all 1,491 readings of two refused rounds |
 | `relays hosts --speed 8` | 9626 | 782768c4 | 97 | **Failed** (1, 2) |
-| `relays one_host runbook --speed 8` | 9628 | 98b494b8 | 35 | Passed. Only this run had the last three fixes of the firmware |
+| `relays one_host runbook --speed 8` | 9628 | 98b494b8 | 35 | Passed |
+| The same | 9629 | fc8b4f35 | 35 | Passed. Only this run had the fix for stale mends |
 | `storms storm by_turns storm two_clocks missed_revision without_one` | 9625 | 782768c4 | 220 | Passed, with 41 faults and 33 late verdicts |
 | `feed_faults`, for 100, 240 and 200 s | 9612, 9624, 9627 | 5d33820e, 3d4d7d7e, 782768c4 | 540 | Passed, with 95 faults and 110 late verdicts. But see (5) |
 
 Saving stopped for at most 1.91 s at the loss of one station.
 
-1. **Three of twelve returns of a host lost over 1% in a round.** Two cost 156 and 120 of 1,491 sensors, just after the span was back. On the cut mesh of `big`, one cost 63 of 6,000.
-   It fits [the tests of hand-backs that now fail](eased-in-0.4.md), but was not traced. It is open.
+1. **Three of fourteen returns of a host lost over 1% in a round.** Two cost 156 and 120 of 1,491 sensors, just after the span was back. On the cut mesh of `big`, one cost 63 of 6,000.
+   It fits [the tests of hand-backs that failed then](eased-in-0.4.md), but was not traced. The fix for those came later, and two clean returns since do not prove it cured.
 2. **Seven of 93 steady rounds sent 20.2% to 23.7% of raw,** each while a snapshot was under way. In one process and without faults, `relays` sends 12%, and a snapshot raises two rounds to 18% and 19%.
    The rule was left as it is, so the check now fails on so small a mesh. `big` had no steady round to judge.
 3. An added sensor that had yet to find the clock gave `restarted` as its reason. The manual now says so, and the rule allows it until that sensor is first heard.
