@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known import known_issue
 from harness.meshes import ON_BOTH_MESHES, grown_only
 from harness.soak.simulation import simulate
 
@@ -26,9 +27,18 @@ def test_the_mesh_recovers(case):
     assert result.statuses["complete"] and result.statuses["partial"]
 
 
-@pytest.mark.parametrize("seed", [40167, 50738, 51175, 50351, 70194, 102981, 103286])
+STAYS_OUT = pytest.param(103286, marks=known_issue("on grown trees, four sensors are out 150 rounds later"))
+
+
+@pytest.mark.parametrize("seed", [40167, 50738, 51175, 50351, 70194, 102981, STAYS_OUT])
 def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
     assert simulate(seed).statuses["complete"]
+
+
+@known_issue("with two of three gateways gone, one sensor keeps dropping out")
+@grown_only
+def test_the_planned_mesh_is_whole_again_after_lasting_faults():
+    assert simulate(72123, protocol="planned").statuses["complete"]
 
 
 def test_a_rebooted_sensor_with_one_working_link_rejoins():

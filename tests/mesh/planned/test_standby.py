@@ -204,8 +204,8 @@ def test_a_deputy_wakes_a_mesh_that_has_lost_the_clock_and_takes_it_over(tmp_pat
 
 @known_issue("a mend that comes late leaves a branch to neither gateway")
 def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_path):
-    """About one bridge in three shows it."""
-    for seed in 620, 644, 630, 707, 603, 611, 612, 613:
+    """About one bridge in eight shows it. The first does today, which keeps the test short."""
+    for seed in 613, 620, 644, 630, 707, 603, 611, 612:
         (folder := tmp_path / str(seed)).mkdir()
         hand_back(folder, seed)
 
