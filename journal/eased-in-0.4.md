@@ -107,4 +107,6 @@ These cases passed, and were then marked as expected to fail on the planned mesh
 | A site without `links.csv` and `[radio]` was refused | `test_a_wired_site_can_be_checked_and_backtested_but_has_no_mesh_to_play` | Such a site is now wired |
 
 The two conductor's tests of when a mending gateway is asked, and those of a parent's first hail and of a watched reading's bytes, state new rules as exactly as the old.
-The ledger's quick day went with its test. Among tests newer than 18c0ca65, `test_a_cold_round_asks_for_no_histogram_that_it_already_has` first lost its limit of three passes, and then went with a rule of the planner.
+The ledger's quick day went with its test. Among tests newer than 18c0ca65, `test_a_cold_round_asks_for_no_histogram_that_it_already_has` first lost its limit of three passes.
+Then c3e95279 took its file off the model gateways, and replaced it with `test_no_refinement_asks_for_a_histogram_that_is_known_already`, without saying so. Another model checked that on 212311f8.
+Both old forms pass there, so the change hides no failure. With the fix in `refinements` undone they still pass, and only the successor fails. The successor does not play a whole cold round of 16 meshes.

@@ -151,7 +151,17 @@ Saving stopped for at most 1.91 s at the loss of one station.
 4. Sensors that wait to join a limit's active alarm go on waiting while rounds are refused, here for 33. The manual sets no time for that, so the rule now allows it. A long outage does delay that further page.
 5. The first run of seed 9612 failed a new rule that was wrong: a feed's snapshot also takes true values from late verdicts. The rule now demands those.
 
-The same model corrected those three rules, and no other has reviewed them. The feed had only eight sensors. No run had a stuck gauge, or timed a whole snapshot of 6,000.
+The feed had only eight sensors. No run had a stuck gauge, or timed a whole snapshot of 6,000.
+
+### A review of the three corrected rules
+
+The model that wrote those rules had also corrected them. Another then read the changes against the code, and against the manual as it stood before.
+
+| rule | was it wrong? | is its replacement as strict as the promise? |
+|---|---|---|
+| 3, in a94a9804 | **No: it matched the manual, which was widened to fit the firmware.** A sensor marks all rounds before its first reading as `restarted`, and no documented reason fitted one that was still starting. No value was wrong | Nearly. It allows that reason until the sensor is first heard, which can be later than its first reading. A client cannot see the difference |
+| 4, in a94a9804 | **It asked more than the manual, but the delay is real.** Rule 3 of `alarms/limits.py` ends the wait after `off_rounds`, but `rules.py` skips limits in a refused round. The alarm is active meanwhile and the page comes later, so no guarantee is broken. The manual now states the delay. Raising it in a refused round would be better | For further sensors, yes: only refused rounds are excused. But both forms give a channel's first alarm at `low` or `high` the same slack, though that is promised at once |
+| 5, before db97fc0f | Yes. The manual already said that a feed's snapshots are whole, and the rule forbade late values | Yes. Every value must be true, and in the end each station must have them all |
 
 ## Not covered
 
