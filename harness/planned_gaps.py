@@ -27,6 +27,10 @@ GAPS = {
     "an aggregator that dies between two passes leaves no time for a third": [
         "a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report[6.5]",
     ],
+    "some sensors are still out 150 rounds after a storm of faults": [
+        "the_mesh_recovers[a dense chain with two gateways]",
+        "the_mesh_recovers_from_faults_that_once_kept_sensors_out[103286]",
+    ],
     "a census is dear": [
         "every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent",
     ],

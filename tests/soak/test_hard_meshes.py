@@ -27,7 +27,7 @@ def test_the_mesh_recovers(case):
     assert result.statuses["complete"] and result.statuses["partial"]
 
 
-STAYS_OUT = pytest.param(103286, marks=known_issue("on grown trees, four sensors are out 150 rounds later"))
+STAYS_OUT = pytest.param(103286, marks=known_issue("four sensors are still out 150 rounds later"))
 
 
 @pytest.mark.parametrize("seed", [40167, 50738, 51175, 50351, 70194, 102981, STAYS_OUT])
@@ -35,7 +35,7 @@ def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
     assert simulate(seed).statuses["complete"]
 
 
-@known_issue("with two of three gateways gone, one sensor keeps dropping out")
+@known_issue("one sensor still drops out 150 rounds later")
 @grown_only
 def test_the_planned_mesh_is_whole_again_after_lasting_faults():
     assert simulate(72123, protocol="planned").statuses["complete"]
