@@ -144,7 +144,7 @@ All run the planned mesh. The small ones had 10 followers. The load was 28 to 76
 Saving stopped for at most 1.91 s at the loss of one station.
 
 1. **Three of fourteen returns of a host lost over 1% in a round.** Two cost 156 and 120 of 1,491 sensors, just after the span was back. On the cut mesh of `big`, one cost 63 of 6,000.
-   It fits [the tests of hand-backs that failed then](eased-in-0.4.md), but was not traced. The fix for those came later, and two clean returns since do not prove it cured.
+   It fits [the tests of hand-backs that failed then](eased-in-0.4.md), but was not traced. The fix for those came later, and [did not cure it](#the-failed-returns-played-again).
 2. **Seven of 93 steady rounds sent 20.2% to 23.7% of raw,** each while a snapshot was under way. In one process and without faults, `relays` sends 12%, and a snapshot raises two rounds to 18% and 19%.
    The rule was left as it is, so the check now fails on so small a mesh. `big` had no steady round to judge.
 3. An added sensor that had yet to find the clock gave `restarted` as its reason. The manual now says so, and the rule allows it until that sensor is first heard.
@@ -152,6 +152,19 @@ Saving stopped for at most 1.91 s at the loss of one station.
 5. The first run of seed 9612 failed a new rule that was wrong: a feed's snapshot also takes true values from late verdicts. The rule now demands those.
 
 The feed had only eight sensors. No run had a stuck gauge, or timed a whole snapshot of 6,000.
+
+### The failed returns, played again
+
+Another model replayed the three runs that failed (1), once each and side by side, on 212311f8, which has the fix for stale mends. The load was about 30 to 46.
+**Both promises are still broken.** No other was.
+
+| run | seed | rounds | result |
+|---|---|---|---|
+| `relays middle_host failover --speed 6` | 9621 | 118 | **Failed** (1, 2). The pause that had cost 156 sensors now passes, but the kill, which had passed, fails. Its span lacked 20 of 497 sensors in round 49, and then 267 and 266. Two of 40 steady rounds sent 21.0% and 24.0% of raw, during snapshots |
+| `relays hosts --speed 8` | 9626 | 97 | **Failed** (1), in the same round as before. The killed host's span lacked one sensor in round 30, and 134 in round 31. Only one round counted as steady |
+| `big failover one_host`, in real time | 9622 | 23 | Passed. Its slowest round without a host took 26.1 s |
+
+Both losses follow a reboot of the whole span, begin one round after it is first nearly whole, and cost only its own sensors. The cause was not traced, and no test was added for it.
 
 ### A review of the three corrected rules
 
