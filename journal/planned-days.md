@@ -36,3 +36,38 @@ The cost is spread widely: on `steel` the 50th worst sensor spends four fifths o
 switched on, which is the first thing to look at. Keep no further change for its quick day alone.
 
 `field` 7101 lost coverage, and both its seeds now have four rounds that are not exact. That is not traced.
+
+## With sleeping detours, proxies, rehearsed prices and shorter summaries
+
+These are single runs of the commit "Tell fades by the trunk's breaks alone again", on further unseen seeds. No verdict was wrong. The seeds differ from
+those above, and two seeds of one site differ by up to a year and a half, so only large changes mean anything. No change had a day by itself.
+
+| site | seed | settled coverage | of raw | years | rounds not exact | p99 |
+|---|---|---|---|---|---|---|
+| `traffic` | 7201 | 0.9998 | 15.3% | 5.5 | 0 | 20 s |
+| `traffic` | 7202 | 0.9998 | 16.6% | 5.4 | 0 | 20 s |
+| `traffic` | 7203 | 0.9997 | 16.7% | 6.7 | 0 | 20 s |
+| `hot` | 7201 | 0.9963 | 17.6% | 4.5 | 10 | 26 s |
+| `hot` | 7202 | 0.9955 | 19.2% | 4.3 | 11 | 26 s |
+| `field` | 7201 | 0.9997 | 14.1% | 6.2 | 0 | 20 s |
+| `field` | 7202 | 0.9990 | 14.5% | 4.8 | 1 | 20 s |
+| `steel` | 7201 | 0.9995 | 15.3% | 5.6 | 1 | 20 s |
+| `steady` | 7201 | 1 | 10.8% | 11.0 | 0 | 18 s |
+| `drift` | 7201 | 1 | 11.9% | 7.4 | 0 | 21 s |
+| `steel-fades` | 7201 | 0.9961 | 19.8% | 2.4 | 6 | 24 s |
+| `field-fades` | 7201 | 0.9999 | 17.5% | 2.3 | 0 | 22 s |
+| `storms` | 7201 | 0.9561 | 23.9% | 1.8 | 60 | 30 s |
+| `storms-2` | 7201 | 0.9591 | 19.2% | 2.3 | 10 | 29 s |
+| `faults` | 7201 | 0.9998 | 11.6% | 4.9 | 0 | 18 s |
+| `decay` | 7201 | 0.9995 | 15.0% | 3.2 | 0 | 20 s |
+| `outage` | 7201 | 0.9899 | 14.5% | 4.7 | 241 | 30 s |
+| `outage-2` | 7201 | 0.9951 | 11.0% | 3.6 | 0 | 23 s |
+
+Where links follow distance, life rose by about three quarters. On even links it did not move, and under fades it is no better, as escorts there listen about 40 times a round.
+`decay` covered 0.997 over its whole run. `storms` takes more bytes and charge than before, and `outage` covers less. Neither is traced.
+
+The first run of `storms-2` crashed after round 500, as a kept detour led through a sensor that had no route any more. Its row is a second run, with that fixed.
+Traces of `hot` and `field`, with 1,500 sensors and 100 rounds, passed the independent audit.
+
+`packed` was played for a day on seed 7101, on the firmware of the first table's "after". On `steady` it gave 0.9985, 12.9% and 3.8 years, against 5.05 years on grown trees.
+On `steel` it collapsed: 0.66, 113% and 0.85 years. So it is not yet the strongest rival that this firmware could give, and no ratio to it should be claimed.
