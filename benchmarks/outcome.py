@@ -9,25 +9,11 @@ import numpy as np
 
 from benchmarks.ledger.accounts import Accounts
 from benchmarks.oracle import Oracle
-from oddspan.mesh.mac.frames import purpose
 from oddspan.mesh.planned.gateway.gateway import Gateway
 from oddspan.mesh.planned.sensor import Sensor
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.net.life import years_of
-from oddspan.sim.firmware import is_planned
 from oddspan.sim.local import play
-
-_PLANNED_PURPOSES = {
-    "own cell": "values",
-    "children's cells": "polls",
-    "standing pass": "summaries",
-    "calls": "calls",
-    "backups": "rescue",
-    "fallback": "rescue",
-    "beacons": "clock",
-    "ticks": "clock",
-}
-"""Under grown trees' names. Acknowledgements count with what they acknowledge."""
 
 
 @dataclass(frozen=True)
@@ -56,7 +42,7 @@ class Outcome:
 
 def measure(site, protocol, seed, rounds, warmup, by_purpose=False):
     """`warmup` must be less than `rounds`."""
-    accounts, grown = Accounts(), by_purpose and protocol != "raw" and not is_planned(site, protocol)
+    accounts = Accounts()
 
     def metering(run):
         return lambda node, slot: accounts.metered(run(node, slot), node.link.node, False, lambda: None)
@@ -68,22 +54,11 @@ def measure(site, protocol, seed, rounds, warmup, by_purpose=False):
     with ExitStack() as patches:
         for firmware in (Sensor, Gateway) * by_purpose:
             patches.enter_context(patch.object(firmware, "run", metering(firmware.run)))
-        played = play(
-            site,
-            protocol,
-            seed,
-            rounds,
-            warmup=warmup,
-            on_decision=decided,
-            purpose=purpose if grown else None,
-        )
+        played = play(site, protocol, seed, rounds, warmup=warmup, on_decision=decided)
     decisions, meters, oracle = played.decisions, played.meters, Oracle(site)
     air, raw = np.array([(row.air_bytes, row.raw_bytes) for row in played.radio], float).T
     shares = air / np.where(raw, raw, np.nan)
-    purposes = sum((Counter(each.purposes) for each in meters.airtime[warmup:]), Counter())
-    for name, count in accounts.air_bytes.items():
-        purposes[_PLANNED_PURPOSES.get(name, "routes")] += count
-    purposes = purposes or {"values": air[warmup:].sum()}
+    purposes = accounts.air_bytes or {"all": air[warmup:].sum()}
     exact = [each for each in decisions if each.status in ("complete", "partial")]
     heard = sum(each.covered + sum(stop - start for start, stop in each.no_reading) for each in exact)
     after_s = np.array([each.decided_slot for each in decisions]) / SLOTS_PER_SECOND

@@ -3,9 +3,9 @@
     python -m benchmarks.radio_cost [SITE...] [--jobs 8] [--plots docs]
 
 Without a site it plays the built-in bridge. It prints Markdown, and draws bytes by purpose, charge by hop,
-and life against the size of one span of the built-in bridge. By default each of its gateway's eight
-neighbours has time for one shift, as a shorter run would show only the relay on shift. `raw` has no deadline.
-It and `classic` are slow, so on a large site they play fewer rounds, unless --every-round is given.
+and life against the size of one span of the built-in bridge. By default it plays a day, as a shorter run
+would show only the relays on shift. `raw` has no deadline, and is slow. So on a large site it
+plays fewer rounds, unless --every-round is given.
 """
 
 import argparse
@@ -27,31 +27,30 @@ from scipy.sparse.csgraph import dijkstra
 
 from benchmarks.outcome import measure
 from benchmarks.tables import print_table
-from oddspan.mesh.timeline import SHIFT_ROUNDS
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 
 PROTOCOLS = {"detector": "#0072b2", "packed": "#009e73", "classic": "#e69f00", "raw": "#777777"}
 PURPOSES = {
-    "values": "#0072b2",
-    "summaries": "#56b4e9",
+    "own cell": "#0072b2",
+    "children's cells": "#56b4e9",
+    "backups": "#f0e442",
+    "standing pass": "#d55e00",
     "calls": "#e69f00",
-    "polls": "#d55e00",
-    "waves": "#f0e442",
-    "rescue": "#000000",
-    "routes": "#009e73",
-    "clock": "#cc79a7",
-    "ack": "#bbbbbb",
+    "fallback": "#000000",
+    "downlink": "#009e73",
+    "census": "#cc79a7",
+    "beacons": "#bbbbbb",
 }
-MOST_READINGS = {"detector": math.inf, "packed": math.inf, "classic": 150_000, "raw": 150_000}
+MOST_READINGS = {"detector": math.inf, "packed": math.inf, "classic": math.inf, "raw": 150_000}
 """Sensors times rounds."""
 SLOWNESS = {"detector": 1, "packed": 2, "classic": 2, "raw": 1}
 """To simulate. The slowest jobs start first."""
 LEAST_ROUNDS = 4
-WARMUP = 30
-"""The first shift is left out of the figures. A short run leaves out its first half."""
-ROUNDS = WARMUP + 8 * SHIFT_ROUNDS
+WARMUP = 240
+"""The census and the first schedules are left out of the figures. A short run leaves out its first half."""
+ROUNDS = WARMUP + 2880
 PROMISED_YEARS = 3
 FULL_COVERAGE = 0.999
 

@@ -13,9 +13,10 @@ from pathlib import Path
 
 import numpy as np
 
+from harness.patches import watched
 from harness.scenes import check, unreached
 from harness.sites import edit_site
-from oddspan.mesh.mac.frames import purpose
+from oddspan.mesh.planned.gateway.post import Post
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
@@ -84,20 +85,20 @@ def measure(kind, sensors, rounds):
             edit_site(folder, folder, **edits("every_zero", folder))
         elif kind != "none":
             edit_site(folder, folder / "revisions" / str(ROUND), **edits(kind, folder))
-        result = play(load_site(folder), warmup=ROUND + SETTLING, purpose=purpose)
+        with watched(Post, "letter", lambda post, sensor, number: number) as letters:
+            result = play(load_site(folder), warmup=ROUND + SETTLING)
         for decision in result.decisions:
             check(result.history.sites[decision.revision], decision)
     after, meters = result.decisions[ROUND:], result.meters
     lacking = " ".join(str(len(unreached(each))) for each in after[:12])
     shares = [row.air_bytes / result.radio[ROUND - 1].raw_bytes for row in result.radio[ROUND:]]
     relays = result.site.links([result.site.sensors]).a
-    post = [air.purposes.get("post", 0) for air in meters.airtime]
     radio_uc = meters.radio_uc / meters.rounds
     figures = [
         f"unreached {lacking}",
         f"later {sum(len(unreached(each)) for each in after[12:])}",
         f"not exact {sum(each.status not in ('complete', 'partial') for each in after)}",
-        f"post {sum(post):,} bytes in {np.count_nonzero(post)} rounds",
+        f"{len(letters):,} letters in {len(set(letters))} rounds",
         f"peak {max(shares[:SETTLING]):.1%} of raw",
         f"afterwards {np.mean(shares[SETTLING:]):.2%} of raw",
         f"radio mean {radio_uc.mean():.1f} µC",

@@ -2,13 +2,10 @@
 
 import inspect
 import textwrap
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from unittest.mock import patch
 
-from oddspan.mesh import install
-from oddspan.mesh.planned import install as planned
-
-KITS = install.Kit, planned.Kit
+from oddspan.mesh.planned.install import Kit
 
 
 @contextmanager
@@ -42,16 +39,11 @@ def watched(owner, name, note):
 @contextmanager
 def booted(wrap=lambda firmware: firmware):
     """Yields each sensor's latest firmware, by its number. The medium runs `wrap(firmware)`."""
-    sensors = {}
+    sensors, boot = {}, Kit.boot_sensor
 
-    def booting(boot):
-        def keeping(kit, node, *more):
-            sensors[node] = boot(kit, node, *more)
-            return wrap(sensors[node])
+    def booting(kit, node, *more):
+        sensors[node] = boot(kit, node, *more)
+        return wrap(sensors[node])
 
-        return keeping
-
-    with ExitStack() as patches:
-        for kit in KITS:
-            patches.enter_context(patch.object(kit, "boot_sensor", booting(kit.boot_sensor)))
+    with patch.object(Kit, "boot_sensor", booting):
         yield sensors

@@ -11,7 +11,6 @@ from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
 from oddspan.log.values import values_of
 from oddspan.mesh.planned.gateway.shifts import Ledger
-from oddspan.mesh.routing.flash import Flash
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
 from oddspan.site.model import Event
@@ -19,7 +18,7 @@ from oddspan.station.setup import settings_for
 
 
 class Place(NamedTuple):
-    """A node's in the planned mesh, under the names of a grown tree's `Route`."""
+    """A node's, among the usual ways of a schedule."""
 
     parent: int | None
     children: list[int]
@@ -28,12 +27,8 @@ class Place(NamedTuple):
 
 
 def routes_of(site, protocol="detector"):
-    """The first tree: the `Route` or `Place` of each gateway, and of each sensor with a way to one."""
-    installer = Installer(site, settings_for(site, protocol), np.arange(site.sensors + site.gateways))
-    if not installer.planned:
-        flash = installer.commission()
-        return {node: msgspec.msgpack.decode(data, type=Flash).route for node, data in flash.items() if data}
-    routes, children = schedule_of(site), defaultdict(list)
+    """The first tree: the `Place` of each gateway, and of each sensor with a way to one."""
+    routes, children = schedule_of(site, protocol), defaultdict(list)
     for node, route in routes.items():
         children[route.parent if node < site.sensors else None].append(node)
     tree, pending = {}, [(gateway, None, 0) for gateway in routes if gateway >= site.sensors]

@@ -1,7 +1,7 @@
 # A mesh in which sensors find their own way
 
 The first protocol's gateway held a picture of the tree and repaired it from afar. Its code last stood at 06183f1.
-[The mesh protocol](../docs/mesh.md) describes what replaced it. More entries cover its parts:
+The mesh protocol describes what replaced it. More entries cover its parts:
 [the uplink](mesh-uplink.md), [rescue](mesh-rescue.md) and [growth](mesh-growth.md). Later ones cover
 [fades](mesh-fades.md), [the trunk](mesh-trunk.md), [the search](mesh-search.md), [doors](mesh-doors.md) and
 [the shift's length](mesh-shift-length.md). The figures below are from before those.

@@ -1,7 +1,7 @@
 # The search: offers go out, and only the needed sensors join
 
 This replaces the open offers of [the first rescue](mesh-rescue.md), whose code is at b261958.
-[The mesh protocol](../docs/mesh.md#a-rescue) has the present rules.
+The mesh protocol has the present rules.
 
 The figures come from [6,000-sensor sites](ruler.md) played in one process, on the seeds that the design was tuned on.
 The variants that failed were not committed, so their figures cannot be made again.

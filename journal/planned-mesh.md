@@ -9,7 +9,7 @@ collection. The first release's planned tree was cheap on any shape, but trusted
 |---|---|---|
 | Mend the grown tree | Three patches changed nothing. Hubs lose 97% of the offers that they could hear | no |
 | Local prices, as in RPL | 0.62 to 0.76 of `steel`, in a model | not built |
-| **The gateway plans from a census, and sensors fall back without it** | 0.9995 and better, in a model | built: [the rules](../docs/mesh-planned.md) |
+| **The gateway plans from a census, and sensors fall back without it** | 0.9995 and better, in a model | built: [the rules](../docs/mesh.md) |
 
 I left the model in three places.
 

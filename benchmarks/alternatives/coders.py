@@ -15,9 +15,9 @@ from benchmarks.tables import print_table
 from oddspan.detect.bits import Writer, zigzag
 from oddspan.mesh.baselines.packed import blocks, model
 from oddspan.mesh.collect import values
-from oddspan.mesh.timeline import SHIFT_ROUNDS
 from oddspan.site.load import load_site
 
+ROUNDS = 48
 KINDS, AGGREGATORS, KEPT, AMONG = 4, 6, 250, 1000
 NEVER = 1 << 60
 
@@ -62,7 +62,7 @@ def shifts(site):
     for first in rng.integers(site.sensors - AMONG, size=AGGREGATORS).tolist():
         sensors = np.sort(rng.choice(AMONG, KEPT, replace=False)) + first
         keys, readings = (sensors * KINDS + site.channel_of[sensors]).tolist(), site.readings(sensors)
-        rounds = [dict(zip(keys, map(int, readings(number)), strict=True)) for number in range(SHIFT_ROUNDS)]
+        rounds = [dict(zip(keys, map(int, readings(number)), strict=True)) for number in range(ROUNDS)]
         yield first + AMONG // 2, rounds
 
 

@@ -8,12 +8,14 @@ from unittest.mock import patch
 
 from harness.log.planted import SkipsASync, VotesBeforeCatchingUp
 from harness.log.stations import Stations
+from harness.patches import rewritten
 from harness.soak import simulation
 from oddspan.log import node as log_node
-from oddspan.mesh.collect.messages import Contributors, Report
-from oddspan.mesh.collect.relay import Relay
-from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.planned.collect import reports
+from oddspan.mesh.planned.collect.cells import Parent
+from oddspan.mesh.planned.gateway.trees import Aggregators
+from oddspan.mesh.planned.mac import beacons
 from oddspan.net.hostlink import Heard
 from oddspan.sim.host.paced import PacedHost
 from oddspan.station.clock import Clock, State
@@ -48,56 +50,38 @@ def counted_by_both_gateways():
 
 
 def stale_plan_merged():
-    """An aggregator takes each child's summary for an answer to its own plan."""
-    merged = Relay.merged
-
-    def trusting(relay, queries):
-        for node, report in relay.reports.items():
-            if report and report.plan and relay.plan:
-                relay.reports[node] = report._replace(plan=relay.plan[0])
-        return merged(relay, queries)
-
-    return patch.object(Relay, "merged", trusting)
+    """An aggregator takes each child's summary for an answer to its own question."""
+    return rewritten(reports.combine, "report.question == question.name", "True")
 
 
 def stale_contributors():
-    """A parent keeps a child's last contributors, if the new ones are fewer."""
-    decode = Report.decode
+    """A gateway takes a cluster's report to count all of its members."""
+    contributors = Aggregators.contributors
 
-    def keeping(data, sender, origin, number, last):
-        report = decode(data, sender, origin, number, last)
-        return (
-            report._replace(contributors=last)
-            if last and report.contributors.sensors < last.sensors
-            else report
-        )
+    def trusting(aggregators, label):
+        return contributors(aggregators, label._replace(missing=frozenset()))
 
-    return patch.object(Report, "decode", staticmethod(keeping))
+    return patch.object(Aggregators, "contributors", trusting)
 
 
 def dropped_subtree():
-    """An aggregator lists the contributors of a summary that it had to leave out."""
-    merged = Relay.merged
-
-    def listing(relay, queries):
-        report, parts = merged(relay, queries)
-        lists = [each.contributors for each in (report, *relay.reports.values()) if each]
-        everyone = Contributors(*(frozenset().union(*sets) for sets in zip(*lists, strict=True)))
-        return report._replace(contributors=everyone), parts
-
-    return patch.object(Relay, "merged", listing)
+    """An aggregator whose own cluster is not whole lists its children's, and leaves out their summaries."""
+    return rewritten(
+        reports.combine, "question.queries, parts)", "question.queries, parts * (not label.missing))"
+    )
 
 
 def silence_means_unchanged():
-    """A relay fills in a silent child's values from the round before. The counts still add up."""
-    open_round = Relay.open
+    """A parent fills in a silent child's values from the round before. The counts still add up."""
+    collect, held = Parent.collect, {}
 
-    def filling_in(relay, own):
-        for named in relay.forwarded.values():
-            own = named | own
-        return open_round(relay, own)
+    def filling_in(parent, families, cargo, *more):
+        outcome = yield from collect(parent, families, cargo, *more)
+        cargo.values.update(held.get(parent, {}) | cargo.values)
+        held[parent] = dict(cargo.values)
+        return outcome
 
-    return patch.object(Relay, "open", filling_in)
+    return patch.object(Parent, "collect", filling_in)
 
 
 def always_certain():
@@ -115,7 +99,7 @@ def always_certain():
 
 def gives_up_on_the_absent():
     """Every verdict stays right, but the mesh never recovers."""
-    return patch.object(Absence, "beacons", lambda *_: [])
+    return patch.multiple(beacons, hail=lambda *_: iter(()), wake_up=lambda *_: iter(()))
 
 
 def replayed_slots():

@@ -12,12 +12,8 @@ from harness.soak import bridges
 from harness.soak.mesh_faults import MeshFaults
 from harness.soak.revisions import KINDS, Revisions
 from oddspan.detect import cost, plan, refine
-from oddspan.mesh import timeline
-from oddspan.mesh.collect import relay
-from oddspan.mesh.gateway import absence
 from oddspan.mesh.planned.gateway import shifts
 from oddspan.mesh.planned.planner import trunk
-from oddspan.mesh.routing import commission
 from oddspan.site.load import load_site
 
 RECOVERY_ROUNDS = 150
@@ -130,17 +126,9 @@ class Scenario:
         byte as `byte_cost` of them, and counts and refines. No verdict may depend on any of these numbers.
         """
         limits = [
-            (relay, "MOST_FORWARDED", self.scale, 2),
-            (relay, "MOST_PLANLESS", self.scale, 2),
-            (commission, "LEAST_SPINE_SENSORS", self.scale, 2),
-            (commission, "_SPINE_REACH_HOPS", self.scale, 2),
-            (absence, "_MOST_ERRANDS", self.scale, 24),
-            (absence, "_FEW_BEYOND", self.scale, 2),
             (plan, "_BLIND_NAMES", self.byte_cost, 1),
             (plan, "_BLIND_CELLS", self.byte_cost, 8),
         ]
-        if self.short_shifts:
-            limits += [(timeline, "SHIFT_ROUNDS", 4, 1), (timeline, "_GROWTH_ROUNDS", 4, 1)]
         if self.bridge:
             limits += [(trunk, "CLUSTER_SENSORS", self.scale, 12)]
             limits += [(shifts, "SHIFT_ROUNDS", 6, 1)] * self.short_shifts

@@ -27,14 +27,12 @@ from harness.soak.upsets import Upsets
 from oddspan.log.decision import Decision
 from oddspan.log.record import Note
 from oddspan.log.revisions import revision_id
-from oddspan.mesh.collect.relay import Counts, Relay
 from oddspan.mesh.planned.collect.digest import Digest
-from oddspan.mesh.timeline import Timeline
+from oddspan.mesh.planned.gateway.shifts import Shifts
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.sim.host.paced import NewLogError
 from oddspan.station.coverage import Roster
 from oddspan.station.evidence import Evaluator, ParsedAnswer
-from oddspan.station.setup import settings_for
 
 TICK_S = 0.1
 COMPLETE_ROUNDS = 5
@@ -50,7 +48,7 @@ class Result:
     faults: Counter
     recovery_rounds: int
     aggregator_rings: int
-    """How far from a gateway a sensor made a summary."""
+    """How far from a gateway a trunk reached."""
     shifts: int
     """How many were begun."""
     refined_rounds: int
@@ -274,25 +272,19 @@ def honest_gateways():
 @contextmanager
 def _matching_summaries():
     """A summary seldom decodes under another query, so a mix-up would mostly pass for a damaged frame."""
-    made, answer, summarize = set(), Counts.answer, Digest.summaries
+    made, answer = set(), Digest.summaries
 
-    def checked(queries, parts, make):
+    def checked(digest, kept, queries, parts):
         for part in parts:
             require(
                 made.issuperset(zip(queries, part, strict=False)),
                 "a summary was merged under the wrong query",
             )
-        summaries = make()
+        summaries = answer(digest, kept, queries, parts)
         made.update(zip(queries, summaries, strict=False))
         return summaries
 
-    def grown(counts, queries, kept, parts):
-        return checked(queries, parts, partial(answer, counts, queries, kept, parts))
-
-    def planned(digest, kept, queries, parts):
-        return checked(queries, parts, partial(summarize, digest, kept, queries, parts))
-
-    with patch.object(Counts, "answer", grown), patch.object(Digest, "summaries", planned):
+    with patch.object(Digest, "summaries", checked):
         yield
 
 
@@ -305,7 +297,7 @@ def simulate(seed, tell=lambda line: None, **fixed):
         scenario.as_if_large(),
         honest_gateways(),
         _matching_summaries(),
-        _aggregators() as rings,
+        _schedules() as schedules,
         _quiet(),
     ):
         site = scenario.write(folder)
@@ -318,29 +310,37 @@ def simulate(seed, tell=lambda line: None, **fixed):
                 faults += Counter(death_in_a_revision=world.deaths_in_revisions)
             finally:
                 world.close()
-        timeline = Timeline.of(settings_for(site, scenario.protocol), site.extent)
     return Result(
         Counter(decision.status for decision in world.saved),
         faults,
         recovery_rounds,
-        max(rings, default=0),
-        1 + sum(not timeline.rounds_left(decision.round) for decision in world.saved),
+        max(map(_trunk_hops, schedules.values()), default=0),
+        1 + sum(made >= 0 for _, made in schedules),
         sum(len(decision.explanation.passes) > 1 for decision in world.saved),
         world.stations.rounds[-1].digest,
     )
 
 
 @contextmanager
-def _aggregators():
-    """Yields the rings in which summaries are made."""
-    merged, rings = Relay.merged, set()
+def _schedules():
+    """Yields the routes of each that has served, by its name."""
+    turn, schedules = Shifts.turn, {}
 
-    def noting(relay, queries):
-        rings.add(relay.link.route.ring)
-        return merged(relay, queries)
+    def noting(shifts, number):
+        turned = turn(shifts, number)
+        schedules[shifts.ledger.current.name] = shifts.ledger.current.routes
+        return turned
 
-    with patch.object(Relay, "merged", noting):
-        yield rings
+    with patch.object(Shifts, "turn", noting):
+        yield schedules
+
+
+def _trunk_hops(routes):
+    parents = {node: route.role.parent for node, route in routes.items() if route.role}
+    hops, ring = 0, {node for node, parent in parents.items() if node == parent}
+    while ring := {node for node, parent in parents.items() if parent in ring and node != parent}:
+        hops += 1
+    return hops
 
 
 @contextmanager

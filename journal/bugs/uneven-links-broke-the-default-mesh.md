@@ -6,7 +6,7 @@
 
 **Cause.** [Grown trees fail there](../mesh-diagnosis.md). And the planner knew nothing of the fallback, which costs the hubs near the gateway 1,000 µC a round.
 
-**Fix.** [The survey chooses the firmware](../../docs/mesh-planned.md#which-sites-get-it). Sensors that spend over 800 µC a round report it, the
+**Fix.** [The survey chooses the firmware](../../docs/mesh.md). Sensors that spend over 800 µC a round report it, the
 fallback's ways go further round the worn, and the gateway makes all its neighbours listen hard only when it lacks one sensor in 60.
 Three fresh days last 4.0 to 4.6 years. Four more, played after aggregators had learnt to withhold outdated readings, last 3.8 to 4.4.
 

@@ -3,14 +3,13 @@
 import numpy as np
 import pytest
 
-from harness.processes import assert_refused, oddspan
+from harness.processes import oddspan
 from harness.sites import edit_site, with_cells
 from harness.warm_hangers import Hangers
 from oddspan import Results
 from oddspan.cli import tuning
 from oddspan.errors import UserError
 from oddspan.launch.backtest import backtest
-from oddspan.mesh.choice import is_planned
 from oddspan.site.learning import MOST_MEDIANS, Learner, read_line
 from oddspan.site.load import load_site
 
@@ -76,15 +75,6 @@ def test_a_period_that_would_teach_nobody_is_refused(tmp_path, who, words):
     learning(tmp_path, who)
     with pytest.raises(UserError, match=words):
         load_site(tmp_path).check()
-
-
-def test_a_site_that_begins_with_baselines_gets_the_mesh_that_learns_and_another_refuses_a_period(tmp_path):
-    learning(tmp_path, "all = true", opened=10)
-    assert_refused(oddspan("run", tmp_path, "--out", tmp_path / "out"), "only the planned mesh learns")
-    assert_refused(oddspan("up", tmp_path, "--data", tmp_path / "data"), "only the planned mesh learns")
-    assert is_planned(
-        load_site(edit_site(tmp_path, tmp_path, sensors=with_cells("per_kelvin", S1=3))), "detector"
-    )
 
 
 def test_a_period_of_any_length_fits_in_3_kib_and_its_line_is_reported_five_times():

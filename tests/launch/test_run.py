@@ -100,7 +100,8 @@ def test_a_run_that_cannot_be_made_is_refused_with_the_cause(tmp_path):
 
 
 def test_the_summary_gives_no_survivor_s_life_once_a_battery_has_run_out(tmp_path):
-    site = random_site(tmp_path, "strip", 30, rounds=30, capacity_mah=0.0034)
+    most_uc = played(random_site(tmp_path, "strip", 30, rounds=30), warmup=0).meters.total_uc.max()
+    site = random_site(tmp_path, "strip", 30, rounds=30, capacity_mah=0.97 * most_uc / 3.6e6)
     result = played(site)
     said = summarize(History.begin(site), result.decisions, result.radio, result.meters)
     assert 0 < result.meters.empty < 30

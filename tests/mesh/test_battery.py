@@ -7,21 +7,16 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.meshes import ON_BOTH_MESHES, grown_only
 from harness.patches import booted, watched
 from harness.scenes import event, played, routes_of
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
 from oddspan.log.decision import Decision
-from oddspan.mesh.battery import LOW_PARTS, PARTS, Reporter, code_of, parts_of, spent_of
-from oddspan.mesh.collect import values
-from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.battery import LOW_PARTS, PARTS, Reporter, parts_of, spent_of
 from oddspan.mesh.settings import Settings
 from oddspan.sim.local import play
 from oddspan.sim.meter import PER_UC, Meters
 from oddspan.site.load import load_site
-
-pytestmark = ON_BOTH_MESHES
 
 
 def reports(node, spent_uc, sensors=6000, rebooted=False):
@@ -38,7 +33,6 @@ def reports(node, spent_uc, sensors=6000, rebooted=False):
     return told
 
 
-@grown_only
 def test_a_bridge_sends_about_one_report_a_round_evenly():
     spent_uc = 330 * np.arange(1000)
     rounds = Counter(number for node in range(6000) for number in reports(node, spent_uc))
@@ -46,27 +40,16 @@ def test_a_bridge_sends_about_one_report_a_round_evenly():
     assert max(rounds.values()) < 8
 
 
-@grown_only
 def test_a_mesh_that_reboots_all_at_once_reports_in_turns():
     rounds = Counter(number for node in range(6000) for number in reports(node, [9] * 300, rebooted=True))
     assert (rounds.total(), max(rounds.values())) == (2 * 6000, 64)
 
 
-@grown_only
 def test_a_low_battery_and_a_new_one_are_each_reported_at_once_and_again():
     low_uc = 7.2e9 * LOW_PARTS / PARTS
     told = reports(3, [0.99 * low_uc] * 5 + [1.01 * low_uc] * 5 + [0] * 5, sensors=10)
     lows = {number: parts >= LOW_PARTS for number, parts in told.items()}
     assert lows == {0: False, 5: True, 6: True, 10: False, 11: False}
-
-
-@grown_only
-def test_both_sorts_of_note_share_a_list_and_cover_nobody():
-    kinds = Kinds(2)
-    notes = kinds.silence_note(9, 4, True) | kinds.silence_note(5, 8, False) | kinds.charge_note(7, 0)
-    named = values.decode(values.encode(notes | kinds.charge_note(2, code_of(255)), 0), 0)
-    assert (kinds.silent(named), kinds.charges(named)) == ({9: (4, True), 5: (8, False)}, [(2, 255), (7, 0)])
-    assert not kinds.sensors(named)
 
 
 @pytest.mark.parametrize("protocol", ["detector", "packed"])
@@ -106,7 +89,7 @@ def test_reports_are_held_against_the_capacity_of_the_revision_in_force(tmp_path
     assert max(chain(*told[15:])) < max(chain(*told[:15])) / 3
 
 
-def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path, which_mesh):
+def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path):
     """All start nearly half spent, so it has by far the most to give. Otherwise they would take turns."""
     site = random_site(tmp_path, "strip", 200, rounds=2000, degree=12)
     routes = routes_of(site)
@@ -119,7 +102,7 @@ def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path
 
     def note(decision):
         sensor = sensors[fresh]
-        shifts.append(sensor.link.route.spine if which_mesh == "grown" else bool(sensor.held.route.role))
+        shifts.append(bool(sensor.held.route.role))
 
     shifts = []
     with patch.object(Meters, "__init__", worn), booted() as sensors:

@@ -1,24 +1,17 @@
 """Sites, queries and revisions that cost grown trees more than is promised. No verdict is wrong in any."""
 
-from unittest.mock import patch
-
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from harness.known import known_issue
-from harness.meshes import ON_BOTH_MESHES, grown_only
 from harness.scenes import played, power, routes_of, unreached, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
-from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from tests.mesh.test_hard_sites import bridge, coverage, share_of_raw
 from tests.mesh.test_limits import THREE_YEARS_UC
 from tests.mesh.test_post import revised, touched
-
-pytestmark = ON_BOTH_MESHES
 
 
 @known_issue("with 500 neighbours each, the median sensor spends over twice what three years allow")
@@ -75,8 +68,7 @@ def test_a_revision_of_burst_slots_reaches_the_firmware(tmp_path):
     assert coverage(site, play(site).decisions[12:]) >= 0.99
 
 
-@pytest.mark.parametrize(("protocol", "burst_slots"), [("detector", 20), ("planned", 200)])
-@grown_only
+@pytest.mark.parametrize(("protocol", "burst_slots"), [("planned", 200)])
 def test_a_revision_of_burst_slots_that_changes_no_timing_reboots_nobody(tmp_path, protocol, burst_slots):
     random_site(tmp_path, "strip", 60, rounds=4, degree=14, loss=0, burst_slots=2)
     edit_site(tmp_path, tmp_path / "revisions/2", toml={"burst_slots = 2": f"burst_slots = {burst_slots}"})
@@ -96,17 +88,3 @@ def test_24_000_sensors_on_one_gateway_lose_under_one_reading_in_a_hundred(tmp_p
     channels = {"c0": {"k": 10, "threshold": 60, "top": 20}}
     site = random_site(tmp_path, "disc", 24_000, seed=201, degree=20, readings=readings, channels=channels)
     assert len(unreached(play(site, seed=201, rounds=28).decisions[-1])) <= site.sensors // 100
-
-
-@grown_only
-def test_a_new_plan_does_not_undo_a_query_that_spread_the_last_one(tmp_path):
-    """The stations want another plan in every round, and each query takes the rest of its round."""
-    plans, close = [], Gateway._close
-
-    def restless(gateway, finish):
-        plans[:] = plans or [gateway.relay.plan[1], finish.plan]
-        close(gateway, replace(finish, plan=plans[gateway.relay.plan[1] == plans[0]]))
-
-    site = forty_channels(tmp_path)
-    with patch.object(Gateway, "_close", restless):
-        assert played(site, rounds=3).decisions[2].status == "complete"

@@ -4,15 +4,12 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue
-from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import played
 from harness.sites import random_site
 from harness.workloads import WORKLOADS
 from oddspan.net.life import projected_uc
 from tests.mesh.test_hard_sites import share_of_raw
 from tests.mesh.test_limits import THREE_YEARS_UC
-
-pytestmark = ON_BOTH_MESHES
 
 
 def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, degree=14):

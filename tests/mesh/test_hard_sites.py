@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue
-from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import event, played, power, routes_of, unreached, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
@@ -12,8 +11,6 @@ from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-
-pytestmark = ON_BOTH_MESHES
 
 STORM = {3: 0.25, 5: 0.7, 8: 0.25, 11: 0.5, 13: 0.7, 15: 0.25, 18: 0.7, 21: 0.25}
 """Every link's loss, from these rounds on."""

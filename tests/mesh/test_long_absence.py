@@ -1,20 +1,10 @@
 """Nodes that return after their parents have stopped calling, or at an awkward time."""
 
-from unittest.mock import patch
-
 import numpy as np
 import pytest
 
-from harness.meshes import ON_BOTH_MESHES, grown_only
 from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_site, write_site
-from oddspan.mesh.mac.link import Route
-from oddspan.mesh.routing.growth import Growth
-from oddspan.mesh.routing.offers import Request, adopt
-from oddspan.mesh.timeline import Timeline
-from oddspan.station.setup import settings_for
-
-pytestmark = ON_BOTH_MESHES
 
 
 def test_sensors_that_three_gateways_hear_are_woken_although_all_three_call_them(tmp_path):
@@ -36,40 +26,28 @@ def test_sensors_that_have_searched_blindly_for_forty_rounds_are_back_within_thi
 @pytest.mark.parametrize("place", range(4))
 def test_a_rebooted_sensor_with_one_working_link_is_back_within_a_hundred_rounds(tmp_path, place):
     site = random_site(tmp_path, "disc", 40, rounds=110, seed=place, degree=10)
-    routes = routes_of(site)
-    leaf = next(node for node in range(40) if not routes[node].children and routes[node].parent < 40)
+    tree = routes_of(site)
+    leaf = next(node for node in range(40) if not tree[node].children and tree[node].parent < 40)
     links = site.links([leaf])
     peers = {*links.a.tolist(), *links.b.tolist()} - {leaf}
-    dead = peers - {sorted(peers - {routes[leaf].parent, 40})[place]}
+    dead = peers - {sorted(peers - {tree[leaf].parent, 40})[place]}
     events = [event(site, 4, 0, "link_loss", leaf, peer, 1.0) for peer in sorted(dead)]
     events += power(site, [leaf], 4, 1, "off") + power(site, [leaf], 9, 1, "on")
     assert played(site, *events).decisions[-1].status == "complete"
 
 
-def test_a_gateway_that_reboots_while_a_tree_grows_joins_no_sensor(tmp_path):
+def test_a_gateway_that_reboots_in_a_census_is_whole_again(tmp_path):
     site = random_site(tmp_path, "disc", 100, rounds=40, loss=0)
-    timeline = Timeline.of(settings_for(site, "detector"), site.extent)
-    first = next(number for number in range(site.rounds) if timeline.growth(number))
-    reboot = power(site, [site.sensors], first + 1, 0, "off") + power(
-        site, [site.sensors], first + 1, 1, "on"
-    )
+    reboot = power(site, [site.sensors], 1, 0, "off") + power(site, [site.sensors], 1, 1, "on")
     assert played(site, *reboot).decisions[-1].status == "complete"
 
 
-@grown_only
-def test_a_sensor_never_adopts_its_own_parent():
-    route = Route(0, parent=7, port=0, slot=100, ring=2)
-    adopt(route, {7: Request(0, 80), 8: Request(1, 79)})
-    assert list(route.children) == [8]
-
-
 def test_a_sensor_that_hears_its_parent_and_has_long_been_unheard_looks_for_beacons(tmp_path):
-    """Each possible parent has another child, so its frames are confirmations. No new tree comes to help."""
+    """Each possible parent has another child, so its frames are confirmations."""
     site = write_site(tmp_path, np.zeros((36, 5)), [(0, 5), (1, 5), (0, 2), (1, 2), (0, 3), (1, 4)])
     parent = routes_of(site)[2].parent
     other = 1 - parent
     events = [event(site, 1, 0, "one_way_loss", 2, parent, 1)]
     events += [event(site, number, 0, "link_loss", 2, other, loss) for number, loss in ((1, 1), (16, 0))]
-    with patch.object(Growth, "root"):
-        decisions = played(site, *events).decisions
+    decisions = played(site, *events).decisions
     assert (unreached(decisions[15]), unreached(decisions[-1])) == ({2}, set())

@@ -2,15 +2,10 @@
 
 import pytest
 
-from harness.meshes import ON_BOTH_MESHES, grown_only
 from harness.scenes import power
 from harness.sites import edit_site, random_readings, random_site, write_site
-from oddspan.mesh.gateway.absence import Absence
-from oddspan.mesh.routing.commission import Graph
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-
-pytestmark = ON_BOTH_MESHES
 
 CHANGE, ROUNDS = 5, 45
 
@@ -84,15 +79,6 @@ def test_a_sensor_that_is_added_beside_a_gateway_is_covered_in_the_next_round(tm
     edit_site(tmp_path, tmp_path / "revisions/5")
     edit_site(tmp_path, tmp_path, sensors=lambda rows: rows[:6])
     assert [each.covered for each in play(load_site(tmp_path)).decisions[5:]] == [6, 7, 7]
-
-
-@grown_only
-def test_no_two_helpers_send_trains_at_once_where_everyone_hears_everyone(tmp_path):
-    """Their trees use only a sixth of those links, but all of them jam."""
-    grid(tmp_path, [(n // 12, n % 12, 0) for n in range(120)], 1, (5, 5, 1))
-    absence, heard = Absence(Graph(load_site(tmp_path).survey(0))), set(range(60))
-    absence.close_round(0, heard, [(60, 120)])
-    assert max(len(absence.beacons(heard, number, True)) for number in range(1, 40)) == 1
 
 
 def test_many_close_sensors_that_one_revision_adds_join_within_40_rounds(tmp_path):

@@ -5,11 +5,8 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
-
-pytestmark = ON_BOTH_MESHES
 
 SENSORS, START = 1500, 3
 

@@ -8,26 +8,20 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from harness.log.stations import BrokenPromise
-from harness.meshes import ON_BOTH_MESHES, grown_only
-from harness.patches import booted, rewritten, watched
+from harness.patches import watched
 from harness.scenes import event, power, unreached
 from harness.sites import edit_site, random_mesh, random_readings, write_site
 from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.collect import values
-from oddspan.mesh.collect.messages import Contributors, Report
-from oddspan.mesh.gateway.absence import Absence
 from oddspan.mesh.gateway.files import Files
-from oddspan.mesh.gateway.gateway import Gateway
-from oddspan.mesh.mac.frames import purpose
-from oddspan.mesh.post import parcels
+from oddspan.mesh.planned.gateway.absences import Absences
+from oddspan.mesh.planned.gateway.post import Post
 from oddspan.mesh.post.letters import Calibration, Letter
 from oddspan.sim.local import play
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-
-pytestmark = ON_BOTH_MESHES
 
 CALM = {"shape": "strip", "sensors": 90, "gateways": 1, "degree": 8, "loss": 0.02, "scale": 10}
 CALM |= {"mesh_faults": 0, "wrong_survey": 0, "capacity_mah": None, "burst_slots": None, "round_seconds": 30}
@@ -102,60 +96,27 @@ def test_a_sensor_that_was_away_gets_its_letter_from_a_gateway_that_has_rebooted
     assert min(touched(scenario)) in unreached(decisions[3]) and decisions[-1].status == "complete"
 
 
-@grown_only
-def test_outdated_readings_are_removed_before_a_rescue_can_use_up_the_round(tmp_path):
-    def events(site, scenario):
-        return power(site, [0], scenario.script.plans[1].round, 0, "off")
-
-    def least_covered(folder):
-        """By the Answer that it could give as a rescue begins."""
-        with watched(
-            Gateway, "_rescue", lambda self, _: len(self.files.heard(self.files.best([])))
-        ) as covered:
-            revised(folder, "new_zeros", events=events)
-        return min(covered)
-
-    assert least_covered(tmp_path / "with") > 80
-    with rewritten(Gateway._settle, "2 * served < usable", "False"):
-        assert least_covered(tmp_path / "without") < 45
+def letters():
+    """Yields the round in which each is sent."""
+    return watched(Post, "letter", lambda post, sensor, number: number)
 
 
-@grown_only
-def test_a_letter_reaches_a_sensor_whose_parent_has_a_wrong_slot_for_it(tmp_path):
-    """As after a change of tree that only one of them made. Polls still fetch its reports."""
-    misplaced = []
-
-    def misplacing(sensor):
-        for node, child in sensor.link.route.children.items():
-            if node % 5 == 0 and not child.aggregator and child.slot > 30:
-                child.slot -= 30
-                misplaced.append(node)
-        return sensor
-
-    with booted(misplacing):
-        _, _, decisions = revised(tmp_path, "new_season")
-    assert len(misplaced) > 5
-    assert {each.status for each in decisions[PROMISED_ROUNDS:]} == {"complete"}
-
-
-@grown_only
 def test_a_reboot_keeps_the_letter(tmp_path):
     def events(site, scenario):
-        number, sensor = scenario.script.plans[1].round + 4, min(touched(scenario))
+        number, sensor = scenario.script.plans[1].round + 8, min(touched(scenario))
         return [event(site, number, 25, "sensor_off", sensor), event(site, number, 26, "sensor_on", sensor)]
 
-    _, result, decisions = revised(tmp_path, "new_zeros", events=events, purpose=purpose)
-    posted = [air.round for air in result.meters.airtime if "post" in air.purposes]
-    assert decisions[0].round == posted[0] and posted[-1] < decisions[4].round
+    with letters() as posted:
+        _, _, decisions = revised(tmp_path, "new_zeros", events=events)
+    assert posted[-1] < decisions[8].round
     assert decisions[-1].status == "complete"
 
 
 @pytest.mark.parametrize("kind", AT_THE_STATIONS)
-@grown_only
 def test_a_change_at_the_stations_sends_no_letter(tmp_path, kind):
-    assert not any(
-        "post" in air.purposes for air in revised(tmp_path, kind, purpose=purpose)[1].meters.airtime
-    )
+    with letters() as posted:
+        revised(tmp_path, kind)
+    assert not posted
 
 
 @pytest.mark.parametrize("kind", ["add_sensors", "move_sensor", "add_gateway"])
@@ -165,8 +126,7 @@ def test_the_number_of_hosts_changes_nothing(tmp_path, kind):
     assert np.array_equal(one.meters.total_uc, three.meters.total_uc)
 
 
-@grown_only
-def test_a_new_gateway_gets_its_sensors_with_the_next_change_of_tree(tmp_path):
+def test_a_new_gateway_gets_its_sensors_with_the_next_schedule(tmp_path):
     chain = [(sensor, other) for sensor in range(60) for other in range(sensor + 1, min(sensor + 7, 60))]
     write_site(tmp_path, random_readings(60, 80), [*chain, *((60, sensor) for sensor in range(6))])
 
@@ -180,13 +140,13 @@ def test_a_new_gateway_gets_its_sensors_with_the_next_change_of_tree(tmp_path):
         gateways=lambda rows: [*rows, rows[0] | {"gateway": "new"}],
         links=far_end,
     )
-    heard, close = {}, Absence.close_round
+    heard, close = {}, Absences.close_round
 
     def note(absence, number, sensors, *rest):
         heard[absence.own] = len(sensors)
         close(absence, number, sensors, *rest)
 
-    with patch.object(Absence, "close_round", note):
+    with patch.object(Absences, "close_round", note):
         assert play(load_site(tmp_path)).decisions[-1].status == "complete"
     assert min(heard.values()) >= 15
 
@@ -218,7 +178,6 @@ stamps = st.tuples(st.integers(0, 5000), st.integers(0, 63), readings)
 
 
 @given(st.integers(1, 4), st.dictionaries(st.integers(0, 70_000), stamps, min_size=1))
-@grown_only
 def test_stamped_values_keep_their_versions_channels_and_readings(channels, sensors):
     kinds, named = values.Kinds(channels), {}
     sensors = {
@@ -227,30 +186,12 @@ def test_stamped_values_keep_their_versions_channels_and_readings(channels, sens
     for sensor, stamp in sensors.items():
         kind, value = kinds.stamped(*stamp)
         named[sensor * kinds.count + kind] = value
-        assert (
-            values.decode_own(sensor, values.encode_own(kind, value, kinds.count), kinds.count)
-            in named.items()
-        )
     assert values.decode(values.encode(named, 9), 9) == named
     assert kinds.readings(named) == [(s, lane, x) for s, (_, lane, x) in sensors.items() if x is not None]
     assert kinds.marks(named) == {v << values.SENSOR_BITS | s for s, (v, _, _) in sensors.items() if v}
 
 
 @given(st.floats(allow_nan=False, allow_infinity=False), st.floats(1e-30, 1e30))
-@grown_only
 def test_a_letter_carries_any_zero_and_resolution_exactly(zero, resolution):
-    letter = Letter(Calibration(3, 1, zero, resolution), {"hops": 4, "landmarks": (7, 9), "nodes": b"abcd"})
-    letters, last = parcels.decode(parcels.encode({5: letter.encode()}, True))
-    assert (Letter.decode(letters[5]), last) == (letter, True)
-
-
-@given(*[st.dictionaries(st.integers(0, 300), st.sampled_from([0, 2, 2, 2, 7]))] * 2, st.booleans())
-@grown_only
-def test_a_report_keeps_its_contributors_versions(before, now, known):
-    def contributors(versions):
-        marks = {version << values.SENSOR_BITS | sensor for sensor, version in versions.items() if version}
-        return Contributors(frozenset(versions), frozenset(), frozenset(marks))
-
-    report = Report({}, contributors(now), [], None, False, False, 0, 0)
-    data = report.encode(5, 0, 0, contributors(before) if known else None)
-    assert Report.decode(data, 5, 0, 0, contributors(before)) == report
+    letter = Letter(Calibration(3, 1, zero, resolution))
+    assert Letter.decode(letter.encode()) == letter

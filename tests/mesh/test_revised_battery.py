@@ -1,13 +1,10 @@
 """A revised capacity reaches the sensors, which report by it."""
 
-from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import power, unreached
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-
-pytestmark = ON_BOTH_MESHES
 
 
 def test_sensors_report_a_low_battery_by_a_revised_capacity_and_lose_no_reading_for_it(tmp_path):

@@ -5,12 +5,9 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.radio import SCAN_UC
-
-pytestmark = ON_BOTH_MESHES
 
 SENSORS = 700
 
@@ -21,7 +18,7 @@ def site(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def routes(site, which_mesh):
+def routes(site):
     return routes_of(site)
 
 

@@ -6,7 +6,6 @@ from itertools import pairwise
 import pytest
 
 from harness.known import known_issue
-from harness.meshes import ON_BOTH_MESHES
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 from oddspan.mesh.wire import Answer
@@ -15,8 +14,6 @@ from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 from oddspan.station.turns import Turns
-
-pytestmark = ON_BOTH_MESHES
 
 AWAY_FROM = 3
 GUESTS_STAY = known_issue("guests go home only with a later tree")

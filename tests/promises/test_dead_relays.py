@@ -1,22 +1,17 @@
 """A dead relay costs only its own reading, also where its repair is long or late."""
 
-from collections import Counter
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
 from harness.known import known_issue
-from harness.meshes import ON_BOTH_MESHES, grown_only
-from harness.patches import booted
 from harness.scenes import event, played, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.detect.plan import Drafter
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
-
-pytestmark = ON_BOTH_MESHES
 
 ROUND = 3
 EXACT = "complete", "partial"
@@ -29,44 +24,12 @@ def site(tmp_path_factory):
 
 
 @pytest.mark.parametrize("seconds", [(1, 2, 5, 11), (1, 4, 7, 11)])
-def test_four_neighbours_of_the_gateway_die_in_one_round_and_cost_only_their_own_readings(
-    site, seconds, which_mesh
-):
+def test_four_neighbours_of_the_gateway_die_in_one_round_and_cost_only_their_own_readings(site, seconds):
     routes = routes_of(site)
     relays = sorted(routes[site.sensors].children, key=lambda relay: -len(subtree(routes, relay)))[:4]
     deaths = (event(site, ROUND, at, "sensor_off", relay) for relay, at in zip(relays, seconds, strict=True))
     decision = played(site, *deaths, rounds=ROUND + 1).decisions[-1]
-    if which_mesh == "planned":
-        assert decision.status == "partial" and unreached(decision) <= set(relays)
-        return
-    # One that dies after its report has not even lost its own reading.
-    unsent = {relay for relay, at in zip(relays, seconds, strict=True) if 100 * at <= routes[relay].slot}
-    assert (decision.status, unreached(decision)) == ("partial", unsent)
-
-
-@pytest.mark.parametrize("seconds", [(1, 2, 5, 11), (1, 4, 7, 11)])
-@grown_only
-def test_each_neighbour_that_would_carry_the_mesh_dies_in_turn_and_costs_only_its_own_reading(site, seconds):
-    deaths = []
-    for second in seconds:
-        with booted() as sensors:
-            played(site, *deaths, rounds=ROUND + 1)
-        parents = {node: each.link.route.parent for node, each in sensors.items()}
-        for death in deaths:
-            del parents[death.a]
-
-        def limb(node, parents=parents):
-            while parents.get(node) in parents:
-                node = parents[node]
-            return node
-
-        ((relay, carried),) = Counter(map(limb, parents)).most_common(1)
-        assert parents[relay] == site.sensors and carried > 0.9 * site.sensors
-        deaths.append(event(site, ROUND, second, "sensor_off", relay))
-    dead = {death.a for death in deaths}
-    during, after = played(site, *deaths, rounds=ROUND + 2).decisions[ROUND:]
-    assert during.status == after.status == "partial"
-    assert unreached(during) <= dead == unreached(after)
+    assert decision.status == "partial" and unreached(decision) <= set(relays)
 
 
 def test_a_mesh_too_deep_for_a_repair_and_a_query_is_mended_once_the_round_is_decided(tmp_path):

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from harness.sites import SHAPES, random_site, write_site
-from oddspan.mesh.mac.frames import purpose
 from oddspan.sim.local import play
 from oddspan.site.model import Event
 
@@ -51,7 +50,9 @@ def test_meters_leave_out_the_warm_up_unless_nothing_else_is_left(tmp_path, warm
 
 
 def test_bytes_by_purpose_add_up_to_the_air_bytes(tmp_path):
-    for airtime in play(random_site(tmp_path, sensors=60), purpose=purpose).meters.airtime:
+    for airtime in play(
+        random_site(tmp_path, sensors=60), purpose=lambda payload: "values" if payload else "confirmations"
+    ).meters.airtime:
         assert sum(airtime.purposes.values()) == airtime.air_bytes
         assert airtime.purposes["values"] >= 60 * 23
 

@@ -3,10 +3,7 @@
 import pytest
 
 from harness.known import known_issue
-from harness.meshes import ON_BOTH_MESHES, grown_only
 from harness.soak.simulation import simulate
-
-pytestmark = ON_BOTH_MESHES
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
 STORM |= {"round_seconds": 30, "speed": 10, "stormy_rounds": 30, "mesh_faults": 1, "process_faults": 0.3}
@@ -36,7 +33,6 @@ def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
 
 
 @known_issue("one sensor still drops out 150 rounds later")
-@grown_only
 def test_the_planned_mesh_is_whole_again_after_lasting_faults():
     assert simulate(72123, protocol="planned").statuses["complete"]
 
@@ -46,7 +42,6 @@ def test_a_rebooted_sensor_with_one_working_link_rejoins():
     assert simulate(50740, process_faults=0).statuses["complete"]
 
 
-@grown_only
 @pytest.mark.parametrize("protocol", ["detector", "packed"])
 def test_a_long_round_whose_repairs_always_run_out_of_time(protocol):
     assert simulate(35, protocol=protocol, degree=3, shape="disc", mesh_faults=1).statuses["complete"]

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from harness.log.stations import BrokenPromise
-from harness.soak import planted, planted_planned
+from harness.soak import planted
 from harness.soak.bridges import TRAITS
 from harness.soak.revisions import KINDS
 from harness.soak.simulation import simulate
@@ -73,11 +73,11 @@ def test_a_seed_repeats_its_run():
         (planted.counted_by_both_gateways, HARD_PRESSED | {"gateways": 3}, MISCOUNT + "|do not add up"),
         (planted.silence_means_unchanged, MESH_ONLY, "miscounted|wrong|no power|outside|without a reading"),
         (planted.double_count, HARD_PRESSED | PLANNED, MISCOUNT),
-        (planted_planned.stale_contributors, HARD_PRESSED | PLANNED, MISCOUNT + "|no power"),
-        (planted_planned.stale_plan_merged, HARD_PRESSED | PLANNED, MISCOUNT),
-        (planted_planned.dropped_subtree, HARD_PRESSED | PLANNED, MISCOUNT + "|no power"),
+        (planted.stale_contributors, HARD_PRESSED | PLANNED, MISCOUNT + "|no power"),
+        (planted.stale_plan_merged, HARD_PRESSED | PLANNED, MISCOUNT),
+        (planted.dropped_subtree, HARD_PRESSED | PLANNED, MISCOUNT + "|no power"),
         (
-            planted_planned.silence_means_unchanged,
+            planted.silence_means_unchanged,
             MESH_ONLY | PLANNED,
             MISCOUNT + "|no power|without a reading",
         ),

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from harness.scenes import check, event, unreached
 from harness.sites import edit_site, write_site
-from oddspan.mesh.gateway.absence import Absence
+from oddspan.mesh.planned.gateway.gateway import Gateway
 from oddspan.mesh.wire import Answer, roll_of
 from oddspan.sim.local import play
 from oddspan.site.history import History
@@ -49,7 +49,12 @@ def test_gateways_in_another_order_take_their_sensors_with_them(site):
 
 
 def test_gateways_that_mean_other_sensors_than_the_station_cost_only_coverage(site, monkeypatch):
-    monkeypatch.setattr(Absence, "resurveyed", lambda absence, *_: absence)
+    def keeping_its_sensors(gateway, follow=Gateway._follow_revisions):
+        own = gateway._charge.own
+        follow(gateway)
+        gateway._charge.own = own
+
+    monkeypatch.setattr(Gateway, "_follow_revisions", keeping_its_sensors)
     assert {each.status for each in checked(site)[2:]} == {"refused"}
 
 

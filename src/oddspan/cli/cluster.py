@@ -106,7 +106,7 @@ def run(
     seed: Annotated[int, _seed] = 0,
     hosts: Annotated[int, _hosts] = 1,
     protocol: Annotated[
-        ProtocolName, typer.Option(help="Ours; ours on the planned mesh, whatever the survey; or a baseline.")
+        ProtocolName, typer.Option(help="Ours, which `planned` also names, or a baseline.")
     ] = ProtocolName.detector,
     warmup: Annotated[
         int | None,
@@ -120,7 +120,6 @@ def run(
     """Play a site on a local cluster as fast as it goes, and write the rounds and the meters."""
     from oddspan.launch.backtest import backtest
     from oddspan.launch.run import run_site
-    from oddspan.sim.firmware import firmware_note
 
     if no_radio and (trace or seed or hosts > 1 or warmup is not None or protocol != ProtocolName.detector):
         raise UserError(
@@ -132,8 +131,6 @@ def run(
         _require_mesh(loaded)
     elif loaded.events:
         _tell("Note: events.csv is left out, as no mesh is played")
-    for note in firmware_note(loaded, protocol.value):
-        _tell(f"Note: {note}")
     if rounds is None and loaded.endless:
         raise UserError(f"the readings of {site} never end; say how many --rounds to play")
     if rounds is not None and rounds > loaded.rounds:
@@ -341,14 +338,9 @@ def _until_stopped() -> Iterator[None]:
 def _serving(site_folder: Path, folder: Path, options: "UpOptions") -> Iterator["Cluster"]:
     from oddspan.feed.sources import require_feedable
     from oddspan.launch.up import serving
-    from oddspan.sim.firmware import firmware_note
 
-    site = _checked_site(
-        site_folder, lenient=(begun := (folder / "site.txt").exists()), live=bool(options.feed)
-    )
+    site = _checked_site(site_folder, lenient=(folder / "site.txt").exists(), live=bool(options.feed))
     (require_feedable if options.feed else _require_mesh)(site)
-    for note in () if begun or options.feed else firmware_note(site):
-        _tell(f"Note: {note}")
     pace_s = site.round_seconds / options.speed
     _tell(f"Starting {site.name}: {site.sensors:,} sensors, a round every {pace_s:g} s")
     with serving(site, folder, options, _tell) as cluster:

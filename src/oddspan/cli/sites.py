@@ -61,7 +61,6 @@ def check(
     import numpy as np
     from rich.console import Console
 
-    from oddspan.sim.firmware import firmware_note
     from oddspan.site.alarming import warning_lines
     from oddspan.site.formats.roster import some
     from oddspan.site.history import History
@@ -73,7 +72,6 @@ def check(
         notices, reach = site.check(), reach_of(site)
         history = History.played(site)
         notices += [each for each in history.check_readings() if each not in notices]
-        notices += firmware_note(site)
     history.require_sound_k()
     rounds = "endless" if site.endless else f"{site.rounds:,}" if site.rounds else "no readings yet"
     print(site.name)

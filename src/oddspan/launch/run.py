@@ -17,7 +17,6 @@ from oddspan.launch.ports import Ports
 from oddspan.launch.summary import summarize
 from oddspan.log.decision import Decision
 from oddspan.log.store import Reader
-from oddspan.mesh.choice import require_learners
 from oddspan.mesh.settings import Protocol
 from oddspan.net.config import Cluster, role_of
 from oddspan.net.files import exclusive
@@ -54,8 +53,6 @@ def run_site(
         raise UserError(f"--warmup {warmup} leaves nothing to meter in a run of {rounds} rounds")
     history = History.played(site)
     history.require_sound_k()
-    for each in history.sites:
-        require_learners(each.settings, site, protocol)
     if site.script and not follows_revisions(protocol):
         raise UserError(f"only the detector follows revisions: play {protocol} without the site's revisions/")
     folder = out / ".cluster"

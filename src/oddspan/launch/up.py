@@ -19,7 +19,6 @@ from oddspan.launch.ports import Ports
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
-from oddspan.mesh.choice import require_learners
 from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.net.files import exclusive, write_whole
 from oddspan.site.alarming import warning_lines
@@ -56,8 +55,6 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
     with exclusive(folder), Ports() as ports:
         earlier = earlier_cluster(folder)
         cluster, history = _plan(site, folder, earlier, options, ports), _longest_history(site, folder)
-        for each in () if options.feed else History.played(site).sites:
-            require_learners(each.settings, history.site if history else site, cluster.protocol)
         if history and (revision := _edits(history, folder, tell)):
             history = history.then(revision)
             cluster = structs.replace(cluster, site_revision=revision.number)

@@ -2,42 +2,28 @@
 
 import hashlib
 from collections.abc import Set
-from functools import cached_property, partial
+from functools import cached_property
 from typing import Final
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from oddspan.mesh.choice import is_planned
-from oddspan.mesh.install import Kit
-from oddspan.mesh.planned.install import VALUE_BYTES
-from oddspan.mesh.planned.install import Kit as PlannedKit
+from oddspan.mesh.baselines import raw
+from oddspan.mesh.planned.install import VALUE_BYTES, Kit
 from oddspan.mesh.planned.planner.graph import HUB_LINKS
 from oddspan.mesh.planned.planner.trunk import Traffic
 from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.planned.surveys import Surveys
 from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware
-from oddspan.mesh.routing.commission import Graph
-from oddspan.mesh.routing.flash import Flash
 from oddspan.mesh.settings import Settings
 from oddspan.net.health import hops_and_parents
 from oddspan.net.life import MOST_HOPS
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 
-FLASH_VERSION: Final = 3
+FLASH_VERSION: Final = 4
 """Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""
-
-
-def _kit(settings: Settings, site: Site) -> Kit:
-    """With the timing of that revision."""
-    return Kit(replace(settings, burst_slots=site.burst_slots or 0), site.timed.extent)
-
-
-def _lay_out(settings: Settings, site: Site, graph: Graph) -> dict[int, Flash]:
-    return _kit(settings, site).lay_out(graph)
 
 
 class Installer:
@@ -50,8 +36,7 @@ class Installer:
         self, site: Site, settings: Settings, nodes: NDArray[np.int64], before: "Installer | None" = None
     ) -> None:
         self._site, first = site, site.lineage()[0]
-        self._settings, self.kit = settings, _kit(settings, site)
-        self.planned: bool = before.planned if before else is_planned(site, settings.protocol)
+        self._settings, self._raw = settings, settings.protocol == "raw"
         self._surveys: Surveys = (
             before._surveys
             if before
@@ -59,12 +44,10 @@ class Installer:
         )
         # Where links fade, only the wary schedule bears a cold start.
         settled = Traffic() if isinstance(site, Excerpt) and not site.burst_slots else None
-        self._firmware = (
-            PlannedKit(settings, site.timed.extent, self._surveys, settled) if self.planned else self.kit
-        )
-        self._editions: Editions = (
-            before._editions if before else Editions(site, partial(_lay_out, settings), not self.planned)
-        )
+        kit = Kit(settings, site.timed.extent, self._surveys, settled)
+        self._firmware, self.timing = raw.Kit(settings) if self._raw else kit, kit.timetable
+        """All nodes must share the timing. It is in no letter, so under another all are installed afresh."""
+        self._editions: Editions = before._editions if before else Editions(site)
         self._edition = self._editions.of(site) if before else self._editions.current
         self._addresses = site.addresses(nodes).tolist()
         gateways, sensors = nodes[nodes >= site.sensors], nodes[nodes < first.sensors]
@@ -79,11 +62,6 @@ class Installer:
             # Now, and not in mid-round: its neighbours' sensors may come as guests.
             if site.in_use([site.sensors + row])[0]:
                 self._edition.expected(self.survey(row).nodes[:-1].tolist())
-
-    @property
-    def timing(self) -> object:
-        """What all nodes must share. It is in no letter, so under another they are all installed afresh."""
-        return self.kit.timeline if isinstance(self._firmware, Kit) else self._firmware.timetable
 
     @cached_property
     def fingerprint(self) -> bytes:
@@ -107,11 +85,7 @@ class Installer:
     @property
     def shift_rounds(self) -> int:
         """0 where the first tree serves for good."""
-        if self.planned:
-            return SHIFT_ROUNDS
-        timeline = self.kit.timeline
-        grows = any(map(timeline.growth, range(timeline.shift_rounds)))
-        return timeline.shift_rounds if grows and self.kit.settings.protocol != "raw" else 0
+        return 0 if self._raw else SHIFT_ROUNDS
 
     def rings(self, sensors: NDArray[np.int64]) -> NDArray[np.int64]:
         """Of some of its sensors; 0 for one without a path. Hubs take turns, so they form the last."""
@@ -119,7 +93,7 @@ class Installer:
         for row in self.homes:
             survey, own = self.survey(row), homes == row
             at, degrees = np.searchsorted(survey.nodes[:-1], sensors[own]), np.diff(survey.starts)
-            hubs = self.planned & (degrees[at] > HUB_LINKS * np.median(degrees))
+            hubs = (not self._raw) & (degrees[at] > HUB_LINKS * np.median(degrees))
             hops = np.where(hubs, MOST_HOPS, hops_and_parents(survey)[0][at])
             rings[own] = row * MOST_HOPS + hops.clip(0, MOST_HOPS - 1)
         return rings

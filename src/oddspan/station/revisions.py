@@ -13,11 +13,9 @@ from oddspan.errors import LastingError, UserError
 from oddspan.log.node import ReplicaNode
 from oddspan.log.revisions import notes_of, read_revisions
 from oddspan.log.store import StoreError
-from oddspan.mesh.choice import require_learners
 from oddspan.net.config import Cluster
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import AT_A_START, History, Revision
-from oddspan.site.load import settings_of
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
 
@@ -68,8 +66,6 @@ class Revisions:
         if base < self.saved - 1:
             raise _conflict(history.revisions[base + 1])
         self._require_playable()
-        if self._cluster and not self._cluster.gateways:
-            require_learners(settings_of(files), history.site, self._cluster.protocol)
         revision = structs.replace(history.draft(files, comment), operator=operator)
         if not revision.changes:
             raise UserError(f"nothing differs from revision {base}")

@@ -33,9 +33,8 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
         round_slots = max(round_slots, *(raw.slots_needed(site.survey(row)) for row in range(site.gateways)))
     lanes = (replace(blind(query.within(site.sensors)), limits=query.limits) for query in queries_of(site))
     first_plan = Query(tuple(lanes)).encode()
-    burst_slots, capacity_uc = site.burst_slots or 0, site.battery.capacity_uc
     return Settings(
-        protocol, round_slots, len(site.channels), site.sensors, burst_slots, first_plan, capacity_uc
+        protocol, round_slots, len(site.channels), site.sensors, first_plan, site.battery.capacity_uc
     )
 
 

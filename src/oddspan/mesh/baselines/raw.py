@@ -10,7 +10,7 @@ child has rebooted.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from itertools import count
 from typing import Final
 
@@ -21,6 +21,8 @@ from msgspec import Struct
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.mesh.gateway import desk
+from oddspan.mesh.install import Unrouted
+from oddspan.mesh.post.editions import Edition, Editions
 from oddspan.mesh.radio import (
     BEACON_BYTES,
     BROADCAST,
@@ -30,6 +32,7 @@ from oddspan.mesh.radio import (
     SCAN,
     SEND,
     TAKE_TIME,
+    Firmware,
     Steps,
 )
 from oddspan.mesh.settings import Settings
@@ -141,7 +144,7 @@ def slots_needed(survey: Survey) -> int:
     return max((window.stop for _, window in _plan(survey).values()), default=1) + STATION_SLOTS
 
 
-def commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
+def _commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
     row, root = survey.gateway - settings.sensors, len(survey.nodes) - 1
     stride = (2 * row + 1) % FREQUENCIES
     plan = _plan(survey)
@@ -236,11 +239,10 @@ class _Gateway(_Node):
             heard = [(*self._labels[index], value) for index, value in map(_unpack, held)]
             first = self._answer(round, now, plan, heard)
 
-            def answer(ask: Ask, now: int, heard: _Heard = heard) -> Steps[Answer]:
-                yield from ()
+            def answer(ask: Ask, now: int, heard: _Heard = heard) -> Answer:
                 return self._answer(ask.round, now, ask.queries, heard)
 
-            _, finish = yield from desk.serve(base, first, self._round_slots - 1, answer)
+            finish = yield from desk.serve(base, first, self._round_slots - 1, answer)
             plan = [finish.plan] if finish else plan
 
     def _answer(self, round: int, slot: int, queries: list[bytes], heard: _Heard) -> Answer:
@@ -261,9 +263,17 @@ class _Gateway(_Node):
         )
 
 
-def boot_sensor(node: int, channel: int, flash: bytes, settings: Settings) -> _Sensor:
-    return _Sensor(flash, settings)
+class Kit:
+    """In the place of the detector's."""
 
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
 
-def boot_gateway(survey: Survey, flash: bytes, settings: Settings) -> _Gateway:
-    return _Gateway(survey, flash, settings)
+    def commission(self, edition: Edition, row: int, only: Set[int] | None = None) -> dict[int, bytes]:
+        return _commission(edition.layout.survey(row), self._settings)
+
+    def boot_sensor(self, node: int, channel: int, flash: bytes) -> Firmware:
+        return _Sensor(flash, self._settings) if flash else Unrouted()
+
+    def boot_gateway(self, editions: Editions, row: int, flash: bytes) -> Firmware:
+        return _Gateway(editions.current.layout.survey(row), flash, self._settings)

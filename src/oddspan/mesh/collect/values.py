@@ -1,6 +1,6 @@
 """Named values: exact readings that carry their sensors' numbers, so may go any way, any number of times.
 
-A value's key is `sensor * kinds + kind`. A kind is a channel, or one of the two that follow the channels.
+A value's key is `sensor * kinds + kind`. A kind is a channel, or the blank that follows the channels.
 No code refers to an earlier round, so there is no reference to lose.
 
 A sensor whose flash a revision has changed *stamps* its value: high bits hold the version of its flash, and
@@ -12,14 +12,12 @@ from typing import Final
 
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
-from oddspan.mesh.battery import spent_of
 
 Values = dict[int, int]
 """By key."""
 
 _WIDTH_BITS: Final = 5
 _WIDTH: Final = (1 << _WIDTH_BITS) - 1
-_MOST_VALUE_BITS: Final = 32
 SENSOR_BITS: Final = 26
 """A *mark* is a sensor's number, with its version above these bits."""
 SENSOR_MASK: Final = (1 << SENSOR_BITS) - 1
@@ -35,9 +33,7 @@ class Kinds:
         self.channels = channels
         self.blank = channels
         """The sensor has no reading in this round."""
-        self.note = channels + 1
-        """Not a reading, but news of the sensor. Two sorts share it, as each kind widens every key."""
-        self.count = channels + 2
+        self.count = channels + 1
 
     def stamped(self, version: int, lane: int, reading: int | None) -> tuple[int, int]:
         """The kind and the value."""
@@ -63,30 +59,8 @@ class Kinds:
 
     def sensors(self, values: Values) -> set[int]:
         """Those that these values account for."""
-        count, note = self.count, self.note
-        return {key // count for key in values if key % count != note}
-
-    def silence_note(self, sensor: int, parent: int, aggregator: bool) -> Values:
-        return {sensor * self.count + self.note: 4 * (parent - sensor) + 2 * aggregator}
-
-    def charge_note(self, sensor: int, code: int) -> Values:
-        return {sensor * self.count + self.note: 2 * code + 1}
-
-    def silent(self, values: Values) -> dict[int, tuple[int, bool]]:
-        """The sensors that their parents miss, each with its parent and whether it was an aggregator."""
-        return {sensor: (sensor + (note >> 1), bool(note & 1)) for sensor, note in self._notes(values, 0)}
-
-    def charges(self, values: Values) -> list[tuple[int, int]]:
-        """The sensors that report on their batteries, each with the µC that it has spent."""
-        return sorted((sensor, spent_of(code)) for sensor, code in self._notes(values, 1))
-
-    def _notes(self, values: Values, sort: int) -> list[tuple[int, int]]:
-        count, note = self.count, self.note
-        return [
-            (key // count, value >> 1)
-            for key, value in values.items()
-            if key % count == note and value & 1 == sort
-        ]
+        count = self.count
+        return {key // count for key in values}
 
     def blanks(self, values: Values) -> set[int]:
         count, blank = self.count, self.blank
@@ -120,29 +94,6 @@ def _write_stamp(out: Writer, stamp: int) -> None:
 
 def _read_stamp(source: Reader) -> int:
     return source.number() * _PAGES + source.number() << _STAMP_SHIFT
-
-
-def encode_own(kind: int, value: int, kinds: int) -> bytes:
-    """A leaf's whole payload. Its first bit is 0."""
-    if value > _STAMPED:
-        out, (stamp, value) = Writer(), _unstamp(value)
-        out.flag(False)
-        _write_stamp(out, stamp)
-        out.number(zigzag(value) * kinds + kind, 12)
-        return _ESCAPE + out.to_bytes()
-    code = zigzag(value) * kinds + kind
-    return code.to_bytes(code.bit_length() // 8 + 1)
-
-
-def decode_own(sensor: int, payload: bytes, kinds: int) -> tuple[int, int]:
-    word, stamp = int.from_bytes(payload), 0
-    if not payload[0] and payload[1:] and payload[1] < 0x80:
-        source = Reader(payload[1:])
-        _, stamp, word = source.flag(), _read_stamp(source), source.number(12)
-    code, kind = divmod(word, kinds)
-    if code >> _MOST_VALUE_BITS:
-        raise DecodeError("a value is beyond 32 bits")
-    return sensor * kinds + kind, stamp + unzigzag(code)
 
 
 def encode(values: Values, origin: int) -> bytes:

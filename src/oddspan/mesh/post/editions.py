@@ -10,14 +10,11 @@ from itertools import pairwise, repeat
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.mesh.collect.values import SENSOR_BITS, SENSOR_MASK
-from oddspan.mesh.post.layouts import FIELDS, Commission, Layout, Layouts
+from oddspan.mesh.post.layouts import Layout, Layouts
 from oddspan.mesh.post.letters import Calibration, Letter
-from oddspan.mesh.routing.commission import Graph
-from oddspan.mesh.routing.offers import Neighbourhood
 from oddspan.site.model import Site
 
 
@@ -25,31 +22,13 @@ class Expected(NamedTuple):
     calibration: Calibration
     valid_from: int
     """A reading that carries an earlier version was taken under an outdated `Site.gauging`."""
-    around_since: dict[str, int]
-    """The version that last changed each field of its Neighbourhood, if any has."""
 
 
 class Edition:
-    def __init__(self, site: Site, layout: Layout, surroundings: bool) -> None:
-        """Letters bring a sensor's `surroundings` too, unless its gateway plans those."""
+    def __init__(self, site: Site, layout: Layout) -> None:
         self.revision, self.lanes, self.layout = site.revision, site.lane_count, layout
-        self._site, self._surroundings = site, surroundings
+        self._site = site
         self._expected: dict[int, Expected | None] = {}
-
-    def graph(self, row: int) -> Graph:
-        return self.layout.graph(row)
-
-    def resurvey(self, around: Neighbourhood) -> None:
-        """Bring a gateway's own up to date, by wire."""
-        new = self.layout.flash(around.home)[self.layout.survey(around.home).gateway].around
-        for name, value in structs.asdict(new).items():
-            setattr(around, name, value)
-
-    def newcomers(self, row: int, after: int) -> dict[int, int]:
-        """A gateway's sensors that were installed after that revision, each with its first parent."""
-        flash, gateway = self.layout.flash(row), self.layout.survey(row).gateway
-        fresh = flash.keys() & self._site.installed_after(after) - {gateway}
-        return {sensor: flash[sensor].route.parent for sensor in sorted(fresh)}
 
     def expected(self, sensors: Iterable[int]) -> dict[int, Expected | None]:
         """Has at least these sensors. None for one that is not in the roster."""
@@ -88,60 +67,50 @@ class Edition:
             own.version << SENSOR_BITS | each for each in sensors if (own := self.calibration(each))
         )
 
-    def letter(self, sensor: int, held: int) -> bytes:
-        """From the version that it holds to the one that it should."""
-        expected, around = self._expected[sensor], self.layout.around(sensor) if self._surroundings else None
+    def letter(self, sensor: int) -> bytes:
+        expected = self._expected[sensor]
         assert expected
-        changed = [name for name, since in expected.around_since.items() if since > held and around]
-        return Letter(expected.calibration, {name: getattr(around, name) for name in changed}).encode()
+        return Letter(expected.calibration).encode()
 
     def revisions(self, sensors: list[int]) -> dict[int, list[int]]:
         """For each sensor, the revision that made each of its versions."""
         nodes = np.array([each for each in sensors if each < self._site.sensors], np.int64)
         made = {sensor: [0] for sensor in nodes.tolist()}
         for before, each in pairwise(self._site.lineage()):
-            for sensor in nodes[self._rewrites(before, each, nodes, None)].tolist():
+            for sensor in nodes[self._rewrites(before, each, nodes)].tolist():
                 made[sensor].append(each.revision)
         return made
 
     @staticmethod
-    def _rewrites(
-        before: Site, site: Site, sensors: NDArray[np.int64], masks: NDArray[np.integer] | None
-    ) -> NDArray[np.bool_]:
+    def _rewrites(before: Site, site: Site, sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
         """Whose flash this revision changes."""
         changed: NDArray[np.bool_] = site.learning(sensors) != before.learning(sensors)
-        changed |= site.regauged(sensors) | (masks is not None and masks > 0)
+        changed |= site.regauged(sensors)
         return changed | (site.battery.capacity_uc != before.battery.capacity_uc)
 
     def _work_out(self, sensors: NDArray[np.int64]) -> dict[int, Expected]:
         """A version counts the sensor's own changes, so a mesh has few however many revisions it has had."""
-        site, changes = self._site, self.layout.changes(sensors) if self._surroundings else {}
+        site = self._site
         versions, valid_from = np.zeros((2, len(sensors)), np.int64)
-        since = np.zeros((len(FIELDS), len(sensors)), np.int64)
         capacity_uc = 0.0
         for before, each in pairwise(site.lineage()):
-            regauged, masks = each.regauged(sensors), changes.get(each.revision)
+            regauged = each.regauged(sensors)
             if each.battery.capacity_uc != before.battery.capacity_uc:
                 capacity_uc = float(each.battery.capacity_uc)
-            versions += self._rewrites(before, each, sensors, masks)
+            versions += self._rewrites(before, each, sensors)
             valid_from[regauged] = versions[regauged]
-            if masks is not None:
-                since = np.where(masks >> np.arange(len(FIELDS))[:, None] & 1, versions, since)
         gauges = site.lanes_of(sensors), site.zeros(sensors), site.resolutions(sensors)
         columns = [column.tolist() for column in (versions, *gauges)]
         later = site.per_kelvin(sensors).tolist(), site.learning_changes(sensors).tolist()
         calibrations = map(Calibration, *columns, repeat(capacity_uc), *later)
-        fields = ({name: at for name, at in zip(FIELDS, own, strict=True) if at} for own in since.T.tolist())
-        return dict(
-            zip(sensors.tolist(), map(Expected, calibrations, valid_from.tolist(), fields), strict=True)
-        )
+        return dict(zip(sensors.tolist(), map(Expected, calibrations, valid_from.tolist()), strict=True))
 
 
 class Editions:
     """The gateways of one process share this. Whoever learns of revisions sets `current`, between rounds."""
 
-    def __init__(self, site: Site, commission: Commission, surroundings: bool = True) -> None:
-        self._layouts, self._seen, self._surroundings = Layouts(commission), 0, surroundings
+    def __init__(self, site: Site) -> None:
+        self._layouts, self._seen = Layouts(), 0
         self.current = self.of(site)
 
     def of(self, site: Site) -> Edition:
@@ -149,4 +118,4 @@ class Editions:
         surveys += [each for each in later if each.resurveyed]
         self._seen += len(later)
         index = bisect_right(surveys, site.revision, key=lambda each: each.revision) - 1
-        return Edition(site, self._layouts.at(index), self._surroundings)
+        return Edition(site, self._layouts.at(index))

@@ -18,7 +18,6 @@ from oddspan.net.hostlink import Heard, HostToStation, Outage, Plays, StationToH
 from oddspan.net.port import NEVER
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.sim.border import Border, Crossing
-from oddspan.sim.firmware import firmware_note
 from oddspan.sim.host.pages import gather_pages
 from oddspan.sim.medium import Change, Medium
 from oddspan.sim.meter import PER_UC, Airtime
@@ -66,8 +65,6 @@ class Host(ABC):
         """Its medium plays this share from now on."""
         self._share = share
         self._gateways.update(share.world.gateways)
-        for note in () if self._running else firmware_note(share.site, self._cluster.protocol):
-            log.info("%s", note)
         if self._running and not share.resurveyed:
             return
         self._raw_bytes = share.site.collected_bytes(share.sensors)

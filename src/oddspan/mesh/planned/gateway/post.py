@@ -54,4 +54,4 @@ class Post:
 
     def letter(self, sensor: int, number: int) -> bytes:
         self._sent[sensor] = number
-        return self.edition.letter(sensor, self.behind[sensor])
+        return self.edition.letter(sensor)

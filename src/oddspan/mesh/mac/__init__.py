@@ -1,1 +1,0 @@
-"""One hop: hopping, frames, and the exchanges that get a message across a lossy link."""
