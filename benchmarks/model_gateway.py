@@ -13,7 +13,7 @@ from benchmarks.scale import MONTH_S
 from oddspan.detect.cells import CellCounts
 from oddspan.detect.query import NAMES, Query
 from oddspan.detect.summary import LaneSummary, Tally, encode_summary, summarize_lane
-from oddspan.mesh.planned.timetable import CENSUS_PERIOD, CENSUS_ROUNDS
+from oddspan.mesh.timetable import CENSUS_PERIOD, CENSUS_ROUNDS
 from oddspan.mesh.wire import Answer, Ask, roll_of
 from oddspan.site.settings import SLOTS_PER_SECOND
 

@@ -9,9 +9,9 @@ import numpy as np
 
 from benchmarks.ledger.accounts import Accounts
 from benchmarks.oracle import Oracle
-from oddspan.mesh.planned.gateway.gateway import Gateway
-from oddspan.mesh.planned.sensor import Sensor
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.radio import SLOTS_PER_SECOND
+from oddspan.mesh.sensor import Sensor
 from oddspan.net.life import years_of
 from oddspan.sim.local import play
 

@@ -16,7 +16,7 @@ import numpy as np
 from harness.patches import watched
 from harness.scenes import check, unreached
 from harness.sites import edit_site
-from oddspan.mesh.planned.gateway.post import Post
+from oddspan.mesh.gateway.post import Post
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge

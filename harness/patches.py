@@ -5,7 +5,7 @@ import textwrap
 from contextlib import contextmanager
 from unittest.mock import patch
 
-from oddspan.mesh.planned.install import Kit
+from oddspan.mesh.install import Kit
 
 
 @contextmanager

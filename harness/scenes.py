@@ -10,7 +10,7 @@ from oddspan.detect.exact import distances, verdict
 from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
 from oddspan.log.values import values_of
-from oddspan.mesh.planned.gateway.shifts import Ledger
+from oddspan.mesh.gateway.shifts import Ledger
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
 from oddspan.site.model import Event

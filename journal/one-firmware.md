@@ -20,7 +20,7 @@ beside those of the choice itself and of dead relays and gateways.
 ## How it is judged
 
 Each of grown trees' tests that states a behaviour now runs on both meshes, with the same assertions. Those that test a
-mechanism have successors in `tests/mesh/planned/test_single_faults.py`. At first about 60 of 340 cases failed on the planned mesh.
+mechanism have successors in `tests/mesh/firmware/test_single_faults.py`. At first about 60 of 340 cases failed on the planned mesh.
 Now `harness/planned_gaps.py` lists those that are left. No verdict was wrong in any.
 
 | what stands against it | cases | next step |

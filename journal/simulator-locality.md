@@ -59,7 +59,7 @@ The first guess was that the interpreter's dispatch was the cost, so that Cython
 
 A radio cannot know that a listen will hear nothing, and a generator cannot be rolled back. So only the firmware can join its listens.
 When a frame does come, the link keeps it and sets its clock to that slot. The ordinary phases are then played: those that are past do nothing,
-and the next finds the frame. No logic is written twice but the test for whether a sensor has any duty, and `tests/mesh/planned/test_doze.py`
+and the next finds the frame. No logic is written twice but the test for whether a sensor has any duty, and `tests/mesh/firmware/test_doze.py`
 holds the trace of dozing sensors against that of sensors which never doze.
 
 A parent's cells could be one `LISTEN_ALL` too. But a child with a seat of several cells may use fewer, and the parent then stops listening for the rest.

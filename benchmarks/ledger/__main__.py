@@ -21,8 +21,8 @@ from benchmarks.ledger.losses import Losses
 from benchmarks.tables import print_table
 from harness.scenes import unreached
 from oddspan.mesh import radio
-from oddspan.mesh.planned.gateway.gateway import Gateway
-from oddspan.mesh.planned.sensor import Sensor
+from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.sensor import Sensor
 from oddspan.net.life import years_of
 from oddspan.sim import local
 from oddspan.sim.meter import Meters

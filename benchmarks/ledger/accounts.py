@@ -9,9 +9,9 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 
 from oddspan.mesh import radio
-from oddspan.mesh.planned.mac import frames
-from oddspan.mesh.planned.timetable import MOST_SWEEPS
+from oddspan.mesh.mac import frames
 from oddspan.mesh.radio import LISTEN_ALL, SAMPLE, SCAN, SEND, TELL
+from oddspan.mesh.timetable import MOST_SWEEPS
 
 PURPOSES = (
     ("Child.", "own cell"),

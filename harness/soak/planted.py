@@ -11,11 +11,11 @@ from harness.log.stations import Stations
 from harness.patches import rewritten
 from harness.soak import simulation
 from oddspan.log import node as log_node
+from oddspan.mesh.collect import reports
+from oddspan.mesh.collect.cells import Parent
 from oddspan.mesh.gateway.files import Files
-from oddspan.mesh.planned.collect import reports
-from oddspan.mesh.planned.collect.cells import Parent
-from oddspan.mesh.planned.gateway.trees import Aggregators
-from oddspan.mesh.planned.mac import beacons
+from oddspan.mesh.gateway.trees import Aggregators
+from oddspan.mesh.mac import beacons
 from oddspan.net.hostlink import Heard
 from oddspan.sim.host.paced import PacedHost
 from oddspan.station.clock import Clock, State

@@ -12,8 +12,8 @@ from harness.soak import bridges
 from harness.soak.mesh_faults import MeshFaults
 from harness.soak.revisions import KINDS, Revisions
 from oddspan.detect import cost, plan, refine
-from oddspan.mesh.planned.gateway import shifts
-from oddspan.mesh.planned.planner import trunk
+from oddspan.mesh.gateway import shifts
+from oddspan.mesh.planner import trunk
 from oddspan.site.load import load_site
 
 RECOVERY_ROUNDS = 150

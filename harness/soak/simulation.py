@@ -27,8 +27,8 @@ from harness.soak.upsets import Upsets
 from oddspan.log.decision import Decision
 from oddspan.log.record import Note
 from oddspan.log.revisions import revision_id
-from oddspan.mesh.planned.collect.digest import Digest
-from oddspan.mesh.planned.gateway.shifts import Shifts
+from oddspan.mesh.collect.digest import Digest
+from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.sim.host.paced import NewLogError
 from oddspan.station.coverage import Roster

@@ -33,4 +33,4 @@ cluster's faults too.
 
 **Cause and fix.** Only the rows with a link were traced. [The diagnosis](../mesh-diagnosis.md) and [the planned mesh](../planned-mesh.md) have earlier attempts.
 
-**Test.** `test_costly_sites.py`, `test_dear_queries.py` and `test_mending.py` in `tests/mesh`, and `tests/mesh/planned/test_rough.py`, expected to fail while they are open.
+**Test.** `test_costly_sites.py`, `test_dear_queries.py` and `test_mending.py` in `tests/mesh`, and `tests/mesh/firmware/test_rough.py`, expected to fail while they are open.

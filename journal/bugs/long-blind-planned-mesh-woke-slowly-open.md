@@ -25,7 +25,7 @@ Those twelve runs lost 115,940 readings before, and 42,236 now.
 
 **Cost.** Such a sensor sends 11 more trains, once, and takes no parcel meanwhile. [The scores](../mesh-scores.md) show the reference sites.
 
-**Tests.** The three in `tests/mesh/planned/test_rounds.py` on blind sensors and on one that nobody could hail.
+**Tests.** The three in `tests/mesh/firmware/test_rounds.py` on blind sensors and on one that nobody could hail.
 
 **Still open.** The third cause. Relays are also deaf while they pass a wake-up on. Two fixes were tried on six strips of 100, which were whole in 29 to 168 rounds
 and lost 18,210 readings. With relays that stay busy while many are missing, they lost 18,201, and one was not whole in 170. With senders that leave out

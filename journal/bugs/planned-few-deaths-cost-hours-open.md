@@ -28,7 +28,7 @@ Every rough site has failing ways, so its runs change: see [the scores](../mesh-
 A way that fades or collides can be taken for dead too. A model testing this found 23 to 30% more readings lost in strips of 20 to 25 hops with fades of 5 s (12 runs), and 38% more
 in one strip with rounds of 3 s and 15% loss (14 runs). Small `steel` sites with fades lost 27% fewer (9 runs). The rule stays, as hours without most of a mesh are worse.
 
-**Tests.** `test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long`, and `tests/mesh/planned/test_deaths.py`. The first is also played to only 25 rounds after the deaths, and is then expected to fail.
+**Tests.** `test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long`, and `tests/mesh/firmware/test_deaths.py`. The first is also played to only 25 rounds after the deaths, and is then expected to fail.
 
 **Attempts that failed.** Making and starting schedules while most sensors are missing. Their routes hardly got past the cut, and after two of them and 115 rounds, 7 sensors were still out.
 Counting every failed try, not only first choices, made the test's site whole in 50 rounds. But collisions then got live ways put last, and a disc of 12 with rounds of 1 s lost 6 readings in place of 1.

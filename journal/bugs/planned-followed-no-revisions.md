@@ -23,7 +23,7 @@ Revisions brought out five faults that needed none:
 
 The last was found through the test of fades, whose seed had passed by 0.0001. Over eight seeds that test's coverage is as before: 0.976 and 0.975.
 
-**Tests.** `tests/mesh/planned/test_revised.py`, and the long rounds and the replaced gateway in `test_rounds.py`.
+**Tests.** `tests/mesh/firmware/test_revised.py`, and the long rounds and the replaced gateway in `test_rounds.py`.
 
 **What failed.** Taking outdated readings out by a further pass in every round, as grown trees do, left no time for the letters. A real cluster of
 1,000 sensors, 27 hops deep, covered about ten of them for 45 rounds. Aggregators now remember whose versions are outdated.

@@ -25,7 +25,7 @@ has changed listens at that time too.
 strays are left, passes end in time for the downlink, which can leave a round `incomplete`. A parcel's heading has two more bits, which the first
 gateway's parcels do not show unless they are set. So a site with one gateway and no revision sends what it did: 110 rounds of `steel` gave the same bytes and coverage.
 
-**Tests.** The retired gateway and the two moved ones in `tests/mesh/planned/test_revised.py`.
+**Tests.** The retired gateway and the two moved ones in `tests/mesh/firmware/test_revised.py`.
 
 **What failed.** Hailing strays with wake-ups that spread brought the drifting groups back. Taking them in by their fallback ways, before their parents, crowded the
 fallback with values, so that no receipts came.

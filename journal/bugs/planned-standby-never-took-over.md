@@ -23,7 +23,7 @@ Four of them lost up to 4% more on the way.
 **Cost.** A beacon has one more flag, a roster one more bit, and a relay that gets no call says who its parent is. A child of a silent gateway scans once more in a round.
 A mesh under a deputy keeps its last schedule, so its trunk takes no turns. [The scores](../mesh-scores.md#after-the-deputy) show sites with one gateway.
 
-**Tests.** `tests/mesh/planned/test_standby.py`, and one in `test_revised.py` beside it.
+**Tests.** `tests/mesh/firmware/test_standby.py`, and one in `test_revised.py` beside it.
 
 **Still open,** with two tests there that are expected to fail. Nobody stands in for a gateway that has only lost the stations, or for one that has no other beside it.
 A deputy 10 m off, which heard half of the dead one's neighbours, lost a tenth to a fifth of the readings: cargo wanders among the others.

@@ -18,4 +18,4 @@ But the first still lost 2,911 readings with no fault, the fourth lost up to 91 
 
 **Fix.** The commit was undone. In [the takeover that followed](planned-standby-never-took-over.md), no gateway gives up its mesh.
 
-**Tests.** The first four in `tests/mesh/planned/test_standby.py`. Each fails at 563601e.
+**Tests.** The first four in `tests/mesh/firmware/test_standby.py`. Each fails at 563601e.

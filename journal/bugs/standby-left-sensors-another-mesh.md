@@ -8,4 +8,4 @@
 
 **Fix and cost.** A deputy marks its hails, and asks only helpers of the sensor's mesh. A sensor that has another gateway for a helper also listens for its own, and leaves the other once it hears that.
 
-**Tests.** `test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh` and the next, in `tests/mesh/planned/test_standby.py`.
+**Tests.** `test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh` and the next, in `tests/mesh/firmware/test_standby.py`.

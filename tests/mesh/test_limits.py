@@ -9,8 +9,8 @@ from harness.known import known_issue
 from harness.patches import booted
 from harness.scenes import event, played, routes_of, unreached
 from harness.sites import random_site
-from oddspan.mesh.planned.install import Kit
-from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS
+from oddspan.mesh.install import Kit
+from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SEND
 from oddspan.sim.local import play
 from oddspan.site.load import load_site

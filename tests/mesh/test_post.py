@@ -14,9 +14,9 @@ from harness.sites import edit_site, random_mesh, random_readings, write_site
 from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.collect import values
+from oddspan.mesh.gateway.absences import Absences
 from oddspan.mesh.gateway.files import Files
-from oddspan.mesh.planned.gateway.absences import Absences
-from oddspan.mesh.planned.gateway.post import Post
+from oddspan.mesh.gateway.post import Post
 from oddspan.mesh.post.letters import Calibration, Letter
 from oddspan.sim.local import play
 from oddspan.sim.share import Share, Staging

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from harness.scenes import check, event, unreached
 from harness.sites import edit_site, write_site
-from oddspan.mesh.planned.gateway.gateway import Gateway
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.wire import Answer, roll_of
 from oddspan.sim.local import play
 from oddspan.site.history import History

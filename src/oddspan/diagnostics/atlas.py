@@ -13,8 +13,8 @@ from oddspan.alarms.views import AlarmViews
 from oddspan.api.mesh import MeshSource
 from oddspan.detect.exact import Ints
 from oddspan.errors import DecodeError
-from oddspan.mesh.planned.gateway.chart import Chart, Measured, chart_of
-from oddspan.mesh.planned.gateway.logbook import Parents
+from oddspan.mesh.gateway.chart import Chart, Measured, chart_of
+from oddspan.mesh.gateway.logbook import Parents
 from oddspan.mesh.wire import Deposit
 from oddspan.net.holdings import Holding
 from oddspan.site.model import Site

@@ -1,27 +1,92 @@
-"""What any firmware needs to boot from flash."""
+"""Putting the firmware on nodes: their first flash, and each boot from flash."""
 
-from typing import TypeVar
+from collections.abc import Set
+from typing import Final
 
 import msgspec
+import numpy as np
 
-from oddspan.errors import DecodeError
-from oddspan.mesh.radio import Steps
+from oddspan.mesh.baselines.packed import firmware as packed
+from oddspan.mesh.boot import Unrouted, read_flash
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.gateway.shifts import Ledger, Schedule
+from oddspan.mesh.planner import fallback, schedule
+from oddspan.mesh.planner.estimates import Estimates
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.wear import Wear
+from oddspan.mesh.post.editions import Edition, Editions
+from oddspan.mesh.radio import Firmware
+from oddspan.mesh.routes import Flash, Route
+from oddspan.mesh.sensor import Sensor
+from oddspan.mesh.settings import Settings
+from oddspan.mesh.surveys import Surveys
+from oddspan.mesh.timetable import Timetable
+from oddspan.site.learning import Learner
+from oddspan.site.survey import Extent
 
-T = TypeVar("T")
+VALUE_BYTES: Final = {"packed": packed.VALUE_BYTES, "classic": 1.0}
+"""As in a Graph. `classic` differs from the detector only in what the stations ask. Its pulls are long."""
 
 
-def read_flash(flash: bytes, kind: type[T]) -> T:
-    try:
-        return msgspec.msgpack.decode(flash, type=kind)
-    except msgspec.DecodeError as error:
-        raise DecodeError(f"damaged flash: {error}") from error
+class Kit:
+    """All that is the same for every node of a site."""
 
+    def __init__(
+        self, settings: Settings, extent: Extent, surveys: Surveys, settled: Traffic | None = None
+    ) -> None:
+        """A trial's mesh is `settled`: installed as if it had measured its links, and this traffic."""
+        self._settled = settled
+        self.settings, self.timetable = settings, Timetable.of(settings.round_slots, extent)
+        self._kinds, self._surveys = Kinds(settings.channels), surveys
+        self._sensor: type[Sensor] = packed.PackedSensor if settings.protocol == "packed" else Sensor
+        self._gateway: type[Gateway] = packed.PackedGateway if settings.protocol == "packed" else Gateway
 
-class Unrouted:
-    """A sensor to which the survey found no path. Links are never created, so its radio stays off."""
+    def commission(self, edition: Edition, row: int, only: Set[int] | None = None) -> dict[int, bytes]:
+        """What the installer writes to a gateway and its own sensors, or to `only` some of them.
 
-    def run(self, slot: int | None) -> Steps[None]:
-        yield from ()
+        Those that join a running mesh get no routes, since nobody would expect them in those.
+        """
+        if only is not None and not only:
+            return {}
+        graph = self._surveys.graph(edition.layout, row)
+        nodes, gateway = (
+            graph.positions.keys() if only is None else graph.positions.keys() & only,
+            graph.addresses[-1],
+        )
+        everyone, tries = np.ones(graph.size, bool), Estimates(graph).tries()
+        if len(nodes) == graph.size:
+            givens = schedule.Givens(
+                tries, everyone, ~everyone, self._settled or Traffic(), {}, 0, bool(self._settled)
+            )
+            draft = schedule.finish(schedule.draft(graph, Wear(graph), givens))
+            ledger = Ledger(Schedule.of(draft, graph, edition, -1 - edition.revision, 0), draft.fallbacks)
+            fallbacks, ledger.measured = ledger.fallbacks, givens.measured
+        else:
+            ledger = Ledger(Schedule.none(gateway), {})
+            fallbacks = fallback.choose(graph, tries, Wear(graph).excess(), {})
+        edition.expected(nodes if edition.revision else ())
+        held: dict[int, Flash | Ledger] = {gateway: ledger} if gateway in nodes else {}
+        for node in nodes - {gateway}:
+            at, route = graph.positions[node], ledger.current.routes.get(node, Route())
+            held[node] = Flash(
+                int(graph.depths[at]),
+                graph.links(at),
+                fallbacks[node],
+                route,
+                None,
+                edition.calibration(node),
+                learner=Learner.after(None, edition.learning(node)),
+            )
+        return {node: msgspec.msgpack.encode(flash) for node, flash in held.items()}
 
-    def flash(self) -> bytes:
-        return b""
+    def boot_sensor(self, node: int, channel: int, flash: bytes) -> Firmware:
+        if not flash:
+            return Unrouted()
+        return self._sensor(
+            node, channel, read_flash(flash, Flash), self.timetable, self._kinds, self.settings
+        )
+
+    def boot_gateway(self, editions: Editions, row: int, flash: bytes) -> Firmware:
+        ledger = read_flash(flash, Ledger)
+        return self._gateway(editions, self._surveys, row, ledger, self._kinds, self.settings.first_plan)

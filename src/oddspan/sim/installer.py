@@ -9,14 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh.baselines import raw
-from oddspan.mesh.planned.install import VALUE_BYTES, Kit
-from oddspan.mesh.planned.planner.graph import HUB_LINKS
-from oddspan.mesh.planned.planner.trunk import Traffic
-from oddspan.mesh.planned.planner.wear import SHIFT_ROUNDS
-from oddspan.mesh.planned.surveys import Surveys
+from oddspan.mesh.install import VALUE_BYTES, Kit
+from oddspan.mesh.planner.graph import HUB_LINKS
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
+from oddspan.mesh.surveys import Surveys
 from oddspan.net.health import hops_and_parents
 from oddspan.net.life import MOST_HOPS
 from oddspan.site.excerpt import Excerpt

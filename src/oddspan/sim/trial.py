@@ -13,7 +13,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.mesh.planned.timetable import CENSUS_ROUNDS
+from oddspan.mesh.timetable import CENSUS_ROUNDS
 from oddspan.net.life import LEAST_YEARS, cautious_uc, is_too_short, life_words, projected_uc, years_of
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt

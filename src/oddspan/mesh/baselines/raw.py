@@ -20,8 +20,8 @@ from msgspec import Struct
 
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
+from oddspan.mesh.boot import Unrouted
 from oddspan.mesh.gateway import desk
-from oddspan.mesh.install import Unrouted
 from oddspan.mesh.post.editions import Edition, Editions
 from oddspan.mesh.radio import (
     BEACON_BYTES,

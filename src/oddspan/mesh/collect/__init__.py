@@ -1,1 +1,1 @@
-"""What travels in a round: values, contributors, summaries and calls."""
+"""The way up: from a reading, through its cluster and the trunk, to the gateway."""

@@ -1,1 +1,1 @@
-"""The firmware of a gateway."""
+"""What runs on a gateway."""

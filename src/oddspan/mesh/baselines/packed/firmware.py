@@ -13,14 +13,14 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.baselines.packed import blocks
 from oddspan.mesh.baselines.packed.blocks import Block, Chain
+from oddspan.mesh.collect.digest import Digest, Summaries
 from oddspan.mesh.collect.values import Kinds, Values
 from oddspan.mesh.gateway.files import Contributors, Files
-from oddspan.mesh.planned.collect.digest import Digest, Summaries
-from oddspan.mesh.planned.gateway.gateway import Gateway
-from oddspan.mesh.planned.mac.link import Link
-from oddspan.mesh.planned.memory import POOL_BYTES
-from oddspan.mesh.planned.sensor import Sensor
+from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.memory import POOL_BYTES
 from oddspan.mesh.radio import TELL, WAIT, Steps
+from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.wire import Finish
 
 VALUE_BYTES: Final = 0.75

@@ -1,0 +1,96 @@
+"""Measuring the links. In a census each sensor broadcasts 16 probes, one on each frequency, and counts its
+neighbours'. It takes the place of the downlink in four rounds: the first, and then once in 2,880.
+"""
+
+import zlib
+from bisect import bisect_left
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import Final
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.mesh.mac.hopping import draw, frequency
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.radio import BROADCAST, FREQUENCIES, LISTEN_ALL, Steps
+from oddspan.mesh.timetable import CENSUS_ROUNDS
+
+_PROBES: Final = FREQUENCIES // CENSUS_ROUNDS
+GRADES: Final = (0, 1, 2, 3.5, 6.5, 11.5, 15.7)
+"""How many of 16 probes were lost. A report gives the nearest, and the grade after these if it cannot
+tell."""
+_EDGES: Final = (0.5, 1.5, 2.5, 4.5, 8.5, 14.5)
+_LEAST_PROBES: Final = 3
+
+
+class Census:
+    """One node's counts, by its list of neighbours."""
+
+    __slots__ = ("_heard", "_neighbours", "_tried")
+
+    def __init__(self, neighbours: Sequence[int]) -> None:
+        self._neighbours = neighbours
+        self._tried, self._heard = bytearray(len(neighbours)), bytearray(len(neighbours))
+
+    def take_part(self, link: Link) -> Steps[None]:
+        timetable, tried = link.timetable, self._tried
+        first, length = timetable.census, (timetable.trains - timetable.census) // _PROBES
+        probes = [_probes(node, link.round, first, length) for node in self._neighbours]
+        for probe, own in enumerate(_probes(link.node, link.round, first, length)):
+            rows: dict[int, int] = {}
+            for row, cells in enumerate(probes):
+                slot = cells[probe] >> 4
+                if slot >= link.now and (slot not in rows or tried[row] < tried[rows[slot]]):
+                    rows[slot] = row
+            rows.pop(own >> 4, None)
+            due = sorted([probes[row][probe] for row in rows.values()])
+            yield from self._count(link, due[: bisect_left(due, own)], rows)
+            yield from link.broadcast(own >> 4, b"", own & 15)
+            yield from self._count(link, due[bisect_left(due, own) :], rows)
+
+    def _count(self, link: Link, cells: list[int], rows: dict[int, int]) -> Steps[None]:
+        """`rows` are the senders', by slot."""
+        if not cells:
+            return
+        for slot, sender, to, _ in (yield LISTEN_ALL, link.base, cells):
+            row = rows[slot - link.base]
+            self._heard[row] += sender == self._neighbours[row] and to == BROADCAST
+        for cell in cells:
+            self._tried[rows[cell >> 4]] += 1
+        link.now = (cells[-1] >> 4) + 1
+
+    def unheard(self) -> frozenset[int]:
+        counts = zip(self._neighbours, self._tried, self._heard, strict=True)
+        return frozenset(
+            node for node, tried, heard in counts if tried >= _LEAST_PROBES and 2 * heard < tried
+        )
+
+    def report(self) -> bytes:
+        out = Writer()
+        out.fixed(fingerprint(self._neighbours), 8)
+        out.fixed(min(15, sum(self._tried) // max(1, len(self._tried))), 4)
+        for tried, heard in zip(self._tried, self._heard, strict=True):
+            lost = FREQUENCIES * (tried - heard) / max(1, tried)
+            out.number(bisect_left(_EDGES, lost) if tried >= _LEAST_PROBES else len(GRADES))
+        return out.to_bytes()
+
+
+@lru_cache(8192)  # Every neighbour asks.
+def _probes(node: int, number: int, first: int, length: int) -> tuple[int, ...]:
+    """The cells of a node's in this round: one in each stretch of this length, from the slot `first` on."""
+    return tuple(
+        first + probe * length + draw(length, node, number, probe) << 4
+        | (frequency(node, 0) + 5 * (number % CENSUS_ROUNDS * _PROBES + probe)) % FREQUENCIES
+        for probe in range(_PROBES if length > 1 else 0)
+    )
+
+
+def fingerprint(neighbours: Sequence[int]) -> int:
+    return zlib.crc32(repr(tuple(neighbours)).encode()) & 255
+
+
+def read_report(body: bytes, neighbours: Sequence[int]) -> tuple[int, list[int]] | None:
+    """How many probes it listened for, on average, and each link's grade. None if its list is another."""
+    source = Reader(body)
+    if source.fixed(8) != fingerprint(neighbours):
+        return None
+    return source.fixed(4) + 1, [min(source.number(), len(GRADES)) for _ in neighbours]

@@ -1,0 +1,231 @@
+"""The last way of any cargo: straight to the gateway, by shared cells that need no schedule.
+
+A sensor listens in its fallback cell once in each sweep, for anyone. One that holds cargo tries its ways
+until one acknowledges: the best first, and then whichever listens soonest. Cells come in the order of their
+ranks, so a sweep can carry cargo all the way, and only a step back costs a sweep.
+
+One cell in each of a few sweeps is enough for a stray value. A sensor that has had more is *busy*, and
+listens several times in every sweep. All ways meet at the gateway's neighbours, so the gateway tells those
+how much it still lacks.
+"""
+
+from collections.abc import Callable
+from enum import IntEnum
+from typing import Final
+
+from oddspan.mesh.collect.cargo import Cargo
+from oddspan.mesh.mac import frames
+from oddspan.mesh.mac.hopping import draw
+from oddspan.mesh.mac.link import Link, Message
+from oddspan.mesh.radio import BROADCAST, Steps
+from oddspan.mesh.routes import Neighbour
+from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS
+
+_BUSY_CELLS: Final = 5
+"""In each sweep. A busy round costs up to 900 µC."""
+_BUSY_BYTES: Final = 40
+"""A message so long makes its receiver busy, as much is likely to follow."""
+_BUSY_MESSAGES: Final = 3
+"""So many in one round do so too."""
+_DEAD_END_ROUNDS: Final = 8
+"""For so long a way is tried last that has had to step back itself."""
+_DEAD_END_FAILURES: Final = 4
+"""Such a way counts as having failed so often. With two, cargo goes to and fro between a pair."""
+_SILENT_ROUNDS: Final = 2
+"""A way is taken for dead once it has failed an early try in so many rounds since it was last heard."""
+_SILENT_FAILURES: Final = 8
+"""It then counts as having failed so often, which puts it after a dead end that lies behind."""
+_RETRY_ROUNDS: Final = 16
+"""So long after its last failure it gets one try in its usual turn."""
+_GATEWAY_SPREAD: Final = 8
+"""A gateway listens all the time. Its neighbours wait up to so many slots, and twice as long after each
+failure."""
+_BACK_FAILURES: Final = 1.2
+_SWEEP_FAILURES: Final = 0.6
+"""The same for a step back, and for each sweep that is over at a way."""
+_ESCAPE_FAILURES: Final = 0.8
+"""So many are forgiven the second way once the first has failed, as it is chosen to avoid that one."""
+_DRAWN_FAILURES: Final = 1.5
+"""After a failure, up to so many are added to each way at random."""
+_JAMMED_FAILURES: Final = 3
+"""After so many in a row it takes them for collisions. It then draws its slots, which wastes many tries."""
+_GATEWAY_FAILURES: Final = 3
+"""So many at a gateway count as one, since they cost no sweep."""
+_TRIES: Final = 2
+"""In one cell. The second is for a lost acknowledgement, and a third would jam other senders."""
+_MOST_FAILURES: Final = 10
+"""In a row, and one more for each value. A report is never given up."""
+_LACK: Final = frames.CONFIRMATION | 16
+
+
+class Lack(IntEnum):
+    NOBODY = 0
+    FEW = 1
+    MANY = 2
+
+
+def tell_lack(link: Link, lack: Lack) -> Steps[None]:
+    return link.broadcast(link.timetable.trunk_end, bytes((_LACK | lack,)))
+
+
+def hear_gateway(link: Link, gateway: int) -> Steps[int | None]:
+    """How much it lacks."""
+    yield from link.run_errands(link.timetable.trunk_end)
+    frame = yield from link.listen(gateway, (link.timetable.trunk_end,))
+    if frame and frame[1:3] == (gateway, BROADCAST) and frame[3] and frame[3][0] & ~3 == _LACK:
+        return frame[3][0] & 3
+    return None
+
+
+class Sweeper:
+    __slots__ = ("_busy", "_dead_ends", "_had", "_link", "_silent", "_warned")
+
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._busy = self._warned = -1
+        """The last round in which it is busy, and the last in which it listens in all sweeps."""
+        self._had = -1, 0
+        """The last round in which it had messages, and how many."""
+        self._dead_ends: dict[int, int] = {}
+        """Its ways that have handed cargo back to it, and in which round."""
+        self._silent: dict[int, tuple[int, int]] = {}
+        """Its ways that have failed an early try since they were heard: in how many rounds, and the last."""
+
+    def hear_lack(self, gateway: int, sweeps: int) -> Steps[int]:
+        """Returns in how many sweeps to listen."""
+        if (lack := (yield from hear_gateway(self._link, gateway))) is not None:
+            self._busy = self._link.round if lack == Lack.MANY else -1
+            return sweeps * (lack != Lack.NOBODY)
+        return sweeps
+
+    @property
+    def is_busy(self) -> bool:
+        return self._link.round <= max(self._busy, self._warned)
+
+    def cells(self, rank: int, sweeps: int) -> range | list[int]:
+        timetable = self._link.timetable
+        if self._link.round > self._busy or not sweeps:
+            return timetable.fallback_cells(
+                rank, MOST_SWEEPS if sweeps and self._link.round <= self._warned else sweeps
+            )
+        return self._comb(rank)
+
+    def _comb(self, rank: int) -> list[int]:
+        timetable = self._link.timetable
+        step = max(1, timetable.fallback.period // _BUSY_CELLS)
+        extra = range(0, min(timetable.fallback.period, step * _BUSY_CELLS), step)
+        return [cell + each for cell in timetable.fallback_cells(rank, MOST_SWEEPS) for each in extra]
+
+    def run(
+        self,
+        rank: int,
+        sweeps: int,
+        ways: list[Neighbour],
+        cargo: Cargo,
+        hand_over: Callable[[int, int, int], Steps[bool]],
+        unpack: Callable[[list[Message]], bool],
+    ) -> Steps[bool]:
+        """Pass on the cargo and all that comes, unless `unpack` says to stop. Returns whether any was
+        taken."""
+        link, failed, taken = self._link, list[Neighbour](), False
+        self._dead_ends = {
+            node: at for node, at in self._dead_ends.items() if link.round < at + _DEAD_END_ROUNDS
+        }
+        self._silent = {way.node: self._silent[way.node] for way in ways if way.node in self._silent}
+        busy_ways: set[Neighbour] = set()
+        while True:
+            chance = (
+                self._choose(rank, ways, failed, busy_ways)
+                if cargo and (cargo.reports or len(failed) < _MOST_FAILURES + len(cargo.values))
+                else None
+            )
+            slots = () if cargo.is_heavy() else self.cells(rank, sweeps)
+            if messages := (
+                yield from link.receive([each for each in slots if not chance or each < chance[0]])
+            ):
+                self.note(messages, rank, ways)
+                if unpack(messages):
+                    return taken
+            elif not chance:
+                return taken
+            elif chance[0] < link.now:
+                continue
+            elif (yield from hand_over(chance[1].node, chance[0], _TRIES)):
+                # One that has had to step back listens no more, or the cargo would soon be with it again.
+                sweeps *= chance[1].rank < rank or not failed
+                failed, taken = [], True
+                if link.round <= self._busy:  # It has passed on what made it busy.
+                    busy_ways.add(chance[1])
+                self._silent.pop(chance[1].node, None)
+            else:
+                # Later tries often collide, or fall in cells that only a busy sensor keeps.
+                if len(failed) < _JAMMED_FAILURES:
+                    rounds, last = self._silent.get(chance[1].node, (0, -1))
+                    self._silent[chance[1].node] = rounds + (last != link.round), link.round
+                failed.append(chance[1])
+
+    def note(self, messages: list[Message], rank: int, ways: list[Neighbour]) -> None:
+        link, senders = self._link, {each.sender for each in messages}
+        self._had = link.round, len(messages) + self._had[1] * (self._had[0] == link.round)
+        if self._had[1] >= _BUSY_MESSAGES or any(len(each.body) >= _BUSY_BYTES for each in messages):
+            self._busy = self._warned = link.round + 1
+        elif self._had[1] > 1 or link.now >= link.timetable.fallback_cells(rank, USUAL_SWEEPS)[-1:].start:
+            self._warned = link.round + 1
+        self._dead_ends |= {way.node: link.round for way in ways if way.node in senders}
+        for node in senders:
+            self._silent.pop(node, None)
+
+    def shun(self, node: int) -> None:
+        """For this round, as it has just failed to take the cargo on the trunk."""
+        self._dead_ends.setdefault(node, self._link.round + 1 - _DEAD_END_ROUNDS)
+
+    def _seems_dead(self, way: Neighbour) -> bool:
+        """Each try costs a sweep, so a few dead ways on one path would use up all."""
+        rounds, last = self._silent.get(way.node, (0, -1))
+        return rounds >= _SILENT_ROUNDS and self._link.round < last + _RETRY_ROUNDS
+
+    def _choose(
+        self, rank: int, ways: list[Neighbour], failed: list[Neighbour], busy: set[Neighbour]
+    ) -> tuple[int, Neighbour] | None:
+        """The way that loses the fewest sweeps, now and likely later."""
+        chances, timetable, jammed = [], self._link.timetable, len(failed) >= _JAMMED_FAILURES
+        # A try at a gateway costs no sweep. If that is silent too, the others may only have been asleep.
+        dead = [way for way in ways if way.rank and self._seems_dead(way)]
+        dead = [] if all(map(self._seems_dead, ways)) else dead
+        for row, way in enumerate(ways):
+            failures = failed.count(way)
+            if (slot := self._next_cell(way, failures if jammed or not way.rank else 0, way in busy)) is None:
+                continue
+            first = timetable.fallback_cells(way.rank, 1).start if way.rank else slot
+            demerits = (
+                failures // (1 if way.rank else _GATEWAY_FAILURES)
+                + _BACK_FAILURES * (way.rank >= rank)
+                - _ESCAPE_FAILURES * (row == 1 and ways[0] in failed)
+                + _DEAD_END_FAILURES * (way.node in self._dead_ends)
+                + _SILENT_FAILURES * (way in dead)
+                + _SWEEP_FAILURES * ((slot - first) // timetable.fallback.period) * (not jammed)
+            )
+            if failed:  # Two with the same ways part at no cost, if each takes another.
+                demerits += _DRAWN_FAILURES * draw(8, self._link.node, self._link.base + slot) / 8
+            chances.append((demerits, slot if failed else row, slot, way))
+        if not chances:
+            return None
+        slot, way = min(chances)[2:]
+        # Two with the same ways would collide at each. A receiver that has had one's frame stays a slot.
+        return slot + (jammed and way not in failed and not draw(3, self._link.node, slot)), way
+
+    def _next_cell(self, way: Neighbour, failures: int, is_busy: bool) -> int | None:
+        """After a failure it takes a cell at random, so that two senders that have collided part."""
+        link, timetable = self._link, self._link.timetable
+        luck = draw(720, link.node, link.base + link.now)
+        if not way.rank:
+            start = max(link.now, timetable.trunk_end + 1)
+            spread = min(_GATEWAY_SPREAD << failures, (timetable.fallback_end(MOST_SWEEPS) - start) // 3)
+            slot = start + luck % max(_GATEWAY_SPREAD, spread)
+            return slot if slot < timetable.fallback_end(MOST_SWEEPS) else None
+        if failures % 2 or (is_busy and not failures):
+            cells = [each for each in self._comb(way.rank) if each >= link.now][:3]
+        else:
+            cells = [each for each in timetable.fallback_cells(way.rank, MOST_SWEEPS) if each >= link.now]
+            cells = cells[: 1 + (failures > 0)]
+        return cells[luck % len(cells)] if cells else None

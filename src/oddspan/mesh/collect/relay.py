@@ -1,0 +1,411 @@
+"""A sensor's part in the passes: as a node of the trunk, or because it has carried a stray report."""
+
+from collections.abc import Iterable, Sequence, Set
+from contextlib import suppress
+from functools import partial
+from typing import Final, NamedTuple
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect import cargo as cargoes
+from oddspan.mesh.collect import trunk
+from oddspan.mesh.collect.cargo import Cargo
+from oddspan.mesh.collect.feeders import Feeders, Reach
+from oddspan.mesh.collect.members import Members
+from oddspan.mesh.collect.reports import UNASKED, Question, strayed
+from oddspan.mesh.collect.trunk import EVEN, Call, Offers, Pass
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.mac import detours, frames
+from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of
+from oddspan.mesh.mac.link import Link, Message, Outgoing
+from oddspan.mesh.radio import Steps
+from oddspan.mesh.routes import Branch, Role, Route
+from oddspan.mesh.timetable import MOST_SWEEPS
+
+_FINAL_PATIENCE_PART: Final = 4
+"""A final call is offered to a child for one part in so many of a round. Longer outlasts more fades."""
+_CARRIER_PATIENCE_PART: Final = 5
+"""The same for awaiting a first call, where a sensor has only carried another's report."""
+_LEAST_BEATS: Final = 3
+"""However late it is, a call is awaited and offered for so many slow beats."""
+_RIDING_BYTES: Final = 400
+"""Longer notes follow the report in a message of their own. With it they would make it late at every hop."""
+_STANDING_BEATS: Final = 20
+"""After so many a standing report takes the fallback too, which would else be over. On measured links
+it waits twice as long."""
+_DEAF_STARTS: Final = 2
+"""After so many it listens for a child that has missed its acknowledgement."""
+_DOUBTFUL_BEATS: Final = 5
+_DOUBTFUL_ROUNDS: Final = 3
+"""A child that has been absent for so many is awaited for those few beats. All above it would wait too."""
+
+
+class _Turn(NamedTuple):
+    """A node's place in one pass."""
+
+    to: int
+    lead: int
+    gap: int
+    times: Pass
+
+    def dues(self, branches: Iterable[Branch]) -> dict[int, int]:
+        return {node: self.times.due(self.lead + gap) for node, gap in branches}
+
+
+class Relay:
+    __slots__ = (
+        "_asked",
+        "_call",
+        "_callers",
+        "_cargo",
+        "_due",
+        "_eager",
+        "_feeders",
+        "_kinds",
+        "_last",
+        "_late",
+        "_lead",
+        "_link",
+        "_offers",
+        "_owing",
+        "_passed",
+        "_promised",
+        "_route",
+        "_sending",
+        "_served",
+        "_taker",
+        "absent",
+        "detoured",
+        "eager",
+        "members",
+        "plan",
+        "stretch",
+    )
+
+    def __init__(self, link: Link, kinds: Kinds) -> None:
+        self._link, self._kinds, self.members = link, kinds, Members(kinds)
+        self.plan, self.stretch = UNASKED, EVEN
+        """Those of the standing pass."""
+        self.eager = True
+        """As its last final call said. The first round has no plan, and so is sure to need calls."""
+        self.detoured = False
+        """Whether its parent never answered its last standing report directly."""
+        self.absent: dict[int, int] = {}
+        """For how many rounds each child on the trunk has been."""
+        self._offers = Offers(self._hear)
+        self.open(Route(), Cargo({}, {}, []))
+
+    def open(self, route: Route, cargo: Cargo) -> None:
+        self._route, self._cargo = route, cargo
+        self._offers.cells, self._offers.outgoing = (), []
+        self._feeders: Feeders | None = None
+        """Most sensors never see a report."""
+        self._call: _Turn | None = None
+        """Its place in a call that has come and is yet to be served."""
+        self._last: Call | None = None
+        self._callers: set[int] = set()
+        """Those that have brought it the last question again. They await its answer too."""
+        self._due = self._lead = 0
+        """When the next call is due to leave the gateway, and its lead in the last. 0 before the first."""
+        self._asked = 0
+        """The number of the last call that has put a question. 0 in the standing pass."""
+        self._sending: Outgoing | None = None
+        self._passed: set[int] = set()
+        """The children that a report has got round in this pass. They are likely dead."""
+        self._eager = self.eager
+        """As in its cargo."""
+        self._late: dict[int, int] = {}
+        """Those from which more of this pass may come, and from which slot on."""
+        self._promised: set[int] = set()
+        """Those of them that have said so."""
+        self._taker: int | None = None
+        """Its parent, once that has taken its standing report. A former parent must not end its round."""
+        self._owing = False
+        """It has said so itself."""
+        self.members.open(route)
+
+    @property
+    def feeders(self) -> Feeders:
+        self._feeders = self._feeders or Feeders(self._route.role, self._link.timetable)
+        return self._feeders
+
+    @property
+    def is_fed(self) -> bool:
+        return bool(self._feeders and self._feeders.all)
+
+    @property
+    def _doubtful(self) -> set[int]:
+        return {node for node, rounds in self.absent.items() if rounds >= _DOUBTFUL_ROUNDS}
+
+    def offer_plan(self, plan: Question) -> None:
+        """One that has come in a parcel. A call may have brought a later one meanwhile."""
+        self.plan = max(plan, self.plan, key=lambda each: each.name[1])
+
+    def unpack(self, messages: list[Message]) -> bool:
+        """Returns whether a call has come."""
+        link = self._link
+        for sender, kind, body in messages:
+            with suppress(DecodeError):
+                if kind == frames.CALL:
+                    self._hear(sender, body)
+                elif kind == frames.CARGO:
+                    self._take_cargo(sender, cargoes.decode(body, sender, self._kinds.count, link.round))
+        return self._call is not None
+
+    def _hear(self, sender: int, body: bytes) -> None:
+        """A call is passed on at once, whatever else the sensor is doing."""
+        link, timetable, last = self._link, self._link.timetable, self._last
+        call = Call.decode(body, sender, link.round)
+        if call.question and call.number == self._asked and self._is_retraced:
+            self._callers.add(sender)
+        if last and (last.final or (call.number <= last.number and not call.final)):
+            return
+        if call.final and self._taker not in (None, sender):
+            return
+        if call.final:
+            until = link.now + timetable.busy_slots // _FINAL_PATIENCE_PART
+            self.stretch, self.eager = call.times.stretch, call.eager
+        else:  # One that a fade has held up is still passed on, as late replies are carried.
+            until = max(call.times.limit(call.lead), trunk.late_end(link, call.times) - call.lead)
+        times = call.times.delayed(link.now - trunk.call_due(self._next_due(), call.lead))
+        branches = [each for each in self.feeders.branches(call.reach) if each.node != sender]
+        self._offers.make(link, call, branches, self._next_due(), until, self._doubtful - self.feeders.all)
+        self._last, self._due, self._lead = call, call.times.top, call.lead
+        if plan := call.plan or (call.question and call.question.is_standing and call.question):
+            self.plan = plan
+        if call.question or call.final:
+            self._call, self._asked = _Turn(sender, call.lead, call.gap, times), call.number
+            self._late, self._promised, self._passed = self._call.dues(branches), set(), set()
+            self._callers = set()
+            if self._sending:  # It is of no more use, and would hold up the answer.
+                self._sending.slots = ()
+
+    def _take_cargo(self, sender: int, load: Cargo) -> None:
+        link, late = self._link, self._late
+        if load.reports:
+            load.reports = self.feeders.note(sender, load.reports)
+            self._eager &= load.eager
+        self._cargo.add(load)
+        if not load.call:  # One that is always late must still be waited for.
+            self.absent.pop(sender, None)
+        if load.call != self._asked:
+            return
+        self._passed |= {child for child in late if sender in self._beyond(child)}
+        self._passed |= late.keys() & {each.stray for each in load.reports}
+        if self._asked:
+            self._offers.note_answer(sender)
+        if load.more:
+            late[sender] = link.now
+            self._promised.add(sender)
+        else:
+            late.pop(sender, None)
+            self._promised.discard(sender)
+
+    @property
+    def _is_measured(self) -> bool:
+        """Many links of an installer's schedule may be dead, and there the fallback is the surer way."""
+        return self._route.schedule[1] >= 0
+
+    @property
+    def _is_retraced(self) -> bool:
+        """Its report has left an installer's trunk, and a call comes back by each way that it took."""
+        return self.detoured and not self._is_measured
+
+    def _beyond(self, child: int) -> set[int]:
+        """The nodes whose detours skip it."""
+        return {way.nodes[-1] for way in self._route.detours if way.neighbour == child} - {child}
+
+    def _next_due(self) -> int:
+        timetable = self._link.timetable
+        early = self.eager and self._route.role is not None
+        return self._due or (timetable.trunk_end if early else timetable.fallback_end(self._route.sweeps))
+
+    def standing_pass(self, role: Role, cells: Sequence[int]) -> Steps[bool]:
+        """Returns whether its parent took the report. While it awaits a late child it keeps these `cells`."""
+        link = self._link
+        link.errands += (self._offers,)
+        start = link.timetable.backups.stop
+        end = max(link.timetable.trunk_end, start + role.span)  # A deputy's trunk crosses several meshes.
+        times = Pass.between(start, end, role.span, self.stretch)
+        # The gateway awaits a lacking branch for so long anyway, and giving up splits the pass.
+        patience = link.timetable.fallback_end(MOST_SWEEPS) - trunk.late_end(link, times)
+        times = times.extended(max(patience * self._is_measured, detours.period(link.timetable)), role.span)
+        turn = _Turn(role.parent, role.lead, role.gap, times)
+        doubtful = self._doubtful
+        self._late = turn.dues(role.children)
+        absent = yield from self._gather(turn, self._late.keys(), doubtful, cells)
+        self.members.keep(self._cargo.values)
+        self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
+        for node in absent & doubtful:
+            if not self._beyond(node):
+                self._late.pop(node, None)
+        self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
+        self.detoured = False
+        if taken := (yield from self._send_up(turn)):
+            yield from self._follow_up(turn, link.timetable.downlink, cells)
+        if self.eager and not self._last:
+            end = trunk.call_due(link.timetable.fallback_end(self._route.sweeps), role.lead)
+            self._offers.cells = trunk.call_beats(
+                link, link.node, trunk.call_due(self._next_due(), role.lead), end
+            )
+            if not self._cargo:
+                self.unpack((yield from link.receive(sorted({*self._offers.cells, *cells}), for_time=True)))
+        return taken
+
+    @property
+    def hears_a_gateway(self) -> bool:
+        """Whether one has called it in this round, or has itself taken its report."""
+        role = self._route.role
+        is_top = role is not None and role.lead == role.gap and self._taker == role.parent
+        return is_top or (self._last is not None and not self._last.rest)
+
+    @property
+    def is_called(self) -> bool:
+        """The gateway then lacks nobody, or has stopped waiting for the fallback."""
+        return self._call is not None
+
+    def serve_calls(self, lead: int, free: int) -> Steps[Call | None]:
+        """Until the final one. Returns the last that came.
+
+        Unless a pass is under way, it gives up by the slot `free`.
+        """
+        link, timetable = self._link, self._link.timetable
+        soon = SLOW_BEAT * timetable.beat * _LEAST_BEATS
+        self._due = start = self._due or timetable.fallback_end(self._route.sweeps)
+        until = max(free, max(link.now, trunk.call_due(start, lead)) + soon)
+        if not self._route.role:
+            until = min(until, max(start, link.now) + timetable.busy_slots // _CARRIER_PATIENCE_PART)
+        if self._offers not in link.errands:
+            link.errands += (self._offers,)
+        while True:
+            if (turn := self._call) and (call := self._last):
+                self._call = None
+                if not call.question:
+                    self._offers.end_by(max(free, link.now + soon))
+                    yield from link.send(*self._offers.outgoing)
+                    return call
+                yield from self._answer(turn, call, call.question)
+                continue
+            due = trunk.call_due(self._due, self._lead or lead)
+            beats = trunk.call_beats(
+                link, link.node, due, link.end if self._asked or self._due > start else until
+            )
+            if not (messages := (yield from link.receive(beats, for_time=True))):
+                if self._asked:  # Its answer may still be on offer to its parent.
+                    yield from link.run_errands(link.end)
+                self._offers.withdraw()
+                return self._last
+            self.unpack(messages)
+
+    def send_to_rest(self, role: Role) -> Steps[None]:
+        link, call = self._link, Call(0, None, True, Pass(0, 0, EVEN), rest=True, lead=role.lead)
+        patience = link.timetable.busy_slots // _FINAL_PATIENCE_PART
+        self._offers.make(link, call, self.feeders.branches(Reach.SILENT), link.now, link.now + patience)
+        yield from link.send(*self._offers.outgoing)
+
+    def _answer(self, turn: _Turn, call: Call, question: Question) -> Steps[None]:
+        cargo, feeders = self._cargo, self.feeders
+        self.members.leave_out(call)
+        cargo.reports = []
+        if self._is_retraced:  # Callers that get no acknowledgement would jam the answers.
+            link = self._link
+            beats = beats_of(link.node, link.timetable.beat, link.now, turn.times.due(turn.lead))
+            while not self._call and (messages := (yield from link.receive(beats))):
+                self.unpack(messages)
+        yield from self._gather(turn, self._late.keys() - (feeders.all - feeders.prompt))
+        if not call.only or self._link.node in call.only:
+            cargo.reports = self.members.answer(question, cargo.reports)
+        yield from self._send_up(turn)
+        yield from self._follow_up(turn, trunk.late_end(self._link, turn.times))
+
+    def _gather(
+        self, turn: _Turn, children: Set[int], doubtful: Set[int] = frozenset(), cells: Sequence[int] = ()
+    ) -> Steps[set[int]]:
+        """Returns those that have not reported."""
+        link, beat, late, awaited = self._link, self._link.timetable.beat, self._late, set(children)
+        while (awaited := awaited & late.keys() - self._promised - self._passed) and not self._call:
+            ends = (late[node] + _DOUBTFUL_BEATS * beat if node in doubtful else link.end for node in awaited)
+            limit = min(turn.times.limit(turn.lead), link.end, max(ends))
+            beats = beats_of(link.node, beat, min(late[node] for node in awaited), limit)
+            slots = sorted({*beats, *(each for each in cells if each < limit)})
+            if not (messages := (yield from link.receive(slots))):
+                break
+            self.unpack(messages)
+        return awaited
+
+    def _follow_up(self, turn: _Turn, end: int, cells: Sequence[int] = ()) -> Steps[None]:
+        """Pass on whatever comes late, and then its long notes.
+
+        Whoever has waited for a child is late itself, so one loss would otherwise split all above it.
+        """
+        link, late, cargo = self._link, self._late, self._cargo
+        while (self._owing or cargo.reports) and not self._call and link.now < end:
+            if late and not cargo.reports:
+                until = min(link.end, end if self._promised else trunk.late_end(link, turn.times))
+                beats = beats_of(link.node, link.timetable.beat, min(late.values()), until)
+                slots = sorted({*beats, *(each for each in cells if each < until)})
+                held = len(cargo.values), len(cargo.reports)
+                if not (messages := (yield from link.receive(slots))):
+                    late.clear()
+                    if until >= min(end, link.end):
+                        break
+                if self.unpack(messages) or (late and held == (len(cargo.values), len(cargo.reports))):
+                    continue
+            if not (yield from self._send_up(turn)):
+                break
+
+    def _send_up(self, turn: _Turn) -> Steps[bool]:
+        """To its callers, and to its parent too, which may be waiting. Returns whether it was taken."""
+        link, cargo, role, times = self._link, self._cargo, self._route.role, turn.times
+        urgent = bool(cargo.values or cargo.reports or self._late or self._asked)
+        rides = not urgent or cargo.note_bytes <= _RIDING_BYTES
+        load = Cargo(cargo.values, cargo.notes if rides else {}, cargo.reports)
+        self._owing = load.more = bool(self._late) or not (rides or self._asked)
+        load.eager, load.call = self._eager, self._asked
+        if self._call or (load.more and not role and not load):
+            return True
+        due, until = times.due(turn.lead), trunk.late_end(link, times)
+
+        def offer(to: int) -> detours.Guarded:
+            slots, past = trunk.report_beats(link, to, role, due, until), partial(self._encode_strayed, load)
+            return detours.Guarded(link, to, frames.CARGO, self._encode(load), slots, past)
+
+        if role and role.parent != turn.to:
+            self._offers.outgoing.append(offer(role.parent))
+            load.reports = strayed(load.reports, link.node)
+        if role and (others := self._callers - {turn.to, role.parent}):
+            body = self._encode_strayed(load)
+            for to in sorted(others):
+                beats = trunk.report_beats(link, to, role, due, until)
+                self._offers.outgoing.append(link.prepare(to, frames.CARGO, body, beats))
+        sent = self._sending = offer(turn.to)
+        slots = sent.slots
+        # Deaf while it retries, it would hold up its children, and they theirs.
+        if slots and role and role.children:
+            start = slots[: 1 if self._late else _DEAF_STARTS][-1]
+            self._offers.cells = beats_of(link.node, link.timetable.beat, start + 1, slots[-1])
+        if not self._asked:
+            patience = _STANDING_BEATS * link.timetable.beat * (1 + self._is_measured)
+            sent.slots = [each for each in slots if each < slots[0] + patience]
+        if not (yield from link.send(sent, for_time=True)) and not self._call:
+            yield from link.run_errands(sent.receipt_due)
+        taken = sent.is_taken
+        self._offers.cells, self._sending = (), None
+        if not (taken or self._call or self._asked):
+            sent.slots = slots[: 2 * len(sent.slots)]
+            self._offers.outgoing.append(sent)
+        if taken:
+            cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
+        if taken and not self._asked and (not sent.takers or turn.to in sent.takers):
+            self._taker = turn.to if self._route.cluster or self.is_fed else None
+        self.detoured |= bool(load.reports and sent.starts) and not (load.call or sent.answered)
+        self.unpack((yield from link.receive(())))
+        return taken
+
+    def _encode_strayed(self, load: Cargo) -> bytes:
+        """For the node above its parent. The reports are strays, as both may get them."""
+        copy = Cargo(load.values, load.notes, strayed(load.reports, self._link.node))
+        copy.call, copy.more = load.call, load.more
+        return self._encode(copy)
+
+    def _encode(self, cargo: Cargo) -> bytes:
+        return cargoes.encode(cargo, self._link.node, self._kinds.count, self._link.round)

@@ -1,0 +1,316 @@
+"""The way down, from the gateway to any sensor that has the clock.
+
+Every sensor listens in one cell of each round, at the time of its depth, and in a second if a revision has
+given it another rank. A *parcel* is a tree of updates, which names the way to each of them. A sensor takes
+its own update, and hands each branch to the next sensor. It tries in six rounds and then gives up: the
+gateway sends again whatever shows no effect.
+
+The downlink is an errand, so it goes on beside a pass that runs late, and neither is given up for the other.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Final, NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.errors import DecodeError
+from oddspan.mesh.mac import frames
+from oddspan.mesh.mac.hopping import beats_of, draw, is_slow_beat
+from oddspan.mesh.mac.link import Link, Message, Outgoing
+from oddspan.mesh.radio import BROADCAST, Steps
+from oddspan.mesh.routes import NOTICE_BYTES, UNDECIDED, Neighbour, Notice, ScheduleId
+from oddspan.mesh.timetable import RING_RANKS, USUAL_SWEEPS, Timetable
+
+_TRIES: Final = 5
+"""In so many further rounds. By then the gateway sends a parcel again."""
+_ROUSING_TRIES: Final = 2
+"""A deputy sends such parcels again sooner, and they must not outlast its work."""
+_BLAMING_AGES: Final = (1, _TRIES)
+"""In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
+LATEST_ROUNDS: Final = 24
+"""Hardly any parcel takes longer."""
+_CELL_TRIES: Final = 2
+LONG_BYTES: Final = 200
+PARCEL_SLOTS: Final = 14
+"""To hand on the longest parcel."""
+_ROOMY_HOP_SLOTS: Final = PARCEL_SLOTS + 2
+_DEEP_HOPS: Final = 60
+BUSY_ROUNDS: Final = 5
+_BUSY_BEATS: Final = 9
+"""For some rounds after a long parcel, a sensor listens so many times more. The next may be late, or
+lost at first."""
+_SPREAD_RANKS: Final = RING_RANKS // 3
+MOST_HELD_BYTES: Final = 4500
+_NOTICE: Final = frames.BEACON | frames.DETAIL
+_MOST_DEPTH: Final = 900
+
+
+class Heading(NamedTuple):
+    """Of the routes in a parcel."""
+
+    schedule: ScheduleId
+    start: int
+    ranked: bool = False
+    """Some sensors are sought at the time of their ranks, so each is told at which time it was."""
+    rousing: bool = False
+    """Strays are being taken in: whoever does not take its update is hailed, and relays stay busy."""
+
+    def is_overtaken(self, schedule: ScheduleId, number: int) -> bool:
+        """Whether that schedule has replaced this one while the parcel was on its way."""
+        return self.schedule[1] < schedule[1] > number - LATEST_ROUNDS
+
+
+@dataclass(slots=True)
+class Parcel:
+    to: Neighbour
+    update: bytes
+    onward: "list[Parcel]"
+    waits: bool = False
+    """Its receiver is on a trunk, and should be awaiting a call."""
+
+
+def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
+    out = Writer()
+    out.number(heading.schedule[0] << 2 | heading.rousing << 1 | heading.ranked)
+    out.number(number - heading.schedule[1], 5)
+    out.flag(heading.start != UNDECIDED)
+    if heading.start != UNDECIDED:
+        out.signed(heading.start - number, 6)
+    if heading.ranked:
+        out.number(parcel.to.rank, 8)
+    pending, written = [(parcel.to, parcel)], dict[bytes, int]()
+    while pending:
+        before, this = pending.pop()
+        to, update, onward = this.to, this.update, this.onward
+        if this is not parcel:
+            out.signed(to.node - before.node, 8)
+            out.signed(to.rank - before.rank - 24, 4)
+            out.flag(this.waits)
+        out.flag(bool(update))
+        if update:  # A plan or an order is the same for many.
+            out.flag(update in written)
+            if update in written:
+                out.number(written[update])
+            else:
+                out.number(len(update), 3)
+                out.fixed(int.from_bytes(update), 8 * len(update))
+                written[update] = len(written)
+        out.number(len(onward))
+        pending += [(to, each) for each in reversed(onward)]
+    return out.to_bytes()
+
+
+def decode(body: bytes, receiver: Neighbour, number: int) -> tuple[Heading, Parcel]:
+    source = Reader(body)
+    row, flags = divmod(source.number(), 4)
+    schedule = row, number - source.number(5)
+    start = number + source.signed(6) if source.flag() else UNDECIDED
+    heading = Heading(schedule, start, bool(flags & 1), bool(flags & 2))
+    to = Neighbour(receiver.node, source.number(8)) if heading.ranked else receiver
+    return heading, _read(source, to, [], _MOST_DEPTH)
+
+
+def _read_update(source: Reader, earlier: list[bytes]) -> bytes:
+    if not source.flag():
+        earlier.append(source.fixed(8 * (size := source.number(3))).to_bytes(size))
+        return earlier[-1]
+    if (row := source.number()) >= len(earlier):
+        raise DecodeError("a parcel repeats an update that it lacks")
+    return earlier[row]
+
+
+def _read(source: Reader, to: Neighbour, earlier: list[bytes], depth: int) -> Parcel:
+    parcel = Parcel(to, _read_update(source, earlier) if source.flag() else b"", [])
+    for _ in range(source.number()):
+        if not depth:
+            raise DecodeError("a parcel goes too far")
+        node = to.node + source.signed(8)
+        receiver, waits = Neighbour(node, to.rank + source.signed(4) + 24), source.flag()
+        parcel.onward.append(_read(source, receiver, earlier, depth - 1))
+        parcel.onward[-1].waits = waits
+    return parcel
+
+
+class _Held(NamedTuple):
+    came: int
+    to: Neighbour
+    heading: Heading
+    parcel: Parcel
+    yields: bool = False
+    """It is of a brood, so the gateway has not kept its receiver's cell free for it."""
+    failures: int = 0
+
+    def after(self, outgoing: Outgoing) -> "_Held":
+        return self._replace(failures=self.failures + bool(outgoing.starts))
+
+    def rests(self, link: Link) -> bool:
+        """Whether it leaves out its receiver's first cell, in which it may be colliding with another.
+
+        Even rounds are left to the gateway's ways, and odd ones to broods and to chance.
+        """
+        if self.yields:
+            return bool(self.failures) and not link.round % 2
+        return self.failures > 1 and link.round % 2 == 1 and not draw(2, link.node, link.round)
+
+
+class Porter:
+    """A node's part in the downlink."""
+
+    __slots__ = ("_apply", "_busy", "_depth", "_held", "_link", "asleep", "blocked", "cells", "outgoing")
+
+    def __init__(self, link: Link, depth: int, apply: Callable[[bytes, Heading], list[Parcel]]) -> None:
+        """`apply` is given this node's own updates, and returns the parcels of their broods."""
+        self._link, self._depth, self._apply, self._held = link, depth, apply, list[_Held]()
+        self.cells: Sequence[int] = ()
+        self.outgoing: list[Outgoing] = []
+        """While it is open, one for each parcel that it holds."""
+        self._busy = -1
+        """The last round in which it expects long parcels."""
+        self.blocked: list[int] = []
+        """The neighbours that took no part of a parcel in the last downlink, and not at the first attempt."""
+        self.asleep = False
+        """Whether it should send a hail, as a neighbour took no part of a rousing parcel."""
+
+    def receivers(self) -> list[Neighbour]:
+        return [each.to for each in self._held]
+
+    def add(self, heading: Heading, parcels: list[Parcel]) -> None:
+        self._held += [_Held(self._link.round, parcel.to, heading, parcel) for parcel in parcels]
+
+    @property
+    def is_open(self) -> bool:
+        return self in self._link.errands
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self._held or self.blocked or self.asleep)
+
+    @property
+    def is_busy(self) -> bool:
+        return self._link.round <= self._busy
+
+    def own_slots(self, rank: int) -> list[int]:
+        link, busy, ranks = self._link, self.is_busy, filter(None, {self._depth, rank})
+        return sorted({slot for each in ranks for slot in _slots(link, Neighbour(link.node, each), busy)})
+
+    def open(self, rank: int) -> None:
+        """From now on it listens at the times of its depth and of this rank, and hands on what it holds."""
+        link = self._link
+        if self.is_open:
+            return
+        self.cells = self.own_slots(rank)
+        link.errands += (self,)
+        waiting, self._held, self.outgoing = self._held, [], []
+        if waiting:
+            self._prepare(waiting)
+        if waiting and self.is_busy:  # Else each new parcel would keep it from handing the last one on.
+            due = [cell_of(link.timetable, each.to) for each in self._held]
+            self.cells = [
+                own for own in self.cells if not any(0 <= cell - own <= PARCEL_SLOTS for cell in due)
+            ]
+
+    def give_up(self) -> None:
+        """The gateway sends again whatever gets no receipt."""
+        self._held, self.outgoing = [], []
+
+    def finish(self) -> Steps[None]:
+        link = self._link
+        yield from link.run_errands(link.timetable.busy_slots)
+        due = list(zip(self._held, self.outgoing, strict=True))
+        if due or self.blocked or self.asleep:
+            self._held = [held.after(each) for held, each in due if each.unacknowledged]
+            self.asleep = any(held.heading.rousing and not outgoing.answered for held, outgoing in due)
+            failed = (held for held, outgoing in due if outgoing.starts and not outgoing.answered)
+            self.blocked = [held.to.node for held in failed if link.round - held.came in _BLAMING_AGES]
+
+    def take(self, message: Message) -> Message | None:
+        link = self._link
+        if message.kind != frames.PARCEL:
+            return message
+        with suppress(DecodeError):
+            heading, parcel = decode(message.body, Neighbour(link.node, self._depth), link.round)
+            if heading.rousing or len(message.body) > LONG_BYTES:
+                self._busy = link.round + BUSY_ROUNDS
+            brood = self._apply(parcel.update, heading) if parcel.update else []
+            onward = [_Held(link.round, each.to, heading, each) for each in parcel.onward]
+            self._prepare(onward + [_Held(link.round, each.to, heading, each, yields=True) for each in brood])
+            link.has_room(0)
+        return None
+
+    def _joined(self, held: _Held) -> _Held:
+        """With an earlier parcel for the same neighbour, as only one is sure of a cell."""
+        if is_cramped(self._link.timetable):
+            return held
+        for row, (other, outgoing) in enumerate(zip(self._held, self.outgoing, strict=True)):
+            fits = len(outgoing.unacknowledged) < PARCEL_SLOTS and not (
+                held.parcel.update and other.parcel.update
+            )
+            if fits and not outgoing.starts and (held.to, held.heading) == (other.to, other.heading):
+                del self._held[row], self.outgoing[row]
+                first, second = other.parcel, held.parcel
+                parcel = Parcel(
+                    held.to, first.update or second.update, first.onward + second.onward, second.waits
+                )
+                return other._replace(came=held.came, parcel=parcel, yields=held.yields and other.yields)
+        return held
+
+    def _prepare(self, waiting: list[_Held]) -> None:
+        """Two senders that have collided part by leaving out cells at random."""
+        link = self._link
+        for held in map(self._joined, waiting):
+            size = sum(len(payload) for each in self.outgoing for payload in each.unacknowledged)
+            body, age = encode(held.heading, held.parcel, link.round), link.round - held.came
+            tries = _ROUSING_TRIES if held.heading.rousing else _TRIES
+            if age <= tries and (size + len(body) <= MOST_HELD_BYTES or link.synced is None):
+                rousing = held.heading.rousing
+                rests, cells = held.rests(link), _slots(link, held.to, rousing or len(body) > LONG_BYTES)
+                later = (each for each in cells[1:] if draw(2, link.node, link.base + each))
+                slots = [] if rests and held.yields else [*cells[: not rests], *later]
+                slots = sorted({*slots, *self._further_slots(held.parcel)})
+                self._held.append(held)
+                self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, slots, _CELL_TRIES))
+        # Only a receiver's first cell is certain, so no try in a later one may run into such a cell.
+        certain = [*self.cells[:1], *(cell_of(link.timetable, each.to) for each in self._held)]
+        barred = {cell - before for cell in certain for before in range(_CELL_TRIES)}
+        for held, each in zip(self._held, self.outgoing, strict=True):
+            own = cell_of(link.timetable, held.to)
+            each.slots = [slot for slot in each.slots if slot == own or slot not in barred]
+
+    def _further_slots(self, parcel: Parcel) -> Sequence[int]:
+        """Outside the downlink. gateway/inward.py says what for."""
+        timetable, (node, rank) = self._link.timetable, parcel.to
+        if parcel.waits:
+            beats = beats_of(node, timetable.beat, timetable.fallback_end(USUAL_SWEEPS), timetable.last_call)
+            return [each for each in beats if is_slow_beat(each, timetable.beat)]
+        return timetable.fallback_cells(rank, USUAL_SWEEPS) if rank < self._depth else ()
+
+
+def is_cramped(timetable: Timetable) -> bool:
+    """Whether the mesh is deep, and its hops so short that a full parcel loses a round at nearly each."""
+    hops = timetable.ranks // RING_RANKS
+    return hops > _DEEP_HOPS and timetable.downlink_cell(RING_RANKS) - timetable.downlink < _ROOMY_HOP_SLOTS
+
+
+def cell_of(timetable: Timetable, receiver: Neighbour) -> int:
+    """A parent's children have much the same rank, and it can hand on only one parcel in a slot."""
+    spread = min(timetable.downlink_cell(_SPREAD_RANKS) - timetable.downlink, timetable.train_slots)
+    return timetable.downlink_cell(receiver.rank) + receiver.node % max(1, spread)
+
+
+def _slots(link: Link, receiver: Neighbour, busy: bool) -> range:
+    timetable = link.timetable
+    cell, step = cell_of(timetable, receiver), timetable.beat + 1
+    return range(cell, min(cell + 1 + _BUSY_BEATS * step * busy, timetable.busy_slots), step)
+
+
+def announce(link: Link, rank: int, notice: Notice) -> Steps[None]:
+    """Each that hears this passes it on, at the time of its rank, until the schedule starts."""
+    return link.broadcast(link.timetable.notice_cell(rank), bytes((_NOTICE,)) + notice.encode(link.round))
+
+
+def hear_notice(link: Link, neighbour: Neighbour) -> Steps[Notice | None]:
+    frame = yield from link.listen(neighbour.node, (link.timetable.notice_cell(neighbour.rank),))
+    if frame and frame[1:3] == (neighbour.node, BROADCAST) and frame[3][:-NOTICE_BYTES] == bytes((_NOTICE,)):
+        return Notice.decode(frame[3][1:], link.round)
+    return None

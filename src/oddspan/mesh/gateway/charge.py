@@ -1,0 +1,223 @@
+"""Whom a gateway serves: its own sensors under the revision in force, and those of its wards."""
+
+from collections.abc import Mapping, Set
+from contextlib import suppress
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.gateway import handover
+from oddspan.mesh.gateway.borders import Borders
+from oddspan.mesh.gateway.deposits import Depositor
+from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.gateway.wards import Wards
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.post.layouts import Layout, homes_of
+from oddspan.mesh.routes import NO_SCHEDULE
+from oddspan.mesh.surveys import Surveys
+from oddspan.mesh.wire import Custody, Mandate
+
+_UNINFORMED_ROUNDS: Final = 2
+_RUSHED_ROUNDS: Final = 7
+"""For so long a graft's mends go along the old trunk. If that has failed, it may be broken."""
+_ROUSING_ROUNDS: Final = 40
+"""Or for so long, while most of a ward is missing. It may be at rest, and is then woken hop by hop."""
+_AWAKE_ROUNDS: Final = 2
+_PATIENT_ROUNDS: Final = 240
+"""For so long a deputy keeps the schedules that it has found, unless they fail. Most gateways are back by
+then, and can take their own schedules back far more easily than half of a joint one."""
+_GONE_ROUNDS: Final = 3
+_GONE_PART: Final = 4
+"""A graft avoids sensors that have been missing for so long, unless one in so many has."""
+
+
+def _on_a_trunk(shifts: Shifts, absent: Mapping[int, int]) -> frozenset[int]:
+    """While many are missing, relays that have sent no receipts are unlikely to have their roles."""
+    routes, many = shifts.ledger.current.routes, len(absent) * _GONE_PART >= shifts.graph.size
+    unsure = shifts.ledger.unmended if many else ()
+    return frozenset(node for node, own in routes.items() if own.role and (own.cluster or node not in unsure))
+
+
+class Charge:
+    def __init__(self, surveys: Surveys, layout: Layout, row: int, ledger: Ledger) -> None:
+        self._surveys, self._layout, self._row = surveys, layout, row
+        self._wards, self._depositor = Wards(ledger.wards, ledger.since), Depositor(row)
+        self._informed = -1
+        self._grafted = self._dated = 0
+        """The round of its last graft, and that from which a graft that was made ahead serves."""
+        self._graft_due, self._rushed_until, self._waiting = False, 0, frozenset[int]()
+        self._waiting_next = self._waiting
+        """Those that a parcel finds on a trunk once a graft's date has come."""
+        self._wants: dict[int, frozenset[int]] = {}
+        """By their former meshes, the sensors that a revision has given it, until it has asked for those."""
+        self._survey(ledger, ledger.wards)
+        if self.shifts.resurveyed:
+            self._note_newcomers()
+
+    def _survey(self, ledger: Ledger, wards: tuple[int, ...]) -> None:
+        site = self._layout.site
+        ledger.wards = tuple(each for each in wards if site.in_use([site.sensors + each])[0])
+        graph = self._surveys.with_wards(self._layout, self._row, ledger.wards)
+        self.shifts, self.homes = Shifts(graph, ledger), site.home_of(graph.nodes[:-1])
+        sensors = graph.nodes[:-1]
+        self._meshes = {
+            row: frozenset(sensors[self.homes == row].tolist()) for row in (self._row, *ledger.wards)
+        }
+        self.own, self.borders = self._meshes[self._row], Borders(site, graph)
+
+    def _note_newcomers(self) -> None:
+        if earlier := self._layout.earlier:
+            sensors = self.shifts.graph.nodes[:-1]
+            homes = homes_of(earlier, sensors)
+            rows = set(np.unique(homes).tolist()) - {-1}
+            rows -= {self._row} if self.shifts.ledger.current.name != NO_SCHEDULE else set()
+            self._wants |= {row: frozenset(sensors[homes == row].tolist()) for row in rows}
+        self._graft_due = True
+
+    def follow(self, layout: Layout) -> bool:
+        """Returns whether it is a new survey."""
+        if layout is self._layout:
+            return False
+        self._layout = layout
+        self._survey(self.shifts.save(), self.shifts.ledger.wards)
+        self._note_newcomers()
+        return True
+
+    def may_write(self, number: int) -> bool:
+        """Not while another gateway may be at work on the same sensors, whose mends its own would undo."""
+        return self.is_informed(number) and not self._wards.parting
+
+    def is_informed(self, number: int) -> bool:
+        """Whether it would know if it had a deputy."""
+        return number < self._informed + _UNINFORMED_ROUNDS or self._layout.site.gateways == 1
+
+    def may_mend(self, number: int) -> bool:
+        """A graft that is on its way would look like so many breaks."""
+        settled = number >= self.shifts.ledger.since + handover.LEAD_ROUNDS or not self.shifts.ledger.since
+        return self.may_write(number) and settled and number >= self._dated and not self.waiting(number)
+
+    def may_plan(self, number: int) -> bool:
+        return self.may_write(number) and (self.shifts.resurveyed or not self._wards.on_trial(number))
+
+    def polite(self, number: int) -> frozenset[int]:
+        """The sensors that may refuse their mends."""
+        return frozenset[int]().union(*(self._meshes.get(row, ()) for row in self._wards.polite(number)))
+
+    def waiting(self, number: int) -> frozenset[int]:
+        """While a graft is on its way, the sensors that were on a trunk, and so await calls."""
+        if number >= self._rushed_until or not self.shifts.ledger.unmended:
+            self._waiting = self._waiting_next = frozenset()
+        return self._waiting if number + 1 < self._dated else self._waiting_next
+
+    def is_rousing(self, number: int) -> bool:
+        """Whether a graft has had its time, so that whoever does not take it may have lost the clock."""
+        return bool(self.shifts.ledger.wards) and number >= self._grafted + _AWAKE_ROUNDS
+
+    def custody(self, number: int) -> Custody:
+        retried = set(self._wards.served(number)).difference(self.shifts.ledger.wards)
+        return self._depositor.custody(retried | self._wants.keys())
+
+    def deposit(self, number: int, absent: Mapping[int, int]) -> None:
+        if not (self._wants or self._wards.parting):
+            gone, gateways = self._gone(number, absent), self._layout.site.gateways
+            self._depositor.prepare(self.shifts, gone, self._wards.unheard(), number, gateways)
+
+    def _gone(self, number: int, absent: Mapping[int, int]) -> dict[int, int]:
+        gone = {node: since for node, since in absent.items() if number - since >= _GONE_ROUNDS}
+        return gone if len(gone) * _GONE_PART < self.shifts.graph.size else {}
+
+    def turn(self, number: int, absent: Mapping[int, int], traffic: Traffic) -> bool:
+        """Call this as a round begins. Returns whether other routes serve from now on.
+
+        A schedule that was announced before a handover starts all the same, and then needs a graft too.
+        A deputy makes that a few rounds ahead.
+        """
+        shifts, ledger = self.shifts, self.shifts.ledger
+        before, unmended, heirs = ledger.current, ledger.unmended, ledger.heirs
+        turned = shifts.turn(number)
+        ledger.adopted = [each for each in ledger.adopted if each.routes or each.start > number]
+        if not (self._imminent(number) or (turned and shifts.resurveyed)):
+            return turned
+        routes = {node: new for node, new in ledger.current.routes.items() if new != before.routes.get(node)}
+        ledger.current.routes = before.routes | routes
+        ledger.unmended, ledger.heirs = unmended - routes.keys(), heirs - routes.keys()
+        self._graft(number, absent, traffic, before.graph == shifts.graph.fingerprint())
+        return True
+
+    def _imminent(self, number: int) -> list[Schedule]:
+        """The next schedules to need a graft, if it is time for that. A sensor holds one dated mend."""
+        ledger, gateway = self.shifts.ledger, self.shifts.graph.addresses[-1]
+        waiting = [each for each in ledger.adopted if each.routes]
+        if ledger.wards and (own := ledger.coming) and own.graph != self.shifts.graph.fingerprint():
+            waiting += [own] * (ledger.current.routes[gateway].schedule != own.name)
+        first = max(number, min((each.start for each in waiting), default=number))
+        due = self._dated <= number and first <= number + handover.LEAD_ROUNDS
+        return [each for each in waiting if each.start <= first and due]
+
+    def review(
+        self, number: int, mandate: Mandate, heard: Set[int], absent: Mapping[int, int], traffic: Traffic
+    ) -> dict[int, int] | None:
+        """After each verdict. If it has grafted, it returns since when each missing sensor has been."""
+        self._informed, ledger = number, self.shifts.ledger
+        if mandate.lacking:
+            self._depositor.forget()
+        answered = {row for row, sensors in self._meshes.items() if not heard.isdisjoint(sensors)}
+        self._wards.review(number, mandate.wards, answered)
+        lacks = (2 * len(heard & self._meshes[row]) < len(self._meshes[row]) for row in ledger.wards)
+        if any(lacks) and number < self._grafted + _ROUSING_ROUNDS:
+            self._rushed_until = max(self._rushed_until, number + _RUSHED_ROUNDS)
+        wards, surveyed = self._wards.served(number), not self.shifts.resurveyed
+        deposits = {
+            row: each
+            for row, each in mandate.deposits.items()
+            if row in self._wants
+            or (row in (self._row, *wards) and each.gateway != self._row)
+            or (row in wards and row not in ledger.wards)
+        }
+        if not (deposits or self._graft_due or wards != ledger.wards):
+            return None
+        self._survey(self.shifts.save(), wards)
+        self.shifts.save()
+        missing = dict(absent)
+        for row, deposit in sorted(deposits.items()):
+            sensors = self._meshes.get(row, frozenset()) | self._wants.get(row, frozenset())
+            with suppress(DecodeError):
+                missing |= handover.adopt(ledger, deposit, row, sensors, number)
+            ledger.since = number
+        self.shifts, self._wants, self._graft_due = Shifts(self.shifts.graph, ledger), {}, False
+        missing = {node: since for node, since in missing.items() if node in self.shifts.graph.positions}
+        self._graft(number, missing, traffic, surveyed)
+        return self._gone(number, missing)
+
+    def _graft(self, number: int, absent: Mapping[int, int], traffic: Traffic, surveyed: bool) -> None:
+        """Unless a revision has changed the survey, routes that serve all its sensors need no successor."""
+        shifts, site = self.shifts, self._layout.site
+        gateways = site.addresses(site.sensors + np.arange(site.gateways)).tolist()
+        routes = shifts.ledger.current.routes
+        self._grafted, self._waiting = number, _on_a_trunk(shifts, absent)
+        # Within its own mesh the downlink serves, and a deputy's final calls may keep the trunk from waiting.
+        self._rushed_until = number + (1 if surveyed and not shifts.ledger.wards else _RUSHED_ROUNDS)
+        ledger, gateway = shifts.ledger, shifts.graph.addresses[-1]
+        held, imminent = routes[gateway], self._imminent(number)
+        for each in imminent:
+            ledger.unmended -= each.routes.keys()
+            ledger.heirs -= each.routes.keys()
+            routes |= each.routes
+        self._waiting_next = _on_a_trunk(shifts, absent)
+        self._dated = max(self._dated, number, *(each.start for each in imminent))
+        handover.regraft(shifts, gateways, self._gone(number, absent), traffic, number, self._dated)
+        routes = ledger.current.routes
+        for each in imminent:
+            own = each.routes.keys() & routes.keys() if each is ledger.coming else ()
+            each.routes = {
+                node: routes[node] if routes[node].schedule == each.name else each.routes[node]
+                for node in sorted(own)
+            }
+            if own:  # Its own route cannot be dated.
+                routes[gateway] = replace(held, schedule=each.name)
+        shifts.not_before = number + _PATIENT_ROUNDS * bool(shifts.ledger.wards)
+        current = shifts.ledger.current
+        whole = surveyed and handover.is_whole(current, shifts.graph.positions.keys())
+        current.graph = shifts.graph.fingerprint() if whole else -1

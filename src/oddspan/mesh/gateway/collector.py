@@ -1,0 +1,422 @@
+"""A gateway's part in collecting one round: the standing pass, the fallback, and the passes that it calls."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping, Set
+from contextlib import suppress
+from typing import Final
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect import cargo as cargoes
+from oddspan.mesh.collect import trunk
+from oddspan.mesh.collect.cargo import Cargo, Topic
+from oddspan.mesh.collect.cells import Parent
+from oddspan.mesh.collect.feeders import Feeders, Reach
+from oddspan.mesh.collect.reports import Question, QuestionId, Report
+from oddspan.mesh.collect.trunk import EVEN, Call, Offers, Pass
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.gateway.files import NOBODY, Contributors, Files
+from oddspan.mesh.gateway.trees import Aggregators
+from oddspan.mesh.mac import detours, frames
+from oddspan.mesh.mac.hopping import SLOW_BEAT
+from oddspan.mesh.mac.link import FRAGMENT_BYTES, Link, Message
+from oddspan.mesh.notes import Roster
+from oddspan.mesh.planner import escorts
+from oddspan.mesh.planner.trunk import Traffic, usual_bytes
+from oddspan.mesh.radio import Steps
+from oddspan.mesh.routes import Notice, Role, Route
+from oddspan.mesh.timetable import USUAL_SWEEPS
+
+_FINAL_PATIENCE_PART: Final = 5
+"""A final call is offered to a neighbour for one part in so many of a round."""
+_MOST_STRETCH: Final = 12 * EVEN
+_BYTE_SLOTS: Final = 0.8 / FRAGMENT_BYTES
+"""What each byte at the top adds to a hop. Half way down the trunk, a report is two thirds as long."""
+PASS_UC: Final = 350
+"""A relay takes a call and an answer and passes both on. Each has an acknowledgement, a tally, a stay and
+about two idle beats."""
+_PRIOR_ROUNDS: Final = 8
+"""It starts as if it had seen so many without a break."""
+_GLANCE_SLOTS: Final = 25
+"""While it mends, it looks at the wire so often."""
+_TRAFFIC_MEMORY: Final = 0.97
+"""The weight that earlier rounds keep."""
+
+
+class Collector:
+    def __init__(self, link: Link, kinds: Kinds, sensors: int, row: int) -> None:
+        self._link, self._kinds, self.sensors, self._row = link, kinds, sensors, row
+        self._parent = Parent(link, kinds.count)
+        self.aggregators = Aggregators()
+        self.questions: dict[QuestionId, list[bytes]] = {}
+        """The standing plans that aggregators may hold, and this round's calls."""
+        self.traffic = Traffic()
+        self._rounds = _PRIOR_ROUNDS
+        """For which it has counted breaks. At first it takes their plain mean, which finds fades sooner."""
+        self.stretch = EVEN
+        """Of the standing pass."""
+        self._call_stretch = EVEN
+        self._sweeps = USUAL_SWEEPS
+        self._routes: Mapping[int, Route] = {}
+        self._breaks = deque[set[int]](maxlen=4)
+        """Where the trunk was broken in each of the last rounds."""
+        self._unsent: Question | None = None
+        """A standing plan for which the last round had no time."""
+        self.new_files: Callable[[Kinds], Files] = Files
+        self._open(None)
+
+    def _open(self, role: Role | None) -> None:
+        self.feeders, self._offers = Feeders(role, self._link.timetable), Offers()
+        self._span = role.span if role else 0
+        """As planned."""
+        self.unfinished: set[int] = set()
+        """The neighbours that have said that more will come."""
+        self.eager = True
+        """Whether the whole trunk listens for an early call."""
+        self.orderly = False
+        """Whether the last call's pass ended as no more could come, and not for want of time."""
+        self._awaited: set[int] = set()
+        """The neighbours that have yet to answer in this pass."""
+        self._given_up: set[int] = set()
+        """The aggregators that a pass has had to get round, and has then lacked."""
+        self._number = self._asking = 0
+        """Of its last call, and of the last that put a question."""
+        self.cargo, self.files = Cargo({}, {}, []), self.new_files(self._kinds)
+        self.files.named = self.cargo.values
+        self.reports: list[Report] = []
+        """Of all this round's passes, the latest first."""
+        self.standing: list[Report] = []
+        """Those that came before any call."""
+        self._filed: dict[QuestionId, list[Report]] = {}
+        """The reports whose sum is on file, by what they answer."""
+        self._asked: set[QuestionId] = set()
+        """The last call's question, if there has been one."""
+        self.present = NOBODY.sensors
+        """The sensors in the reports of the last pass, and in earlier ones that answer the same."""
+        self.marks = NOBODY.marks
+        self.withheld = NOBODY.sensors
+        """These two are of any report."""
+        self.calls, self.call_due = 0, self._link.timetable.fallback_end(self._sweeps)
+        self._bytes = self._longest = 0
+        self.direct = frozenset[int]()
+        """The keys of the values that came from its own cluster."""
+        self.is_asked: Callable[[], Steps[bool]] | None = None
+        """While it mends: whether a query has come. That ends any wait, once the trunk can be called."""
+        self.until: int | None = None
+        """As in the last Ask."""
+
+    @property
+    def deadline(self) -> int:
+        return min(self._link.timetable.deadline, self._link.end, self.until or self._link.end)
+
+    @property
+    def detoured(self) -> set[int]:
+        return {node for topic, node in self.cargo.notes if topic == Topic.DETOURED}
+
+    def standing_pass(self, routes: Mapping[int, Route], notice: Notice | None) -> Steps[None]:
+        link, timetable, route = self._link, self._link.timetable, routes[self._link.node]
+        self._routes = routes
+        self._sweeps = route.sweeps
+        self._open(route.role)
+        self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
+        yield from self._parent.collect(route.families, self.cargo, notice)
+        detours.open_round(link, route)
+        link.errands += (self._offers,)
+        yield from self.listen(timetable.backups.stop)
+        self._awaited = {child.node for child in self.feeders.branches(Reach.SILENT)}
+        self.direct = frozenset(self.cargo.values)
+        while self._awaited and (
+            messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))
+        ):
+            self._unpack(messages)
+        self.file()
+        self.stretch = self._stretch(self.stretch)
+
+    def listen(self, until: int, enough: Callable[[], bool] = lambda: False) -> Steps[None]:
+        link = self._link
+        while self.is_asked and (glance := max(link.now + _GLANCE_SLOTS, self.call_due)) < until:
+            yield from self._listen(glance, enough)
+            if enough() or link.now >= until or (yield from self.is_asked()):
+                return
+        yield from self._listen(until, enough)
+
+    def _listen(self, until: int, enough: Callable[[], bool]) -> Steps[None]:
+        """Mains power lets it listen in every slot."""
+        link = self._link
+        while not enough() and (messages := (yield from link.receive(range(link.now, until)))):
+            self._unpack(messages)
+
+    def _unpack(self, messages: list[Message]) -> None:
+        number = self._link.round
+        for sender, _, body in (each for each in messages if each.kind == frames.CARGO):
+            try:
+                cargo = cargoes.decode(body, sender, self._kinds.count, number)
+            except DecodeError:
+                continue
+            if cargo.reports:
+                cargo.reports = self.feeders.note(sender, cargo.reports)
+                self.eager &= cargo.eager
+            self.cargo.add(cargo, copies=True)
+            if cargo.call == self._asking:
+                self.unfinished = self.unfinished | {sender} if cargo.more else self.unfinished - {sender}
+                self._awaited.discard(sender)
+                if self._asking:
+                    self._offers.note_answer(sender)
+            if sizes := [sum(map(len, each.summaries)) for each in cargo.reports if each.stray is None]:
+                self._bytes, self._longest = self._bytes + sum(sizes), max(self._longest, len(body))
+            for (topic, node), note in cargo.notes.items():
+                with suppress(DecodeError):
+                    if topic == Topic.CLUSTER:
+                        self.aggregators.learn(node, Roster.decode(note, node))
+
+    def file(self) -> None:
+        """File the last pass's reports, each with those of earlier passes that answer the same question.
+
+        Calling this again adds what has come since.
+        """
+        fresh = self.cargo.reports
+        self.reports = [*fresh, *(each for each in self.reports if each not in fresh)]
+        self.standing = self.standing if self.calls else self.reports
+        names = {each.question for each in fresh} | self._asked
+        known = (
+            (each, self.aggregators.contributors(each.label))
+            for each in self.reports
+            if each.question in names
+        )
+        counted = sorted(((a, b) for a, b in known if b), key=lambda each: -len(each[1].sensors))
+        self.present = NOBODY.sensors.union(*(each.sensors for _, each in counted))
+        self.marks = self.marks.union(*(each.marks for _, each in counted))
+        self.withheld = self.withheld.union(*(each.label.withheld for each, _ in counted))
+        for name in dict.fromkeys(report.question for report, _ in reversed(counted)):
+            if name in self.questions:
+                self._add_up(name, [each for each in counted if each[0].question == name])
+
+    def _add_up(self, name: QuestionId, counted: list[tuple[Report, Contributors]]) -> None:
+        """Leaves out each report that shares a sensor with an earlier one."""
+        queries, whole, parts = self.questions[name], NOBODY, []
+        for report, each in counted:
+            if len(report.summaries) == len(queries) and whole.sensors.isdisjoint(each.sensors):
+                whole = Contributors(*(a | b for a, b in zip(whole, each, strict=True)))
+                parts.append(report)
+        with suppress(DecodeError):
+            self.files.add(whole, queries, [list(each.summaries) for each in parts])
+            self._filed[name] = parts
+
+    def _pose(self, queries: list[bytes], unheard: bool) -> tuple[Question, frozenset[int]]:
+        """A question that has been put before keeps its name, and goes only to those whose answers lack."""
+        called = self._called(unheard)
+        for name in reversed(() if self.files.excluded - self.withheld else self.questions):
+            lacking = called - self.aggregators.of(self._filed.get(name, ()))
+            if self.questions[name] == queries and lacking:
+                return Question(name, queries), frozenset(lacking if name in self._filed else ())
+        # The call may reach one whose report got stuck on its way. Its answer would not fit the others.
+        only = called if self.aggregators.unheard(self.reports) - called else ()
+        return Question((self._row, self._link.round, self.calls), queries), frozenset(only)
+
+    def _called(self, unheard: bool) -> set[int]:
+        aggregators = self.aggregators
+        return aggregators.of(self.reports) | (aggregators.unheard(self.reports) if unheard else set())
+
+    def _reach(self, unheard: bool) -> Reach:
+        """A stray that is only a copy shows a link whose acknowledgements fail. A call then needs its way, or
+        detours."""
+        if unheard:
+            return Reach.SILENT
+        merged = self.aggregators.of(each for each in self.standing if each.stray is None)
+        enough = self._link.detours and not self.calls and self.aggregators.of(self.reports) <= merged
+        return Reach.TRUNK if enough else Reach.STRAYS
+
+    def _height(self, unheard: bool) -> int:
+        """The greatest lead in a call's tree."""
+        reach = self._reach(unheard)
+        heights = (each.height for each in self.reports if reach or each.stray is None)
+        return max(self._span * unheard, max(heights, default=0))
+
+    def pass_slots(self, query_bytes: int, unheard: bool = False) -> int:
+        """From now until the replies to a call would be in."""
+        span, beat = self._height(unheard), self._link.timetable.beat
+        if not span:
+            return 0
+        late = (
+            self._link.now > self.call_due + (trunk.QUICK_BEATS - 4) * beat
+        )  # The trunk then listens more rarely.
+        down = max(
+            trunk.call_due(0, span),
+            span * (beat * (1 + late) + 1 + query_bytes // FRAGMENT_BYTES) // (beat + 5),
+        )
+        return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
+
+    def passes_left(self) -> int:
+        """How many there is time for, if each has to wait for a branch."""
+        slots = self.pass_slots(0, unheard=True) + trunk.LATE_BEATS * self._link.timetable.beat
+        return (self.deadline - self._link.now) // slots
+
+    def ask(
+        self,
+        queries: list[bytes],
+        unheard: bool,
+        patience: int,
+        behind: Set[int],
+        overrun: Callable[[], None],
+    ) -> Steps[None]:
+        """`patience` is how long after its time a reply is still awaited. Those `behind` await letters.
+
+        `overrun` is called if the pass is still under way when the downlink is due.
+        """
+        link, reach, queries = self._link, self._reach(unheard), self.files.on_air(queries)
+        branches, span = self.feeders.branches(reach), self._height(unheard)
+        top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
+        self.calls, self._number = self.calls + 1, self._number + 1
+        self._asking = self._number
+        question, only = self._pose(queries, unheard)
+        end = min(top + patience, self.deadline)
+        times = Pass.between(min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch)
+        self.questions[question.name], self._asked = queries, {question.name}
+        self.cargo.reports, self._longest, self.unfinished = [], 0, set()
+        unwanted = self.files.excluded - self.withheld
+        outdated = unwanted & self.files.outdated & behind
+        call = Call(self._number, question, False, times, unwanted - outdated, only)
+        call, end = (
+            call._replace(outdated=outdated, reach=reach, plan=self._unsent),
+            trunk.late_end(link, times),
+        )
+        self._offers.make(link, call, branches, self.call_due, times.limit(0))
+        self._awaited, self._unsent = {each.node for each in branches}, None
+        wanted = (only or self._called(unheard)) - self._given_up
+
+        def lacking() -> Set[int]:
+            return wanted - self.aggregators.of(
+                each for each in self.cargo.reports if each.question == question.name
+            )
+
+        def is_over() -> bool:
+            return not (self._awaited or self.unfinished) or (bool(self.cargo.reports) and not lacking())
+
+        def is_got_round() -> bool:
+            return (
+                not self.traffic.fading
+                and bool(self.cargo.reports)
+                and lacking() <= self._passed(self.cargo.reports)
+            )
+
+        def wait(until: int, enough: Callable[[], bool]) -> Steps[None]:
+            yield from self.listen(min(until, link.timetable.downlink), enough)
+            if until > link.timetable.downlink and not enough():
+                overrun()
+                yield from self.listen(until, enough)
+
+        self.call_due = times.top
+        yield from wait(end, lambda: is_over() or is_got_round())
+        self.orderly = is_over() or is_got_round()
+        # They may be alive after all, and just behind.
+        yield from wait(min(end, link.now + detours.period(link.timetable)), is_over)
+        self._given_up |= lacking() & self._passed(self.cargo.reports)
+        self._call_stretch = self._stretch(self._call_stretch)
+        self.file()
+
+    def _passed(self, reports: Iterable[Report]) -> set[int]:
+        """The nodes of the trunk that one of these reports has had to get round."""
+        roles = (self._routes[node].role for node in self._routes.keys() & {each.stray for each in reports})
+        return {role.parent for role in roles if role}
+
+    def lost_branches(self) -> set[int]:
+        """The aggregators that have not reported, and may well be alive."""
+        return self.aggregators.unheard(self.reports) - self._passed(self.reports)
+
+    @property
+    def _is_prompt(self) -> bool:
+        return not (self.unfinished or self.feeders.all - self.feeders.prompt)
+
+    def early_calls(self, query_bytes: int) -> tuple[int, int] | None:
+        """For an eager trunk that lacks nobody: `pass_slots`, and how many passes fit with some slack."""
+        now, start = self._link.now, max(self._link.now, self._link.timetable.trunk_end)
+        slots = self.pass_slots(query_bytes) - max(0, self.call_due - now)
+        if not (self.eager and self._is_prompt and slots > 0) or self._number:
+            return None
+        return start - now + slots, (self.deadline - start) * 3 // 4 // slots
+
+    def call_early(self, ready: bool) -> None:
+        """An eager trunk is called now, or is told to sleep until the fallback is over."""
+        due, self.call_due = self.call_due, self._link.now
+        if not (ready and self._is_prompt):
+            self._offer_hold(due)
+
+    def hold(self, until: int) -> Steps[None]:
+        """Let the trunk sleep until then."""
+        self._offer_hold(until)
+        yield from self._link.send(*self._offers.outgoing)
+
+    def _offer_hold(self, until: int) -> None:
+        link, self._number = self._link, self._number + 1
+        call = Call(self._number, None, False, Pass(until, until, EVEN))
+        self._offers.make(
+            link, call, self.feeders.branches(Reach.SILENT), self.call_due, (link.now + until) // 2
+        )
+        self.call_due = until
+
+    def end(self, plan: Question | None, notice: Notice | None, summons: int) -> Steps[None]:
+        """The final call, which may bring a new standing plan.
+
+        One that would reach only part of the trunk goes with the next round's first call. Two plans in one
+        round cost a further pass, which would make that round late too.
+        """
+        link, self._parent.summons = self._link, summons
+        late = link.now + self.pass_slots(0) // 2 > link.end
+        self._unsent = (
+            plan if plan and late and all(each.question != plan.name for each in self.standing) else None
+        )
+        unread = frozenset[int]().union(*(self.aggregators.unread(each.label) for each in self.reports))
+        call = Call(0, None, True, Pass(0, 0, self.stretch), notice=notice, unread=unread, summons=summons)
+        call = call._replace(
+            eager=self.traffic.calling and not self.traffic.fading, plan=None if self._unsent else plan
+        )
+        start, timetable = max(link.now, self.call_due), link.timetable
+        until = max(timetable.downlink, start + (3 * SLOW_BEAT + 2 * len(self.feeders.all)) * timetable.beat)
+        until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)
+        self._offers.make(link, call, self.feeders.branches(Reach.SILENT), self.call_due, until)
+        yield from link.send(*self._offers.outgoing)
+        self._note_traffic()
+
+    def _note_traffic(self) -> None:
+        """A lost branch is one break, however large. A stray that is only a copy is none."""
+        merged = self.aggregators.of(each for each in self.standing if each.stray is None)
+        needed = (each.stray for each in self.standing if not self.aggregators.of([each]) <= merged)
+        broken = {node for node in needed if node is not None} | self.detoured
+        unheard, known = self.aggregators.unheard(self.standing), set[int]().union(*self._breaks)
+        self._breaks.append(broken | unheard)
+        usual = 2 * usual_bytes(self.sensors / 2)
+        now = Traffic(1 + self.calls, self._bytes / usual, max(len(broken - known), bool(unheard - known)))
+        self._rounds += 1
+        memories = _TRAFFIC_MEMORY, _TRAFFIC_MEMORY, min(_TRAFFIC_MEMORY, 1 - 1 / self._rounds)
+        self.traffic = Traffic(
+            *(m * (a - b) + b for m, a, b in zip(memories, self.traffic, now, strict=True))
+        )
+
+    def patience(self, slots: int) -> int:
+        """For a pass of so many: the time for its retries, and for a detour to be woken and to serve."""
+        link, timetable = self._link, self._link.timetable
+        asleep = max(0, escorts.late_call(timetable) - link.now)
+        return slots // 3 + (asleep + 2 * detours.period(timetable)) * bool(link.detours)
+
+    @property
+    def room_bytes(self) -> int:
+        """As in an Answer. There is no limit where no call fits the round, as only a plan can then decide."""
+        timetable, span = self._link.timetable, self._span
+        call_slots = self.pass_slots(0) - max(0, self.call_due - self._link.now)
+        if not span or timetable.fallback_end(self._sweeps) + call_slots > timetable.deadline:
+            return 0
+        slots = (
+            self._hop_slots(usual_bytes(self.sensors / 2))
+            * (timetable.trunk_end - timetable.backups.stop)
+            / span
+        )
+        return max(FRAGMENT_BYTES, int((slots - self._hop_slots(0)) / _BYTE_SLOTS))
+
+    def _hop_slots(self, top_bytes: float) -> float:
+        return self._link.timetable.beat + 3 + _BYTE_SLOTS * top_bytes
+
+    def _stretch(self, before: int) -> int:
+        """For the next pass of the same kind."""
+        if not self._longest:
+            return before
+        ratio = self._hop_slots(self._longest) / self._hop_slots(usual_bytes(self.sensors / 2))
+        return min(_MOST_STRETCH, max(EVEN, round(EVEN * ratio), before - 1))

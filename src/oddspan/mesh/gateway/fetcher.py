@@ -1,0 +1,113 @@
+"""Fetching from sensors' histories what the stations want, at a pace that leaves the rounds their room.
+
+Each Finish says afresh what is still wanted. What has come goes into every Answer until it is wanted no
+longer, so nothing is fetched twice because a station has died.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Set
+from contextlib import suppress
+from typing import Final
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect.cargo import Notes
+from oddspan.mesh.post.editions import Edition
+from oddspan.mesh.recorded import Sample, Span, decode_samples, encode_samples
+from oddspan.mesh.recorder import FIRST_TOPIC, summons_for
+from oddspan.mesh.wire import Fetched, Finish
+
+_ROUND_REPLIES: Final = 800
+"""To a summons. They take 2.5 KB, which is a third of a relay's pool."""
+_SPREADING_ROUNDS: Final = 4
+"""A summons goes down one level of a cluster in each round."""
+_SUMMONS_PART: Final = 8
+"""All are summoned if one sensor in so many is wanted. Fewer get orders."""
+_MOST_SUMMONSES: Final = 3
+"""For one snapshot."""
+_MOST_ORDERS: Final = 400
+"""In a round."""
+_MOST_LONG: Final = 6
+"""Sensors that send long spans at a time. Their notes are then short enough to ride with a report."""
+_REPLY_ROUNDS: Final = 3
+"""An order is sent again if nothing has come of it for so many rounds."""
+_QUICK_TRIES: Final = 4
+"""After so many, each wait is twice the last."""
+
+
+class Fetcher:
+    def __init__(self) -> None:
+        self._wanted: dict[int, list[int]] = {}
+        """By sensor, the codes of its spans."""
+        self._came: dict[tuple[int, int], bytes] = {}
+        """By span and sensor."""
+        self._ordered: dict[int, tuple[int, int]] = {}
+        """By sensor, until which round a reply is awaited, and how many orders have brought none."""
+        self.summons = 0
+        self._summoned = self._last = -1
+        """Its span, and its last round."""
+        self._summonses = Counter[int]()
+
+    def take(self, number: int, notes: Notes, edition: Edition) -> Fetched:
+        """Returns all that has come, with these notes."""
+        replies = [(topic, node) for topic, node in notes if topic - FIRST_TOPIC in self._lacking(node)]
+        revisions = edition.revisions(sorted({node for _, node in replies})) if replies else {}
+        for topic, node in replies:
+            # A version that it does not know yet came from a gateway that learnt of its revision sooner.
+            with suppress(DecodeError, LookupError):
+                samples = decode_samples(notes[topic, node], Span.of(code := topic - FIRST_TOPIC).length)
+                dated = [Sample(value, revisions[node][version]) for value, version in samples]
+                self._came[code, node] = encode_samples(dated)
+                if node in self._ordered:
+                    self._ordered[node] = number + _REPLY_ROUNDS, 0
+        spans = defaultdict[int, dict[int, bytes]](dict)
+        for (code, sensor), body in self._came.items():
+            spans[code][sensor] = body
+        return dict(spans)
+
+    def review(self, number: int, finish: Finish | None, own: Set[int], missing: Container[int]) -> None:
+        if finish:
+            wanted = self._wanted = dict[int, list[int]]()
+            for code, sensors in finish.wanted.items():
+                for sensor in sensors:
+                    wanted.setdefault(sensor, []).append(code)
+            self._came = {key: body for key, body in self._came.items() if key[0] in wanted.get(key[1], ())}
+            self._ordered = {sensor: each for sensor, each in self._ordered.items() if sensor in wanted}
+            self._summonses = Counter({code: self._summonses[code] for code in finish.wanted})
+        self.summons *= number < self._last
+        if number <= self._last:  # Long notes may take one more round.
+            return
+        self._summoned = -1
+        lacking = Counter(code for sensor in self._reached(own, missing) for code in self._lacking(sensor))
+        for code, count in lacking.items():
+            is_wide = count * _SUMMONS_PART > len(own) and (span := Span.of(code)) == Span(span.first)
+            if is_wide and self._summonses[code] < _MOST_SUMMONSES:
+                self._summonses[code] += 1
+                self._summoned, self._last = code, number + _SPREADING_ROUNDS + len(own) // _ROUND_REPLIES
+                self.summons = summons_for(span.first, self._last)
+                return
+
+    def _lacking(self, sensor: int) -> list[int]:
+        return [code for code in self._wanted.get(sensor, ()) if (code, sensor) not in self._came]
+
+    def _reached(self, own: Set[int], missing: Container[int]) -> list[int]:
+        return [sensor for sensor in self._wanted if sensor in own and sensor not in missing]
+
+    def order(self, sensor: int) -> tuple[int, ...]:
+        return tuple(code for code in self._lacking(sensor) if code != self._summoned)
+
+    def due(self, number: int, own: Set[int], missing: Container[int]) -> set[int]:
+        """The sensors that should get an order now. One that is missing gets it when it is back."""
+        short, long, under_way = list[int](), list[int](), 0
+        for sensor in self._reached(own, missing):
+            if order := self.order(sensor):
+                is_long = any(Span.of(code).length > 1 for code in order)
+                if self._ordered.get(sensor, (0, 0))[0] > number:
+                    under_way += is_long
+                else:
+                    (long if is_long else short).append(sensor)
+        return {*short[:_MOST_ORDERS], *long[: max(0, _MOST_LONG - under_way)]}
+
+    def note_sent(self, number: int, sensors: Iterable[int]) -> None:
+        for sensor in sensors:
+            tries = self._ordered.get(sensor, (0, 0))[1] + 1
+            self._ordered[sensor] = number + (_REPLY_ROUNDS << max(0, tries - _QUICK_TRIES)), tries

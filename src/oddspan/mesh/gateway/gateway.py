@@ -1,0 +1,474 @@
+"""One gateway's firmware: the order of its round, and its Answers to the stations."""
+
+from collections.abc import Set
+from contextlib import suppress
+from itertools import count
+from typing import Final
+
+import msgspec
+from msgspec.structs import replace
+
+from oddspan.errors import DecodeError
+from oddspan.mesh.battery import read_reports
+from oddspan.mesh.census import Census
+from oddspan.mesh.collect.cargo import Topic
+from oddspan.mesh.collect.fallback import Lack, tell_lack
+from oddspan.mesh.collect.reports import FIRST_PLAN, Question
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.gateway import strays
+from oddspan.mesh.gateway.absences import Absences
+from oddspan.mesh.gateway.charge import Charge
+from oddspan.mesh.gateway.collector import PASS_UC, Collector
+from oddspan.mesh.gateway.desk import is_legible
+from oddspan.mesh.gateway.logbook import Logkeeper
+from oddspan.mesh.gateway.mends import Mends
+from oddspan.mesh.gateway.post import Post
+from oddspan.mesh.gateway.shifts import Ledger, Shifts
+from oddspan.mesh.gateway.upkeep import Upkeep
+from oddspan.mesh.mac import ticks
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.meter import decode_mean_uc
+from oddspan.mesh.notes import Trouble, decode_blocked, receipt_for
+from oddspan.mesh.post.editions import Editions
+from oddspan.mesh.radio import MAX_PAYLOAD, TELL, WAIT, Steps
+from oddspan.mesh.surveys import Surveys
+from oddspan.mesh.timetable import CENSUS_ROUNDS, MOST_SWEEPS, last_census
+from oddspan.mesh.wire import FEW_GATEWAYS, Answer, Ask, Finish, roll_of
+
+_WAITING_PART: Final = 30
+"""The trunk listens for one part in so many of a round while the stations think. Then it is told to sleep."""
+_SLEEPING_PART: Final = 15
+"""For one part in so many."""
+_QUERY_SLOTS: Final = 30
+"""A pass for a repair waits so long for a query that it could carry."""
+_MOST_CALLS: Final = 12
+"""In a round."""
+_KEPT_PLANS: Final = 4
+"""An aggregator that has missed more standing plans is asked again in a call."""
+_GAP_PART: Final = 500
+"""A pass is worth trying for aggregators that have not reported, if it newly lacks one sensor in so many."""
+_LEAST_GAP: Final = 3
+"""And so many more."""
+_MOST_TURNS: Final = 3
+"""Passes for one Ask, where they keep lacking a branch that has been heard."""
+_FEW: Final = 2
+"""With more sensors lacking, it waits for every sweep of the fallback."""
+_MANY_PART: Final = 60
+"""Its neighbours are all made busy only while it lacks one sensor in so many, as that costs each 900 µC."""
+_CLUSTER_STRAIN: Final = 100
+"""A cluster whose report has left the trunk, or is lost, counts as so many sensors without their seats."""
+
+
+class Gateway:
+    def __init__(
+        self, editions: Editions, surveys: Surveys, row: int, ledger: Ledger, kinds: Kinds, first_plan: bytes
+    ) -> None:
+        self._charge = Charge(surveys, editions.current.layout, row, ledger)
+        graph, self._logkeeper = self.shifts.graph, Logkeeper(ledger.logbook)
+        self._editions, self._post = editions, Post(editions.current, kinds)
+        self.link = Link(graph.addresses[graph.root], graph.timetable)
+        self.link.synced = None
+        self._row, self._kinds = graph.row, kinds
+        self.collector = Collector(self.link, kinds, graph.size, graph.row)
+        self._look_after({})
+        self._plan: Question | None = Question(FIRST_PLAN, [first_plan])
+        self.collector.questions[FIRST_PLAN] = [first_plan]
+        self._tried_unheard = False
+        self._word: Ask | Finish | None = None
+        """The one that it has yet to act on."""
+
+    @property
+    def shifts(self) -> Shifts:
+        return self._charge.shifts
+
+    def flash(self) -> bytes:
+        return msgspec.msgpack.encode(self.shifts.save())
+
+    def run(self, slot: int | None) -> Steps[None]:
+        link = self.link
+        link.enter(slot or 0)
+        if slot or self._post.edition.lanes != self._kinds.channels:
+            self._forget_plans()
+        if link.now:
+            yield from self._tell(self._answer([], last=True))
+            timetable = link.timetable
+            word = yield from self._wait(
+                min(link.now + timetable.busy_slots // _WAITING_PART, timetable.round_slots - 1)
+            )
+            self._review(word if isinstance(word, Finish) and word.round == link.round else None)
+            self._open_downlink()
+            yield from self._upkeep.run(None)
+            link.enter(link.base + link.timetable.round_slots)
+        while True:
+            if self._charge.turn(link.round, self.absences.since, self.collector.traffic):
+                self.collector.traffic = self.collector.traffic.afresh()
+                self._serve_routes()
+            link.census = self.shifts.ledger.census
+            finish = yield from self._collect()
+            yield from self._close(finish)
+            link.enter(link.base + link.timetable.round_slots)
+
+    def _forget_plans(self) -> None:
+        self._plan, self.collector.questions = None, {}
+
+    def _follow_revisions(self) -> None:
+        """Not before the standing pass: a round's first steps are chosen while the last round still lasts."""
+        old, new = self._post.edition, self._editions.current
+        if new.lanes != old.lanes:
+            self._forget_plans()
+        self._post.edition = new
+        if self._charge.follow(new.layout):
+            self._look_after(self.absences.since)
+        self._post.open(self.link.round)
+
+    def _look_after(self, missing: dict[int, int]) -> None:
+        """From now on it awaits, hails and writes to the sensors in its charge."""
+        graph = self.shifts.graph
+        self.collector.sensors, self.absences = graph.size, Absences(graph, self.link.round)
+        self.absences.since = {node: missing[node] for node in sorted(missing.keys() & self.absences.own)}
+        self._upkeep = Upkeep(self.link, self._charge, self.absences)
+        self._census: Census | None = None
+        self._serve_routes()
+
+    def _serve_routes(self) -> None:
+        self.collector.aggregators.serve(self.shifts.ledger.current.routes)
+        self._mends = Mends(self.shifts, self.collector.aggregators)
+
+    def _collect(self) -> Steps[Finish | None]:
+        """It answers as soon as it has all whom it expects. Until then no call disturbs the fallback."""
+        link, collector = self.link, self.collector
+        self._tried_unheard, self._word = False, None
+        yield from collector.standing_pass(self.shifts.ledger.current.routes, self.shifts.notice)
+        self._follow_revisions()
+        if not self._charge.is_informed(link.round):
+            collector.feeders.leave_the_silent()
+        expected = self.absences.expected(link.round).union(self._charge.borders.guests)
+        few = max(_FEW, len(expected) // _MANY_PART)
+
+        def lacking() -> int:
+            collector.file()
+            heard = collector.present | collector.withheld
+            return len(expected - heard - self._kinds.sensors(collector.cargo.values))
+
+        def is_under_way() -> bool:
+            return bool(collector.unfinished and lacking() > few and collector.lost_branches())
+
+        def answer_early() -> Steps[bool]:
+            queries = self._standing_queries()
+            if told := not lacking() and not self._needs_a_pass(queries):
+                answer = self._answer(queries, last=False)
+                if calls := collector.early_calls(MAX_PAYLOAD):
+                    answer = replace(answer, pass_slots=calls[0], passes=calls[1])
+                yield from self._tell(answer)
+            return told
+
+        def await_branches(until: int) -> Steps[None]:
+            """The stations wait for those, and not for the last few sensors."""
+            if collector.is_asked and lacking() > few:
+                yield from collector.listen(until, lambda: lacking() <= few)
+                if lacking() <= few:
+                    yield from self._tell_meanwhile(self._standing_queries())
+
+        early = yield from answer_early()
+        if not early and self._gateways > FEW_GATEWAYS:
+            yield from self._tell_meanwhile(self._standing_queries())
+        yield from await_branches(link.timetable.trunk_end)
+        yield from collector.listen(link.timetable.trunk_end)
+        lack = Lack.NOBODY if not (left := lacking()) else Lack.FEW if left <= few else Lack.MANY
+        lack = max(lack, Lack.FEW if self.absences.hailing else Lack.NOBODY)
+        yield from tell_lack(link, lack)
+        if collector.eager and collector.feeders.all:
+            early = early or (yield from answer_early())
+            collector.call_early(early or (yield from self._is_asked()))
+        if not early:
+            yield from await_branches(collector.call_due)
+            yield from collector.listen(collector.call_due, lambda: not lacking())
+            if lacking() > _FEW:
+                role = self.shifts.ledger.current.routes[link.node].role
+                last = link.timetable.backups.stop + (role.span * 4 // 3 if role else 0)
+                last = max(link.timetable.fallback_end(MOST_SWEEPS), min(last, link.timetable.last_call))
+                yield from collector.listen(last, lambda: not lacking())
+            if is_under_way():
+                yield from self._tell_meanwhile(self._standing_queries())
+                yield from collector.listen(link.timetable.downlink, lambda: not is_under_way())
+            early = yield from answer_early()
+        yield from collector.listen(collector.call_due)
+        collector.file()
+        self._mends.note_receipts(
+            {node: body for (topic, node), body in collector.cargo.notes.items() if topic == Topic.MENDED}
+        )
+        if not early:
+            yield from self._tell((yield from self._settle(self._standing_queries(), first=True)))
+        while isinstance(word := (yield from self._await_word()), Ask):
+            collector.files.excluded = collector.files.excluded.union(word.exclude)
+            yield from self._tell((yield from self._settle(word.queries)))
+        return word
+
+    def _standing_queries(self) -> list[bytes]:
+        """The plan that its aggregators hold, if they all missed the newest."""
+        held = {report.question for report in self.collector.reports}
+        if len(held) == 1 and (queries := self.collector.questions.get(held.pop())):
+            return queries
+        return self._plan.queries if self._plan else []
+
+    def _tell(self, answer: Answer) -> Steps[None]:
+        link = self.link
+        answer = replace(answer, custody=self._charge.custody(link.round))
+        self.collector.is_asked = self._is_asked if answer.mending else None
+        yield TELL, link.base + min(link.now, link.timetable.round_slots - 1), answer
+
+    @property
+    def _gateways(self) -> int:
+        return self._post.edition.layout.site.gateways
+
+    def _tell_meanwhile(self, queries: list[bytes]) -> Steps[None]:
+        return self._tell(replace(self._answer(queries, last=False), mending=True))
+
+    def _is_asked(self) -> Steps[bool]:
+        """Whether a query has come while it mends. The pass for that can bring the missing sensors too."""
+        if self.collector.is_asked:
+            yield from self._read_wire(self.link.now)
+        return isinstance(self._word, Ask)
+
+    def _read_wire(self, until: int) -> Steps[None]:
+        """It keeps the latest word, since each Ask holds every query so far. A repeated Finish says less."""
+        while word := (yield from self._wait(self.link.now if self._word else until)):
+            repeated = isinstance(self._word, Finish) and self._word.term == word.term
+            if word.round == self.link.round and is_legible(word) and not repeated:
+                self._word = word
+
+    def _await_word(self) -> Steps[Ask | Finish | None]:
+        link, timetable, collector = self.link, self.link.timetable, self.collector
+        last = timetable.round_slots - 1
+        while link.now <= last:
+            limit = min(last, max(link.now, collector.call_due) + timetable.busy_slots // _WAITING_PART)
+            yield from self._read_wire(limit)
+            until = link.now + timetable.busy_slots // _SLEEPING_PART
+            latest = collector.deadline - collector.pass_slots(0) // 2
+            if until > latest and self._gateways > 1:  # Another's late repair may yet call for a pass here.
+                yield from self._read_wire(collector.deadline - collector.pass_slots(0))
+            if self._word or until > latest:
+                chosen, self._word = self._word, None
+                return chosen
+            yield from collector.hold(until)
+        return None
+
+    def _wait(self, until: int) -> Steps[Ask | Finish | None]:
+        """The verdict may await another gateway, and the downlink cannot."""
+        link = self.link
+        while True:
+            if link.now >= (due := link.timetable.downlink - 1):
+                self._open_downlink()
+                chance = link.next_chance(each for errand in link.errands for each in errand.outgoing)
+                due = chance[0] if chance else until
+            heard: tuple[int, Ask | Finish | None] = yield (
+                WAIT,
+                link.base + link.now,
+                link.base + max(link.now, min(due, until)),
+            )
+            link.now, word = heard[0] - link.base, heard[1]
+            if word or link.now >= until:
+                return word
+            yield from link.run_errands(link.now + 1)
+            if link.now >= link.timetable.round_slots:
+                return None
+
+    def _needs_a_pass(self, queries: list[bytes]) -> bool:
+        files = self.collector.files
+        self._post.screen(self.collector)
+        best = files.best(queries)
+        lacking = self.collector.present - files.excluded - files.heard(best)
+        return bool(queries) and (best.answered(queries) < len(queries) or bool(lacking))
+
+    def _owes(self, queries: list[bytes]) -> bool:
+        return self.collector.files.best(queries).answered(queries) < len(queries)
+
+    def _is_gap(self, sensors: Set[int]) -> bool:
+        return (len(sensors) - _LEAST_GAP) * _GAP_PART > len(self.absences.own)
+
+    def _settle(self, queries: list[bytes], first: bool = False) -> Steps[Answer]:
+        """Ask until one set of readings answers every query and has no gap, or time is short.
+
+        No pass delays the round's `first` Answer, by which the stations judge how fast the mesh is.
+        """
+        link, collector, files = self.link, self.collector, self.collector.files
+        for turn in count():
+            self._post.screen(collector)
+            heard = files.heard_in_any() | collector.present
+            sought = self.absences.expected(link.round) - heard
+            unheard = bool(queries) and not self._tried_unheard and self._is_gap(sought)
+            unheard = unheard and self._charge.may_mend(link.round)
+            unheard = unheard and not sought.isdisjoint(collector.lost_branches())
+            # A verdict without that branch is likely to need a call, whose time this one must not take.
+            unheard = unheard and collector.passes_left() > 1 and not (first and collector.traffic.calling)
+            dropped = turn < _MOST_TURNS and not collector.orderly and collector.passes_left() >= 2 * first
+            dropped = dropped and self._is_gap(heard - files.excluded - files.heard(files.best(queries)))
+            slots = collector.pass_slots(sum(map(len, queries)), unheard)
+            spare = collector.deadline - link.now - slots
+            in_time = spare >= -slots // 4 and collector.calls < _MOST_CALLS
+            if not (in_time and slots and (unheard or dropped or self._needs_a_pass(queries))):
+                break
+            if (first and not turn) or (self._gateways > FEW_GATEWAYS and not self._owes(queries)):
+                yield from self._tell_meanwhile(queries)
+                if self._gateways > 1 and not self._word:  # The others' query may be on its way.
+                    yield from self._read_wire(link.now + max(0, min(spare - slots // 2, _QUERY_SLOTS)))
+            if (yield from self._is_asked()):
+                break
+            # Asking only what is new is cheaper, but is of no use unless exactly the same sensors answer.
+            file = files.latest
+            steady = file.contributors.sensors == collector.present and files.excluded.isdisjoint(
+                collector.present
+            )
+            steady &= not (unheard or turn or (collector.traffic.fading and not collector.traffic.calling))
+            wanted = [query for query in queries if not (steady and query in file.summaries)] or queries
+            self._tried_unheard |= unheard
+            # A silent branch is worth all the time left only where links fade. Elsewhere it has likely died.
+            patience = 0 if unheard else collector.patience(slots)
+            may_fade = collector.traffic.fading or link.round < CENSUS_ROUNDS
+            if not first and (may_fade or spare - patience < slots):
+                patience = spare
+            yield from collector.ask(
+                wanted,
+                unheard,
+                max(0, min(patience, 3 * slots)),
+                self._post.behind.keys(),
+                self._open_downlink,
+            )
+        return self._answer(queries, last=not in_time)
+
+    def _open_downlink(self) -> None:
+        self._upkeep.open_downlink(self._plan, self._post)
+
+    def _answer(self, queries: list[bytes], last: bool) -> Answer:
+        link, collector, files, own = self.link, self.collector, self.collector.files, self._charge.own
+        self._post.screen(collector)
+        file = files.best(queries)
+        queries, heard = queries[: file.answered(queries)], files.heard(file) - files.outdated
+        summaries, blank = files.answer(file, queries)
+        charges, motions = read_reports(
+            [
+                (node, int.from_bytes(body))
+                for (topic, node), body in collector.cargo.notes.items()
+                if topic == Topic.CHARGE
+                and (node not in files.outdated or self._post.edition.expected([node])[node])
+            ]
+        )
+        return Answer(
+            gateway=self._row,
+            round=link.round,
+            slot=min(link.now, link.timetable.round_slots - 1),
+            queries=queries,
+            summaries=summaries,
+            missing=sorted(own - heard),
+            guests=sorted(heard - own),
+            no_reading=sorted(blank),
+            branches=len(collector.feeders.all),
+            pass_slots=collector.pass_slots(MAX_PAYLOAD),
+            last=last,
+            charges=charges,
+            motions=motions,
+            lines=self._post.lines,
+            fetched=self._post.fetcher.take(link.round, collector.cargo.notes, self._post.edition),
+            revision=self._post.edition.revision,
+            outdated=len(files.outdated),
+            roll=roll_of(heard),
+            plan_slots=collector.pass_slots(0) // 2,
+            room_bytes=collector.room_bytes,
+            pass_uc=PASS_UC,
+        )
+
+    def _close(self, finish: Finish | None) -> Steps[None]:
+        link, collector, shifts = self.link, self.collector, self.shifts
+        # Once a schedule has a start, the plan stays that which its aggregators are sent.
+        is_frozen = shifts.notice or shifts.undeposited
+        if (
+            finish
+            and finish.plan
+            and (not self._plan or ([finish.plan] != self._plan.queries and not is_frozen))
+        ):
+            self._plan = Question((self._row, link.round, 0), [finish.plan])
+            collector.questions[self._plan.name] = self._plan.queries
+            for name in [each for each in collector.questions if not each[2]][:-_KEPT_PLANS]:
+                del collector.questions[name]
+        held = {report.question for report in collector.reports if not report.question[2]}
+        stale = self._plan and (held != {self._plan.name} or collector.aggregators.unheard(collector.reports))
+        self._review(finish)
+        shifts = self.shifts
+        self._open_downlink()
+        if self._charge.waiting(link.round):  # The final call would overtake the graft's parcels.
+            timetable = link.timetable
+            head_start = max(link.now, collector.call_due) + timetable.trunk_end - timetable.backups.stop
+            yield from collector.listen(min(head_start, timetable.last_call))
+        yield from collector.end(self._plan if stale else None, shifts.notice, self._post.fetcher.summons)
+        yield from self._upkeep.run(self._census)
+        yield from ticks.keep_time(link, shifts.ledger.current.routes[link.node])
+        self._charge.deposit(link.round, self.absences.since)
+
+    def _review(self, finish: Finish | None) -> None:
+        """Learn from the round: who is missing, what needs mending, and whether a new schedule is due."""
+        link, collector, shifts = self.link, self.collector, self.shifts
+        heard = collector.files.heard_in_any() | collector.present
+        self.absences.close_round(link.round, heard, unreached := finish.unreached if finish else None)
+        self._charge.borders.close_round(link.round, heard, unreached)
+        shifts.undeposited, current = False, shifts.ledger.current
+        self._logkeeper.close_round(link.round, heard, current.name, current.routes)
+        reported = max(0, link.round - CENSUS_ROUNDS - shifts.graph.report_rounds)
+        self._logkeeper.note_census(last_census(reported, shifts.ledger.census))
+        self._read_notes()
+        self._post.fetcher.take(link.round, collector.cargo.notes, self._post.edition)
+        self._post.fetcher.review(link.round, finish, self.absences.own, self.absences.since)
+        if self._charge.may_mend(link.round):
+            self._mends.review(
+                link.round, collector.standing, collector.detoured, self.absences.since, collector.traffic
+            )
+        reports, named = collector.standing, collector.cargo.values.keys() - collector.direct
+        off_trunk = sum(len(each.label.clusters) for each in reports if each.stray is not None)
+        off_trunk += len(collector.aggregators.unheard(collector.reports) & self.absences.own)
+        strained = len(named) + off_trunk * _CLUSTER_STRAIN
+        guests = len(heard - self.absences.own)
+        remarked, missing = sum(len(each.label.marks) for each in reports), self.absences.since
+        mandate, traffic = finish and finish.mandate, collector.traffic
+        if (
+            mandate
+            and (gone := self._charge.review(link.round, mandate, heard, missing, traffic)) is not None
+        ):
+            self._look_after(gone)
+            return self.absences.close_round(link.round, heard, unreached)
+        if self._charge.may_plan(link.round):
+            shifts.work(link.round, missing, strained, traffic, self._post.edition, remarked, guests)
+            strays.find(shifts, self.absences.lacking, link.round)
+        if shifts.ledger.strays and (coming := shifts.ledger.coming):
+            collector.aggregators.expect(coming.routes)
+        if link.in_census:
+            self._census = self._census or Census(shifts.graph.neighbours(shifts.graph.root))
+        elif self._census:
+            shifts.note_census(link.node, self._census.report())
+            self._census = None
+
+    def _read_notes(self) -> None:
+        shifts, notes = self.shifts, self.collector.cargo.notes
+        self._post.keep_lines(notes)
+        receipts = {node: body for (topic, node), body in notes.items() if topic == Topic.RECEIPT}
+        routes = shifts.latest.routes
+        shifts.note_receipts(
+            {node for node in receipts.keys() & routes.keys() if receipts[node] == receipt_for(routes[node])}
+        )
+        for (topic, node), body in notes.items():
+            with suppress(DecodeError):
+                if topic == Topic.CENSUS:
+                    shifts.note_census(node, body)
+                elif topic == Topic.TROUBLE:
+                    shifts.note_trouble(node, trouble := Trouble.decode(body))
+                    self._logkeeper.note_trouble(self.link.round, node, trouble)
+                elif topic == Topic.METER:
+                    shifts.note_meter(node, decode_mean_uc(body), self.link.round)
+                elif topic == Topic.CHARGE:
+                    shifts.note_charge(*read_reports([(node, int.from_bytes(body))])[0][0])
+                elif topic == Topic.PLANNED:
+                    shifts.ledger.unplanned.discard(node)
+                elif topic == Topic.ORDERED and self.link.round <= shifts.ledger.census:
+                    shifts.ledger.unordered.discard(node)
+                elif topic == Topic.BLOCKED:
+                    self._upkeep.note_blocked(node, decode_blocked(body, node))
+        if any(topic == Topic.CENSUS for topic, _ in notes):
+            shifts.tries = shifts.estimates.tries()

@@ -1,0 +1,102 @@
+"""Sensors change gateways without a new schedule.
+
+Each gateway deposits its routes at the stations. Whoever is to serve those sensors next takes the deposit
+over, and grafts their trunk on to its own. Clusters and seats stay as they are. It is the same whether the
+last gateway is absent, retired or moved, or was only the deputy of one that is now back.
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Set
+from typing import Final
+
+from msgspec.structs import replace
+
+from oddspan.mesh.gateway.deposits import opened
+from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.planner.graft import gather_orphans, graft
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.routes import Route
+from oddspan.mesh.wire import Deposit
+
+LEAD_ROUNDS: Final = 4
+"""Mends for a mesh that works are dated so far ahead. Half of them would leave it to no gateway."""
+
+
+def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number: int) -> dict[int, int]:
+    """Take over what it says of these sensors of that mesh. Returns since when the missing have been."""
+    (theirs, absent, unheard), (fallbacks, estimates, wear, _) = opened(deposit)
+    ledger.logbook.partings |= {n: each for n, each in theirs.logbook.partings.items() if n in sensors}
+    ledger.logbook.seats |= theirs.logbook.seats
+    known, own = sensors & theirs.current.routes.keys(), ledger.current
+    names = {theirs.current.routes[node].schedule for node in known}
+    if own.name[0] == mesh and known <= own.routes.keys() and (own.name in names or mesh in unheard):
+        unsure = known & theirs.unmended
+        changed = {node for node in known if theirs.current.routes[node] != own.routes[node]}
+        changed = changed if own.name in names else unsure
+        _reinstate(ledger, theirs, changed, number + LEAD_ROUNDS * (2 * len(unsure) < len(changed)))
+        return {}
+    ledger.current.routes |= {node: theirs.current.routes[node] for node in sorted(known)}
+    ledger.current.load_uc |= {node: theirs.current.load_uc.get(node, 0) for node in sorted(known)}
+    ledger.fallbacks |= {node: fallbacks[node] for node in sorted(sensors & fallbacks.keys())}
+    ledger.estimates, ledger.wear = estimates + ledger.estimates, wear + ledger.wear
+    ledger.unmended = ledger.unmended - known | theirs.unmended & known
+    ledger.heirs |= theirs.heirs & known
+    ledger.ranked |= theirs.ranked & sensors
+    ledger.measured &= theirs.current.name[1] >= 0 or bool(theirs.coming)
+    for each in filter(None, (*theirs.adopted, theirs.coming)):
+        routes = {node: route for node, route in each.routes.items() if node in sensors}
+        ledger.adopted.append(replace(each, routes=routes, load_uc={}))
+    return {node: since for node, since in absent.items() if node in sensors}
+
+
+def _issue(ledger: Ledger, node: int, held: Route, route: Route, number: int) -> None:
+    number = max(number, held.issued)  # Or a mend that is dated ahead would undo this one.
+    ledger.current.routes[node] = route.issued_in(number)
+    if route == replace(held, role=route.role, mended=route.mended) and node not in ledger.unmended:
+        ledger.recast[node] = number
+    else:
+        ledger.recast.pop(node, None)
+    ledger.unmended.add(node)
+
+
+def _reinstate(ledger: Ledger, theirs: Ledger, changed: Iterable[int], number: int) -> None:
+    """Its own schedule still serves, so it need only undo its deputy's mends."""
+    routes = ledger.current.routes
+    for node in sorted(changed):
+        _issue(ledger, node, theirs.current.routes[node], routes[node], number)
+        if routes[node].cluster and routes[node].cluster != theirs.current.routes[node].cluster:
+            ledger.heirs.add(node)
+
+
+def regraft(
+    shifts: Shifts,
+    gateways: Collection[int],
+    absent: Mapping[int, int],
+    traffic: Traffic,
+    number: int,
+    start: int,
+) -> None:
+    """Have all its sensors' reports come here from the round `start`. `gateways` are all that it has had."""
+    ledger, graph = shifts.ledger, shifts.graph
+    before = ledger.current.routes
+    routes = before | (orphans := gather_orphans(graph, shifts.tries, before, gateways, (graph.row, number)))
+    routes = {node: route for node, route in routes.items() if node in graph.positions}
+    ledger.current.routes = routes
+    for node, route in list(graft(graph, shifts.tries, routes, absent, traffic).items()):
+        if route != before[node]:
+            _issue(ledger, node, before[node], route, start)
+    ledger.unmended.discard(graph.addresses[graph.root])
+    ledger.unmended &= routes.keys()
+    ledger.heirs |= {node for node, route in orphans.items() if route.cluster}
+
+
+def is_whole(schedule: Schedule, sensors: Set[int]) -> bool:
+    """Whether it serves these sensors, and depends on no others."""
+
+    def needs(route: Route) -> Iterable[int]:
+        return (
+            *(route.cluster.members if route.cluster else ()),
+            *([route.seat.parent] if route.seat else ()),
+        )
+
+    routes = schedule.routes
+    return sensors <= routes.keys() and all(routes.keys() >= {*needs(route)} for route in routes.values())

@@ -1,0 +1,249 @@
+"""Mending the schedule that serves: a break in the trunk, a dead aggregator, or dead backups.
+
+A *mend* is a new route for one sensor, which uses it as soon as it comes. Any order of arrival is safe. Until
+all have theirs, cargo fails as before, and goes by the backups and the fallback.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Set
+from typing import Final
+
+from msgspec.structs import replace
+
+from oddspan.mesh.collect.reports import Report
+from oddspan.mesh.gateway import strays
+from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, Shifts
+from oddspan.mesh.gateway.trees import Aggregators
+from oddspan.mesh.notes import receipt_for
+from oddspan.mesh.planner import escorts, heirs, repairs
+from oddspan.mesh.planner.schedule import finish
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.routes import Role, Route
+
+_SETTLING_ROUNDS: Final = 6
+"""A mend gets so long to arrive before the next is tried."""
+_BREAK_ROUNDS: Final = 2
+"""A break in the trunk is mended once it has lasted so long."""
+_FADE_ROUNDS: Final = 4
+"""The same on measured links. Most of their breaks are fades or reboots, and detours serve meanwhile."""
+_MOURNING_ROUNDS: Final = 3
+"""An aggregator gets an heir once it has been missing for so long, while its members came by name."""
+_DYING_PART: Final = 100
+_DYING_ROUNDS: Final = 120
+_PATIENT_ROUNDS: Final = 11
+"""Unless one sensor in so many has gone within so many rounds, it waits this long. Most only reboot."""
+_WITNESS_PART: Final = 2
+"""One member in so many must have. With fewer, the aggregator may hold their values and only be cut off."""
+_STRANDED_ROUNDS: Final = 4
+"""A sensor gets a new way in the backups once all of its own have been missing for so long."""
+
+
+class Mends:
+    """Of the schedule in force."""
+
+    def __init__(self, shifts: Shifts, aggregators: Aggregators) -> None:
+        self._shifts, self._aggregators = shifts, aggregators
+        self._routes, self._gateway = shifts.ledger.current.routes, shifts.graph.addresses[-1]
+        self._round = 0
+        self._broken: dict[int, int] = {}
+        """The trunk nodes whose reports do not get through, and since which round."""
+        self._issued: dict[int, int] = {}
+        """The round of each one's last mend."""
+        self._mourned = Counter[int]()
+        """For how many rounds running each aggregator has seemed dead."""
+        self._led: dict[int, int] = {}
+        """From which round each aggregator's members may get new ways again."""
+        self._superseded = False
+        """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
+        self.count = 0
+        self._guarded: object = self._roles(), set(), False, False
+        """All that the detours depend on, as it was when they were last chosen."""
+
+    def review(
+        self,
+        number: int,
+        reports: list[Report],
+        detoured: Set[int],
+        absent: Mapping[int, int],
+        traffic: Traffic,
+    ) -> None:
+        """`reports` are of the standing pass, and `absent` says since when each missing sensor has been."""
+        self._round = number
+        if any(self._shifts.has_lost(each.label.schedule) for each in reports):
+            self._superseded = True
+        if self._superseded:
+            return
+        roles = self._roles()
+        through = self._aggregators.of(each for each in reports if each.stray is None)
+        sound = set(repairs.tidy(roles, [self._gateway, *through]))
+        dead = self._dead_aggregators(roles, absent)
+        self._mend_breaks(reports, detoured, sound, self._unexplained(absent))
+        for node in dead:
+            self._replace(node, sound, absent)
+        self._mend_ways(absent)
+        self._guard(absent, traffic)
+
+    def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
+        for node in receipts.keys() & self._shifts.ledger.unmended:
+            if receipts[node] == receipt_for(self._routes[node]):
+                self._shifts.ledger.unmended.remove(node)
+                self._aggregators.expect({node: self._routes[node]})
+
+    def _roles(self) -> dict[int, Role]:
+        return {node: route.role for node, route in self._routes.items() if route.role}
+
+    def _is_settled(self, node: int) -> bool:
+        arrived = self._shifts.ledger.unmended.isdisjoint([node, *self._way_up(node)])
+        patience = _SETTLING_ROUNDS if arrived else 2 * _SETTLING_ROUNDS
+        return node not in self._issued or self._round - self._issued[node] >= patience
+
+    def _awaits_its_role(self, node: int) -> bool:
+        way = self._shifts.ledger.unmended.intersection([node, *self._way_up(node)])
+        return any(self._round < self._routes[each].issued + _SETTLING_ROUNDS for each in way)
+
+    def _unexplained(self, absent: Mapping[int, int]) -> dict[int, int]:
+        """Without those that are missing only because their aggregator's report is. They may be relays."""
+        left = dict(absent)
+        for node in absent.keys() & self._routes.keys():
+            if cluster := self._routes[node].cluster:
+                for member in cluster.members & absent.keys() - {node}:
+                    if absent[member] >= absent[node]:
+                        del left[member]
+        return left
+
+    def _way_up(self, node: int) -> list[int]:
+        """The relays above it, and then the aggregator to which they lead."""
+        way = [node]
+        while (role := self._routes[way[-1]].role) and role.parent not in way:
+            way.append(role.parent)
+            if self._routes[role.parent].cluster:
+                break
+        return way[1:] or way
+
+    def _blame(self, node: int, parent: int) -> None:
+        shifts, positions = self._shifts, self._shifts.graph.positions
+        if node in positions and parent in positions:
+            shifts.estimates.note_trouble(positions[node], positions[parent], 0.9)
+            shifts.tries = shifts.estimates.tries()
+
+    def _issue(self, node: int, route: Route) -> None:
+        if route == self._routes.get(node, route):
+            return
+        self._routes[node] = replace(route, mended=self._round - route.schedule[1])
+        if node != self._gateway and node in self._shifts.graph.positions:
+            self._shifts.ledger.unmended.add(node)
+
+    def _recast(self, changed: dict[int, Role]) -> None:
+        """Issue these roles, and all that follows for the rest of the trunk."""
+        before = self._roles()
+        needed = [node for node in before | changed if self._routes[node].cluster]
+        after = repairs.tidy(before | changed, [self._gateway, *needed])
+        for node in before | after:
+            self._issue(node, replace(self._routes[node], role=after.get(node)))
+        self._issued |= dict.fromkeys(changed, self._round)
+        self.count += 1
+
+    def _reattach(self, node: int, role: Role, sound: Set[int], absent: Mapping[int, int]) -> dict[int, Role]:
+        shifts, roles = self._shifts, self._roles() | {node: role}
+        unusable = (absent.keys() | (shifts.graph.positions.keys() - self._routes.keys())) - {node}
+        return repairs.reattach(
+            shifts.graph, shifts.tries, shifts.wear.excess(), roles, node, sound & roles.keys(), unusable
+        )
+
+    def _mend_breaks(
+        self,
+        reports: list[Report],
+        detoured: Set[int],
+        sound: Set[int],
+        absent: Mapping[int, int],
+    ) -> None:
+        shifts, roles, positions = self._shifts, self._roles(), self._shifts.graph.positions
+        strayed = {each.stray for each in reports if each.stray is not None} - sound | detoured
+        # Of a branch that has not been heard at all, its top is the likeliest to have no way on.
+        unheard = self._aggregators.unheard(reports) & roles.keys()
+        silent = {node for node in unheard if self._way_up(node)[-1] not in unheard - self._broken.keys()}
+        silent.difference_update(strays.left(shifts))
+        silent = {node for node in silent if not self._awaits_its_role(node)}
+        if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
+            silent -= shifts.ledger.owed
+        self._broken = {
+            node: self._broken.get(node, self._round) for node in (strayed | silent) & roles.keys()
+        }
+        for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
+            lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
+            patience = _FADE_ROUNDS if shifts.ledger.measured else _BREAK_ROUNDS
+            hopeful = node in strayed or lasted <= 3 * _SETTLING_ROUNDS
+            if role and hopeful and lasted >= patience + (node in silent) and self._is_settled(node):
+                if node in strayed:
+                    self._blame(node, role.parent)
+                self._issued[node] = self._round
+                self._recast(self._reattach(node, role, sound, absent))
+
+    def _guard(self, absent: Mapping[int, int], traffic: Traffic) -> None:
+        shifts, routes = self._shifts, self._routes
+        gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
+        lost = {node for node in gone & routes.keys() if routes[node].watches}
+        state = self._roles(), lost, traffic.calling, traffic.fading
+        if state != self._guarded and 4 * len(absent) < len(routes):
+            guarding = escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, traffic)
+            for node, route in finish(guarding).items():
+                self._issue(node, route)
+            if coming := shifts.ledger.coming:
+                self._guard_coming(coming.routes, gone, traffic.afresh())
+            self._guarded = state
+
+    def _guard_coming(self, routes: dict[int, Route], gone: Set[int], traffic: Traffic) -> None:
+        """A schedule may have been made before links were known to fade. Its changes are sent again."""
+        shifts = self._shifts
+        if traffic.fading:
+            changed = finish(
+                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, traffic)
+            )
+            routes |= {node: replace(route, mended=route.mended + 1) for node, route in changed.items()}
+            shifts.ledger.owed |= changed.keys() - {self._gateway}
+
+    def _dead_aggregators(self, roles: dict[int, Role], absent: Mapping[int, int]) -> list[int]:
+        mourned = Counter[int]()
+        gone = sum(AWAY_ROUNDS <= self._round - since < _DYING_ROUNDS for since in absent.values())
+        for node in roles.keys() & absent.keys():
+            cluster = self._routes[node].cluster
+            if cluster and len(cluster.members - absent.keys()) * _WITNESS_PART >= len(cluster.members) - 1:
+                mourned[node] = self._mourned[node] + 1
+        self._mourned = mourned
+        patience = _MOURNING_ROUNDS if gone * _DYING_PART > len(self._routes) else _PATIENT_ROUNDS
+        return sorted(node for node in mourned if mourned[node] >= patience and self._is_settled(node))
+
+    def _replace(self, dead: int, sound: Set[int], absent: Mapping[int, int]) -> None:
+        """Its cluster keeps its number and its members, and one of them becomes its aggregator."""
+        shifts, routes, role = self._shifts, self._routes, self._routes[dead].role
+        assert role
+        self._issued[dead] = self._round
+        succession = heirs.Succession(shifts.graph, shifts.tries, routes, dead, absent)
+        for heir in succession.heirs():
+            relay = routes[heir].role
+            way = {heir: relay} if relay else self._reattach(heir, role._replace(parent=dead), sound, absent)
+            if way:
+                for node, route in succession.ways_to(heir).items():
+                    self._issue(node, route)
+                shifts.ledger.heirs.add(heir)
+                self._recast(way)
+                return
+
+    def _mend_ways(self, absent: Mapping[int, int]) -> None:
+        """Those of the cluster in which most sensors have lost all of theirs."""
+        shifts, routes = self._shifts, self._routes
+        gone = {node for node, since in absent.items() if self._round - since >= _STRANDED_ROUNDS}
+        if not gone or shifts.notice:
+            return
+        counts = {
+            node: len(heirs.stranded(routes, cluster.members - absent.keys(), gone))
+            for node, route in routes.items()
+            if (cluster := route.cluster) and node not in absent and node in shifts.graph.positions
+            if self._round >= self._led.get(node, 0)
+        }
+        if any(counts.values()):
+            worst = max(counts, key=counts.__getitem__)
+            self._led[worst] = self._round + _SETTLING_ROUNDS
+            succession = heirs.Succession(shifts.graph, shifts.tries, routes, worst, absent)
+            for node, route in succession.ways_to(worst).items():
+                self._issue(node, route)

@@ -1,0 +1,430 @@
+"""A gateway's schedules: when to make the next, and who has yet to get it.
+
+A schedule is sent while the last still serves. Once nearly every sensor has sent a receipt, the gateway
+announces its start. A sensor that lacks it then finds no parent and uses the fallback, which costs bytes
+and no readings, until its route arrives.
+"""
+
+from collections import deque
+from collections.abc import Container, Generator, Iterable, Mapping, Set
+from typing import Final
+
+import numpy as np
+from msgspec import Struct, field
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from oddspan.mesh import census
+from oddspan.mesh.gateway.logbook import Logbook
+from oddspan.mesh.notes import Trouble
+from oddspan.mesh.planner import schedule
+from oddspan.mesh.planner.estimates import Estimates
+from oddspan.mesh.planner.graph import Floats, Graph, Ints
+from oddspan.mesh.planner.schedule import Draft, Givens
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.wear import SHIFT_ROUNDS, Wear
+from oddspan.mesh.post.editions import Edition
+from oddspan.mesh.routes import (
+    NO_SCHEDULE,
+    UNDECIDED,
+    Fallback,
+    Notice,
+    Role,
+    Route,
+    ScheduleId,
+    notice_of,
+)
+from oddspan.mesh.timetable import CENSUS_ROUNDS
+
+_PLANNING_STEPS: Final = 24
+"""In one round: about half a second, for 6,000 sensors."""
+UPDATES_A_ROUND: Final = 350
+"""What the downlink can be relied on to deliver. A schedule is made so long before it is due."""
+_TAIL_ROUNDS: Final = 8
+"""More for the last few, which are sent twice."""
+_NOTICE_ROUNDS: Final = 12
+"""From the decision to the start. The notice goes down a cluster by one level in each."""
+_COUNTED_PART: Final = 4
+"""A first schedule needs the census of one sensor in so many."""
+_ORDER_ROUNDS: Final = 12
+"""A census is ordered so long ahead, and more in a large mesh."""
+_BEARABLE_PART: Final = 3
+"""A schedule starts once those that lack it would cut off one sensor for every so many that now do badly."""
+_OVERDUE_PART: Final = 6000
+"""And one more sensor in so many for each round that it is overdue."""
+_HOSTING_ROUNDS: Final = 40
+"""For so long a schedule waits for guests to leave. Two gateways may be waiting for each other."""
+AWAY_ROUNDS: Final = 8
+"""No schedule waits for a sensor that has been missing for so long."""
+_DEAD_ROUNDS: Final = 12
+"""A sensor that has been missing for so long gets no seat."""
+_DYING_PART: Final = 100
+"""If one sensor in so many has lately gone, more are likely to."""
+_FLAKY_LAPSES: Final = 6
+_LAPSE_MEMORY: Final = 0.99
+"""A sensor that has gone missing alone so often in about 100 rounds is given no work for others."""
+_STRAINED_PART: Final = 50
+_STRAINED_ROUNDS: Final = 30
+"""A shift ends early once one sensor in so many has been without its seat or its trunk for so long.
+Most links that fail are back sooner."""
+_FADING_STRAINED_PART: Final = 4
+"""Where links fade, many always are, and no schedule would cure that."""
+
+
+class Schedule(Struct, array_like=True):
+    name: ScheduleId
+    start: int
+    routes: dict[int, Route]
+    load_uc: dict[int, float]
+    graph: int
+    """The fingerprint of that for which it was made."""
+
+    @staticmethod
+    def of(
+        draft: Draft, graph: Graph, edition: Edition, made: int, start: int, uncounted: Container[int] = ()
+    ) -> "Schedule":
+        name, routes = (graph.row, made), {}
+        for node, route in draft.routes.items():
+            cluster = route.cluster and route.cluster._replace(marks=edition.marks(route.cluster.members))
+            routes[node] = replace(
+                route, schedule=name, start=start, cluster=cluster, wants_census=node in uncounted
+            )
+        load_uc = dict(zip(graph.addresses, draft.load_uc.round().tolist(), strict=True))
+        return Schedule(name, start, routes, load_uc, graph.fingerprint())
+
+    @staticmethod
+    def none(gateway: int) -> "Schedule":
+        """That of a gateway which is installed in a running mesh."""
+        return Schedule(NO_SCHEDULE, 0, {gateway: Route(role=Role(gateway, 0, 0, 0, ()))}, {}, -1)
+
+    def harm(self, lacking: Iterable[int]) -> int:
+        """How many sensors would have no usual way, if these lacked their routes."""
+        cut_off, children = set[int](), dict[int, list[int]]()
+        for node, route in self.routes.items():
+            if above := route.seat or route.role:
+                children.setdefault(above.parent, []).append(node)
+        pending = list(lacking)
+        while pending:
+            cut_off.add(node := pending.pop())
+            pending += children.pop(node, ())
+        return len(cut_off)
+
+
+class Ledger(Struct, array_like=True):
+    """A gateway's flash."""
+
+    current: Schedule
+    fallbacks: dict[int, Fallback]
+    coming: Schedule | None = None
+    owed: set[int] = set()
+    """The sensors that have sent no receipt for the latest schedule."""
+    owed_fallback: set[int] = set()
+    owed_links: set[int] = set()
+    """Those that count the probes of an earlier survey's neighbours."""
+    measured: bool = False
+    """Whether a schedule has been made since the first census."""
+    estimates: bytes = b""
+    wear: bytes = b""
+    """These two are by addresses, so that they outlast a new survey."""
+    ranked: set[int] = set()
+    """The displaced sensors that are known to hold their ranks."""
+    strays: dict[int, int] = {}
+    """Each with how often it has been sent its route."""
+    unmended: set[int] = set()
+    """The sensors that have sent no receipt for a mend of the current schedule."""
+    heirs: set[int] = set()
+    """Those that a mend has made aggregators."""
+    unplanned: set[int] = set()
+    """The aggregators of an announced schedule that have sent no receipt for the standing plan."""
+    census: int = 0
+    """The first round of the one that it has ordered, if it lacked the reports of the first."""
+    unordered: set[int] = set()
+    """The sensors that have sent no receipt for that order, and so may send no probes."""
+    recast: dict[int, int] = {}
+    """The sensors whose mends of these rounds change only their roles."""
+    wards: tuple[int, ...] = ()
+    since: int = 0
+    """As in a Deposit."""
+    adopted: list[Schedule] = []
+    """Those that other gateways had announced for sensors which it has taken over."""
+    spent: bytes = b""
+    """From each battery, by address."""
+    logbook: Logbook = field(default_factory=Logbook)
+
+
+def _record(shape: tuple[int, ...]) -> np.dtype[np.void]:
+    return np.dtype([("key", "<i8"), ("row", "<f4", shape)])
+
+
+def records_in(dumped: bytes, shape: tuple[int, ...]) -> NDArray[np.void]:
+    """Each has a `key`, and a `row` of that shape."""
+    return np.frombuffer(dumped, _record(shape))
+
+
+def _dump(keys: Ints, rows: Floats) -> bytes:
+    records = np.empty(len(keys), _record(rows.shape[1:]))
+    records["key"], records["row"] = keys, rows
+    return records.tobytes()
+
+
+def _load(dumped: bytes, keys: Ints, rows: Floats) -> None:
+    """Into those of the rows whose keys it has."""
+    records = records_in(dumped, rows.shape[1:])
+    _, now, then = np.intersect1d(keys, records["key"], return_indices=True)
+    rows[now] = records["row"][then]
+
+
+def _in_region(graph: Graph, missing: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """By position: whether most of its neighbours are missing."""
+    return 2 * np.bincount(graph.tails, missing[graph.heads], graph.size) > np.diff(graph.starts)
+
+
+class Shifts:
+    def __init__(self, graph: Graph, ledger: Ledger) -> None:
+        self.graph, self.ledger = graph, ledger
+        self.estimates, self.wear = Estimates(graph), Wear(graph)
+        _load(ledger.estimates, graph.keys, self.estimates.counts.T)
+        _load(ledger.wear, graph.nodes, self.wear.mean_uc)
+        _load(ledger.spent, graph.nodes, self.wear.spent_uc)
+        self._fingerprint = graph.fingerprint()
+        if self.latest.graph != self._fingerprint and self.latest.start == UNDECIDED:
+            ledger.coming, ledger.owed = None, set()
+        ledger.owed &= graph.positions.keys()
+        ledger.unmended &= graph.positions.keys()
+        ledger.unordered &= graph.positions.keys()
+        self.displaced = frozenset(graph.nodes[graph.ranks != graph.depths].tolist())
+        """A revision has left these much nearer to a gateway than they were installed, or much further."""
+        ledger.strays = {node: each for node, each in ledger.strays.items() if node in graph.positions}
+        ledger.ranked = {
+            node
+            for node in ledger.ranked & self.displaced
+            if ledger.fallbacks[node].rank == graph.ranks[graph.positions[node]]
+        }
+        self.tries = self.estimates.tries()
+        self._planning: Generator[None, None, Draft] | None = None
+        self.undeposited = False
+        """A start is announced a round after it is set. By then a deputy could learn it from the stations."""
+        self.not_before = 0
+        """Until this round only strain ends a shift."""
+        self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
+        self._ailing = deque[int](maxlen=AWAY_ROUNDS)
+        """How many sensors did badly in each of the last rounds."""
+        self._load_uc = self._current_load()
+        self._lead = graph.size // UPDATES_A_ROUND + _NOTICE_ROUNDS + _TAIL_ROUNDS
+
+    @property
+    def latest(self) -> Schedule:
+        return self.ledger.coming or self.ledger.current
+
+    @property
+    def notice(self) -> Notice | None:
+        """Of its own coming schedule, or else of one whose gateway may have died before it told anyone."""
+        schedules = (None if self.undeposited else self.ledger.coming, *self.ledger.adopted)
+        return next(filter(None, (notice_of(each.name, each.start) for each in schedules if each)), None)
+
+    @property
+    def resurveyed(self) -> bool:
+        """Whether the schedule in force was made for an earlier survey."""
+        return self.ledger.current.graph != self._fingerprint
+
+    def has_lost(self, schedule: ScheduleId) -> bool:
+        """Whether this gateway made that schedule after the flash from which it has booted."""
+        later = schedule[0] == self.graph.row and schedule[1] > self.latest.name[1]
+        return later and all(route.schedule != schedule for route in self.ledger.current.routes.values())
+
+    def save(self) -> Ledger:
+        ledger = self.ledger
+        ledger.estimates = _dump(self.graph.keys, self.estimates.counts.T)
+        ledger.wear = _dump(self.graph.nodes, self.wear.mean_uc)
+        ledger.spent = _dump(self.graph.nodes, self.wear.spent_uc)
+        return ledger
+
+    def turn(self, number: int) -> bool:
+        """Call this as a round begins. Returns whether a new schedule serves from now on."""
+        ledger = self.ledger
+        self.wear.serve(self._load_uc, 1)
+        if not ledger.coming or ledger.coming.start > number:
+            return False
+        ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
+        ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
+        self._load_uc = self._current_load()
+        return True
+
+    def _current_load(self) -> Floats:
+        return np.array([self.ledger.current.load_uc.get(node, 0) for node in self.graph.addresses])
+
+    def note_census(self, sensor: int, body: bytes) -> None:
+        if (at := self.graph.positions.get(sensor)) is None:
+            return
+        if counts := census.read_report(body, neighbours := self.graph.neighbours(at)):
+            probed = [node not in self.ledger.unordered for node in neighbours]
+            self.estimates.note_census(
+                at, counts[0], np.where(probed, counts[1], len(census.GRADES)).tolist()
+            )
+        else:
+            self.ledger.owed_links.add(sensor)
+
+    def note_trouble(self, sensor: int, trouble: Trouble) -> None:
+        current, positions = self.ledger.current, self.graph.positions
+        if trouble.schedule == self.latest.name != current.name:
+            return  # It was a stray, and its parent has yet to begin.
+        if self.has_lost(trouble.schedule):
+            return  # An older route would only cut it off from its neighbours.
+        if trouble.schedule != (route := current.routes.get(sensor, Route())).schedule:
+            self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
+        elif route.seat and {sensor, route.seat.parent} <= positions.keys():
+            failing = trouble.failures / max(1, trouble.rounds)
+            self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
+
+    def doubt_routes(self, sensors: Set[int]) -> None:
+        """They may hold routes that no gateway knows any more, so theirs are sent again."""
+        self.ledger.owed |= sensors & self.latest.routes.keys()
+        self.ledger.owed_fallback |= sensors & self.ledger.fallbacks.keys()
+
+    def note_meter(self, sensor: int, mean_uc: float, number: int) -> None:
+        if (at := self.graph.positions.get(sensor)) is not None:
+            self.wear.note_meter(at, mean_uc, number)
+
+    def note_charge(self, sensor: int, spent_uc: int) -> None:
+        if (at := self.graph.positions.get(sensor)) is not None:
+            self.wear.spent_uc[at] = spent_uc
+
+    def work(
+        self,
+        number: int,
+        missing: dict[int, int],
+        strained: int,
+        traffic: Traffic,
+        edition: Edition,
+        remarked: int = 0,
+        guests: int = 0,
+    ) -> None:
+        """Call this once in each round, after the verdict. `missing` says since when each sensor has been.
+
+        `remarked` sensors have other versions than their clusters list, which makes the labels long. `guests`
+        are another gateway's, and need the present schedule until they have that one's.
+        """
+        ledger, size = self.ledger, self.graph.size
+        too_many = strained * (_FADING_STRAINED_PART if traffic.fading else _STRAINED_PART) > size
+        too_many |= remarked * _STRAINED_PART > size
+        lapsed = np.zeros(size, bool)
+        lapsed[[self.graph.positions[node] for node, since in missing.items() if since == number]] = True
+        self._lapses = _LAPSE_MEMORY * self._lapses + (lapsed & ~_in_region(self.graph, lapsed))
+        self._ailing.append(min(size, strained + len(missing)))
+        # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
+        resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
+        if too_many or most_heard:  # A round that has lost the strained ones is no sign of relief.
+            self._strained_rounds = self._strained_rounds + 1 if too_many else 0
+        if most_heard and self._is_overtaken(number, missing):
+            ledger.coming, ledger.owed = None, set()
+            self._planning = self._plan(number, missing, traffic)
+        if most_heard and self._is_due(number) and self._lacks_a_census:
+            self._order_census(number)
+        due = most_heard and (self._is_due(number) or self._is_bereft(number, missing))
+        if not (self._planning or ledger.coming) and (resurveyed or due):
+            self._planning = self._plan(number, missing, traffic)
+        try:
+            for _ in range(_PLANNING_STEPS):
+                if self._planning:
+                    next(self._planning)
+        except StopIteration as done:
+            self._planning = None
+            self._issue(done.value, number, edition)
+        if (coming := ledger.coming) and coming.start == UNDECIDED:
+            owing = [node for node in ledger.owed if number - missing.get(node, number) < AWAY_ROUNDS]
+            overdue = max(0, number - coming.name[1] - self._lead)
+            bearable = min(self._ailing) / _BEARABLE_PART + overdue * size / _OVERDUE_PART
+            ripe = most_heard or (resurveyed and overdue > 0)
+            ripe &= guests * _STRAINED_PART <= size or not resurveyed or overdue > _HOSTING_ROUNDS
+            ripe &= len(self._gone(number - AWAY_ROUNDS, missing)) * _STRAINED_PART <= size
+            if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
+                coming.start, self.undeposited = number + _NOTICE_ROUNDS, True
+                ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
+
+    def _is_overtaken(self, number: int, missing: dict[int, int]) -> bool:
+        """Whether the schedule that is being sent has since lost an aggregator, or many sensors."""
+        coming = self.ledger.coming
+        if not coming or coming.start != UNDECIDED or self.resurveyed:
+            return False
+        dead = self._gone(number - _DEAD_ROUNDS, missing)
+        dying = len(self._gone(number, missing)) - len(dead)
+        if len(dead) * _STRAINED_PART > self.graph.size >= dying * _STRAINED_PART:
+            return True  # While more are dying, another would be as stale.
+        return any(coming.routes[node].cluster for node in dead)
+
+    def _is_bereft(self, number: int, missing: dict[int, int]) -> bool:
+        """Whether an aggregator is dead, and not merely cut off with its members."""
+        routes = self.ledger.current.routes
+        dead = (routes.get(node) for node, since in missing.items() if since <= number - _DEAD_ROUNDS)
+        clusters = (route.cluster.members for route in dead if route and route.cluster)
+        return self.ledger.measured and any(
+            2 * len(each & missing.keys()) <= len(each) + 1 for each in clusters
+        )
+
+    def _gone(self, by: int, missing: Mapping[int, int]) -> list[int]:
+        """Those that went missing after the latest schedule was made, and by that round."""
+        return [
+            node
+            for node, since in missing.items()
+            if self.latest.name[1] <= since <= by and not self.resurveyed
+        ]
+
+    @property
+    def _lacks_a_census(self) -> bool:
+        """As after the loss of its flash. A schedule from the survey alone could replace better routes."""
+        if self.ledger.measured or self.ledger.census or self.resurveyed or self._planning:
+            return False
+        return (self.graph.size - len(self.estimates.uncounted())) * _COUNTED_PART < self.graph.size
+
+    def _order_census(self, number: int) -> None:
+        ledger, sensors = self.ledger, self.graph.addresses[:-1]
+        ledger.census = number + _ORDER_ROUNDS + len(sensors) // (2 * UPDATES_A_ROUND)
+        # Nor does it know which fallback ways they hold.
+        ledger.unordered, ledger.owed_fallback = set(sensors), set(sensors)
+
+    def _is_due(self, number: int) -> bool:
+        if number < self.not_before:
+            return self._strained_rounds >= _STRAINED_ROUNDS
+        if not self.ledger.measured:
+            return number >= self.ledger.census + CENSUS_ROUNDS + self.graph.report_rounds
+        over = number + self._lead >= self.ledger.current.start + SHIFT_ROUNDS
+        return over or self._strained_rounds >= _STRAINED_ROUNDS
+
+    def _plan(self, number: int, missing: dict[int, int], traffic: Traffic) -> Generator[None, None, Draft]:
+        ledger, graph = self.ledger, self.graph
+        self.tries = self.estimates.tries()
+        self.estimates.age()
+        since = np.array([missing.get(node, number + 1) for node in graph.addresses])
+        # Before the first measured schedule, a sensor may be missing only because the survey was wrong.
+        doubtful = (since <= number) & (ledger.measured and not self.resurveyed)
+        # A region that has only just gone has most likely lost one report, and will need its trunk.
+        lately = since > number - _DEAD_ROUNDS
+        doubtful &= ~(lately & _in_region(graph, doubtful))
+        # After that, nothing shows whether it is dead or cut off.
+        alive = ~doubtful | lately | _in_region(graph, doubtful)
+        doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
+        dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
+        givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
+        return schedule.draft(graph, self.wear.after(self._load_uc, self._lead), givens)
+
+    def _issue(self, draft: Draft, number: int, edition: Edition) -> None:
+        ledger = self.ledger
+        if self.graph.keeps_ways:
+            draft.fallbacks.update(
+                {node: ledger.fallbacks[node] for node in ledger.fallbacks.keys() & draft.fallbacks}
+            )
+        ledger.owed_fallback |= {
+            node for node, new in draft.fallbacks.items() if new != ledger.fallbacks.get(node)
+        }
+        ledger.coming = Schedule.of(draft, self.graph, edition, number, UNDECIDED, self.estimates.uncounted())
+        ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
+        ledger.unordered = set()
+
+    def note_receipts(self, sensors: Set[int]) -> None:
+        self.ledger.owed -= sensors
+        self.ledger.owed_fallback -= sensors
+        self.ledger.owed_links -= sensors
+        for node in sensors & self.ledger.strays.keys():
+            del self.ledger.strays[node]
+        if self.latest.graph == self._fingerprint:
+            self.ledger.ranked |= sensors & self.displaced

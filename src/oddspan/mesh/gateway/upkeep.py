@@ -1,0 +1,303 @@
+"""The end of a gateway's round: parcels down, and trains of beacons."""
+
+from collections import ChainMap, defaultdict, deque
+from collections.abc import Set
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from oddspan.mesh.census import Census
+from oddspan.mesh.collect.cargo import Topic
+from oddspan.mesh.collect.reports import Question
+from oddspan.mesh.downlink import BUSY_ROUNDS, LATEST_ROUNDS, Heading, Porter, announce, is_cramped
+from oddspan.mesh.gateway import inward, strays
+from oddspan.mesh.gateway.absences import Absences
+from oddspan.mesh.gateway.broods import Broods
+from oddspan.mesh.gateway.charge import Charge
+from oddspan.mesh.gateway.dispatch import Dispatch
+from oddspan.mesh.gateway.post import Post
+from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, UPDATES_A_ROUND
+from oddspan.mesh.mac import beacons
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.radio import Steps
+from oddspan.mesh.routes import UNDECIDED, Cluster, Route
+from oddspan.mesh.timetable import HELPERS_LANE, TRAIN_LANES
+from oddspan.mesh.updates import BROOD_LEVELS, Hail, Update
+
+_MOST_PARCELS: Final = 6
+"""Long ones in a round. The gateway has time for no more."""
+_FEW_LETTERS: Final = 60
+"""So many go beside a round's routes."""
+_LETTERS_FIRST_ROUNDS: Final = 24
+"""In a cramped downlink none do. A schedule that has no start yet waits for them, but only for so long."""
+_BLOCKED_HOPS: Final = 6
+"""The toll on a link for each report that it took no parcel."""
+_BLOCKED_MEMORY: Final = 0.99
+"""The part of that toll which is left after a round."""
+_MOST_TOLL: Final = 100
+"""In hops, for a sensor that may not be there."""
+_STRAY_TOLL: Final = 10
+"""For a stray whose route is on its way."""
+_RUSH_ROUNDS: Final = 8
+"""Rushed parcels keep their ways for so long. On new ways they would collide with those still held."""
+_FRESH_ROUNDS: Final = 64
+_STALE_PERIOD: Final = 8
+"""A neighbour that has been missing for longer is hailed once in so many rounds."""
+_ROUTE_PERIOD: Final = 64
+"""A sensor that is away is sent what it is owed in a few rounds of so many."""
+_RECEIPT_ROUNDS: Final = 6
+"""An update is sent again if it has shown no effect in so many rounds. Nine in ten have by then."""
+_URGENT_ROUNDS: Final = 2
+"""The same for one on which a part of the trunk depends."""
+
+
+def _has_turn(away_rounds: int) -> bool:
+    """One that is missing may only lack a way up, so it gets what it is owed now and then all the same."""
+    return away_rounds < _ROUTE_PERIOD or away_rounds % _ROUTE_PERIOD < AWAY_ROUNDS
+
+
+class Upkeep:
+    def __init__(self, link: Link, charge: Charge, absences: Absences) -> None:
+        self._link, self._charge, self._shifts, self._absences = link, charge, charge.shifts, absences
+        self._porter = Porter(link, 0, lambda update, heading: [])
+        self._broods = Broods(charge.shifts.graph)
+        self._blocked = np.zeros(len(charge.shifts.graph.heads))
+        """A toll in hops, by edge, where parcels have lately failed."""
+        self._rush = 0, charge.shifts.tries
+        """Until which round rushed parcels find their ways by these tries."""
+        self._up_to_date = link.round
+        """The last round in which nobody needed a letter."""
+        self._busy: dict[int, int] = {}
+        """The sensors that it has lately sent long parcels through, and when."""
+        under_way = LATEST_ROUNDS if is_cramped(link.timetable) else _URGENT_ROUNDS + 2
+        self._senders = deque[dict[int, int]](maxlen=under_way)
+        """As in a Dispatch, for each of the last rounds."""
+        self._sent = defaultdict[Topic, dict[int, int]](dict)
+        """By the topic of their receipts: the sensors whose updates are on their way, and when those left."""
+
+    def note_blocked(self, node: int, neighbours: list[int]) -> None:
+        graph = self._shifts.graph
+        for ends in (
+            [graph.positions.get(each, graph.root) for each in (node, other)] for other in neighbours
+        ):
+            if (edge := graph.edge(*ends)) is not None:
+                self._blocked[edge] += _BLOCKED_HOPS
+
+    def open_downlink(self, plan: Question | None, post: Post) -> None:
+        """Make up this round's parcels, unless that has been done."""
+        self._absences.strays = strays.left(self._shifts)
+        self._shifts.doubt_routes(self._absences.long_lost(self._link.round))
+        if self._charge.may_write(self._link.round) and not (self._porter.is_open or self._link.in_census):
+            self._dispatch(plan, post)
+            self._porter.open(0)
+
+    def run(self, census: Census | None) -> Steps[None]:
+        link, graph, absences = self._link, self._shifts.graph, self._absences
+        writes = self._charge.may_write(link.round)
+        missing = [absences.since[node] for node in graph.neighbours(graph.root) if node in absences.since]
+        if (region := writes and absences.lacks_a_region(link.round)) and missing:
+            yield from beacons.start_flood(
+                link,
+                (link.timetable.census if census else link.timetable.downlink) - link.timetable.train_slots,
+            )
+        if census:
+            yield from census.take_part(link)
+        elif region:
+            yield from beacons.wake_up(link, 0, link.timetable.round_slots)
+        if self._porter.is_open:
+            yield from self._porter.finish()
+            self.note_blocked(link.node, self._porter.blocked)
+        if notice := self._shifts.notice:
+            yield from announce(link, 0, notice)
+        # Its own trains cost no battery, so its missing neighbours get them in every round.
+        if (
+            writes
+            and missing
+            and (link.round - max(missing) < _FRESH_ROUNDS or not link.round % _STALE_PERIOD)
+        ):
+            for lane in range(0 if region else HELPERS_LANE, TRAIN_LANES):
+                yield from beacons.hail(link, lane, 0, region)
+
+    def _due(self, topic: Topic, owed: Set[int]) -> set[int]:
+        """Those of them to which nothing is on its way that a note of this topic would answer."""
+        since, number = self._absences.since, self._link.round
+        return {
+            node for node in owed - self._sent[topic].keys() if _has_turn(number - since.get(node, number))
+        }
+
+    def _forget_sent(self, urgent: Set[int]) -> None:
+        """No receipt can come from one that is missing, so it waits until all others have had their turn."""
+        number, missing = self._link.round, self._absences.since
+        turn = len(self._shifts.ledger.owed) // UPDATES_A_ROUND
+        for topic, sent in self._sent.items():
+            self._sent[topic] = {
+                node: left
+                for node, left in sent.items()
+                if number - left
+                < (_URGENT_ROUNDS if node in urgent else _RECEIPT_ROUNDS) + turn * (node in missing)
+            }
+        self._busy = {node: left for node, left in self._busy.items() if left + BUSY_ROUNDS > number}
+        self._senders.appendleft({})
+        self._blocked *= _BLOCKED_MEMORY
+
+    def _urgent(self) -> set[int]:
+        """The sensors that are owed something on which a trunk depends, now or within a few rounds."""
+        ledger, latest, since = self._shifts.ledger, self._shifts.latest, self._absences.since
+        urgent = ledger.unplanned | {node for node in ledger.unmended if ledger.current.routes[node].role}
+        urgent |= ledger.unmended & ledger.recast.keys()
+        if latest.start != UNDECIDED:
+            urgent |= {node for node in ledger.owed if latest.routes[node].role}
+        return {
+            node for node in urgent if node not in since or self._link.round - since[node] < 2 * AWAY_ROUNDS
+        }
+
+    def _is_mending_a_cut(self) -> bool:
+        """Long parcels would then hold up the mends."""
+        ledger, number = self._shifts.ledger, self._link.round
+        routes = (ledger.current.routes[node] for node in ledger.unmended)
+        fresh = any(
+            each.role and number < each.schedule[1] + each.mended + _RECEIPT_ROUNDS for each in routes
+        )
+        return fresh and self._absences.lacks_a_region(number)
+
+    def _route_update(self, node: int, plan: Question | None) -> Update:
+        shifts, ledger = self._shifts, self._shifts.ledger
+        route = shifts.latest.routes[node]
+        return Update(
+            route,
+            ledger.fallbacks[node] if node in ledger.owed_fallback else None,
+            plan=plan if route.cluster else None,
+            links=shifts.graph.links(shifts.graph.positions[node]) if node in ledger.owed_links else None,
+        )
+
+    def _is_recast(self, node: int) -> bool:
+        ledger = self._shifts.ledger
+        return ledger.recast.get(node) == ledger.current.routes[node].issued
+
+    def _mend(self, node: int) -> Route:
+        route = self._shifts.ledger.current.routes[node]
+        if self._is_recast(node):
+            return Route(route.schedule, role=route.role, mended=route.mended)
+        if route.cluster and node not in self._shifts.ledger.heirs:
+            return replace(route, cluster=Cluster(route.cluster.number, frozenset()))
+        return route
+
+    def _mend_adopted(self) -> None:
+        """A parcel's routes all bear its schedule's name, so one that bears another goes as a mend."""
+        ledger, latest = self._shifts.ledger, self._shifts.latest
+        for node in sorted(ledger.owed if latest is ledger.current else ()):
+            if (route := latest.routes[node]).schedule != latest.name:
+                latest.routes[node] = route.issued_in(self._link.round)
+                ledger.owed.remove(node)
+                ledger.unmended.add(node)
+                ledger.heirs.update([node] if route.cluster else ())
+
+    def _dispatch(self, plan: Question | None, post: Post) -> None:
+        link, shifts, absences, ledger = self._link, self._shifts, self._absences, self._shifts.ledger
+        graph = shifts.graph
+        self._mend_adopted()
+        urgent, polite = self._urgent(), self._charge.polite(link.round)
+        self._forget_sent(urgent)
+        # All routes in a parcel have one start, so strays and the rest take turns.
+        routes, start = self._due(Topic.RECEIPT, ledger.owed) - absences.strays, shifts.latest.start
+        start = UNDECIDED if shifts.undeposited else start
+        if not post.behind:
+            self._up_to_date = link.round
+        elif is_cramped(link.timetable) and link.round <= self._up_to_date + _LETTERS_FIRST_ROUNDS:
+            routes = set() if start == UNDECIDED else routes
+        if (due := strays.due(shifts) - self._sent[Topic.RECEIPT].keys()) and (link.round % 2 or not routes):
+            routes, start = due, link.round
+        mends = self._due(Topic.MENDED, ledger.unmended)
+        hails, waiting = dict[int, Hail](), self._charge.waiting(link.round)
+        # Parcels for hails cut those for routes off. Where the survey is wrong, only routes end the need.
+        hurried = ledger.current.name[1] < 0 and len(routes - absences.since.keys()) > UPDATES_A_ROUND
+        if absences.since and not (hurried or (waiting and mends - routes)):  # Rushed mends go alone.
+            aggregators = {node for node, route in ledger.current.routes.items() if route.cluster}
+            excess = shifts.wear.excess()
+            hails = dict(absences.hails(link.round, shifts.tries, excess, aggregators, bool(waiting)))
+        hails = self._charge.borders.hails(link.round, absences.since) | hails
+        heirs = {
+            node
+            for node in mends & ledger.heirs
+            if ledger.current.routes[node].schedule == ledger.current.name
+        }
+        plans = self._due(Topic.PLANNED, ledger.unplanned & absences.own if plan else set())
+        orders = self._due(Topic.ORDERED, ledger.unordered if link.round < ledger.census else set())
+        letters = post.due() & absences.own
+        fetches = post.fetcher.due(link.round, absences.own, absences.since)
+        owed = routes | mends | plans | orders
+        if not (owed or hails or letters or fetches):
+            return
+
+        def update(node: int) -> Update:
+            own = (
+                self._route_update(node, None if start == UNDECIDED else plan) if node in routes else Update()
+            )
+            return own._replace(
+                hail=hails.get(node),
+                mend=self._mend(node) if node in mends else None,
+                plan=plan if node in plans or node in heirs else own.plan,
+                letter=post.letter(node, link.round) if node in letters else None,
+                census=ledger.census if node in orders else None,
+                fetch=post.fetcher.order(node) if node in fetches else (),
+                polite=node in polite and node in mends,
+                recast=node in mends and self._is_recast(node),
+            )
+
+        away = {node: link.round - since for node, since in absences.since.items()}
+        tolls = {node: min(3.0 * (1 + rounds), _MOST_TOLL) for node, rounds in away.items()}
+        for node in absences.cut_off(link.round, ledger.current.routes):
+            tolls[node] = 0
+        tolls |= dict.fromkeys(absences.strays, _MOST_TOLL) | dict.fromkeys(due, _STRAY_TOLL)
+        ranked = {node for node in ledger.ranked if away.get(node, 0) < AWAY_ROUNDS}
+        heading = Heading(shifts.latest.name, start, bool(ranked), bool(absences.strays))
+        if waiting and (rushed := mends - routes):
+            ranks = np.where(np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths)
+            if link.round >= self._rush[0]:
+                self._rush = link.round + _RUSH_ROUNDS, shifts.tries + self._blocked / _BLOCKED_HOPS
+            tries, updates = self._rush[1], {node: update(node).encode(node) for node in rushed}
+            parcels, rushed = inward.rush(graph, ranks, tries, waiting, updates, urgent)
+            self._porter.add(heading._replace(rousing=self._charge.is_rousing(link.round)), parcels)
+            self._sent[Topic.MENDED] |= dict.fromkeys(rushed, link.round)
+            return
+        trunk = (node for node, route in ledger.current.routes.items() if route.role)
+        engaged = ledger.unmended.union(trunk) if ledger.wards or shifts.displaced - ranked else None
+        nests = self._broods.nests(ledger.owed & self._sent[Topic.RECEIPT].keys())
+        dispatch = Dispatch(
+            shifts.graph,
+            ranked,
+            shifts.tries,
+            self._blocked,
+            shifts.wear,
+            tolls,
+            self._busy,
+            ChainMap(*self._senders, nests),
+            link.round,
+            engaged,
+        )
+        if backlog := self._porter.receivers():
+            dispatch.avoid(backlog)
+        # Outdated readings cost a further pass in each round, so routes wait for their letters.
+        first, rest = (letters, owed) if len(letters) <= _FEW_LETTERS else (set[int](), letters)
+        if self._is_mending_a_cut():
+            rest, fetches = mends, set()
+        alone = {*letters, *fetches, *hails, *urgent, *mends, *away, *due}
+        (broods := self._broods).form(shifts.latest, routes - alone, self._busy)
+        others = [mends - away.keys(), fetches, rest - broods.nestlings]
+        dispatch.pack(
+            {*first, *hails, *(urgent & owed)},
+            others,
+            _MOST_PARCELS,
+            lambda node: broods.update(node, update).encode(node),
+        )
+        packed = broods.note_sent(dispatch.packed)
+        post.fetcher.note_sent(link.round, fetches & packed)
+        sent = {Topic.RECEIPT: routes, Topic.MENDED: mends, Topic.PLANNED: plans, Topic.ORDERED: orders}
+        for topic, nodes in sent.items():
+            self._sent[topic] |= dict.fromkeys(nodes & packed, link.round)
+        self._sent[Topic.RECEIPT] |= dict.fromkeys(broods.members & packed, link.round + BROOD_LEVELS + 1)
+        strays.note_sent(shifts, routes & packed)
+        self._busy |= dict.fromkeys(dispatch.relays(), link.round)
+        self._senders[0] = dispatch.senders
+        self._porter.add(heading, dispatch.parcels())

@@ -1,0 +1,167 @@
+"""Finding the clock again. A *train* is a run of beacons on one frequency, and one scan within it is enough.
+
+- A *hail* is a train for whoever is missing near its sender, at the round's end. The gateway asks for it.
+- A *wake-up* is for a region that rests, and so has a rough clock. Each sensor that it wakes sends its own
+  train, on its own frequencies and at the time of its rank, so that one round can wake a whole mesh.
+- A *flood* is for a region that has no clock at all. Each sensor that it wakes scatters beacons at once, so
+  it spreads in every direction and over any link that works.
+
+Hails and floods use the same two frequencies on the whole site, and a blind sensor scans one at a time.
+It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
+"""
+
+from collections.abc import Iterable
+from math import ceil
+from typing import Final, NamedTuple
+
+from oddspan.mesh.mac import frames
+from oddspan.mesh.mac.hopping import beacon_frequency, draw
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, SCAN, Scanned, Steps
+from oddspan.mesh.routes import Neighbour
+from oddspan.mesh.timetable import TRAIN_LANES
+
+_DRIFT: Final = 5e-6
+"""The most by which a sensor's clock is expected to run fast or slow."""
+_RANK_BYTES: Final = 2
+_SPREAD: Final = 1
+_HAIL: Final = 2
+_COMMON: Final = (4, 14)
+"""Frequencies. No one band of interference takes both."""
+_FIRST_ROUNDS: Final = 2
+"""A blind sensor keeps to the first of them for so long."""
+_EAGER_ROUNDS: Final = 64
+"""A blind sensor scans once in each train's length for so long, while its hails are frequent."""
+_LATE_TRAINS: Final = 4
+"""After that it scans once in so many."""
+_FLOOD_CHANCES: Final = 12
+"""A flood gives a sensor about so many to hear a beacon, from all its neighbours together."""
+_MOST_FLOODS: Final = 3
+_MOST_LAPS: Final = 8
+_MOST_SCANS: Final = 32
+"""For one train. With more, scanning blindly is cheaper."""
+
+
+class Beacon(NamedTuple):
+    sender: Neighbour
+    spread: bool
+    """Whoever it wakes should wake others."""
+    hail: bool
+    error: int
+    """By how many slots the clock of the sensor that heard it may have been out."""
+
+
+def _head(rank: int, flags: int) -> bytes:
+    return bytes((frames.BEACON | flags,)) + rank.to_bytes(_RANK_BYTES)
+
+
+def _send(link: Link, slots: Iterable[int], on: int, head: bytes) -> Steps[None]:
+    for slot in slots:
+        yield from link.broadcast(slot, head + (link.base + slot).to_bytes(BEACON_BYTES), on)
+
+
+def hail(link: Link, lane: int, rank: int, spread: bool) -> Steps[None]:
+    """A sensor keeps whoever has hailed it as one more way."""
+    length = link.timetable.train_slots
+    start, head = link.timetable.trains + lane * length, _head(rank, _HAIL | _SPREAD * spread)
+    return _send(link, range(start, start + length), _COMMON[lane % 2], head)
+
+
+def wake_up(link: Link, rank: int, error: int) -> Steps[None]:
+    """For clocks that are out by up to `error` slots."""
+    length = min(link.timetable.train_slots, 2 * error + 3)
+    start = _middle(link, rank) - length // 2
+    yield from link.run_errands(start)
+    yield from _send(
+        link, range(start, start + length), beacon_frequency(link.node, link.round), _head(rank, _SPREAD)
+    )
+
+
+def _middle(link: Link, rank: int) -> int:
+    """Of a wake-up. It is over before its sender's cell in the downlink."""
+    return link.timetable.downlink_cell(rank) - (link.timetable.train_slots + 1) // 2
+
+
+def start_flood(link: Link, until: int) -> Steps[None]:
+    """From a gateway, which has no battery to spare."""
+    length = min(_LATE_TRAINS * link.timetable.train_slots, (until - link.now) // 2)
+    for on in _COMMON:
+        yield from _send(link, range(link.now, link.now + length), on, _head(0, _SPREAD))
+
+
+def _flood(link: Link, rank: int, neighbours: int, stride: int) -> Steps[None]:
+    """Whoever scans once in `stride` slots meets one of its beacons. Each is in a lap drawn at random, so
+    that few collide with a neighbour's."""
+    laps, head = max(2, min(_MOST_LAPS, neighbours // 3)), _head(rank, _SPREAD)
+    for _ in range(min(_MOST_FLOODS, ceil(_FLOOD_CHANCES / max(1, neighbours)))):
+        start = link.now
+        beacons = (
+            (start + (2 * draw(laps, link.node, start, slot, row) + row) * stride + slot, on)
+            for slot in range(stride)
+            for row, on in enumerate(_COMMON)
+        )
+        for slot, on in sorted(beacons):
+            yield from _send(link, (slot,), on, head)
+
+
+def _error(link: Link) -> int:
+    return 1 + int(_DRIFT * (link.round + 1 - (link.synced or 0)) * link.timetable.round_slots)
+
+
+def _scans_for_a_train(link: Link) -> int:
+    """Trains are hit in their middles, so a clock may be half a train out before a second scan is needed."""
+    length = link.timetable.train_slots
+    return 1 + 2 * ceil(max(0, _error(link) - length // 2) / length)
+
+
+def has_drifted(link: Link) -> bool:
+    return _scans_for_a_train(link) > _MOST_SCANS
+
+
+def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None]:
+    """For a sensor that has a rough clock."""
+    timetable, length, count = link.timetable, link.timetable.train_slots, _scans_for_a_train(link)
+    trains = [(_middle(link, rank), beacon_frequency(node, link.round)) for node, rank in wakers]
+    for lane in range(TRAIN_LANES):
+        trains.append((timetable.trains + lane * length + length // 2, _COMMON[lane % 2]))
+    scans = sorted(
+        (middle + (each - count // 2) * length, on) for middle, on in trains for each in range(count)
+    )
+    for slot, on in scans:
+        yield from link.run_errands(slot)
+        if link.now <= slot + 1 < timetable.round_slots:
+            delay = max(0, slot - link.now)
+            heard, link.now = (yield SCAN, delay, 1, on), link.now + delay + 1
+            if beacon := (yield from _read(link, heard, _error(link))):
+                return beacon
+    return None
+
+
+def scan_blindly(link: Link, rank: int, neighbours: int) -> Steps[Beacon]:
+    """It keeps each frequency for a round."""
+    round_slots, slots = link.timetable.round_slots, 0
+    while True:
+        rounds = slots // round_slots
+        stride = link.timetable.train_slots * (_LATE_TRAINS if rounds >= _EAGER_ROUNDS else 1)
+        heard = yield SCAN, stride - 1, 1, _COMMON[rounds >= _FIRST_ROUNDS and draw(2, link.node, rounds)]
+        if beacon := (yield from _read(link, heard, round_slots)):
+            if beacon.spread:
+                yield from _flood(link, rank, neighbours, stride)
+                link.enter(link.base + link.now - 1)
+                link.now += 1
+            return beacon
+        slots += stride
+
+
+def _read(link: Link, heard: Scanned | None, error: int) -> Steps[Beacon | None]:
+    if not heard or heard[2] != BROADCAST or len(heard[3]) != 1 + _RANK_BYTES + BEACON_BYTES:
+        return None
+    payload = heard[3]
+    if payload[0] & ~(_SPREAD | _HAIL) != frames.BEACON:
+        return None
+    if (slot := int.from_bytes(payload[-BEACON_BYTES:])) // link.timetable.round_slots != link.round:
+        link.enter(slot)
+    link.now = slot - link.base + 1
+    yield from link.take_time()
+    sender = Neighbour(heard[1], int.from_bytes(payload[1:-BEACON_BYTES]))
+    return Beacon(sender, bool(payload[0] & _SPREAD), bool(payload[0] & _HAIL), error)

@@ -1,0 +1,251 @@
+"""Further ways for each hop of the trunk, which cost a few listens a round until one is needed.
+
+A *detour* leads from one trunk node to the next through a few *escorts*. An escort listens only in its
+*watches*, which follow each other along the detour just after a message is due on its hop. A sender that is
+stuck uses them to *wake* the escorts with one small frame. It then sends a copy of its message along one
+detour after another, in an envelope that names the rest of its way, until a *receipt* comes back.
+
+The receiver may be dead, so some detours *skip* it and end at the node beyond. Those are tried last.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import Final, NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.errors import DecodeError
+from oddspan.mesh.mac import frames
+from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw, is_slow_beat
+from oddspan.mesh.mac.link import Link, Message, Outgoing
+from oddspan.mesh.routes import Detour, Route
+from oddspan.mesh.timetable import Timetable
+
+WAKE_SLOTS: Final = 3
+"""From one escort's watch to the next one's: a frame, and the two slots that its receiver stays."""
+_WAKE: Final = 0
+_RECEIPT: Final = frames.CONFIRMATION
+"""These two stand for a message's kind in an envelope."""
+_WATCH_BEATS: Final = 6
+_AWAKE_PERIODS: Final = 2
+"""For so long after an envelope, a node listens on its slow beats."""
+_DIRECT_STARTS: Final = 3
+"""A message is stuck once so many have failed."""
+_MOST_ENVELOPES: Final = 6
+"""An escort holds so many beside the newest, and only one of several frames."""
+_HOP_BEATS: Final = 5
+"""What each hop of a detour adds to the wait for a receipt."""
+
+
+class Envelope(NamedTuple):
+    origin: int
+    onward: tuple[int, ...]
+    """The nodes after its present receiver."""
+    head: int
+    """The message's kind and number, as in its first byte on the direct link."""
+    body: bytes = b""
+    """In a wake: where in the step each of those nodes has its watches."""
+
+    def encode(self, receiver: int) -> bytes:
+        out = Writer()
+        out.number(len(self.onward))
+        for node in self.origin, *self.onward:
+            out.signed(node - receiver, 8)
+        out.blob(self.body)
+        return bytes([self.head]) + out.to_bytes()
+
+    @staticmethod
+    def decode(data: bytes, receiver: int) -> "Envelope":
+        source = Reader(data[1:])
+        origin, *onward = (receiver + source.signed(8) for _ in range(1 + source.number()))
+        return Envelope(origin, tuple(onward), data[0], source.blob())
+
+
+def period(timetable: Timetable) -> int:
+    """By how much a detour may delay a message."""
+    return 3 * watch_step(timetable)
+
+
+def watch_step(timetable: Timetable) -> int:
+    """An escort's watches for one detour are multiples of this apart."""
+    return _WATCH_BEATS * timetable.beat
+
+
+def _watches(link: Link, watch: int, start: int) -> range:
+    """All that an escort with this one may have."""
+    slots = watch_step(link.timetable)
+    return range(start + (watch - start) % slots, min(link.end, link.timetable.trains), slots)
+
+
+def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
+    to, rest, beat = envelope.onward[0], envelope.onward[1:], link.timetable.beat
+    if envelope.head == _WAKE:
+        wake = envelope._replace(onward=rest, body=envelope.body[1:])
+        return link.prepare(to, frames.DETOUR, wake.encode(to), _watches(link, envelope.body[0], start), 1)
+    end = min(link.end, start + _AWAKE_PERIODS * period(link.timetable))
+    is_awaited = not rest and envelope.head & frames.KIND != _RECEIPT
+    beats = beats_of(to, beat if is_awaited else SLOW_BEAT * beat, start, end)
+    # It leaves most beats to its receiver's children. Two envelopes would collide in each of the others.
+    later = (each for each in beats[1:] if not is_awaited or is_slow_beat(each, beat))
+    slots = [*beats[:1], *(each for each in later if draw(4, link.node, link.base + each))]
+    return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots)
+
+
+class Guarded(Outgoing):
+    """A message on the trunk. It counts as acknowledged once a receipt has come."""
+
+    __slots__ = ("_body", "_copies", "_heads", "_kind", "_link", "_past", "_wakes", "_ways", "takers")
+
+    def __init__(
+        self,
+        link: Link,
+        to: int,
+        kind: int,
+        body: bytes,
+        slots: Sequence[int],
+        past: Callable[[], bytes] | None = None,
+    ) -> None:
+        """`past` gives the body for the nodes beyond its receiver, if that differs."""
+        direct = link.prepare(to, kind, body, slots)
+        super().__init__(to, direct.payloads, direct.slots)
+        self._link, self._kind, self._body, self._past = link, kind, body, past
+        self._heads = {to: kind | int.from_bytes(direct.payloads[0][:1]) & frames.DETAIL}
+        self._ways = [way for way in link.detours if to in (way.neighbour, way.nodes[-1])]
+        self._wakes: dict[Detour, Outgoing] = {}
+        self._copies: dict[Detour, Outgoing] = {}
+        self.takers: set[int] = set()
+        """The nodes that have sent receipts."""
+
+    @property
+    def receipt_due(self) -> int:
+        """For the copies that escorts have taken."""
+        hop, copies = _HOP_BEATS * self._link.timetable.beat, self._copies.items()
+        return max((each.heard + hop * len(way.nodes) for way, each in copies if each.is_taken), default=0)
+
+    def chances(self, now: int) -> list[tuple[int, Outgoing]]:
+        if self.starts < (
+            1 if self._link.reached.intersection(self._ways) else _DIRECT_STARTS
+        ) or not super().chances(now):
+            return super().chances(now)
+        # While a copy and its receipt are under way, another try could only collide with them.
+        link, resumed = self._link, max(now, self.receipt_due)
+        if resumed > now:
+            link.woken = max(link.woken, now)
+        others = [
+            chance
+            for each in self._side_messages(max(now, self.heard + SLOW_BEAT * link.timetable.beat))
+            for chance in each.chances(now if each in self._wakes.values() else resumed)
+            if chance[0] <= self.slots[-1]
+        ]
+        own = super().chances(resumed)
+        # Its own tries must not run into the rare slot of an escort.
+        return others + [each for each in own if not any(0 <= at - each[0] < self.tries for at, _ in others)]
+
+    def _side_messages(self, start: int) -> Iterable[Outgoing]:
+        """For each detour its wake, and then its copy."""
+        link = self._link
+        if self.note_receipt not in link.stuck:
+            link.stuck.append(self.note_receipt)
+            self._wakes = {way: self._wake(way, start) for way in self._ways}
+        for way in self._ways:
+            wake = self._wakes[way]
+            if (copy := self._copies.get(way)) and link.now > max(copy.slots, default=link.end):
+                del self._copies[way]  # A fade on that way may be over by now.
+                wake = self._wakes[way] = self._wake(way, start)
+            if wake.is_taken and way not in self._copies:
+                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + self._delay(way))
+            if way.nodes[-1] not in self.takers:
+                yield self._copies.get(way, wake)
+
+    def _delay(self, way: Detour) -> int:
+        """A receiver that is skipped may be given up, so that waits for a sign of its death."""
+        reached, timetable = {each.nodes[-1] for each in self._link.reached}, self._link.timetable
+        if way.nodes[-1] == self.to:
+            return 0
+        if self.to in reached or self._link.has_heard(self.to):
+            return period(timetable)
+        return 0 if way.nodes[-1] in reached else 2 * _HOP_BEATS * timetable.beat
+
+    def _wake(self, way: Detour, start: int) -> Outgoing:
+        link = self._link
+        if way in link.reached or not way.watches:
+            needless = Outgoing(way.nodes[0], [], ())
+            needless.heard = start
+            return needless
+        watches = bytes(each % watch_step(link.timetable) for each in way.watches)
+        return _forward(link, Envelope(link.node, way.nodes[:-1], _WAKE, watches), start)
+
+    def _copy(self, way: Detour, start: int) -> Outgoing:
+        link, end = self._link, way.nodes[-1]
+        body = self._past() if self._past and end != self.to else self._body
+        if end not in self._heads:
+            self._heads[end] = self._kind | link.number(end, body) & frames.DETAIL
+        return _forward(link, Envelope(link.node, way.nodes, self._heads[end], body), start)
+
+    def note_receipt(self, sender: int, serial: int) -> None:
+        if self.unacknowledged and self._heads.get(sender) == self._kind | serial:
+            self.takers.add(sender)
+            if sender == self.to or self._kind != frames.CALL:  # A receiver that is alive needs the call too.
+                for each in self, *self._wakes.values(), *self._copies.values():
+                    each.unacknowledged.clear()
+
+
+class Envelopes:
+    """One round's errand of an escort, or of a trunk node."""
+
+    __slots__ = ("_link", "_watches", "outgoing")
+
+    def __init__(self, link: Link, watches: Sequence[int]) -> None:
+        self._link, self.outgoing = link, list[Outgoing]()
+        self._watches = [each for each in watches if each < link.end]
+
+    @property
+    def cells(self) -> Sequence[int]:
+        link, timetable = self._link, self._link.timetable
+        if not link.woken:
+            return self._watches
+        end = min(link.end, link.woken + _AWAKE_PERIODS * period(timetable))
+        watches = (each for watch in self._watches for each in _watches(link, watch, link.now) if each < end)
+        return sorted(
+            {*beats_of(link.node, SLOW_BEAT * timetable.beat, link.now, end), *watches, *self._watches}
+        )
+
+    def take(self, message: Message) -> Message | None:
+        link = self._link
+        if message.kind != frames.DETOUR:
+            return message
+        try:
+            envelope = Envelope.decode(message.body, link.node)
+        except DecodeError:
+            return None
+        origin, onward, head, body = envelope
+        kind, serial = head & frames.KIND, head & frames.DETAIL
+        if onward or head == _WAKE:
+            # The round's calls and answers will likely need the same way.
+            link.woken = max(link.woken, link.now if head == _WAKE else link.timetable.last_call)
+            if onward and (head != _WAKE or body):
+                self._pass_on(envelope)
+            return None
+        ways = [way for way in link.detours if (way.nodes[0], way.nodes[-1]) == (message.sender, origin)]
+        link.reached |= set(ways)
+        if kind == _RECEIPT:
+            for note_receipt in link.stuck:
+                note_receipt(origin, serial)
+        else:
+            for way in ways:
+                self._pass_on(Envelope(link.node, way.nodes, _RECEIPT | serial))
+            if link.is_new(origin, serial):
+                return Message(origin, kind, body)
+        return None
+
+    def _pass_on(self, envelope: Envelope) -> None:
+        link = self._link
+        pending = [each for each in self.outgoing if each.chances(link.now)]
+        stale = [each for each in pending if len(each.payloads) > 1][:-1]
+        self.outgoing = [
+            *(each for each in pending[-_MOST_ENVELOPES:] if each not in stale),
+            _forward(link, envelope, link.now),
+        ]
+
+
+def open_round(link: Link, route: Route) -> None:
+    link.detours, link.woken, link.reached = route.detours, 0, frozenset()
+    link.errands += (Envelopes(link, route.watches),)

@@ -1,0 +1,417 @@
+"""One node's radio, and the exchange by which a message of any length reaches a neighbour.
+
+The sender tries a slot in which the receiver should be listening, and asks for an acknowledgement. Once it
+has one, it sends the other fragments in a *run*, without any. The receiver answers the run with a *tally* of
+what it lacks, and the next run brings that. The receiver stays a little longer, since its last word may be
+lost and the sender would then turn to another way.
+
+A node is in one phase of the round at a time. A duty that must not wait for that phase to end is an *errand*,
+which the link serves in the slots that the phase leaves free.
+
+Every slot here counts from the start of the present round.
+"""
+
+from bisect import bisect_left
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from hashlib import blake2s
+from itertools import chain
+from operator import itemgetter
+from typing import Final, NamedTuple, Protocol
+
+from oddspan.mesh.mac import frames
+from oddspan.mesh.mac.hopping import cells, frequency
+from oddspan.mesh.radio import BROADCAST, LISTEN, MAX_PAYLOAD, SEND, TAKE_TIME, Frame, Steps
+from oddspan.mesh.routes import Detour
+from oddspan.mesh.timetable import CENSUS_ROUNDS, Timetable, last_census
+
+FRAGMENT_BYTES: Final = MAX_PAYLOAD - 4
+_ALONE: Final = 254
+"""A fragment's last byte says how many follow in its run, or with this that it is in none."""
+_UNANSWERED: Final = 255
+"""The same, from a sender that has had no answer so far."""
+_MOST_MISSES: Final = 6
+"""In a row, in the middle of a message. More ride out heavier loss, and cost more when a link has died."""
+_UNSURE_RUN: Final = 3
+"""A run is so short after one that got no tally, as the receiver may have gone or may have everything."""
+_STAY_SLOTS: Final = 2
+"""After a whole message. With one, a trunk of 25 hops would send a needless copy in every eighth round.
+It stays one more for each frame that the exchange has lost."""
+_EAGER_STARTS: Final = 3
+"""In its first few starts a sender tries for as long as the receiver would stay. Later it tries once."""
+
+
+class Message(NamedTuple):
+    sender: int
+    kind: int
+    body: bytes
+
+
+class Outgoing:
+    """A message on its way. `slots` rise: those in which its receiver should be listening."""
+
+    __slots__ = (
+        "answered",
+        "heard",
+        "payloads",
+        "slots",
+        "starts",
+        "to",
+        "tries",
+        "unacknowledged",
+        "unsure",
+    )
+
+    def __init__(
+        self, to: int, payloads: list[bytes], slots: Sequence[int], tries: int = 1 + _STAY_SLOTS
+    ) -> None:
+        self.tries = tries
+        """In a row, before it knows that its receiver is there."""
+        self.to, self.unacknowledged, self.slots = to, deque(payloads), slots
+        self.payloads, self.starts, self.answered = payloads, 0, False
+        self.unsure = False
+        """Its last run got no tally."""
+        self.heard = 0
+        """The slot after its receiver's last word."""
+
+    @property
+    def is_taken(self) -> bool:
+        return not self.unacknowledged
+
+    def chances(self, now: int) -> "list[tuple[int, Outgoing]]":
+        """Its next, and those of any messages that serve it."""
+        at = bisect_left(self.slots, now)
+        return [(self.slots[at], self)] if self.unacknowledged and at < len(self.slots) else []
+
+
+def _begins_a_detoured_call(payload: bytes) -> bool:
+    """The time goes down with it. A branch would otherwise take it from its own members, and drift away."""
+    heads = payload[3:5] if payload[0] & frames.KIND == frames.FRAGMENT else payload[:2]
+    return [head & frames.KIND for head in heads] == [frames.DETOUR, frames.CALL]
+
+
+class Errand(Protocol):
+    outgoing: list[Outgoing]
+
+    @property
+    def cells(self) -> Sequence[int]:
+        """The slots in which it listens."""
+
+    def take(self, message: Message) -> Message | None:
+        """Returns None if the message was for this errand."""
+
+
+class Link:
+    __slots__ = (
+        "_fragments",
+        "_heard",
+        "_inbox",
+        "_serials",
+        "_whole",
+        "base",
+        "census",
+        "detours",
+        "errands",
+        "make_room",
+        "node",
+        "now",
+        "reached",
+        "round",
+        "stuck",
+        "synced",
+        "timetable",
+        "woken",
+    )
+
+    def __init__(self, node: int, timetable: Timetable) -> None:
+        self.node, self.timetable = node, timetable
+        self.round = self.base = self.now = 0
+        self.census = 0
+        """The first round of the last one that the gateway has ordered."""
+        self.synced: int | None = 0
+        """The round in which it last took the time. None for a gateway, which never does."""
+        self._serials: dict[int, tuple[int, bytes]] = {}
+        self._fragments: dict[tuple[int, int], dict[int, bytes]] = {}
+        self._whole: set[tuple[int, int]] = set()
+        """These two are by a message's sender and number, so that a repeat is not taken for another."""
+        self.errands: tuple[Errand, ...] = ()
+        """They end with the round."""
+        self.detours: tuple[Detour, ...] = ()
+        """As in a route."""
+        self.woken = 0
+        """Up to this slot of the round, it knows of a neighbour that is stuck."""
+        self.reached = frozenset[Detour]()
+        """The detours by which something has come in this round. They stay awake."""
+        self.stuck: list[Callable[[int, int], None]] = []
+        """Each is told the sender and the number in a receipt."""
+        self._heard: Frame | None = None
+        """That which ended a doze, until the phase whose slot it came in listens for it."""
+        self._inbox: list[Message] = []
+        """What has come in an errand's cell, and was not for it."""
+        self.make_room: Callable[[int], bool] | None = None
+        """A sensor's, as in memory.py."""
+
+    def enter(self, slot: int) -> None:
+        """Go to a slot that counts from round 0."""
+        self.round, self.now = divmod(slot, self.timetable.round_slots)
+        self.base, self.errands = slot - self.now, ()
+        if self._serials or self._whole or self._fragments:
+            self._serials, self._fragments, self._whole = {}, {}, set()
+            self._inbox, self.stuck = [], []
+
+    @property
+    def in_census(self) -> bool:
+        return self.round < last_census(self.round, self.census) + CENSUS_ROUNDS
+
+    @property
+    def end(self) -> int:
+        """Of the time for collecting. A census takes the rest of its rounds."""
+        return self.timetable.census if self.in_census else self.timetable.busy_slots
+
+    def take_time(self) -> Steps[None]:
+        if self.synced is not None:
+            self.synced = self.round
+            yield (TAKE_TIME,)
+
+    def listen(self, owner: int, slots: Sequence[int]) -> Steps[Frame | None]:
+        """The first frame on `owner`'s frequencies, in those of these rising slots that are still to come."""
+        if slots and slots[0] < self.now:
+            slots = slots[bisect_left(slots, self.now) :]
+        if not slots:
+            return None
+        frame, self._heard = self._heard, None
+        frame = frame or (yield LISTEN, self.base, cells(owner, self.base, slots))
+        self.now = (frame[0] - self.base if frame else slots[-1]) + 1
+        return frame
+
+    def doze(self, slots: Sequence[int], last: bool) -> Steps[bool]:
+        """Listen in several phases' slots at once. Returns whether a frame came.
+
+        They may then all be played: those that are past do nothing, and the next gets the frame. If this is
+        the `last` thing that it does in the round, it sleeps on into the next.
+        """
+        if slots := slots[bisect_left(slots, self.now) :]:
+            until = self.base + self.timetable.round_slots if last else 0
+            self._heard = yield LISTEN, self.base, cells(self.node, self.base, slots), until
+            self.now = self._heard[0] - self.base if self._heard else slots[-1] + 1
+        return self._heard is not None
+
+    def broadcast(self, slot: int, payload: bytes, on: int | None = None) -> Steps[None]:
+        if slot >= self.now:
+            at, self.now = self.base + slot, slot + 1
+            yield SEND, at, frequency(self.node, at) if on is None else on, BROADCAST, payload, False
+
+    def number(self, to: int, body: bytes) -> int:
+        """No two messages of a round to one node share one, so their fragments cannot be mixed.
+
+        Another try at one that was not acknowledged keeps its number.
+        """
+        serial, unfinished = self._serials.get(to, (-1, b""))
+        serial += unfinished != (digest := blake2s(body, digest_size=8).digest())
+        self._serials[to] = serial, digest
+        return serial
+
+    def prepare(
+        self, to: int, kind: int, body: bytes, slots: Sequence[int], tries: int = 1 + _STAY_SLOTS
+    ) -> Outgoing:
+        serial, count = self.number(to, body), len(body) // FRAGMENT_BYTES + 1
+        if serial > frames.DETAIL or count > 255:
+            return Outgoing(to, [b""], ())
+        if len(body) < MAX_PAYLOAD:
+            return Outgoing(to, [bytes((kind | serial,)) + body], slots, tries)
+        body = bytes((kind,)) + body
+        parts = (body[index * FRAGMENT_BYTES :][:FRAGMENT_BYTES] for index in range(count))
+        heads = (bytes((frames.FRAGMENT | serial, index, count)) for index in range(count))
+        return Outgoing(to, [head + part for head, part in zip(heads, parts, strict=True)], slots, tries)
+
+    def send(self, *messages: Outgoing, for_time: bool = False) -> Steps[bool]:
+        """Each until it is acknowledged or out of slots. Returns whether all are acknowledged."""
+        while chance := self.next_chance(messages):
+            slot, message = chance
+            yield from self.run_errands(slot)
+            if slot >= self.now and message.unacknowledged:
+                yield from self.start(message, slot, for_time)
+        return not any(each.unacknowledged for each in messages)
+
+    def next_chance(self, messages: Iterable[Outgoing]) -> tuple[int, Outgoing] | None:
+        due = (chance for each in messages for chance in each.chances(self.now))
+        return min(due, key=itemgetter(0), default=None)
+
+    def start(self, message: Outgoing, slot: int, for_time: bool = False) -> Steps[None]:
+        """Fragments take turns, so a message arrives even where no acknowledgement does."""
+        to, left, end = message.to, message.unacknowledged, self.timetable.round_slots
+        tries = message.tries if message.starts < _EAGER_STARTS or message.answered else 1
+        message.starts, self.now, met = message.starts + 1, slot, False
+        while left and tries and self.now < end:
+            if met and len(left) > 1 and self.now + len(left) < end:
+                heard = yield from self._run(message)
+            else:
+                at, self.now = self.base + self.now, self.now + 1
+                tail = bytes([_ALONE if message.answered else _UNANSWERED] * (len(message.payloads) > 1))
+                if heard := (yield SEND, at, frequency(to, at), to, left[0] + tail, True):
+                    left.popleft()
+                else:
+                    left.rotate(-1)
+            tries -= 1
+            if heard:
+                tries, met, message.answered = _MOST_MISSES, True, True
+                message.heard = self.now
+                if for_time:
+                    yield from self.take_time()
+        if not left:
+            self._serials[to] = self._serials[to][0], b""
+
+    def _run(self, message: Outgoing) -> Steps[bool]:
+        """Returns whether a tally has shown progress."""
+        to, left = message.to, message.unacknowledged
+        for following in reversed(range(min(len(left), _UNSURE_RUN if message.unsure else _ALONE))):
+            at, self.now = self.base + self.now, self.now + 1
+            yield SEND, at, frequency(to, at), to, left[0] + bytes((following,)), False
+            left.rotate(-1)
+        frame = yield from self.listen(to, (self.now,))
+        head = bytes((frames.CONFIRMATION | left[0][0] & frames.DETAIL,))
+        message.unsure = not frame or (*frame[1:3], frame[3][:1]) != (to, self.node, head)
+        if not frame or message.unsure:
+            return False
+        before, lacking = len(left), int.from_bytes(frame[3][1:], "little")
+        left.clear()
+        left.extend(each for index, each in enumerate(message.payloads) if lacking >> index & 1)
+        return len(left) < before
+
+    def receive(self, slots: Sequence[int], for_time: bool = False) -> Steps[list[Message]]:
+        """The messages of the first exchange that completes any. Empty once the slots are over."""
+        return (
+            self._receive_among_errands(slots, for_time) if self.errands else self._receive(slots, for_time)
+        )
+
+    def run_errands(self, until: int) -> Steps[None]:
+        """An exchange that begins before that slot may end after it."""
+        while self.errands and (yield from self._exchange((), until, False)):
+            pass
+
+    def _receive_among_errands(self, slots: Sequence[int], for_time: bool) -> Steps[list[Message]]:
+        while slots and not self._inbox and (yield from self._exchange(slots, slots[-1] + 1, for_time)):
+            pass
+        messages, self._inbox = self._inbox, []
+        return messages
+
+    def _exchange(self, slots: Sequence[int], until: int, for_time: bool) -> Steps[bool]:
+        """The next one, in these slots or for an errand. Returns whether there may be more."""
+        chance = self.next_chance(chain(*(errand.outgoing for errand in self.errands)))
+        end = min(until, chance[0]) if chance else until
+        wanted = chain(slots, *(errand.cells for errand in self.errands))
+        messages = yield from self._receive(
+            sorted({each for each in wanted if self.now <= each < end}), for_time
+        )
+        for message in messages:
+            self._sort(message)
+        if messages or not chance or chance[0] >= until:
+            return bool(messages)
+        if chance[0] >= self.now:
+            yield from self.start(chance[1], chance[0])
+        return True
+
+    def _sort(self, message: Message) -> None:
+        for errand in self.errands:
+            if not (left := errand.take(message)):
+                return
+            message = left
+        self._inbox.append(message)
+
+    def _receive(self, slots: Sequence[int], for_time: bool) -> Steps[list[Message]]:
+        while frame := (yield from self.listen(self.node, slots)):
+            if messages := (yield from self.follow(frame, for_time)):
+                return messages
+        return []
+
+    def follow(self, frame: Frame | None, for_time: bool = False) -> Steps[list[Message]]:
+        """Stay with the exchange that this frame has begun."""
+        messages, end, lost, repeats = [], self.timetable.round_slots, 0, 0
+        while frame and frame[2] == self.node and len(frame[3]) > 1 and frame[3][0] >= frames.DETOUR:
+            sender, payload, since = frame[1], frame[3], self.now
+            if for_time or _begins_a_detoured_call(payload):
+                yield from self.take_time()
+            name = sender, payload[0] & frames.DETAIL
+            lost += name in self._whole
+            repeats += name in self._whole and not (
+                payload[0] >= frames.FRAGMENT and 0 < payload[-1] < _ALONE
+            )
+            if repeats > 1:
+                self.woken = max(self.woken, self.now)
+            if message := self._assemble(sender, payload):
+                messages.append(message)
+            frame = None
+            if (
+                payload[0] >= frames.FRAGMENT
+                and len(payload) > 4
+                and payload[-1] < _ALONE
+                and since + payload[-1] < end
+            ):
+                frame = yield from self._hear(range(since, since + payload[-1]))
+                if not frame:
+                    lost, since = lost + payload[-1], self.now + 1
+                    yield from self._tally(name, payload[2])
+            stay = _MOST_MISSES if name in self._fragments else min(_MOST_MISSES, _STAY_SLOTS + lost)
+            frame = frame or (yield from self._hear(range(self.now, min(end, self.now + stay))))
+            lost += self.now - since - 1
+        return messages
+
+    def _hear(self, slots: range) -> Steps[Frame | None]:
+        while (frame := (yield from self.listen(self.node, slots))) and frame[2] != self.node:
+            pass
+        return frame
+
+    def _tally(self, name: tuple[int, int], count: int) -> Steps[None]:
+        held = range(count) if name in self._whole else self._fragments.get(name, ())
+        lacking = sum(1 << index for index in range(count) if index not in held)
+        body = lacking.to_bytes(-(-lacking.bit_length() // 8), "little")
+        at, self.now = self.base + self.now, self.now + 1
+        yield (
+            SEND,
+            at,
+            frequency(self.node, at),
+            name[0],
+            bytes((frames.CONFIRMATION | name[1],)) + body,
+            False,
+        )
+
+    def _assemble(self, sender: int, payload: bytes) -> Message | None:
+        kind, serial, body = payload[0] & frames.KIND, payload[0] & frames.DETAIL, payload[1:]
+        if (sender, serial) in self._whole:
+            return None
+        if kind != frames.CALL and not self.has_room(len(body)):
+            return None
+        if kind == frames.FRAGMENT:
+            if len(body) < 4 or body[0] >= body[1]:
+                return None
+            parts = self._fragments.pop((sender, serial), {}) | {body[0]: body[2:-1]}
+            if len(parts) < body[1]:
+                self._fragments[sender, serial] = parts
+                return None
+            if body[-1] == _UNANSWERED:
+                self.woken = max(self.woken, self.now)
+            whole = b"".join(part for _, part in sorted(parts.items()))
+            kind, body = whole[0], whole[1:]
+        self._whole.add((sender, serial))
+        return Message(sender, kind, body)
+
+    def is_new(self, sender: int, serial: int) -> bool:
+        """Call this for a message that has come by another way. A later repeat of it is then dropped."""
+        new = (sender, serial) not in self._whole
+        self._whole.add((sender, serial))
+        return new
+
+    def has_heard(self, sender: int) -> bool:
+        """Whether a message has come from it in this round."""
+        return any(each == sender for each, _ in self._whole)
+
+    def has_room(self, wanted: int) -> bool:
+        """For so many more bytes. Its oldest unfinished messages give way."""
+        while self.make_room:
+            unread = sum(len(each.body) for each in self._inbox)
+            if self.make_room(wanted + unread + FRAGMENT_BYTES * sum(map(len, self._fragments.values()))):
+                break
+            if not self._fragments:
+                return False
+            del self._fragments[next(iter(self._fragments))]
+        return True

@@ -1,0 +1,24 @@
+"""Handing the time down in a long round: along the trunk, and then through the clusters, parents first."""
+
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.radio import Steps
+from oddspan.mesh.routes import Route
+
+
+def keep_time(link: Link, route: Route) -> Steps[None]:
+    """A family's turn comes as long before the wave's end as its confirmation after the round's start."""
+    timetable, role, seat = link.timetable, route.role, route.seat
+    for start in timetable.ticks:
+        end = min(start + timetable.trunk_end, timetable.round_slots - 1)
+        turns = {end - family.confirmation(0): link.node for family in route.families}
+        if role and role.children:
+            turns[start + role.lead] = link.node
+        if role and role.lead:
+            turns[start + role.lead - role.gap] = role.parent
+        elif seat:
+            turns[end - seat.family.confirmation(0)] = seat.parent
+        for slot, sender in sorted(each for each in turns.items() if each[0] <= end):
+            if sender == link.node:
+                yield from link.broadcast(slot, b"")
+            elif (frame := (yield from link.listen(sender, (slot,)))) and frame[1] == sender:
+                yield from link.take_time()

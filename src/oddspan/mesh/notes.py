@@ -1,0 +1,68 @@
+"""The bodies of the notes that a sensor sends to its gateway. The census has its own."""
+
+from typing import NamedTuple
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.mesh.routes import (
+    Cluster,
+    Route,
+    ScheduleId,
+    read_cluster,
+    read_schedule,
+    tag_of,
+    write_cluster,
+    write_schedule,
+)
+
+
+class Trouble(NamedTuple):
+    """How its seat serves it. It also shows the gateway a sensor that has missed a schedule."""
+
+    schedule: ScheduleId
+    rounds: int
+    failures: int
+
+    def encode(self) -> bytes:
+        out = Writer()
+        write_schedule(out, self.schedule)
+        out.number(self.rounds, 6)
+        out.number(self.failures, 3)
+        return out.to_bytes()
+
+    @staticmethod
+    def decode(body: bytes) -> "Trouble":
+        source = Reader(body)
+        return Trouble(read_schedule(source), source.number(6), source.number(3))
+
+
+def receipt_for(route: Route) -> bytes:
+    return bytes([(tag_of(route.schedule) + 101 * route.mended) % 256])
+
+
+def encode_blocked(neighbours: list[int], node: int) -> bytes:
+    """Those to which it could not hand a parcel."""
+    out = Writer()
+    out.rising(set(neighbours), node)
+    return out.to_bytes()
+
+
+def decode_blocked(body: bytes, node: int) -> list[int]:
+    return Reader(body).rising(node)
+
+
+class Roster(NamedTuple):
+    """What a gateway must know to read an aggregator's labels. It asks, if the schedule is not its own."""
+
+    schedule: ScheduleId
+    cluster: Cluster
+
+    def encode(self, node: int) -> bytes:
+        out = Writer()
+        write_schedule(out, self.schedule)
+        write_cluster(out, self.cluster, node)
+        return out.to_bytes()
+
+    @staticmethod
+    def decode(body: bytes, node: int) -> "Roster":
+        source = Reader(body)
+        return Roster(read_schedule(source), read_cluster(source, node))

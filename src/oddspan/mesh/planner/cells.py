@@ -1,0 +1,70 @@
+"""Slots for a forest. A parent's come before its own turn, and spare time is dealt out at random."""
+
+from math import ceil
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from oddspan.mesh.collect.cells import CELL_VALUES, MOST_CELLS
+from oddspan.mesh.planner.clusters import FAMILY_CELLS, Forest
+from oddspan.mesh.planner.trunk import depths
+from oddspan.mesh.routes import Family, Seat
+
+_TRIES: Final = 6
+
+
+class _Window(NamedTuple):
+    start: int
+    repeats: int
+
+
+def windows(
+    forest: Forest, width: list[int], end: int, most: int, rng: np.random.Generator
+) -> dict[int, _Window]:
+    """For each parent, `width` slots repeated up to `most` times, between 0 and `end`. Some may find no
+    room."""
+    depth = depths(forest.parents())
+    order = [node for node in sorted(range(len(depth)), key=depth.__getitem__) if width[node]]
+    below, found, draws = [0] * len(depth), dict[int, _Window](), rng.random(len(depth)).tolist()
+    for node in reversed(order):
+        if (parent := forest.parent[node]) >= 0:
+            below[parent] = max(below[parent], width[node] + below[node])
+    for node in order:
+        parent, chain = forest.parent[node], width[node] + below[node]
+        latest = end if parent < 0 else found[parent].start if parent in found else 0
+        repeats = max(1, min(most, latest // chain))
+        spare = max(0, latest - repeats * chain) * draws[node] / (3 if below[node] else 1)
+        if (start := latest - repeats * width[node] - int(spare)) >= 0:
+            found[node] = _Window(start, repeats)
+    return found
+
+
+def _children(forest: Forest) -> dict[int, list[int]]:
+    """The heaviest last."""
+    children: dict[int, list[int]] = {}
+    for node in sorted(range(len(forest.parent)), key=forest.size.__getitem__):
+        if (parent := forest.parent[node]) >= 0:
+            children.setdefault(parent, []).append(node)
+    return children
+
+
+def seat(forest: Forest, rng: np.random.Generator) -> tuple[dict[int, tuple[Family, ...]], dict[int, Seat]]:
+    """Both by position. A sensor for which the round has no time gets no seat."""
+    graph, groups = forest.graph, dict[int, list[list[int]]]()
+    cells, width = [min(MOST_CELLS, ceil(size / CELL_VALUES)) for size in forest.size], [0] * graph.size
+    for parent, children in _children(forest).items():
+        own = groups[parent] = [
+            children[at : at + 2 * FAMILY_CELLS] for at in range(0, len(children), 2 * FAMILY_CELLS)
+        ]
+        width[parent] = len(own) + sum(cells[each] for each in children)
+    families, seats = dict[int, tuple[Family, ...]](), {}
+    for parent, (start, tries) in windows(forest, width, graph.timetable.backups.start, _TRIES, rng).items():
+        for group in groups[parent]:
+            family, first = Family(start, sum(cells[each] for each in group), tries), 0
+            for child in group:
+                seats[child], first = (
+                    Seat(graph.addresses[parent], family, first, cells[child]),
+                    first + cells[child],
+                )
+            families[parent], start = (*families.get(parent, ()), family), family.confirmation(tries - 1) + 1
+    return families, seats

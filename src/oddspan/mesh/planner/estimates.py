@@ -1,0 +1,70 @@
+"""What a gateway believes of each edge's loss: the survey at first, then the census and the sensors'
+troubles."""
+
+from typing import Final
+
+import numpy as np
+
+from oddspan.mesh.census import GRADES
+from oddspan.mesh.planner.graph import Floats, Graph
+
+COUNTS: Final = 5
+"""For each edge. The last is for engineers alone: its grade in the latest report, counted from 1."""
+_SURVEY_PROBES: Final = 6
+"""The survey counts as so many probes."""
+_REVERSE_WEIGHT: Final = 0.5
+"""Of what was measured in the other direction. One link in eight differs much between the two."""
+_UNMEASURED_LOSS: Final = 0.2
+"""Added once there has been a census, where a report is lacking. It may hide a link that works one way."""
+_CENSUS_MEMORY: Final = 0.4
+"""The weight that an earlier census keeps."""
+_TROUBLE_TRIES: Final = 48
+"""A trouble counts as at most so many probes."""
+_TROUBLE_MEMORY: Final = 0.6
+"""The weight that it keeps from one schedule to the next. Most links that fail come back."""
+
+
+class Estimates:
+    def __init__(self, graph: Graph) -> None:
+        self._graph = graph
+        self.counts: Floats = np.zeros((COUNTS, len(graph.heads)))
+        """By edge: probes and those lost, then the same for the tries of a seat."""
+
+    def note_census(self, listener: int, probes: int, grades: list[int]) -> None:
+        edges = self._graph.reverse[self._graph.edges(listener)]
+        tried = probes * (np.array(grades) < len(GRADES))
+        lost = tried * np.array([*GRADES, 0])[grades] / 16
+        self.counts[:2, edges] = _CENSUS_MEMORY * self.counts[:2, edges] + [tried, lost]
+        self.counts[-1, edges] = np.where(tried, np.add(grades, 1), self.counts[-1, edges])
+
+    def note_trouble(self, child: int, parent: int, failing: float) -> None:
+        """`failing` is the part of its first tries that were not confirmed."""
+        if (edge := self._graph.edge(child, parent)) is not None:
+            each_way = 1 - (1 - min(1, failing)) ** 0.5
+            self.counts[2:4, [edge, self._graph.reverse[edge]]] = [
+                [_TROUBLE_TRIES],
+                [_TROUBLE_TRIES * each_way],
+            ]
+
+    def uncounted(self) -> set[int]:
+        """The sensors, by address, from which no census has come."""
+        graph = self._graph
+        return set(graph.nodes[np.bincount(graph.heads, self.counts[0], graph.size) == 0].tolist())
+
+    def age(self) -> None:
+        self.counts[2:4] *= _TROUBLE_MEMORY
+
+    def loss(self) -> Floats:
+        graph, (probes, lost, tries, failures, _) = self._graph, self.counts
+        tried = _SURVEY_PROBES + probes + _REVERSE_WEIGHT * probes[graph.reverse] + tries
+        lost = _SURVEY_PROBES * graph.surveyed + lost + _REVERSE_WEIGHT * lost[graph.reverse] + failures
+        # Probes that nearly all failed overrule the survey and the other direction.
+        loss = np.maximum(lost / tried, self.counts[1] / probes.clip(1) - 0.25)
+        clipped: Floats = (loss + _UNMEASURED_LOSS * (probes == 0) * probes.any()).clip(0, 0.98)
+        return clipped
+
+    def tries(self) -> Floats:
+        """ETX: how often a frame is sent until its acknowledgement comes."""
+        passing = 1 - self.loss()
+        tries: Floats = 1 / (passing * passing[self._graph.reverse])
+        return tries

@@ -1,0 +1,75 @@
+"""Each sensor's ways straight to the gateway. They change only where they have turned out poor."""
+
+from typing import Final
+
+import numpy as np
+
+from oddspan.mesh.planner.graph import Floats, Graph, Ints
+from oddspan.mesh.routes import WAKERS, Fallback
+
+_WAYS: Final = 4
+_LEAST_GAP_SLOTS: Final = 5
+_SWEEP_HOPS: Final = 2.5
+"""A way that listens before the sensor does loses a sweep, which counts as so many hops."""
+_WEAR_HOPS: Final = 0.1
+"""For each e-fold of a way's price. Little cargo comes this way, and a sure way matters more."""
+_WORST_HOPS: Final = 15
+"""A way is left out if it costs so much more than the best."""
+_ESCAPE_STEPS: Final = 3
+"""An escape leads through at most so many sensors that have the same best way."""
+_SETTLED_HOPS: Final = 1.5
+"""Ways are kept unless others would save so much each."""
+
+
+def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback]) -> dict[int, Fallback]:
+    """By address. `held` are those in use."""
+    timetable = graph.timetable
+    cell = (timetable.fallback.span * (1 - graph.ranks / timetable.ranks)).astype(int)
+    gap = min(_LEAST_GAP_SLOTS, timetable.fallback.span * 8 // timetable.ranks)
+    early = (cell[graph.heads] - cell[graph.tails] < gap) & (graph.heads != graph.root)
+    hop = tries**2 + _SWEEP_HOPS * early + _WEAR_HOPS * np.logaddexp(0, excess)[graph.heads].clip(0, 10)
+    distances, parents = graph.search(hop[graph.reverse], graph.root)
+    costs = hop + distances[graph.heads]
+    escapes = _escapes(graph, parents.clip(-1), hop, costs)
+    order = np.lexsort((costs, graph.tails))
+    heads, sorted_costs, starts = graph.heads[order].tolist(), costs[order].tolist(), graph.starts.tolist()
+    ways = {}
+    for at, node in enumerate(graph.addresses[:-1]):
+        own = dict(zip(*(each[starts[at] : starts[at + 1]] for each in (heads, sorted_costs)), strict=True))
+        best = [each for each in list(own)[:_WAYS] if own[each] <= sorted_costs[starts[at]] + _WORST_HOPS]
+        if best and (escape := escapes.get(at, best[0])) not in best[:2]:
+            best = [best[0], escape, *(each for each in best[1:] if each != escape)]
+        old = [graph.positions.get(way.node, -1) for way in held[node].ways] if node in held else []
+        losses = [own.get(each, np.inf) - own[better] for each, better in zip(old, best, strict=False)]
+        keep = (
+            len(old) >= len(best)
+            and {*best[1:2]} <= {*old}
+            and all(loss < _SETTLED_HOPS * (1 + row) for row, loss in enumerate(losses))
+        )
+        ways[node] = old if keep and old and min(old) >= 0 else best
+    wakers = {each for own in ways.values() for each in own[:WAKERS]}
+    return {
+        node: Fallback(
+            int(graph.ranks[at]),
+            at in wakers or (node in held and held[node].wakes),
+            tuple(map(graph.neighbour, ways[node])),
+        )
+        for at, node in enumerate(graph.addresses[:-1])
+    }
+
+
+def _escapes(graph: Graph, parents: Ints, hop: Floats, costs: Floats) -> dict[int, int]:
+    """Each sensor's best way if its very best is dead. The next cheapest often all lead to that same hub."""
+    lost, above, through = parents[graph.tails], graph.heads, np.zeros(len(hop), bool)
+    lost = np.where(lost == graph.root, graph.tails, lost)
+    while (above >= 0).any():
+        through |= above == lost
+        above = np.where(above < 0, -1, parents[above])
+    direct = np.where(through | (graph.heads == parents[graph.tails]), np.inf, costs)
+    beside, ways = parents[graph.heads] == lost, direct
+    for _ in range(_ESCAPE_STEPS):
+        least = np.full(graph.size, np.inf)
+        np.minimum.at(least, graph.tails, ways)
+        ways = np.where(beside & (graph.heads != parents[graph.tails]), hop + least[graph.heads], direct)
+    chosen = (graph.places(ways) == 0) & (ways < costs + _WORST_HOPS) & (hop < _WORST_HOPS)
+    return dict(zip(graph.tails[chosen].tolist(), graph.heads[chosen].tolist(), strict=True))

@@ -1,0 +1,74 @@
+"""A way round a break in the trunk of the schedule that serves."""
+
+from collections.abc import Collection
+from typing import Final
+
+import numpy as np
+
+from oddspan.mesh.planner.graph import Floats, Graph
+from oddspan.mesh.routes import Branch, Role
+
+_MOST_RELAYS: Final = 5
+_HOP_SLOTS: Final = 9
+"""A way round that leaves its hops less time than this makes the pass late."""
+_LATE_SLOTS: Final = 2
+"""So many slots of lateness are as bad as one more relay."""
+
+
+def reattach(
+    graph: Graph,
+    tries: Floats,
+    excess: Floats,
+    roles: dict[int, Role],
+    node: int,
+    sound: Collection[int],
+    absent: Collection[int],
+) -> dict[int, Role]:
+    """New roles that lead from `node` to one of the `sound` trunk nodes. Empty if there is no way.
+
+    Their lists of children are left to `tidy`.
+    """
+    positions, role = graph.positions, roles[node]
+    costs = tries**4 + np.logaddexp(0, excess).clip(0, 6)[graph.heads] / 2
+    costs[np.isin(graph.nodes, [*absent, *(roles.keys() - {node})])[graph.tails]] = np.inf
+    if (broken := graph.edge(positions[node], positions.get(role.parent, -1))) is not None:
+        costs[broken] = np.inf
+    distance, before = graph.search(costs, positions[node])
+    options = []
+    for target in filter(positions.__contains__, sound):
+        path = graph.path(before, positions[target])
+        late = (len(path) - 1) * _HOP_SLOTS - (role.lead - roles[target].lead)
+        if 1 < len(path) <= _MOST_RELAYS + 2 and roles[target].lead < role.lead:
+            options.append((distance[path[0]] + max(0, late) / _LATE_SLOTS, graph.nodes[path].tolist()))
+    if not options:
+        return {}
+    way = min(options)[1]
+    top, hops = roles[way[0]].lead, len(way) - 1
+    leads = [top + (role.lead - top) * step // hops for step in range(hops + 1)]
+    return {
+        way[step]: Role(way[step - 1], leads[step], leads[step] - leads[step - 1], role.span, ())
+        for step in range(1, len(way))
+    }
+
+
+def tidy(roles: dict[int, Role], needed: Collection[int]) -> dict[int, Role]:
+    """The roles of the `needed` and of all above them, each listing the children that it is left with."""
+    kept, pending = set[int](), list(needed)
+    while pending:
+        if (node := pending.pop()) in roles and node not in kept:
+            kept.add(node)
+            pending.append(roles[node].parent)
+    children: dict[int, set[Branch]] = {node: set() for node in sorted(kept)}
+    for node in kept:
+        if (parent := roles[node].parent) in kept and parent != node:
+            children[parent].add(Branch(node, roles[node].gap))
+    tidied = {
+        node: roles[node]
+        if own == set(roles[node].children)
+        else roles[node]._replace(children=tuple(sorted(own)))
+        for node, own in children.items()
+    }
+    for own in children.values():
+        for turn, (node, _) in enumerate(sorted(own)):
+            tidied[node] = tidied[node]._replace(turn=turn, turns=len(own))
+    return tidied

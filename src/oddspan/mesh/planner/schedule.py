@@ -1,0 +1,134 @@
+"""A whole schedule. Planning takes seconds, so it is a generator that a gateway runs a little in each
+round."""
+
+from collections.abc import Generator
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.mesh.planner import backups, cells, escorts, fallback, foresight, spines, trunk
+from oddspan.mesh.planner.clusters import Forest
+from oddspan.mesh.planner.foresight import finish as finish
+from oddspan.mesh.planner.graph import Floats, Graph
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.wear import Wear, lasting
+from oddspan.mesh.radio import IDLE_LISTEN_UC
+from oddspan.mesh.routes import Cluster, Fallback, Route
+from oddspan.mesh.timetable import MOST_SWEEPS, ROUGH_SWEEPS, USUAL_SWEEPS
+
+_USELESS_TRIES: Final = 1000
+_CAREFREE_EXCESS: Final = -9.0
+"""Makes charge all but free."""
+_DISTRUST: Final = 2
+"""The power to which tries are raised while only the survey vouches for them."""
+_DOUBT: Final = 3
+"""The tries to a sensor that is missing count so many times."""
+_ROUGH_TRIES: Final = 2
+"""Where one link in twenty takes more, links also fail, and the fallback needs more sweeps."""
+_CRAMPED_PART: Final = 50
+"""It needs all where the round is too short to give one sensor in so many a seat with a retry."""
+
+
+class Draft(NamedTuple):
+    """A schedule that has no name or start yet. Dictionaries are by address."""
+
+    routes: dict[int, Route]
+    fallbacks: dict[int, Fallback]
+    load_uc: Floats
+    """By position."""
+
+
+class Givens(NamedTuple):
+    tries: Floats
+    alive: NDArray[np.bool_]
+    doubtful: NDArray[np.bool_]
+    """Missing just now. They are never aggregators, and parents only of those that have no other."""
+    traffic: Traffic
+    fallbacks: dict[int, Fallback]
+    seed: int
+    measured: bool = True
+    """Whether `tries` rests on a census."""
+    dying: bool = False
+    """Whether many sensors have lately gone."""
+
+
+def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Draft]:
+    rng, able = np.random.default_rng(givens.seed), givens.alive & ~givens.doubtful
+    excess = wear.excess()
+    if not givens.measured:
+        # It serves for under an hour, so wear hardly matters. Links that look weak may well be far weaker.
+        excess, givens = np.full(graph.size, _CAREFREE_EXCESS), givens._replace(tries=givens.tries**_DISTRUST)
+    tries = givens.tries * np.where(givens.doubtful, _DOUBT, 1)[graph.heads]
+    usable = givens.alive[graph.heads] & givens.alive[graph.tails] & (givens.tries < _USELESS_TRIES)
+    upward = np.where(usable, tries, np.inf)
+    scarce = excess if givens.measured else np.full(graph.size, -np.inf)
+    parents = yield from trunk.grow(graph, givens.tries, scarce, able, givens.traffic)
+    if graph.value_bytes:
+        parents = yield from spines.spread(graph, givens.tries, excess, able, parents)
+    tree = {node: parent for node, parent in enumerate(parents.tolist()) if parent >= 0}
+    heads = [graph.root, *tree]
+
+    duty_uc = foresight.duty_uc(graph, parents, upward, givens.traffic)
+    if givens.measured and tree:
+        yield from foresight.rehearse(graph, wear, duty_uc, givens.tries, able, givens.traffic)
+    forest = Forest(graph, upward, np.maximum(excess + duty_uc * lasting(), wear.ahead), heads)
+    yield from forest.improve(rng)
+    families, seats = cells.seat(forest, rng)
+    cluster_of, load = trunk.roots(forest.parents()), np.array(forest.load_uc)
+
+    doubted = givens.dying or not givens.measured
+    spares, listening_uc = backups.choose(
+        forest, seats, upward, heads, tree, givens.traffic.fading, doubted, rng
+    )
+    load += listening_uc
+    timed = trunk.time(
+        graph, tree, graph.root, np.bincount(cluster_of, minlength=graph.size), upward, givens.traffic
+    )
+    clusters = {}
+    for number, node in enumerate(_depth_first(tree, graph.root)[1:]):
+        members = frozenset(graph.nodes[cluster_of == node].tolist())
+        clusters[node] = Cluster(number, members)
+    cramped = sum(
+        at not in seats or seats[at].family.tries < 2 for at in np.flatnonzero(forest.parents() >= 0).tolist()
+    )
+    sweeps = MOST_SWEEPS if cramped * _CRAMPED_PART > graph.size else _sweeps(givens)
+    routes = {
+        node: Route(
+            seat=seats.get(at),
+            families=families.get(at, ()),
+            backup=spares[at],
+            sweeps=sweeps,
+            role=timed.roles.get(at),
+            cluster=clusters.get(at),
+        )
+        for at, node in enumerate(graph.addresses)
+    }
+    load += timed.load_uc
+    # A site's first verdicts need calls.
+    absent, traffic = graph.nodes[~able].tolist(), givens.traffic if givens.measured else Traffic(passes=2)
+    routes |= yield from escorts.guard(graph, givens.tries, forest.excess(), routes, absent, traffic)
+    load += IDLE_LISTEN_UC * np.array([len(each.watches) for each in routes.values()])
+    reachable = np.where(givens.alive[graph.heads], tries, _USELESS_TRIES)
+    return Draft(
+        routes, fallback.choose(graph, reachable, np.maximum(excess, wear.ahead), givens.fallbacks), load
+    )
+
+
+def _sweeps(givens: Givens) -> int:
+    if not givens.measured or givens.traffic.fading or givens.dying:
+        return MOST_SWEEPS
+    rough = 20 * np.count_nonzero(givens.tries > _ROUGH_TRIES) > len(givens.tries)
+    return ROUGH_SWEEPS if rough else USUAL_SWEEPS
+
+
+def _depth_first(tree: dict[int, int], top: int) -> list[int]:
+    """A subtree's clusters then have consecutive numbers, which makes its label short."""
+    children: dict[int, list[int]] = {}
+    for node, parent in tree.items():
+        children.setdefault(parent, []).append(node)
+    order, pending = [], [top]
+    while pending:
+        order.append(pending.pop())
+        pending += children.get(order[-1], ())
+    return order

@@ -1,0 +1,79 @@
+"""Each sensor's charge a round, as the gateway knows it, and the price of asking for more.
+
+A price rises e-fold with every `PRICE_UC` of charge, so a schedule spares whoever is nearest to being the
+worst off. Charge is remembered for about a day, so the next schedule gives the heavy roles to others. Between
+two of a sensor's own reports, the gateway reckons with what it has asked of it.
+"""
+
+from copy import copy
+from math import exp, expm1
+from typing import Final
+
+import numpy as np
+
+from oddspan.mesh.meter import HORIZON_ROUNDS
+from oddspan.mesh.planner.graph import Floats, Graph
+
+PRICE_UC: Final = 35
+"""With less, schedules go far round a worn sensor on poor links. With more, the worst off wear faster."""
+SHIFT_ROUNDS: Final = 360
+"""How long a schedule serves. A shorter shift spreads the trunk's wear better, and sends more updates."""
+IDLE_UC: Final = 150
+"""Sleep, and the cells of the fallback and the downlink."""
+_LEAF_UC: Final = 55
+_ROOT_UC: Final = 1800
+"""What the gateway's neighbours are expected to pay between them for 6,000 sensors, before any schedule
+shows it."""
+_LEFT_ROUNDS: Final = 5_000_000
+"""What one battery has spent more than another is to be made up in so many, which is about five years."""
+_LEAST_LEAD_UC: Final = 75
+"""The worst off are expected to spend so much more than the median, as a shift on the trunk adds that. Else
+a mesh in which all spend alike would make nearly everyone a parent."""
+_WORST_PART: Final = 300
+"""The price is 1 for the sensor of which one in so many is worse off."""
+
+
+def lasting() -> float:
+    """What a µC in each round of one shift adds to the logarithm of a sensor's price."""
+    return SHIFT_ROUNDS / HORIZON_ROUNDS / PRICE_UC
+
+
+class Wear:
+    def __init__(self, graph: Graph) -> None:
+        self._base_uc = graph.sample_uc + IDLE_UC
+        foreseen, first_ring = self._base_uc + _LEAF_UC, graph.heads[graph.edges(graph.root)]
+        foreseen[first_ring] += _ROOT_UC * min(1, graph.size / 6000) ** 0.6 / max(1, len(first_ring))
+        self._foreseen_uc = foreseen
+        """Stands for the rounds before the first."""
+        self.mean_uc: Floats = foreseen.copy()
+        self.spent_uc: Floats = np.full(graph.size, np.nan)
+        """From each battery, where its sensor has said."""
+        self.ahead: Floats = np.full(graph.size, -np.inf)
+        """As `excess`: the highest that the last rehearsal has foreseen. Its copies share this."""
+
+    def serve(self, load_uc: Floats, rounds: int) -> None:
+        """A schedule has asked this of each sensor, in each of so many rounds."""
+        self.mean_uc = self.mean_uc - expm1(-rounds / HORIZON_ROUNDS) * (
+            self._base_uc + load_uc - self.mean_uc
+        )
+
+    def after(self, load_uc: Floats, rounds: int) -> "Wear":
+        later = copy(self)
+        later.serve(load_uc, rounds)
+        return later
+
+    def spend(self, position: int, charge_uc: float) -> None:
+        self.mean_uc[position] += charge_uc / HORIZON_ROUNDS
+
+    def note_meter(self, position: int, mean_uc: float, number: int) -> None:
+        self.mean_uc[position] = mean_uc + self._foreseen_uc[position] * exp(-number / HORIZON_ROUNDS)
+
+    def excess(self) -> Floats:
+        """The logarithm of each node's price."""
+        level, spent_uc = self.mean_uc[:-1], self.spent_uc[:-1]
+        if 2 * np.isfinite(spent_uc).sum() > len(level):
+            level = level + np.nan_to_num(spent_uc - np.nanmedian(spent_uc)) / _LEFT_ROUNDS
+        if not len(level):
+            return np.array([-np.inf])
+        worst = max(np.sort(level)[-1 - len(level) // _WORST_PART], np.median(level) + _LEAST_LEAD_UC)
+        return np.append(((level - worst) / PRICE_UC).clip(-30, 30), -np.inf)

@@ -1,0 +1,191 @@
+"""A sensor's history: its latest readings in RAM, and a week of hourly medians in flash.
+
+It costs no radio until it is asked. An *order* comes in a parcel, and names spans. A *summons* asks all
+sensors for one round: it comes down the trunk in final calls, and on from parent to child in confirmations.
+Each reply is a note whose topic names its span, so one that is held up cannot be taken for another round's.
+"""
+
+from array import array
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+from msgspec import Struct
+
+from oddspan.detect.bits import unzigzag, zigzag
+from oddspan.mesh.mac.hopping import draw
+from oddspan.mesh.recorded import (
+    FETCHING_ROUNDS,
+    GAPS,
+    KEPT_HOURS,
+    Gap,
+    Sample,
+    Span,
+    encode_samples,
+    hour_rounds,
+    recent_rounds,
+)
+
+FIRST_TOPIC: Final = 64
+"""A reply's topic is this and its span's code."""
+SUMMONS_BYTES: Final = 6
+_AGE_BITS: Final = 16
+_TURN_SENSORS: Final = 16
+"""So many in a row answer a summons in the same round, which makes their names short."""
+_MOST_VERSIONS: Final = 16
+"""What it read under an older calibration counts as overwritten."""
+_LONG_HOUR_SAMPLES: Final = 40
+_MOST_ORDERS: Final = 32
+_WIDER: Final = {"H": "I", "I": "Q"}
+"""Nearly all sensors need two bytes for a reading, and a host holds millions of sensors."""
+_BLANK: Final = Gap.NO_READING.value
+
+
+def summons_for(number: int, last: int) -> int:
+    """For the readings of one round, which are to be sent by the round `last`."""
+    return last << _AGE_BITS | min(last - number, (1 << _AGE_BITS) - 1)
+
+
+def _median(codes: Sequence[int]) -> int:
+    values = sorted([unzigzag(code - GAPS) for code in codes if code >= GAPS])
+    return GAPS + zigzag(values[(len(values) - 1) // 2]) if values else codes[-1]
+
+
+class Archive(Struct, frozen=True, array_like=True):
+    """The part that is in flash."""
+
+    hours: int = 0
+    """The hour after that of the last median."""
+    typecode: str = "H"
+    medians: bytes = b""
+    versions: tuple[tuple[int, int], ...] = ()
+    """Of its calibration, each after the first round in which it served."""
+
+
+class Recorder:
+    """A reading is held as its zigzag code above the codes of the gaps."""
+
+    __slots__ = (
+        "_booted",
+        "_hour_rounds",
+        "_hours",
+        "_medians",
+        "_next",
+        "_parts",
+        "_ring",
+        "_turn",
+        "_version",
+        "_versions",
+        "orders",
+        "summons",
+    )
+
+    def __init__(self, round_slots: int, archive: Archive) -> None:
+        self._hour_rounds = hour_rounds(round_slots)
+        self._ring = array("H", [Gap.RESTARTED.value]) * (recent_rounds(round_slots) + FETCHING_ROUNDS)
+        self._medians = array(archive.typecode, archive.medians)
+        self._hours, self._versions = archive.hours, archive.versions
+        self._booted = self._next = self._version = self._turn = -1
+        self._parts: tuple[int, ...] = ()
+        self.summons = 0
+        """The one that it passes on."""
+        self.orders: tuple[int, ...] = ()
+        """The codes of the spans that it has yet to send."""
+
+    @property
+    def size(self) -> int:
+        """In bytes."""
+        readings = (len(self._ring) + len(self._parts)) * self._ring.itemsize
+        return readings + len(self._medians) * self._medians.itemsize + 6 * len(self._versions)
+
+    def archive(self) -> Archive:
+        return Archive(self._hours, self._medians.typecode, self._medians.tobytes(), self._versions)
+
+    def take(self, number: int, reading: int | None, version: int) -> None:
+        if number != self._next or version != self._version:
+            self._go_to(number, version)
+        self._put(_BLANK if reading is None else GAPS + (2 * reading if reading >= 0 else ~(2 * reading)))
+
+    def _put(self, code: int) -> None:
+        number, ring = self._next, self._ring
+        try:
+            ring[number % len(ring)] = code
+        except OverflowError:
+            self._ring = array(_WIDER[ring.typecode], ring)
+            return self._put(code)
+        self._next = number = number + 1
+        if not number % self._hour_rounds % len(ring):
+            self._close_part()
+
+    def _go_to(self, number: int, version: int) -> None:
+        """Rounds go back only when a log is restored from a backup, and are then played again."""
+        if not 0 <= self._next <= number:
+            self._booted = self._next = number
+            hour = number // self._hour_rounds
+            del self._medians[max(0, len(self._medians) + hour - self._hours) :]
+            self._add_hours([Gap.RESTARTED.value] * min(hour - self._hours, KEPT_HOURS))
+            self._hours = hour
+        while self._next < number:
+            self._put(Gap.NO_CLOCK.value)
+        versions = tuple(each for each in self._versions if each[0] < number)
+        if not versions or versions[-1][1] != version:
+            versions += ((number if versions else 0, version),)
+            self._parts = ()
+        self._version, self._versions = version, versions[-_MOST_VERSIONS:]
+
+    def _close_part(self) -> None:
+        """An hour of very short rounds overfills the ring, and gets the median of an even sample.
+
+        Only what was read under the present calibration counts.
+        """
+        ring, stop = self._ring, self._next
+        first = max(
+            stop - 1 - (stop - 1) % self._hour_rounds % len(ring), self._booted, self._versions[-1][0]
+        )
+        stride = self._hour_rounds // _LONG_HOUR_SAMPLES if self._hour_rounds > len(ring) else 1
+        self._parts += tuple((ring * 2)[first % len(ring) :][: stop - first : stride])
+        if not stop % self._hour_rounds:
+            self._add_hours([_median(self._parts)])
+            self._parts = ()
+
+    def _add_hours(self, codes: list[int]) -> None:
+        self._medians = array(max(self._medians.typecode, self._ring.typecode), [*self._medians, *codes])
+        del self._medians[: -KEPT_HOURS - 1]  # One more, as an hour may end while the week is fetched.
+        self._hours += len(codes)
+
+    def order(self, codes: Iterable[int]) -> None:
+        """A snapshot's single reading goes ahead of long spans."""
+        due = sorted(dict.fromkeys((*self.orders, *codes)), key=lambda code: Span.of(code).length > 1)
+        self.orders = tuple(due[:_MOST_ORDERS])
+
+    def summon(self, summons: int, node: int) -> None:
+        """It draws its turn from the rounds that are left, as no relay could hold all replies at once."""
+        if summons > self.summons and (left := (summons >> _AGE_BITS) + 1 - self._next) > 0:
+            self.summons, self._turn = summons, self._next + draw(left, node // _TURN_SENSORS, self._next)
+
+    def reply(self, node: int) -> dict[tuple[int, int], bytes]:
+        """This round's note, if one is due."""
+        last, age = divmod(self.summons, 1 << _AGE_BITS)
+        if 0 <= self._turn < self._next:
+            self._turn = -1
+            self.order([Span(last - age).code])
+        if last < self._next:
+            self.summons = 0
+        if not self.orders:
+            return {}
+        code, self.orders = self.orders[0], self.orders[1:]
+        first, length, hourly = Span.of(code)
+        samples = [self._sample(place, hourly) for place in range(first, first + length)]
+        return {(FIRST_TOPIC + code, node): encode_samples(samples)}
+
+    def _sample(self, place: int, hourly: bool) -> Sample:
+        if hourly:
+            age, number = self._hours - place, (place + 1) * self._hour_rounds - 1
+            code = self._medians[-age] if 0 < age <= len(self._medians) else Gap.OVERWRITTEN.value
+        elif 0 < self._next - (number := place) <= len(self._ring):
+            code = self._ring[place % len(self._ring)] if place >= self._booted else Gap.RESTARTED.value
+        else:
+            code = Gap.OVERWRITTEN.value
+        for since, version in reversed(self._versions):
+            if since <= number:
+                return Sample(unzigzag(code - GAPS) if code >= GAPS else Gap(code), version)
+        return Sample(Gap.OVERWRITTEN)

@@ -1,0 +1,575 @@
+"""One sensor's firmware: the order of its round. states.py says what it does in which state."""
+
+from collections.abc import Hashable, Sequence, Set
+from typing import Final
+
+import msgspec
+from msgspec.structs import replace
+
+from oddspan.mesh import downlink
+from oddspan.mesh.battery import Reporter
+from oddspan.mesh.census import Census
+from oddspan.mesh.collect.backups import Backups
+from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
+from oddspan.mesh.collect.carrier import Carrier
+from oddspan.mesh.collect.cells import Child, Parent, Receipt
+from oddspan.mesh.collect.fallback import Sweeper
+from oddspan.mesh.collect.reports import FIRST_PLAN, UNASKED, Question
+from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.downlink import Heading, Parcel, Porter
+from oddspan.mesh.mac import beacons, detours, frames, ticks
+from oddspan.mesh.mac.beacons import Beacon
+from oddspan.mesh.mac.hopping import draw
+from oddspan.mesh.mac.link import Link, Message
+from oddspan.mesh.memory import Memory
+from oddspan.mesh.notes import Roster, Trouble, encode_blocked, receipt_for
+from oddspan.mesh.post.letters import Letter
+from oddspan.mesh.radio import CHARGE, MOTION, RAW, SAMPLE, Steps
+from oddspan.mesh.recorder import Recorder
+from oddspan.mesh.rollcall import RollCall
+from oddspan.mesh.routes import (
+    UNDECIDED,
+    WAKERS,
+    Flash,
+    Neighbour,
+    Notice,
+    Role,
+    Route,
+    notice_of,
+)
+from oddspan.mesh.settings import Settings
+from oddspan.mesh.states import CONFIRMING, PARENT_ONLY, SCANNING, TAKING, Outcome, Standing, State
+from oddspan.mesh.timetable import (
+    CENSUS_ROUNDS,
+    HELPERS_LANE,
+    RING_RANKS,
+    TRAIN_LANES,
+    Timetable,
+    last_census,
+)
+from oddspan.mesh.updates import Hail, Update
+from oddspan.site.learning import Learner
+from oddspan.site.relays import RELAY
+
+WAKING_ROUNDS: Final = 4
+"""In so many rounds a sensor passes a wake-up on. More would jam the downlink, and fewer reach fewer."""
+_MOST_HAILS: Final = TRAIN_LANES
+"""That it serves at a time. The oldest gives way."""
+_TROUBLE_ROUNDS: Final = 120
+_TROUBLE_PART: Final = 7
+"""Once in so many rounds it reports a seat that fails more often than once in so many."""
+_SILENT_ROUNDS: Final = (2, 8, 40, 160)
+"""It also reports when its parent has been silent for so long."""
+_SILENT_GATEWAY_ROUNDS: Final = 6
+"""After so many the top of the trunk sends the mesh to rest. A deputy has had its chance by then, and the
+clocks may be out of step anyway."""
+_BYPASSING_ROUNDS: Final = 2
+"""After so many a sensor takes no time from its parent, which may be cut off and be getting the time
+from it."""
+_ADRIFT_ROUNDS: Final = 4
+_ADRIFT_PART: Final = 3
+"""After so many it looks for a hail, in one round of so many. Those that acknowledge it may all be cut
+off."""
+_RECLAIMED_ROUNDS: Final = 6
+"""For so long after a mesh has woken, a former deputy's parcels may still be on their way through it."""
+_CALL_HOP_SLOTS: Final = 8
+"""What a sensor that is on no trunk takes each hop of its rank to add to its lead."""
+
+
+class Sensor:
+    __slots__ = (
+        "_backups",
+        "_battery",
+        "_bypassing",
+        "_called",
+        "_carrier",
+        "_census",
+        "_channel",
+        "_child",
+        "_dated",
+        "_dozing_slots",
+        "_first_plan",
+        "_hails",
+        "_helper",
+        "_kinds",
+        "_memory",
+        "_next_plan",
+        "_notes",
+        "_parent",
+        "_porter",
+        "_recorder",
+        "_report_round",
+        "_roll_call",
+        "_sweeper",
+        "_uncalled",
+        "_unheard",
+        "_waking",
+        "_waking_error",
+        "_woken",
+        "held",
+        "link",
+        "standing",
+    )
+
+    def __init__(
+        self,
+        node: int,
+        channel: int,
+        flash: Flash,
+        timetable: Timetable,
+        kinds: Kinds,
+        settings: Settings,
+    ) -> None:
+        self.link, self.held, self.standing = Link(node, timetable), flash, Standing(State.ATTACHED)
+        self._channel, self._kinds, self._first_plan = channel, kinds, settings.first_plan
+        self._parent, self._child = Parent(self.link, kinds.count), Child(self.link, kinds.count)
+        self._carrier = Carrier(self.link, kinds)
+        self._backups = Backups(self.link, kinds.count, self._parent, self._child)
+        self._sweeper = Sweeper(self.link)
+        self._battery, self._porter = Reporter(node, settings), Porter(self.link, flash.depth, self._apply)
+        self._memory = Memory(self.link, self._carrier, self._porter)
+        self.link.make_room = self._memory.make_room
+        self._roll_call = RollCall()
+        self._recorder = Recorder(timetable.round_slots, flash.archive)
+        self._census: Census | None = None
+        self._report_round = -1
+        """Of its census."""
+        self._notes: Notes = {}
+        self._dozing_slots: list[int] | None = None
+        """They hold for as long as it dozes through every round."""
+        self._dated: Route | None = None
+        """A mend that has come ahead of its round."""
+        self._next_plan = UNASKED
+        """The standing plan with which it begins its coming route."""
+        self._hails: list[tuple[int, Hail]] = []
+        """Each with the round in which it came."""
+        self._helper: Neighbour | None = None
+        """The sender of the last beacon: one more way, until its route works again."""
+        self._waking, self._waking_error = -1, 0
+        """The last round in which it sends a wake-up, and for what clocks: others lost theirs when it did."""
+        self._bypassing = 0
+        """In how many rounds running it has handed cargo to another than its parent."""
+        self._uncalled = 0
+        """In how many rounds running it has awaited a call in vain."""
+        self._woken = self._called = -1
+        """The last rounds in which a beacon woke it, and in which a gateway called it."""
+        self._unheard: Set[int] = frozenset()
+        """Neighbours that the census found dead. It leaves them out of its ways until the gateway has too."""
+
+    def flash(self) -> bytes:
+        plan = self._carrier.relay.plan if self.held.route.cluster else None
+        return msgspec.msgpack.encode(replace(self.held, plan=plan, archive=self._recorder.archive()))
+
+    def run(self, slot: int | None) -> Steps[None]:
+        link, held, standing, start = self.link, self.held, self.standing, slot or 0
+        if slot is None:
+            self._battery.rebooted()
+            standing.state = State.BLIND
+            self._carrier.relay.plan = Question(*held.plan) if held.plan else UNASKED
+        elif slot:
+            link.synced = slot // link.timetable.round_slots
+        elif held.route.cluster:
+            self._carrier.relay.plan = Question(FIRST_PLAN, [self._first_plan])
+        while True:
+            if standing.state is State.BLIND:
+                blind = beacons.scan_blindly(link, held.fallback.rank, len(held.links.neighbours))
+                yield from self._wake(beacon := (yield from blind))
+                if (held.route.families or held.route.role) and not beacon.spread:  # For its children.
+                    yield from beacons.hail(link, HELPERS_LANE, held.fallback.rank, spread=True)
+                start = link.base + link.timetable.round_slots
+            calibration = held.calibration
+            reading = yield SAMPLE, start, calibration
+            link.enter(start)
+            if held.coming and held.coming.start <= link.round:
+                self._move(held.coming)
+            if (dated := self._dated) and dated.issued <= link.round:
+                self._dated = self._dozing_slots = None
+                self._mend(dated, False, None)
+            if not calibration.resolution if calibration else self._channel == RELAY:
+                kind, value = self._kinds.presence(calibration.version if calibration else 0)
+            elif calibration:
+                kind, value = self._kinds.stamped(calibration.version, calibration.lane, reading)
+            else:
+                kind, value = (self._kinds.blank, 0) if reading is None else (self._channel, reading)
+            self._recorder.take(link.round, reading, calibration.version if calibration else 0)
+            if self._recorder.orders or self._recorder.summons:
+                self._notes |= self._recorder.reply(link.node)
+                self._parent.summons = self._recorder.summons
+            revised_uc = calibration.capacity_uc if calibration else 0
+            if self._battery.has_turn(link.round):
+                motion = yield (MOTION,)
+                if (code := (yield from self._battery.report(revised_uc, motion))) is not None:
+                    self._notes[Topic.CHARGE, link.node] = code.to_bytes(2)
+            if learner := held.learner:
+                self._memory.history_bytes = self._recorder.size + len(learner.readings) + len(learner.hours)
+                if learner.is_open:
+                    learner.take(*(yield (RAW,)))
+                elif line := learner.report(self._battery.has_turn(link.round)):
+                    self._notes[Topic.LINE, link.node] = bytes([learner.changes % 256]) + line
+            if held.meter.is_due(link.node, link.round):
+                held.meter = held.meter.read(link.round, (yield (CHARGE,)))
+                if held.meter.news >= 1:
+                    self._notes[Topic.METER, link.node] = held.meter.encode()
+            cargo = Cargo({link.node * self._kinds.count + kind: value}, self._take_notes(), [])
+            receipt = yield from self._use_cells(cargo)
+            last = not (self._hails or held.coming or link.timetable.busy_slots < link.timetable.round_slots)
+            quiet = receipt is Receipt.CONFIRMED and self._is_quiet(cargo)
+            if quiet and not (yield from link.doze(self._dozing_slots or self._plan_doze(), last)):
+                standing.note(Outcome.REACHED)
+                self._bypassing = 0
+                if not last:
+                    yield from self._send_beacons()
+            else:
+                standing.note((yield from self._collect(cargo, receipt)))
+                self._notes = cargo.notes = cargo.notes | self._notes
+                cargo.values, cargo.reports = {}, []
+                yield from self._upkeep()
+            if link.timetable.busy_slots < link.timetable.round_slots and standing.state in CONFIRMING:
+                yield from ticks.keep_time(link, held.route)
+            start = link.base + link.timetable.round_slots
+
+    def _use_cells(self, cargo: Cargo) -> Steps[Receipt]:
+        route, state = self.held.route, self.standing.state
+        self._carrier.open(route, cargo)
+        if route.families and state in CONFIRMING:
+            yield from self._parent.collect(route.families, cargo, self._notice(), state is State.RESTING)
+        receipt = Receipt.UNCONFIRMED
+        if route.seat:
+            for_time = state is State.LOST or (self._bypassing < _BYPASSING_ROUNDS and not route.role)
+            receipt = yield from self._child.report(route.seat, cargo, for_time, state is State.LOST)
+            self._heed(self._child.notice)
+            if self._child.summons:
+                self._recorder.summon(self._child.summons, self.link.node)
+                self._child.summons = 0
+        if receipt is Receipt.CONFIRMED:
+            self._helper = None
+        if (route.families or route.role) and state is State.ATTACHED:
+            self._call_roll()
+        return receipt
+
+    def _is_quiet(self, cargo: Cargo) -> bool:
+        """Whether it will only listen in its own slots from here to the downlink, unless it hears a frame."""
+        link, route, ways = self.link, self.held.route, self.held.fallback.ways
+        has_duties = route.role or route.watches or (ways and not ways[0].rank)
+        is_busy = cargo or link.in_census or self._waking >= link.round or not self._porter.is_idle
+        return self.standing.state is State.ATTACHED and not (has_duties or is_busy)
+
+    def _plan_doze(self) -> list[int]:
+        """Those slots. Most sensors end most rounds in them, and one step for all spares the simulator."""
+        slots = self._backups.slots(self.held.route.backup, self.link.timetable.backups.stop)
+        for phase in self._fallback_cells(), self._porter.own_slots(self.held.fallback.rank):
+            slots += [slot for slot in phase if not slots or slot > slots[-1]]
+        if not (self._backups.is_busy or self._sweeper.is_busy or self._porter.is_busy):
+            self._dozing_slots = slots
+        return slots
+
+    def _collect(self, cargo: Cargo, receipt: Receipt) -> Steps[Outcome]:
+        """From the backups to the last call."""
+        route, carrier, state = self.held.route, self._carrier, self.standing.state
+        self._dozing_slots = None
+        if receipt is Receipt.TOLD_TO_REST:
+            return Outcome.TOLD_TO_REST
+        role = route.role if state in CONFIRMING else None
+        if receipt is not Receipt.CONFIRMED and state in PARENT_ONLY and not role:
+            return Outcome.MISSED
+        refused = receipt is not Receipt.CONFIRMED and self._child.silent_rounds != 1
+        refused &= bool(route.seat)
+        helps = state in TAKING or (state is State.BLOCKED and not refused)
+        backup = route.backup if helps else route.backup._replace(width=0)
+        taken = yield from self._backups.run(backup, route.seat, cargo, carrier.hand_over)
+        if role or (route.watches and state not in SCANNING):
+            detours.open_round(self.link, route)
+        if role or self._porter.receivers():  # It would else acknowledge a parcel on a beat, and drop it.
+            self._open_downlink()
+        delivered = role is None or (yield from carrier.relay.standing_pass(role, self._fallback_cells()))
+        if taken or (role and delivered):
+            self._helper = None
+        # The top of a trunk that has lost its gateway must pass that on while the rest still listen.
+        is_top = role is not None and role.lead == role.gap
+        forsaken = is_top and not delivered and self._uncalled >= _SILENT_GATEWAY_ROUNDS
+        if not carrier.relay.is_called:
+            taken |= yield from self._fall_back(state in TAKING and not forsaken)
+        self._bypassing = self._bypassing + 1 if taken else 0
+        if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
+            return outcome
+        if not cargo.values:
+            return Outcome.REACHED
+        if self._misses_its_gateway(cargo):
+            return Outcome.TOLD_TO_REST
+        return Outcome.STUCK if taken or receipt is Receipt.CONFIRMED else Outcome.MISSED
+
+    def _misses_its_gateway(self, cargo: Cargo) -> bool:
+        """The gateway's own cluster has no aggregator to send it to rest, so each of its children does.
+
+        The sign is its own value, untaken or come back. Silence alone may only be a dead link.
+        """
+        seat, ways = self.held.route.seat, self.held.fallback.ways
+        silent = self._child.silent_rounds >= _SILENT_GATEWAY_ROUNDS
+        unwanted = self.link.node in self._kinds.sensors(cargo.values)
+        return silent and unwanted and seat is not None and Neighbour(seat.parent, 0) in ways
+
+    def _serve_calls(self, role: Role | None, forsaken: bool) -> Steps[Outcome | None]:
+        """Returns the round's outcome, if it is an aggregator."""
+        link, held, relay = self.link, self.held, self._carrier.relay
+        lead = role.lead if role else held.fallback.rank * _CALL_HOP_SLOTS // RING_RANKS
+        # One that scans, or wakes others, must be free in time for the wake-ups. Any other that has missed a
+        # call stays for a second attempt.
+        calm = self.standing.state is State.ATTACHED and self._waking < link.round
+        stays = self._open_downlink() and calm and self._uncalled < _SILENT_GATEWAY_ROUNDS
+        cell = link.timetable.downlink_cell(min(held.depth, held.fallback.rank))
+        early = link.timetable.downlink - link.timetable.train_slots
+        free = link.timetable.last_call if stays else cell if calm else early
+        call = yield from relay.serve_calls(lead, 0 if forsaken else free - 2)
+        self._heed(call.notice if call else None)
+        if call and call.summons:
+            self._recorder.summon(call.summons, link.node)
+        self._uncalled = 0 if call else self._uncalled + 1
+        if call and not call.rest:
+            self._called = link.round
+        if not (role and held.route.cluster):
+            return None
+        if call:
+            if held.route.cluster.number in call.unread:
+                roster = Roster(held.route.schedule, held.route.cluster)
+                self._notes[Topic.CLUSTER, link.node] = roster.encode(link.node)
+            return Outcome.TOLD_TO_REST if call.rest else Outcome.REACHED
+        if forsaken:
+            yield from relay.send_to_rest(role)
+            return Outcome.TOLD_TO_REST
+        return Outcome.NO_CALL
+
+    def _fallback_cells(self) -> Sequence[int]:
+        return self._sweeper.cells(self.held.fallback.rank, self.held.route.sweeps)
+
+    def _fall_back(self, listens: bool) -> Steps[bool]:
+        link, carrier, (rank, _, planned) = self.link, self._carrier, self.held.fallback
+        messages, sweeps = [], self.held.route.sweeps * listens
+        if sweeps and planned and not planned[0].rank and not carrier.cargo:
+            sweeps = yield from self._sweeper.hear_lack(planned[0].node, sweeps)
+        if not carrier.cargo and not (
+            messages := (yield from link.receive(self._sweeper.cells(rank, sweeps)))
+        ):
+            return False
+        ways = [self._helper, *planned] if self._helper else list(planned)
+        ways = [way for way in ways if way.node not in self._unheard] or ways
+        if carrier.cargo.reports and (role := self.held.route.role):
+            self._sweeper.shun(role.parent)
+        if messages:
+            self._sweeper.note(messages, rank, ways)
+            if self._unpack(messages):
+                return False
+        return (
+            yield from self._sweeper.run(rank, sweeps, ways, carrier.cargo, carrier.hand_over, self._unpack)
+        )
+
+    def _unpack(self, messages: list[Message]) -> bool:
+        """A parcel that goes against the downlink's order comes in the fallback."""
+        for message in messages:
+            if message.kind == frames.PARCEL and self._open_downlink():
+                self._porter.take(message)
+        return self._carrier.unpack(messages)
+
+    def _take_notes(self) -> Notes:
+        link, child, route = self.link, self._child, self.held.route
+        notes, self._notes = self._notes, {}
+        due = not (link.round + link.node) % _TROUBLE_ROUNDS and 2 * child.rounds >= _TROUBLE_ROUNDS
+        failing = due and child.failures * _TROUBLE_PART > child.rounds
+        if failing or child.silent_rounds in _SILENT_ROUNDS:
+            notes[Topic.TROUBLE, link.node] = Trouble(route.schedule, child.rounds, child.failures).encode()
+        if self._census and link.round == self._report_round:
+            notes[Topic.CENSUS, link.node] = self._census.report()
+        if route.role and self._carrier.relay.detoured:
+            notes[Topic.DETOURED, link.node] = b""
+        return notes
+
+    def _upkeep(self) -> Steps[None]:
+        """The end of the round: the downlink or the census, and beacons."""
+        link, state = self.link, self.standing.state
+        if link.in_census and state is not State.LOST:
+            report_round = last_census(link.round, link.census) + CENSUS_ROUNDS + self.held.links.turn
+            if not self._census or report_round != self._report_round:
+                self._census, self._report_round = Census(self.held.links.neighbours), report_round
+            yield from link.run_errands(link.end)
+            yield from self._census.take_part(link)
+            self._unheard = self._census.unheard() if self.held.route.schedule[1] < 0 else self._unheard
+        else:
+            self._open_downlink()
+        if self._waking >= link.round:
+            yield from beacons.wake_up(link, self.held.fallback.rank, self._waking_error)
+        if state is State.LOST and beacons.has_drifted(link):
+            self.standing.note(Outcome.DRIFTED)
+        elif state in SCANNING and (
+            beacon := (yield from beacons.scan_in_time(link, self.held.fallback.ways))
+        ):
+            yield from self._wake(beacon)
+        if self._porter.is_open:
+            yield from self._finish_downlink()
+        if state not in SCANNING:
+            yield from self._send_beacons()
+
+    def _send_beacons(self) -> Steps[None]:
+        """Or hear those that it may need."""
+        link = self.link
+        if self._hails:
+            yield from self._hail()
+        elif self._bypassing >= _ADRIFT_ROUNDS and not draw(_ADRIFT_PART, link.node, link.round):
+            if beacon := (yield from beacons.scan_in_time(link, ())):
+                yield from self._wake(beacon)
+        elif self.held.coming:
+            yield from self._spread_notice()
+
+    def _open_downlink(self) -> bool:
+        """Returns whether it takes part in this round's."""
+        if self.standing.state is not State.LOST and not self.link.in_census:
+            self._porter.open(self.held.fallback.rank)
+        return self._porter.is_open
+
+    def _finish_downlink(self) -> Steps[None]:
+        link, porter = self.link, self._porter
+        yield from porter.finish()
+        if porter.blocked:
+            self._notes[Topic.BLOCKED, link.node] = encode_blocked(porter.blocked, link.node)
+        if porter.asleep:
+            self._take_on(Hail(draw(TRAIN_LANES, link.node, link.round), period=1, rounds=1, spread=True))
+
+    def _notice(self) -> Notice | None:
+        coming = self.held.coming
+        return notice_of(coming.schedule, coming.start) if coming and coming.start > self.link.round else None
+
+    def _heed(self, notice: Notice | None) -> None:
+        if notice and (coming := self.held.coming) and notice == notice_of(coming.schedule, notice.start):
+            self.held.coming = replace(coming, start=notice.start)
+
+    def _spread_notice(self) -> Steps[None]:
+        """For those whose parents do not tell them."""
+        link, fallback = self.link, self.held.fallback
+        if not self._notice() and (ways := fallback.ways[:WAKERS]):
+            self._heed((yield from downlink.hear_notice(link, ways[link.round % len(ways)])))
+        if fallback.wakes and (notice := self._notice()):
+            yield from downlink.announce(link, fallback.rank, notice)
+
+    def _call_roll(self) -> None:
+        """Only while it is sure of its own way, and so of the time."""
+        route = self.held.route
+        silent: list[Hashable] = [*self._carrier.relay.absent] if route.role else []
+        if route.families and (vacant := self._parent.vacant):
+            silent += [(family.start, cell) for family, cells in vacant.items() for cell in cells]
+        lanes = self._roll_call.lanes(silent, self.held.route.backup.fading)
+        if lanes and not (self._child.silent_rounds or self._uncalled):
+            for lane in range(lanes):
+                self._take_on(Hail(lane, period=1, rounds=1, spread=False))
+
+    def _hail(self) -> Steps[None]:
+        link = self.link
+        self._hails = [
+            (came, each) for came, each in self._hails if link.round < came + each.period * each.rounds
+        ]
+        for came, hail in sorted(self._hails, key=lambda entry: entry[1].lane):
+            if not (link.round - came) % hail.period:
+                yield from beacons.hail(link, hail.lane, self.held.fallback.rank, hail.spread)
+
+    def _wake(self, beacon: Beacon) -> Steps[None]:
+        link, fallback = self.link, self.held.fallback
+        self.standing.note(Outcome.BEACON)
+        self._child.silent_rounds = self._uncalled = 0
+        self._woken = link.round
+        self._roll_call.wake()
+        self._helper = beacon.sender if beacon.hail else None
+        if beacon.spread and fallback.wakes:
+            self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error
+            yield from beacons.wake_up(link, fallback.rank, beacon.error)
+
+    def _apply(self, body: bytes, heading: Heading) -> list[Parcel]:
+        held, link = self.held, self.link
+        update = Update.decode(body, heading, link.node)
+        if update.route and not (held.coming and heading.is_overtaken(held.coming.schedule, link.round)):
+            self._notes[Topic.RECEIPT, link.node] = receipt_for(update.route)
+            if held.coming and held.coming.schedule == heading.schedule:
+                latest = max(held.coming, update.route, key=lambda route: route.mended)
+                held.coming = replace(
+                    latest, start=held.coming.start if heading.start == UNDECIDED else heading.start
+                )
+            elif heading.schedule != held.route.schedule:
+                held.coming = update.route
+            elif update.route.mended > held.route.mended:
+                self._mend(update.route, False, update.plan)
+        if update.plan:
+            self._next_plan, self._notes[Topic.PLANNED, link.node] = update.plan, b""
+        if update.fallback:
+            held.fallback = update.fallback
+        stale = update.mend and heading.rousing and self._is_reclaimed(update.mend)
+        if update.mend and not (stale or (update.polite and self._is_served())):
+            self._mend(update.mend, update.recast, update.plan)
+        if update.links:
+            held.links, self._census = update.links, None
+        if update.letter:
+            offered = Letter.decode(update.letter).calibration
+            if offered.version > (held.calibration.version if held.calibration else 0):
+                held.calibration, held.learner = offered, Learner.after(held.learner, offered.learning)
+        if update.fetch:
+            self._recorder.order(update.fetch)
+        if update.census:
+            link.census, self._notes[Topic.ORDERED, link.node] = update.census, b""
+        if update.hail:
+            self._take_on(update.hail)
+        return update.parcels(held.depth)
+
+    def _is_served(self) -> bool:
+        """Whether it still hears from its gateway, if it is one that would."""
+        route, ways = self.held.route, self.held.fallback.ways
+        if route.seat and Neighbour(route.seat.parent, 0) in ways:
+            return not self._child.silent_rounds
+        return bool(route.role) and not self._uncalled
+
+    def _is_reclaimed(self, mend: Route) -> bool:
+        """Whether a deputy's mend, made while it slept, would turn it from a gateway that it has since heard.
+
+        That one is then back. The refusal lapses, as a gateway may be back without the stations.
+        """
+        role, woken = self.held.route.role, self._woken
+        if not (role and mend.role and role.parent != mend.role.parent):
+            return False
+        served = self._called > woken or self._carrier.relay.hears_a_gateway
+        return served and mend.issued < woken < self.link.round <= woken + _RECLAIMED_ROUNDS
+
+    def _mend(self, route: Route, recast: bool, plan: Question | None) -> None:
+        """Two mends may arrive in either order, and from two gateways."""
+        held, coming = self.held.route, self.held.coming
+        if coming and coming.schedule == route.schedule and route.issued > self.link.round:
+            held = coming
+        if recast:
+            if held.schedule != route.schedule:
+                return
+            route = replace(held, role=route.role, mended=route.mended)
+        elif route.cluster and not route.cluster.members:
+            if not held.cluster or (held.schedule, held.cluster.number) != (
+                route.schedule,
+                route.cluster.number,
+            ):
+                return
+            route = replace(route, cluster=held.cluster)
+        self._notes[Topic.MENDED, self.link.node] = receipt_for(route)
+        if route.schedule[1] + route.mended > self.link.round:
+            self._dated = route
+        elif route.issued >= held.issued:
+            if route.seat != held.seat:
+                self._child.move()
+            if route.families != held.families or route.role != held.role:
+                self._roll_call.move()
+            self.held.route = route
+            self._carrier.relay.offer_plan(plan or UNASKED)
+
+    def _take_on(self, hail: Hail) -> None:
+        self._hails = [*self._hails[1 - _MOST_HAILS :], (self.link.round, hail)]
+
+    def _move(self, route: Route) -> None:
+        """Take its place in a new schedule."""
+        self.held.route, self.held.coming = route, None
+        self._child.move()
+        self._dozing_slots = None
+        self._roll_call.move()
+        if route.wants_census and self._report_round < self.link.round:
+            self._report_round = self.link.round + 1 + self.held.links.turn
+        self._uncalled = 0
+        self._carrier.relay.offer_plan(self._next_plan)
+        self._next_plan, self._unheard = UNASKED, frozenset()

@@ -1,0 +1,92 @@
+"""Each gateway's graph, from one survey to the next.
+
+All of it follows from the revisions alone. So a new gateway knows when every sensor listens.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
+
+from oddspan.mesh.planner.graph import Graph, Ints
+from oddspan.mesh.post.layouts import Layout, homes_of
+from oddspan.mesh.timetable import RING_RANKS, Timetable
+from oddspan.site.survey import Survey
+
+_NEAR_RANKS: Final = 2 * RING_RANKS
+
+
+class _Places(NamedTuple):
+    nodes: Ints
+    ranks: Ints
+    depths: Ints
+
+
+class Surveys:
+    def __init__(self, round_slots: int, value_bytes: float = 0) -> None:
+        self._round_slots, self._value_bytes = round_slots, value_bytes
+        self._places: dict[tuple[int, int], _Places] = {}
+        """By a layout's index, and a gateway's row."""
+
+    def graph(self, layout: Layout, row: int) -> Graph:
+        graph = self._plain(layout, layout.survey(row))
+        if layout.index:
+            layout.retrace(row, self._places.__contains__, self._place)
+            _, graph.ranks, graph.depths = self._places[layout.index, row]
+        return graph
+
+    def with_wards(self, layout: Layout, row: int, wards: tuple[int, ...]) -> Graph:
+        """With all that it can reach of these gateways' meshes. Every sensor keeps its depth.
+
+        If the meshes together are much deeper than each, a sweep of the fallback has no time to cross them.
+        The sensors then keep their ranks and their ways too.
+        """
+        if not wards:
+            return self.graph(layout, row)
+        graph = self._plain(layout, _joined([layout.survey(each) for each in (row, *wards)]))
+        ranks, graph.depths = graph.ranks.copy(), graph.ranks.copy()
+        for home in (self.graph(layout, each) for each in (row, *wards)):
+            _, here, there = np.intersect1d(graph.nodes[:-1], home.nodes[:-1], return_indices=True)
+            ranks[here], graph.depths[here] = home.ranks[there], home.depths[there]
+        change = abs(ranks - graph.ranks)
+        graph.keeps_ways = bool(np.median(change) > _NEAR_RANKS)
+        graph.ranks = np.where(graph.keeps_ways | (change <= RING_RANKS), ranks, graph.ranks)
+        return graph
+
+    def _plain(self, layout: Layout, survey: Survey) -> Graph:
+        return Graph(survey, Timetable.of(self._round_slots, layout.site.timed.extent), self._value_bytes)
+
+    def _place(self, layout: Layout, index: int, row: int) -> None:
+        """Unless it is installed afresh, a sensor keeps its depth, and its rank while that is about right."""
+        graph = self._plain(layout, layout.survey(row))
+        sensors, ranks, depths = graph.nodes[:-1], graph.ranks, graph.ranks.copy()
+        if layout.earlier:
+            homes = np.where(
+                np.isin(sensors, list(layout.site.installed)), -1, homes_of(layout.earlier, sensors)
+            )
+            for home in np.unique(homes[homes >= 0]).tolist():
+                old, now = self._places[index - 1, home], np.flatnonzero(homes == home)
+                then = np.searchsorted(old.nodes, sensors[now])
+                alike = abs(old.ranks[then] - ranks[now]) <= RING_RANKS
+                depths[now], ranks[now[alike]] = old.depths[then], old.ranks[then[alike]]
+        self._places[index, row] = _Places(sensors, ranks, depths)
+
+
+def _joined(meshes: list[Survey]) -> Survey:
+    """For the first's gateway. Its own are those of the meshes' sensors that have a path to it among them."""
+    first, sensors = meshes[0], np.unique(np.concatenate([each.nodes[each.own] for each in meshes]))
+    nodes, size = np.append(sensors, first.gateway), len(sensors) + 1
+    channel, sample_uc, pairs, losses = np.zeros(size, np.int32), np.zeros(size), [], []
+    for each in meshes:
+        at = np.where(each.nodes == first.gateway, size - 1, np.searchsorted(sensors, each.nodes))
+        among, tails = nodes[at] == each.nodes, np.repeat(np.arange(len(at)), np.diff(each.starts))
+        channel[at[among]], sample_uc[at[among]] = each.channel[among], each.sample_uc[among]
+        kept = among[tails] & among[each.peers] & (each.loss < 1)
+        pairs.append((at[tails] * size + at[each.peers])[kept])
+        losses.append(each.loss[kept])
+    edges, firsts = np.unique(np.concatenate(pairs), return_index=True)
+    starts, peers = np.searchsorted(edges // size, np.arange(size + 1)), (edges % size).astype(np.int32)
+    parts = connected_components(csr_array((np.ones(len(peers)), peers, starts), (size, size)))[1]
+    own, loss = np.append(parts[:-1] == parts[-1], False), np.concatenate(losses)[firsts]
+    return Survey(first.gateway, nodes, own, channel, sample_uc, starts, peers, loss, first.row)

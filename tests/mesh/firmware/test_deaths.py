@@ -1,0 +1,75 @@
+"""What sensors and gateways make of dead relays."""
+
+from unittest.mock import Mock
+
+import numpy as np
+
+from harness.sites import write_site
+from oddspan.mesh.collect.cargo import Cargo
+from oddspan.mesh.collect.fallback import Sweeper
+from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.mac.link import Link, Message
+from oddspan.mesh.planner.graph import Graph
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.routes import Neighbour
+from oddspan.mesh.timetable import Timetable
+
+GATEWAY, AHEAD, BEHIND = Neighbour(3, 0), Neighbour(0, 32), Neighbour(2, 96)
+
+
+def chain(folder):
+    site = write_site(folder, np.zeros((1, 3)), [(3, 0), (0, 1), (1, 2)])
+    return Graph(site.survey(0), Timetable.of(3000, site.extent))
+
+
+class Sender:
+    """The middle of the chain, with a value to hand on in each round."""
+
+    def __init__(self, folder, *ways):
+        self.link, self.ways = Link(1, chain(folder).timetable), list(ways)
+        self.sweeper = Sweeper(self.link)
+
+    def first_try(self, dead=None):
+        link, cargo, tried = self.link, Cargo({1: 0}, {}, []), []
+
+        def hand_over(node, slot, tries):
+            yield
+            tried.append(next(way for way in self.ways if way.node == node))
+            link.now = slot + tries
+            if tried[-1] != dead:
+                cargo.clear()
+            return not cargo
+
+        link.enter(link.base + link.timetable.round_slots)
+        list(self.sweeper.run(64, 0, self.ways, cargo, hand_over, Mock()))
+        assert not cargo
+        return tried[0]
+
+
+def test_a_dead_way_is_seldom_tried_first_and_is_found_again_when_it_is_back(tmp_path):
+    sender = Sender(tmp_path, AHEAD, BEHIND)
+    assert [sender.first_try(dead=AHEAD) for _ in range(40)].count(AHEAD) < 8
+    assert [sender.first_try() for _ in range(20)][16:] == [AHEAD] * 4
+
+
+def test_a_way_that_has_been_heard_is_not_taken_for_dead(tmp_path):
+    other = Neighbour(4, 32)
+    sender = Sender(tmp_path, AHEAD, other)
+    for _ in range(4):
+        sender.first_try(dead=AHEAD)
+    sender.sweeper.note([Message(way.node, 0, b"") for way in sender.ways], 64, sender.ways)
+    assert sender.first_try() == AHEAD
+
+
+def test_a_gateway_is_tried_first_however_long_it_has_been_silent(tmp_path):
+    sender = Sender(tmp_path, GATEWAY, BEHIND)
+    assert {sender.first_try(dead=GATEWAY) for _ in range(20)} == {GATEWAY}
+
+
+def test_a_shift_ends_early_though_some_rounds_lose_all_the_strained_sensors(tmp_path):
+    shifts = Shifts(graph := chain(tmp_path), Ledger(Schedule.none(3), {}, measured=True))
+    shifts.ledger.current.graph = graph.fingerprint()
+    for number in range(40):
+        missing = {} if number % 10 else {1: number, 2: number}
+        shifts.work(number, missing, 2 - len(missing), Traffic(), Mock())
+    assert shifts.ledger.coming

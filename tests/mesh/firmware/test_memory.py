@@ -1,0 +1,225 @@
+"""A sensor's whole state, packed, at its peak within a round."""
+
+import tomllib
+from collections import deque
+from enum import Enum
+from functools import lru_cache
+from types import FunctionType, GeneratorType, MethodType, SimpleNamespace
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from harness.scenes import event, power, schedule_of, wrong_survey
+from harness.sites import edit_site, random_site, site_with_hubs
+from oddspan.detect.bits import Writer
+from oddspan.mesh.collect import cargo as cargoes
+from oddspan.mesh.collect import values
+from oddspan.mesh.collect.cargo import Cargo, Topic
+from oddspan.mesh.collect.reports import FIRST_PLAN, Label, Report
+from oddspan.mesh.mac import frames
+from oddspan.mesh.mac.link import Link, Message, Outgoing
+from oddspan.mesh.memory import HISTORY_BYTES, POOL_BYTES, STATE_BYTES
+from oddspan.mesh.radio import SEND
+from oddspan.mesh.sensor import Sensor
+from oddspan.mesh.timetable import Timetable
+from oddspan.sim.local import play
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated, write_tables
+
+LIMIT_BYTES = STATE_BYTES - HISTORY_BYTES
+
+
+@lru_cache(maxsize=4096)
+def _set_bytes(members):
+    out = Writer()
+    out.rising(members, min(members))
+    return len(out.to_bytes())
+
+
+def packed_bytes(thing, seen):
+    """All that it refers to, the variables of its unfinished steps included, and each object once.
+
+    Values, sets and notes are packed as on the air. Code and the timetable are constant, and take no RAM.
+    A firmware cuts frames from its cargo as it sends them, so those are not counted again.
+    """
+    if thing is None or isinstance(thing, int | float):
+        return 1 + thing.bit_length() // 8 if isinstance(thing, int) else 4 * (thing is not None)
+    if id(thing) in seen or isinstance(thing, FunctionType | MethodType | type | Enum | Timetable | Outgoing):
+        return 0
+    seen[id(thing)] = thing
+    if isinstance(thing, bytes | bytearray):
+        return 2 + len(thing)
+    if isinstance(thing, set | frozenset) and thing and all(type(each) is int for each in thing):
+        return _set_bytes(frozenset(thing))
+    if isinstance(thing, dict) and thing and all(type(each) is int for each in (*thing, *thing.values())):
+        return 2 + len(values.encode(thing, min(thing)))
+    if (
+        isinstance(thing, dict)
+        and thing
+        and all(type(each) is tuple and type(thing[each]) is bytes for each in thing)
+    ):
+        return sum(3 + packed_bytes(body, seen) - 2 * bool(body) for body in thing.values())
+    return 1 + sum(packed_bytes(part, seen) for part in _parts(thing))
+
+
+def _parts(thing):
+    if isinstance(thing, GeneratorType):
+        held = [*thing.gi_frame.f_locals.values(), thing.gi_yieldfrom] if thing.gi_frame else []
+        return [each for each in held if not _is_a_view(each)]
+    if isinstance(thing, dict):
+        return [*thing, *thing.values()]
+    if isinstance(thing, list | tuple | set | frozenset | deque):
+        return thing
+    slots = [name for kind in type(thing).__mro__ for name in getattr(kind, "__slots__", ())]
+    fields = [value for name, value in getattr(thing, "__dict__", {}).items() if not name.endswith("_")]
+    return [*fields, *(getattr(thing, name, None) for name in slots)]
+
+
+def _is_a_view(variable):
+    """The frames into which a step has cut what the sensor holds, or the messages that it has unpacked."""
+    parts = variable if isinstance(variable, list | tuple) else [variable]
+    return any(isinstance(each, Message | deque) for each in parts)
+
+
+def _carried_bytes(link):
+    """Of the messages that it offers beside its cargo."""
+    errands = (
+        payload for errand in link.errands for each in errand.outgoing for payload in each.unacknowledged
+    )
+    return sum(map(len, errands))
+
+
+def peak_bytes(site, *events, protocol="planned", **options):
+    """What a sensor hears stays until its next frame is sent, so that is when its state is measured."""
+
+    def measured(sensor, steps):
+        result = None
+        while True:
+            step = steps.send(result)
+            if (
+                step[0] == SEND
+                and step[4][:1] >= bytes([frames.FRAGMENT])
+                and step[4][1:2] in (b"\0", b"\x10")
+            ):
+                sizes.append(packed_bytes([sensor, steps], {}) + _carried_bytes(sensor.link))
+            result = yield step
+
+    sizes, run = [], Sensor.run
+    with patch.object(Sensor, "run", lambda sensor, slot: measured(sensor, run(sensor, slot))):
+        decisions = play(site, protocol, events=events, **options).decisions
+    return max(sizes), decisions[-1].covered / site.sensors
+
+
+def assert_fits(site, *events, **options):
+    peak, coverage = peak_bytes(site, *events, **options)
+    assert 2000 < peak < LIMIT_BYTES
+    assert coverage > 0.95
+
+
+def bridge(folder, edit=lambda settings: settings):
+    write_generated(folder, Bridge(spans=1, rounds=12, seed=3))
+    (folder / "site.toml").write_text(edit((folder / "site.toml").read_text()))
+    return load_site(folder)
+
+
+def test_the_measure_finds_what_only_an_unfinished_step_holds():
+    def inner(held):
+        yield held[0]
+
+    def outer():
+        yield from inner([bytes(5000), {key: 1 << 20 for key in range(1000)}])
+
+    next(steps := outer())
+    assert 5000 + 1000 * 22 // 8 < packed_bytes(steps, {}) < 8000
+
+
+def test_a_sensors_state_fits_while_the_busiest_relays_reboot(tmp_path):
+    site = bridge(tmp_path / "site")
+    roles = {node: route.role for node, route in schedule_of(site).items() if route.cluster}
+    busiest = sorted(roles.keys() - {site.sensors}, key=lambda node: roles[node].lead)[:12]
+    events = [event(site, 3, 0, "link_loss", -1, -1, 0.3), event(site, 4, 0, "link_loss", -1, -1, 0.05)]
+    for place, node in enumerate(busiest):
+        number, second = 1 + place % 3, 2 * (place // 3)
+        events += power(site, [node], number, second, "off") + power(site, [node], number + 1, 9, "on")
+    assert_fits(site, *events, rounds=12)
+
+
+@pytest.fixture(scope="module")
+def on_a_wrong_survey(tmp_path_factory):
+    site = bridge(tmp_path_factory.mktemp("wrong") / "site")
+    return peak_bytes(site, *wrong_survey(site), rounds=6)
+
+
+def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(on_a_wrong_survey):
+    assert 2000 < on_a_wrong_survey[0] < LIMIT_BYTES
+
+
+def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(on_a_wrong_survey):
+    assert on_a_wrong_survey[1] > 0.95
+
+
+def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path):
+    def lowered(settings):
+        lines = []
+        for line in settings.splitlines():
+            if not line.startswith("threshold"):
+                lines.append(line)
+            if line.startswith("resolution"):
+                lines.append(f"threshold = {tomllib.loads(line)['resolution']:.6g}")
+        return "\n".join(lines)
+
+    site = bridge(tmp_path / "site", lowered)
+    assert {channel.threshold_steps for channel in site.channels} == {1}
+    assert_fits(site, rounds=6)
+
+
+def test_a_sensors_state_fits_while_every_sensor_gets_a_new_zero(tmp_path):
+    folder, rng = tmp_path / "site", np.random.default_rng(0)
+    write_tables(folder, Bridge(spans=1, rounds=8, seed=3))
+    edit_site(
+        folder, folder / "revisions/4", sensors=lambda rows: [row | {"zero": rng.random()} for row in rows]
+    )
+    peak, coverage = peak_bytes(load_site(folder))
+    assert peak < LIMIT_BYTES and 0 < coverage < 1
+
+
+def test_a_hubs_state_fits_through_a_census_and_a_schedule(tmp_path):
+    assert_fits(site_with_hubs(tmp_path, 1200, 16))
+
+
+def test_an_aggregators_state_fits_under_packed(tmp_path):
+    assert_fits(bridge(tmp_path / "site"), protocol="packed", rounds=3)
+
+
+@pytest.fixture
+def relay(tmp_path, firmware):
+    """A sensor, and a way to hand it a neighbour's message."""
+    play(random_site(tmp_path, "star", 3, rounds=1), "planned")
+    sensor = firmware[0]
+
+    def hand(sender, cargo):
+        body = cargoes.encode(cargo, sender, 3, sensor.link.round)
+        for payload in Link(sender, sensor.link.timetable).prepare(0, frames.CARGO, body, ()).unacknowledged:
+            if message := sensor.link._assemble(sender, payload + b"\0" * (len(body) > 109)):
+                sensor._carrier.unpack([message])
+
+    return SimpleNamespace(sensor=sensor, cargo=sensor._carrier.cargo, hand=hand)
+
+
+def report(cluster, size):
+    return Report(Label((0, 0), frozenset([cluster]), frozenset(), frozenset()), FIRST_PLAN, (bytes(size),))
+
+
+def test_no_mix_of_loads_passes_the_pool_and_notes_give_way_to_reports(relay):
+    notes = {(Topic.CENSUS, node): bytes([node]) * 46 for node in range(100)}
+    relay.hand(1, Cargo({}, notes, []))
+    assert relay.cargo.notes.keys() >= notes.keys()
+    for cluster in range(2, 9):
+        relay.hand(cluster, Cargo({}, {}, [report(cluster, 2000)]))
+        relay.hand(
+            cluster + 10, Cargo(dict.fromkeys(range(cluster * 900, cluster * 900 + 450, 3), 9), {}, [])
+        )
+        assert packed_bytes(relay.sensor, {}) < POOL_BYTES + 1000
+    assert [min(each.label.clusters) for each in relay.cargo.reports] == [2, 3, 4]

@@ -1,0 +1,64 @@
+"""Sensors that have lost the clock are back soon, and cost others nothing."""
+
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from harness.scenes import event, played, power, unreached
+from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.gateway.shifts import Shifts
+from oddspan.mesh.rollcall import RollCall
+
+
+@pytest.mark.parametrize("gateway_later", [0, 80])
+@pytest.mark.parametrize("mesh", [("strip", 140, 5), ("strip", 300, 12), ("disc", 300, 60), ("chain", 20, 2)])
+def test_99_in_100_are_back_within_ten_rounds_of_a_power_cut(tmp_path, mesh, gateway_later):
+    (shape, sensors, degree), back = mesh, 9 + gateway_later
+    site = random_site(tmp_path, shape, sensors, rounds=back + 14, degree=degree, seed=3)
+    events = power(site, range(sensors + 1), 8, 3, "off") + power(site, range(sensors), 9, 5, "on")
+    decisions = played(site, *events, *power(site, [sensors], back, 5, "on"), protocol="planned").decisions
+    assert max(sensors - each.covered for each in decisions[back + 10 :]) <= sensors // 100
+
+
+def test_a_crew_that_changes_a_twentieth_of_the_batteries_costs_only_those_readings(tmp_path):
+    site, rng = random_site(tmp_path, "strip", 600, rounds=60, degree=14), np.random.default_rng(0)
+    visits = dict(enumerate(np.sort(rng.choice(600, 30, replace=False)).tolist(), 20))
+    events = [
+        each
+        for number, node in visits.items()
+        for each in power(site, [node], number, 20, "off") + power(site, [node], number + 2, 10, "on")
+    ]
+    decisions = played(site, *events, protocol="planned").decisions
+    assert set().union(*map(unreached, decisions)) == {*visits.values()}
+    assert np.mean([node not in unreached(decisions[number + 4]) for number, node in visits.items()]) > 0.75
+    assert decisions[-1].status == "complete"
+
+
+def test_a_parent_hails_a_child_from_its_first_silent_round_unless_links_fade():
+    calm, fading, rounds = RollCall(), RollCall(), ([], [7], [7], [7], [])
+    assert [calm.lanes(silent) for silent in rounds] == [0, 1, 1, 2, 0]
+    assert [fading.lanes(silent, fading=True) for silent in rounds] == [0, 0, 0, 2, 0]
+
+
+def test_a_child_on_a_poor_link_costs_its_parent_few_hails():
+    roll = RollCall()
+    assert sum(roll.lanes([7] * bool(number % 3)) for number in range(3000)) <= 40
+
+
+def test_a_sensor_whose_only_working_link_leads_into_another_mesh_is_hailed_from_there(tmp_path):
+    links = [(4, 0), (0, 1), (1, 2), (2, 3), (3, 5)]
+    site = write_site(tmp_path, random_readings(4, 70), links, gateways=2)
+    assert 1 in site.members(0) and 2 in site.members(1)
+    reboot = power(site, [1], 6, 0, "off") + power(site, [1], 7, 0, "on")
+    decisions = played(site, event(site, 6, 0, "link_loss", 0, 1, 1.0), *reboot, protocol="planned").decisions
+    assert [unreached(each) for each in (decisions[10], *decisions[-5:])] == [{1}, *[set()] * 5]
+
+
+def test_a_region_that_stays_lost_is_owed_its_routes_again(tmp_path, firmware):
+    """A deputy may have given it others, and then have dropped them."""
+    site, region = random_site(tmp_path, "strip", 60, rounds=60, degree=10), {*range(15)}
+    with patch.object(Shifts, "_is_due", return_value=False):
+        played(site, *power(site, region, 30, 0, "off"), protocol="planned")
+    ledger = firmware[60].shifts.ledger
+    assert {*range(10)} <= ledger.owed & ledger.owed_fallback <= region

@@ -1,0 +1,161 @@
+"""How the planned mesh keeps its readings between two schedules: detours, heirs, new seats and a census."""
+
+from unittest.mock import patch
+
+import numpy as np
+from tests.mesh.test_rounds import (
+    SENSORS,
+    cut,
+    installed,
+    long_strip,
+    played,
+    schedule_of,
+)
+
+from harness.scenes import event, power, unreached
+from oddspan.detect.plan import Planner
+from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.gateway.shifts import Shifts
+from oddspan.mesh.install import Kit
+
+
+def no_new_schedule():
+    return patch.object(Shifts, "_is_due", return_value=False)
+
+
+def named(firmware):
+    """How many values of the last round came past their aggregators."""
+    collector = firmware[SENSORS].collector
+    return len(collector.cargo.values) - len(collector.direct)
+
+
+def largest_cluster(routes):
+    return max(
+        (node for node in routes if routes[node].cluster), key=lambda node: len(routes[node].cluster.members)
+    )
+
+
+def test_fades_cost_no_verdict_though_nearly_each_needs_a_call(tmp_path):
+    readings = np.random.default_rng(0).integers(0, 10**6, (70, SENSORS))
+    site = long_strip(tmp_path, 70, readings=readings, burst_slots=500)
+    with patch.object(Planner, "_review"):
+        decisions = played(site).decisions[30:]
+    assert np.mean([len(each.explanation.passes) for each in decisions]) > 1.8
+    assert {each.status for each in decisions} <= {"complete", "partial"}
+    assert sum(each.covered for each in decisions) > 0.999 * SENSORS * len(decisions)
+
+
+def test_no_pass_for_a_lost_report_delays_the_first_answer(tmp_path):
+    def note(gateway, answer):
+        first.setdefault(answer.round, gateway.collector.calls)
+        calls[answer.round] = gateway.collector.calls
+        return tell(gateway, answer)
+
+    first, calls, tell, site = {}, {}, Gateway._tell, long_strip(tmp_path, 7)
+    with patch.object(Gateway, "_tell", note):
+        played(site, *power(site, [largest_cluster(installed(site))], 6, 5, "off"))
+    assert (first[6], calls[6] > 0) == (0, True)
+
+
+def test_while_many_die_an_aggregator_s_cluster_gets_an_heir_and_takes_it_back_as_a_member(
+    tmp_path, firmware
+):
+    site, counts = long_strip(tmp_path, 40), []
+    dead = largest_cluster(routes := installed(site))
+    cluster = routes[dead].cluster
+    leaves = [node for node in range(SENSORS) if not (routes[node].families or routes[node].role)]
+    others = [node for node in leaves if node not in cluster.members][::30]
+    events = (
+        power(site, others, 0, 0, "off") + power(site, [dead], 6, 0, "off") + power(site, [dead], 22, 0, "on")
+    )
+    with no_new_schedule():
+        result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
+    (heir,) = (node for node in range(SENSORS) if firmware[node].held.route.cluster == cluster)
+    assert heir != dead
+    assert 4 * counts[20] < counts[8]
+    assert [unreached(each) for each in result.decisions[8:22]] == [{dead, *others}] * 14
+    assert unreached(result.decisions[-1]) == set(others)
+
+
+def lone_death(tmp_path, firmware):
+    """The aggregator that dies, its cluster, the verdicts, and how many values came by name for each."""
+    site, counts = long_strip(tmp_path, 40), []
+    dead = largest_cluster(routes := installed(site))
+    events = power(site, [dead], 6, 0, "off") + power(site, [dead], 22, 0, "on")
+    with no_new_schedule():
+        result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
+    return dead, routes[dead].cluster, result.decisions, counts
+
+
+def test_an_aggregator_that_dies_alone_costs_only_its_own_reading_until_it_is_back(tmp_path, firmware):
+    dead, _, decisions, _ = lone_death(tmp_path, firmware)
+    assert [unreached(each) for each in decisions[8:22]] == [{dead}] * 14
+    assert decisions[-1].status == "complete"
+
+
+def test_an_aggregator_that_dies_alone_gets_an_heir(tmp_path, firmware):
+    dead, cluster, _, counts = lone_death(tmp_path, firmware)
+    (heir,) = (node for node in range(SENSORS) if firmware[node].held.route.cluster == cluster)
+    assert heir != dead
+    assert 4 * counts[20] < counts[8]
+
+
+def test_an_aggregator_that_reboots_keeps_its_cluster(tmp_path, firmware):
+    site = long_strip(tmp_path, 20)
+    node = largest_cluster(routes := installed(site))
+    with no_new_schedule():
+        played(site, *power(site, [node], 6, 0, "off"), *power(site, [node], 13, 0, "on"))
+    assert firmware[node].held.route.cluster == routes[node].cluster
+
+
+def test_the_death_of_half_of_a_clusters_parents_costs_only_their_own_readings(tmp_path, firmware):
+    site, counts = long_strip(tmp_path, 24), []
+    members = (routes := installed(site))[largest_cluster(routes)].cluster.members
+    dead = [node for node in sorted(members) if routes[node].families and not routes[node].role][::2]
+    with no_new_schedule():
+        events = power(site, dead, 5, 0, "off")
+        result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
+    assert min(counts[-4:]) == 0
+    assert unreached(result.decisions[-1]) == set(dead)
+
+
+def test_a_sensor_whose_parent_and_helpers_have_died_gets_a_new_way_to_its_aggregator(tmp_path, firmware):
+    site, counts = long_strip(tmp_path, 24), []
+    members = (routes := installed(site))[largest_cluster(routes)].cluster.members
+    ways = ({way.node for way in routes[node].backup.ways} for node in sorted(members))
+    dead = next(own for own in ways if own and not any(routes[node].role for node in own))
+    with no_new_schedule():
+        events = power(site, dead, 5, 0, "off")
+        result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
+    held = (firmware[node].held.route.backup.ways for node in members - dead)
+    assert not [own for own in held if own and dead >= {way.node for way in own}]
+    assert min(counts[5:9]) > min(counts[-4:]) == 0
+    assert unreached(result.decisions[-1]) == dead
+
+
+def test_a_schedule_that_loses_an_aggregator_while_it_is_sent_is_made_again(tmp_path, firmware):
+    played(long_strip(tmp_path, 7))
+    shifts, gateway = firmware[SENSORS].shifts, firmware[SENSORS]
+    dead = largest_cluster((first := shifts.ledger.coming).routes)
+    for number in range(7, 24):
+        shifts.work(number, {dead: 7}, 0, gateway.collector.traffic, gateway._post.edition)
+    assert shifts.ledger.coming.name != first.name
+    assert not shifts.ledger.coming.routes[dead].cluster
+
+
+def test_a_gateway_that_has_lost_its_flash_measures_before_it_plans(tmp_path, firmware):
+    def afresh(kit, editions, row, flash):
+        flashes.append(flash)
+        return boot(kit, editions, row, flashes[0])
+
+    flashes, boot, site = [], Kit.boot_gateway, long_strip(tmp_path, 100)
+    routes = installed(site)
+    dead = {frozenset((node, routes[node].seat.parent)) for node in range(0, SENSORS, 8) if routes[node].seat}
+    reboot = [event(site, 35, 28, "gateway_off", SENSORS), event(site, 35, 29, "gateway_on", SENSORS)]
+    with patch.object(Kit, "boot_gateway", afresh):
+        result = played(site, *(cut(site, 0, *link) for link in dead), *reboot)
+    seats = {node: route.seat for node, route in schedule_of(firmware).routes.items() if route.seat}
+    assert schedule_of(firmware).name[1] > 35
+    assert dead.isdisjoint(frozenset((node, seat.parent)) for node, seat in seats.items())
+    assert sum(each.covered for each in result.decisions[40:]) > 0.995 * SENSORS * 60
+    assert result.decisions[-1].status == "complete"

@@ -1,0 +1,118 @@
+"""Revisions on the planned mesh. Every round is held against a centralized computation under its revision."""
+
+from unittest.mock import patch
+
+import pytest
+
+from harness.log.stations import BrokenPromise
+from harness.patches import watched
+from harness.scenes import power, unreached
+from harness.sites import edit_site, random_site, site_with_hubs
+from harness.soak.checks import check_round
+from harness.soak.scenario import Scenario
+from oddspan.mesh.gateway.collector import Collector
+from oddspan.mesh.gateway.files import Files
+from oddspan.sim.local import play
+from oddspan.site.load import load_site
+from tests.mesh.test_new_gateways import moved, twinned
+from tests.mesh.test_post import AT_THE_STATIONS, BY_LETTER, CALM, touched
+
+DEEP = CALM | {"protocol": "planned", "sensors": 300, "degree": 12, "loss": 0.05}
+"""Enough for a trunk."""
+
+
+def revised(folder, kind, seed=1, rounds=14, events=lambda site, first: [], **fixed):
+    """The sensors that a revision of this kind touches, and so many rounds from it on."""
+    scenario = Scenario(seed, **DEEP | fixed, revision_kinds=[kind])
+    site, first = scenario.write(folder), scenario.script.plans[1].round
+    assert scenario.script.plans[1].kinds
+    decisions = play(site, "planned", rounds=first + rounds, events=events(site, first)).decisions
+    for decision in decisions:
+        check_round(scenario, decision)
+        assert decision.revision == (decision.round >= first)
+    return touched(scenario), decisions[first:]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("kind", [*AT_THE_STATIONS, *BY_LETTER, "add_sensors"])
+def test_a_revision_takes_effect_within_25_rounds_and_costs_no_sensor_that_it_does_not_touch(
+    tmp_path, kind, seed
+):
+    changed, decisions = revised(tmp_path, kind, seed, rounds=40)
+    assert unreached(decisions[0]) == changed
+    assert all(unreached(each) <= changed for each in decisions)
+    for each in decisions:
+        assert each.status in ("complete", "partial") if each.covered else "its letter" in each.reason
+    assert {each.status for each in decisions[25:]} == {"complete"}
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize(
+    "kind", ["retire_sensors", "replace_sensor", "move_sensor", "new_survey", "add_gateway"]
+)
+def test_the_mesh_is_whole_again_after_its_links_or_gateways_have_changed(tmp_path, kind, seed):
+    _, decisions = revised(tmp_path, kind, seed, rounds=60)
+    assert {each.status for each in decisions[50:]} == {"complete"}
+
+
+def test_the_sensors_of_a_retired_gateway_are_all_taken_in_within_50_rounds(tmp_path):
+    _, decisions = revised(tmp_path, "retire_gateway", rounds=51, gateways=2, shape="disc")
+    assert decisions[-1].status == "complete"
+
+
+def test_a_mesh_that_is_installed_afresh_at_28_hops_is_whole_within_50_rounds(tmp_path):
+    _, decisions = revised(tmp_path, "retire_gateway", rounds=51, gateways=2)
+    assert decisions[-1].status == "complete"
+
+
+def test_a_gateway_that_is_moved_to_the_other_end_of_the_deck_is_joined_within_40_rounds(tmp_path):
+    site = random_site(tmp_path, "strip", 60, rounds=48, degree=12)
+    edit_site(tmp_path, tmp_path / "revisions/8", links=moved)
+    assert play(load_site(site.folder), "planned").decisions[-1].status == "complete"
+
+
+def test_a_mesh_with_hubs_is_whole_within_60_rounds_of_its_gateways_move_by_half_its_length(tmp_path):
+    def without(gateway):
+        def kept(rows):
+            return [row for row in rows if gateway not in row.values()]
+
+        return {"gateways": kept, "links": kept}
+
+    site_with_hubs(tmp_path, 600, 68, gateways=2)
+    edit_site(tmp_path, tmp_path / "revisions/8", **without("G0"))
+    edit_site(tmp_path, tmp_path, **without("G1"))
+    played = play(load_site(tmp_path), "planned")
+    assert played.history.site.installed == {601}
+    assert played.decisions[-1].status == "complete"
+
+
+def test_a_gateway_that_stands_by_takes_over_from_a_dead_one(tmp_path):
+    site = random_site(tmp_path, "strip", 60, rounds=40, degree=12)
+    edit_site(tmp_path, tmp_path, gateways=twinned, links=twinned)
+    site = load_site(site.folder)
+    assert play(site, "planned", events=power(site, [60], 8, 0, "off")).decisions[-1].status == "complete"
+
+
+@pytest.mark.parametrize("sensors", [500, 700])
+def test_outdated_readings_cost_a_further_pass_only_in_the_first_round(tmp_path, sensors):
+    """In a deep mesh such a pass leaves no time for the letters that would end it."""
+    with watched(
+        Collector, "ask", lambda collector, *_: bool(collector.files.outdated & collector.present)
+    ) as asks:
+        _, decisions = revised(tmp_path, "new_resolution", 2, sensors=sensors)
+    assert sum(each.status == "partial" for each in decisions) > 5
+    assert sum(asks) == 1
+
+
+def test_the_checks_would_see_an_outdated_reading_that_was_judged(tmp_path):
+    with patch.object(Files, "outdate", lambda *_: None), pytest.raises(BrokenPromise):
+        revised(tmp_path, "new_zeros")
+
+
+@pytest.mark.parametrize("kind", ["add_channel", "add_sensors"])
+def test_a_gateway_that_was_away_follows_the_revision(tmp_path, kind):
+    def away(site, first):
+        return power(site, [300], first - 1, 29, "off") + power(site, [300], first + 1, 0, "on")
+
+    _, decisions = revised(tmp_path, kind, rounds=20, events=away)
+    assert {each.status for each in decisions[15:]} == {"complete"}

@@ -1,0 +1,81 @@
+"""What sensors spend, as they tell it and as the planner prices it."""
+
+from math import exp
+
+import numpy as np
+import pytest
+
+from harness.sites import random_site
+from oddspan.mesh.meter import HORIZON_ROUNDS, METER_ROUNDS, Meter, decode_mean_uc
+from oddspan.mesh.planner import trunk
+from oddspan.mesh.planner.estimates import Estimates
+from oddspan.mesh.planner.foresight import rehearse
+from oddspan.mesh.planner.graph import Graph
+from oddspan.mesh.planner.schedule import finish
+from oddspan.mesh.planner.wear import IDLE_UC, PRICE_UC, Wear
+from oddspan.mesh.timetable import Timetable
+
+
+@pytest.fixture(scope="module")
+def graph(tmp_path_factory):
+    site = random_site(tmp_path_factory.mktemp("site"), "strip", 900, degree=14)
+    return Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+
+
+def readings(rate_uc, count, spent_uc=0):
+    meters = [Meter()]
+    for number in range(0, (count + 1) * METER_ROUNDS, METER_ROUNDS):
+        meters.append(meters[-1].read(number, spent_uc + rate_uc * number))
+    return meters[2:]
+
+
+@pytest.mark.parametrize(("rate_uc", "told"), [(2000, 32), (900, 32), (450, 2), (300, 0)])
+def test_only_hard_workers_often_tell_their_meters(rate_uc, told):
+    assert sum(each.news >= 1 for each in readings(rate_uc, 32)) == told
+
+
+def test_neither_an_old_battery_nor_a_new_one_looks_like_hard_work():
+    last = readings(400, 200, spent_uc=3 * 10**9)[-1]
+    assert last.mean_uc == pytest.approx(400, abs=1)
+    assert last.read(last.round + METER_ROUNDS, 400 * METER_ROUNDS).mean_uc == pytest.approx(400, abs=1)
+
+
+def test_a_report_adds_what_the_gateway_did_not_reckon_with_and_only_once(graph):
+    wear, meter = Wear(graph), readings(round(graph.sample_uc[7]) + IDLE_UC + 900, 10)[-1]
+    wear.serve(np.full(graph.size, 600.0), meter.round)
+    unplanned_uc = 300 * (1 - exp(-meter.round / HORIZON_ROUNDS))
+    reckoned_uc = wear.mean_uc[7]
+    for _ in range(2):
+        wear.note_meter(7, decode_mean_uc(meter.encode()), meter.round)
+        assert wear.mean_uc[7] == pytest.approx(reckoned_uc + unplanned_uc, abs=3)
+
+
+def test_a_new_battery_among_half_spent_ones_is_cheap_and_an_unknown_one_is_not(graph):
+    wear = Wear(graph)
+    before = wear.excess()
+    wear.spent_uc[:], wear.spent_uc[7], wear.spent_uc[8] = 3e9, 0, np.nan
+    assert wear.excess()[7] < before[7] - 500 / PRICE_UC
+    assert wear.excess()[8] == pytest.approx(before[8])
+
+
+def test_the_trunk_goes_round_worn_sensors_but_does_not_grow_late_for_them(graph):
+    def grown(excess):
+        tries, alive = Estimates(graph).tries(), np.ones(graph.size, bool)
+        return finish(trunk.grow(graph, tries, excess, alive, trunk.Traffic()))
+
+    excess = np.full(graph.size, -6.0)
+    first = grown(excess)
+    excess[first >= 0] = 0
+    second = grown(excess)
+    assert np.sum((first >= 0) & (second >= 0)) < np.sum(first >= 0) / 4
+    scattered = grown(np.random.default_rng(0).uniform(-6, 3, graph.size))
+    assert max(trunk.depths(scattered)) < 1.6 * max(trunk.depths(first))
+
+
+def test_a_rehearsal_raises_the_price_of_those_that_later_trunks_will_need(graph):
+    wear, tries, alive = Wear(graph), Estimates(graph).tries(), np.ones(graph.size, bool)
+    before = wear.excess()
+    needed = finish(trunk.grow(graph, tries, before, alive, trunk.Traffic())) >= 0
+    finish(rehearse(graph, wear, np.zeros(graph.size), tries, alive, trunk.Traffic()))
+    assert (wear.excess() == before).all()
+    assert np.median(wear.ahead[needed] - before[needed]) > 1 > np.median(wear.ahead[:-1] - before[:-1])
