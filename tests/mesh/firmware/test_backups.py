@@ -4,12 +4,12 @@ from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
-from tests.mesh.test_repairs import named, no_new_schedule
-from tests.mesh.test_rounds import SENSORS, cut, installed, long_strip, played
 
 from harness.scenes import event
 from oddspan.mesh.collect.carrier import Carrier
 from oddspan.mesh.mac.hopping import retry_frequency
+from tests.mesh.firmware.test_repairs import named, no_new_schedule
+from tests.mesh.firmware.test_rounds import SENSORS, cut, installed, long_strip, played
 
 
 @pytest.fixture

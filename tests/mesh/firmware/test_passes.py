@@ -6,8 +6,6 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from tests.mesh.test_repairs import no_new_schedule
-from tests.mesh.test_rounds import SENSORS, busiest_aggregator, cut, installed, long_strip, played
 
 from harness.scenes import event, power, unreached
 from oddspan.detect.plan import Planner
@@ -16,6 +14,8 @@ from oddspan.mesh.downlink import Heading
 from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.updates import Update
+from tests.mesh.firmware.test_repairs import no_new_schedule
+from tests.mesh.firmware.test_rounds import SENSORS, busiest_aggregator, cut, installed, long_strip, played
 
 EXACT = {"complete", "partial"}
 

@@ -3,7 +3,13 @@
 from unittest.mock import patch
 
 import numpy as np
-from tests.mesh.test_rounds import (
+
+from harness.scenes import event, power, unreached
+from oddspan.detect.plan import Planner
+from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.gateway.shifts import Shifts
+from oddspan.mesh.install import Kit
+from tests.mesh.firmware.test_rounds import (
     SENSORS,
     cut,
     installed,
@@ -11,12 +17,6 @@ from tests.mesh.test_rounds import (
     played,
     schedule_of,
 )
-
-from harness.scenes import event, power, unreached
-from oddspan.detect.plan import Planner
-from oddspan.mesh.gateway.gateway import Gateway
-from oddspan.mesh.gateway.shifts import Shifts
-from oddspan.mesh.install import Kit
 
 
 def no_new_schedule():
