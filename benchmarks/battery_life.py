@@ -30,7 +30,7 @@ DAY_WARMUP = 240
 DEATH_ROUNDS = 60
 
 
-def recorded(site, rounds, seed, note, protocol="detector"):
+def recorded(site, rounds, seed, note):
     """The run, and `note(meters)` after each round."""
     notes, close_round = [], Meters.close_round
 
@@ -39,13 +39,13 @@ def recorded(site, rounds, seed, note, protocol="detector"):
         notes.append(note(meters))
 
     with patch.object(Meters, "close_round", closing):
-        return played(site, rounds=rounds, seed=seed, protocol=protocol), notes
+        return played(site, rounds=rounds, seed=seed), notes
 
 
-def errors(folder, rounds, seed, protocol):
+def errors(folder, rounds, seed):
     """Above 1 is false comfort."""
     site = load_site(folder)
-    result, charges = recorded(site, rounds, seed, Meters.last_round, protocol)
+    result, charges = recorded(site, rounds, seed, Meters.last_round)
     rings = np.zeros(site.sensors, int)
     rings[result.meters.loads.sensor] = result.meters.loads.ring
     truth_uc = np.mean([total for _, total in charges[WARMUP_ROUNDS:]], axis=0).max()
@@ -89,12 +89,10 @@ def reachable(site, powered):
     return np.isfinite(hops[: site.sensors]).sum()
 
 
-def days(folder, seed, protocol):
+def days(folder, seed):
     """Plays all of a site's readings. With a small `capacity_mah`, its sensors die within them."""
     site = load_site(folder)
-    result, notes = recorded(
-        site, None, seed, lambda meters: (meters.last_round()[1], meters.empty().sum()), protocol
-    )
+    result, notes = recorded(site, None, seed, lambda meters: (meters.last_round()[1], meters.empty().sum()))
     charges, empty = map(np.array, zip(*notes, strict=True))
     exact = np.array([each.covered * (each.status in ("complete", "partial")) for each in result.decisions])
     within_reach = np.array([reachable(site, each > 0) for each in charges])
@@ -130,7 +128,7 @@ def days(folder, seed, protocol):
         )
 
 
-def aged(folder, capacity_mah, seed, protocol):
+def aged(folder, capacity_mah, seed):
     """Small batteries put the deaths of months into minutes, and let each repair empty the next sensor.
 
     So only their order is taken. The same sensors then die one at a time, among full batteries.
@@ -141,14 +139,14 @@ def aged(folder, capacity_mah, seed, protocol):
             settings.write(f"[battery]\ncapacity_mah = {capacity_mah}\n")
         site = load_site(small)
         rounds = round(site.battery.capacity_uc / 800)
-        empty = np.array(recorded(site, rounds, seed, Meters.empty, protocol)[1])
+        empty = np.array(recorded(site, rounds, seed, Meters.empty)[1])
     order = np.argsort(-empty.sum(0), kind="stable")[: min(empty[-1].sum(), site.sensors // 20)].tolist()
     site = load_site(folder)
     times = range(DAY_WARMUP, DAY_WARMUP + DEATH_ROUNDS * len(order), DEATH_ROUNDS)
     events = [
         each for node, at in zip(order, times, strict=True) for each in power(site, [node], at, 0, "off")
     ]
-    result = played(site, *events, rounds=times.stop, seed=seed, protocol=protocol)
+    result = played(site, *events, rounds=times.stop, seed=seed)
     rows = []
     for count in range(5, len(order) + 1, 5):
         span = result.decisions[times[count - 5] : times[count - 1] + DEATH_ROUNDS]
@@ -173,18 +171,17 @@ def main():
     parser.add_argument("--rounds", type=int, default=2880)
     parser.add_argument("--sensors", type=int, default=600)
     parser.add_argument("--capacity-mah", type=float, default=0.25)
-    parser.add_argument("--protocol", choices=["detector", "planned"], default="detector")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     if options.what == "deaths":
         print_table(deaths(options.sensors, options.capacity_mah, options.seed))
     for folder in options.sites:
         if options.what == "days":
-            days(folder, options.seed, options.protocol)
+            days(folder, options.seed)
         elif options.what == "aged":
-            print_table(aged(folder, options.capacity_mah, options.seed, options.protocol))
+            print_table(aged(folder, options.capacity_mah, options.seed))
         else:
-            print_table(errors(folder, options.rounds, options.seed, options.protocol))
+            print_table(errors(folder, options.rounds, options.seed))
 
 
 if __name__ == "__main__":

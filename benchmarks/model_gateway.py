@@ -1,6 +1,6 @@
 """A gateway of the generated bridge without radios, whose sensors each reboot about once a month.
 
-It summarizes its span's real readings. Its times are those of a planned mesh of 6,000 with such reboots.
+It summarizes its span's real readings. Its times are those of a mesh of 6,000 with such reboots.
 """
 
 from bisect import bisect_left

@@ -117,7 +117,7 @@ def prepare(
     named = [
         Station(NAMES[row], address, f"127.0.0.1:{http_port + row}") for row, address in enumerate(stations)
     ]
-    cluster = Cluster("site", tuple(named), Hosts(tuple(hosts), cut_across), seed=seed, protocol="planned")
+    cluster = Cluster("site", tuple(named), Hosts(tuple(hosts), cut_across), seed=seed)
     (plan / "cluster.toml").write_bytes(msgspec.toml.encode(cluster))
     cluster = load_cluster(plan / "cluster.toml")
     make_keys(Path(cluster.keys), cluster.addresses)

@@ -29,7 +29,7 @@ def pause(decision):
         print(time.process_time(), flush=True)
         sys.stdin.readline()
 
-played = play(site, "planned", rounds=rounds, on_decision=pause)
+played = play(site, "planned", rounds=rounds, on_decision=pause)  # By this name, 0.3.0 plays the same mesh.
 run = repr((played.decisions, played.meters.airtime)).encode() + played.meters.total_uc.tobytes()
 print(hashlib.sha256(run).hexdigest()[:12])
 """

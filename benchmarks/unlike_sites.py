@@ -106,9 +106,7 @@ def run(options, name):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="*", help="default: all of " + ", ".join(CASES).replace("%", "%%"))
-    parser.add_argument(
-        "--protocol", choices=["detector", "planned", "packed", "classic"], default="detector"
-    )
+    parser.add_argument("--protocol", choices=["detector", "packed", "classic"], default="detector")
     parser.add_argument("--rounds", type=int, default=78)
     parser.add_argument("--warmup", type=int, default=30)
     parser.add_argument("--seed", type=int, default=201)

@@ -12,7 +12,7 @@ from oddspan.station.deputies import Deputies
 def charted(site, *events, **options):
     deputies = Deputies()
     with patch.object(succession, "Deputies", lambda: deputies):
-        return played(site, *events, protocol="planned", **options), deputies
+        return played(site, *events, **options), deputies
 
 
 DOOR, BOXED, UNPOWERED = 10, range(60, 66), 45

@@ -25,7 +25,7 @@ class Scene:
 
     def __init__(self, site):
         self.site, self.history = site, History.played(site)
-        self.courier, self.decisions = Courier("planned", lockstep=True), []
+        self.courier, self.decisions = Courier("detector", lockstep=True), []
 
     def play(self, wishes, *events, **options):
         def note(decision):
@@ -35,7 +35,7 @@ class Scene:
                 wishes[decision.round](self)
 
         with patch.object(succession, "Courier", lambda *_: self.courier):
-            self.played = play(self.site, "planned", events=events, on_decision=note, **options)
+            self.played = play(self.site, events=events, on_decision=note, **options)
         return self
 
     def ask_for_snapshot(self, number):

@@ -14,7 +14,7 @@ from oddspan.station.succession import Succession
 def played_by_the_clock(site, *events, seed=0):
     """Returns the checked decisions, and the gateways' Answers."""
     history = History.begin(site)
-    share = Share(site, Staging("planned", 1, 0, False, seed, None, 0, list(events)))
+    share = Share(site, Staging("detector", 1, 0, False, seed, None, 0, list(events)))
     medium = Medium(share.with_flash(share.installer.commission()))
     station, decisions, answers = Succession(history, share.settings, lockstep=False), [], []
     station.lead(1, 0)

@@ -38,7 +38,7 @@ def routes_of(site, protocol="detector"):
     return tree
 
 
-def schedule_of(site, protocol="planned"):
+def schedule_of(site, protocol="detector"):
     """The first one: the `Route` of each gateway, and of each sensor with a path to one."""
     installer = Installer(site, settings_for(site, protocol), np.arange(site.sensors + site.gateways))
     flash, gateways = installer.commission(), range(site.sensors, site.sensors + site.gateways)

@@ -1,1 +1,1 @@
-"""Where a planned mesh's charge, bytes and lost readings go. `__main__.py` has the options."""
+"""Where a mesh's charge, bytes and lost readings go. `__main__.py` has the options."""

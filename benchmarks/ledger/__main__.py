@@ -1,4 +1,4 @@
-"""Where a planned mesh's charge, bytes and lost readings go, in one process.
+"""Where a mesh's charge, bytes and lost readings go, in one process.
 
 python -m benchmarks.ledger SITE                  all of its rounds, after 240 of warm-up
     --rounds N, --warmup N
@@ -77,7 +77,7 @@ class Ledger:
         with ExitStack() as stack:
             for each in self._patches():
                 stack.enter_context(each)
-            local.play(self.site, "planned", rounds=self.options.rounds, on_decision=self._decided)
+            local.play(self.site, rounds=self.options.rounds, on_decision=self._decided)
         self.show()
 
     def _patches(self):

@@ -94,7 +94,7 @@ class Accounts:
     def metered(self, steps, node, is_gateway, on_pause, firmware=None):
         """The same steps. `on_pause` is called before each SAMPLE and TELL.
 
-        With a planned mesh's `firmware`, its errands are told from the phases in which they fall.
+        With a mesh's `firmware`, its errands are told from the phases in which they fall.
         """
         spent, air_bytes, asking, result = self.charge_uc[node], self.air_bytes, self._asking, None
         busy = ""

@@ -26,7 +26,6 @@ def reshape(scenario):
     """Its size, as its traits need it. Call this before anything else is drawn from that."""
     rng = random.Random(f"bridge {scenario.seed}")
     scenario.shape = "bridge"
-    scenario.protocol = scenario.protocol.replace("detector", "planned")
     scenario.sensors = rng.randint(*(CREW_BATTERIES + 20, 450) if "crew" in scenario.traits else (120, 300))
     scenario.gateways = 2 if "shallow" in scenario.traits else rng.choice([1, 1, 2])
     scenario.wrong_survey = rng.choice([0.2, 0.5]) if "poor_survey" in scenario.traits else 0

@@ -67,7 +67,7 @@ class Scenario:
         vars(self).update(fixed)
         if self.revisions:
             # A revision may take away the very links that lasting faults have left sound.
-            self.protocol, self.lasting = "planned" if self.protocol == "planned" else "detector", False
+            self.protocol, self.lasting = "detector", False
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
         query = bridges.dear_query if "dear_queries" in self.traits else _query
         self.channels = {f"c{index}": query(rng) for index in range(rng.choice([1, 1, 2, 3]))}

@@ -52,7 +52,7 @@ def test_no_battery_of_a_played_mesh_turns_low_before_its_due_date(tmp_path):
         show(cluster, *charted(site, rounds=200))
         found = Remote(cluster.urls[0]).batteries().batteries
     due = {each.sensor: (datetime.fromisoformat(each.due) - START).total_seconds() / 30 for each in found}
-    rounds = played(site, protocol="planned").decisions[::-1]
+    rounds = played(site).decisions[::-1]
     low = {
         site.names[sensor]: each.round
         for each in rounds

@@ -39,7 +39,7 @@ def bridged(folder, rounds=40, **more):
     return load_site(edit_site(folder, folder, sensors=as_relays(NEEDED, SPARE)))
 
 
-@pytest.mark.parametrize("protocol", ["planned", "classic", "packed", "raw"])
+@pytest.mark.parametrize("protocol", ["detector", "classic", "packed", "raw"])
 def test_a_relay_carries_readings_and_has_none_of_its_own(tmp_path, protocol):
     last = played(bridged(tmp_path, 8), protocol=protocol).decisions[-1]
     assert (last.status, last.covered, last.unreached, last.no_reading) == ("complete", SENSORS, [], [])
@@ -50,7 +50,7 @@ def test_a_relay_is_named_in_no_report_while_it_is_heard(tmp_path, monkeypatch):
     monkeypatch.setattr(
         Conductor, "receive", lambda self, answer: answers.append(answer) or receive(self, answer)
     )
-    played(bridged(tmp_path, 8), protocol="planned")
+    played(bridged(tmp_path, 8))
     assert (answers[-1].no_reading, answers[-1].missing) == ([], [])
 
 
@@ -70,7 +70,7 @@ def test_a_run_notices_a_lost_relay_and_charges_no_relay_for_a_sample(tmp_path):
 
 def test_a_lost_relay_makes_no_outlier_uncertain_and_adds_nothing_to_raw_collection(tmp_path):
     site = bridged(tmp_path, 8, channels={"strain": {"k": 1, "threshold": 10}})
-    result = played(site, event(site, 5, 0, "sensor_off", SPARE), protocol="planned")
+    result = played(site, event(site, 5, 0, "sensor_off", SPARE))
     assert {each.certain for each in result.decisions[-1].channels[0].threshold} == {True}
     assert {each.raw_bytes for each in result.radio} == {(6 + 2 * 6) * 53}
 
@@ -91,7 +91,7 @@ def test_revisions_add_a_relay_and_turn_a_sensor_into_one_and_back(tmp_path):
         *history.revisions[1].changes
     }
     assert "1 relay retired: R1" in history.revisions[2].changes
-    decisions = play(site, "planned").decisions
+    decisions = play(site).decisions
     for decision in decisions:
         check(history.sites[decision.revision], decision)
     assert [

@@ -39,7 +39,7 @@ def test_a_mesh_learns_through_a_reboot_and_loses_no_reading_by_it(tmp_path, cap
     hangers = learning(folder, "all = true", opened)
     events = "round,second,action,a\n200,1,sensor_off,S5\n201,1,sensor_on,S5\n300,1,sensor_off,S23\n"
     (folder / "events.csv").write_text(events)
-    done = oddspan("run", folder, "--out", out, *["--protocol=planned"] * bool(opened))
+    done = oddspan("run", folder, "--out", out)
     assert done.returncode == 0, done.stderr
     site, said = fitted(folder, out), capsys.readouterr().out
     assert "closed 24 sensors' periods, and 23 have reported" in said and "that they had: S23." in said

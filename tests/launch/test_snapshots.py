@@ -20,7 +20,7 @@ DEAD = SENSORS - 1
 
 
 def bridge(folder, rounds=1500, **more):
-    """One hanger breaks. Learning puts a site of any size on the planned mesh."""
+    """One hanger breaks."""
     readings = np.random.default_rng(0).integers(1000, 1030, (rounds, SENSORS))
     readings[BREAK:, BROKEN] -= 900
     channels = {"strain": {"k": 3, "threshold": 500, "low_low": 300}}

@@ -9,7 +9,7 @@ from oddspan import Results
 from oddspan.report.page import report
 
 
-@pytest.mark.parametrize("options", [["--protocol", "planned"], ["--no-radio"]])
+@pytest.mark.parametrize("options", [[], ["--no-radio"]])
 def test_the_alarm_outlasts_a_reboot_and_clears_once_the_gauge_moves(tmp_path, options):
     site, hangers = tmp_path / "site", Hangers(sensors=12, rounds=290)
     hangers.strain[190:260, 5] = hangers.strain[190, 5]

@@ -14,7 +14,7 @@ CHANNELS = {
 }
 
 
-@pytest.mark.parametrize("protocol", ["detector", "planned", "packed"])
+@pytest.mark.parametrize("protocol", ["detector", "packed"])
 def test_a_few_a_large_group_and_a_whole_channel_beyond_a_limit_are_named_as_sensors_die(tmp_path, protocol):
     readings = np.random.default_rng(0).normal(0, 30, (12, SENSORS)).round()
     readings[5, [0, 7, 90]] += 5000

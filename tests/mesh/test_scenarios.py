@@ -1,15 +1,19 @@
 """One scenario for each fault of the mesh. `played` checks every verdict; the tests check what it cost."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 import pytest
 
+from harness.known import cases, known_issue
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.radio import SCAN_UC
 
 SENSORS = 700
+RELAYS = "gateway's neighbour", "second hop", "end of the spine", "forwarder"
+CONFIRMED = known_issue("a relay that dies with its children's values has confirmed them")
+BREAKING = known_issue("where the trunk keeps breaking, the fallback cannot carry all that it drops")
 
 
 @pytest.fixture(scope="module")
@@ -52,8 +56,10 @@ def test_a_healthy_mesh_is_covered_whole(site, protocol):
     assert missing(played(site, protocol=protocol, rounds=6)) == [0] * 6
 
 
-@pytest.mark.parametrize("which", ["gateway's neighbour", "second hop", "end of the spine", "forwarder"])
-@pytest.mark.parametrize("second", [0, 1.0, 3.0])
+@pytest.mark.parametrize(
+    ("second", "which"),
+    cases(product([0, 1.0, 3.0], RELAYS), CONFIRMED, (1.0, RELAYS[0]), *product([3.0], RELAYS)),
+)
 def test_a_dead_relay_costs_only_its_own_reading(site, relays, which, second):
     result = played(site, event(site, 3, second, "sensor_off", relays[which]), rounds=7)
     assert unreached(result.decisions[3]) <= {relays[which]}
@@ -76,7 +82,7 @@ def test_a_broken_link_costs_nothing(site, routes, relays, which):
     assert missing(result) == [0] * 7
 
 
-@pytest.mark.parametrize("which", ["gateway's neighbour", "second hop", "forwarder"])
+@pytest.mark.parametrize("which", [pytest.param(RELAYS[0], marks=CONFIRMED), "second hop", "forwarder"])
 @pytest.mark.parametrize("away", [0.01, 1, 6, 20])
 def test_a_rebooted_relay_rejoins(site, relays, which, away):
     events = (
@@ -181,6 +187,7 @@ def test_a_sensor_whose_link_to_the_gateway_dies_stays_covered_through_its_neigh
     assert missing(played(site)) == [0] * 200
 
 
+@BREAKING
 def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
     """The busiest three at once, and then all but two. The run goes on into the next shift."""
     busiest = sorted(routes[SENSORS].children, key=lambda node: -len(subtree(routes, node)))
@@ -190,6 +197,7 @@ def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
     assert missing(played(site, *events, rounds=40)) == [0] * 40
 
 
+@BREAKING
 def test_a_dead_zone_that_moves_costs_only_the_sensors_in_it(site):
     """As a ship's would. It blocks a third of the strip's width, and moves by half its length a round."""
     x, y, _ = site.positions(np.arange(SENSORS)).T

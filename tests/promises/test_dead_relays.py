@@ -74,8 +74,10 @@ def test_a_round_of_even_readings_is_exact_though_the_spines_end_dies_after_its_
     assert among_many_doubts(tmp_path, second)[-1].status in EXACT
 
 
-@known_issue("the repair leaves no time for the queries")
-@pytest.mark.parametrize("second", [4.5, 5.5, 6.5])
+NO_THIRD_PASS = known_issue("an aggregator that dies between two passes leaves no time for a third")
+
+
+@pytest.mark.parametrize("second", [4.5, 5.5, pytest.param(6.5, marks=NO_THIRD_PASS)])
 def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report(
     tmp_path, second, monkeypatch
 ):

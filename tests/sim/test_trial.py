@@ -1,7 +1,5 @@
 """What `oddspan check` predicts."""
 
-from functools import partial
-
 import numpy as np
 import pytest
 
@@ -42,11 +40,10 @@ def test_a_trial_without_readings_predicts_what_a_run_with_them_projects(tmp_pat
     assert not list(trial.warnings())
 
 
-def test_a_planned_mesh_is_not_judged_by_its_census_and_its_installers_schedule(tmp_path, monkeypatch):
-    monkeypatch.setattr(trials, "play", partial(play, protocol="planned"))
+def test_a_mesh_is_not_judged_by_its_census_and_its_installers_schedule(tmp_path, monkeypatch):
     monkeypatch.setattr(trials, "_READINGS", 1)  # As few rounds as a bridge gets.
     site = random_site(tmp_path, "strip", 300, readings=bell_curve(300, 140), degree=14)
-    trial, settled = trial_of(site), play(site, "planned", warmup=90).meters
+    trial, settled = trial_of(site), play(site, warmup=90).meters
     assert 1 < trial.unrelieved_uc / (settled.total_uc.max() / settled.rounds) < 1.5
 
 

@@ -16,7 +16,6 @@ MESH_ONLY |= {"degree": 8, "hosts": 1, "mesh_faults": 1, "process_faults": 0}
 HARD_PRESSED = MESH_ONLY | {"sensors": 80, "scale": 40, "byte_cost": 100, "restless": True, "loss": 0.15}
 HARD_PRESSED |= {"round_seconds": 20, "mesh_faults": 3, "stormy_rounds": 24}
 MISCOUNT = "counts do not match|miscounted|wrong|outside"
-PLANNED = {"protocol": "planned"}
 CLUSTER_ONLY = {"sensors": 6, "hosts": 1, "stations": "abc", "mesh_faults": 0, "process_faults": 3}
 
 
@@ -72,15 +71,8 @@ def test_a_seed_repeats_its_run():
         (planted.dropped_subtree, MESH_ONLY, MISCOUNT + "|no power"),
         (planted.counted_by_both_gateways, HARD_PRESSED | {"gateways": 3}, MISCOUNT + "|do not add up"),
         (planted.silence_means_unchanged, MESH_ONLY, "miscounted|wrong|no power|outside|without a reading"),
-        (planted.double_count, HARD_PRESSED | PLANNED, MISCOUNT),
-        (planted.stale_contributors, HARD_PRESSED | PLANNED, MISCOUNT + "|no power"),
-        (planted.stale_plan_merged, HARD_PRESSED | PLANNED, MISCOUNT),
-        (planted.dropped_subtree, HARD_PRESSED | PLANNED, MISCOUNT + "|no power"),
-        (
-            planted.silence_means_unchanged,
-            MESH_ONLY | PLANNED,
-            MISCOUNT + "|no power|without a reading",
-        ),
+        (planted.double_count, HARD_PRESSED, MISCOUNT),
+        (planted.stale_contributors, HARD_PRESSED, MISCOUNT + "|no power"),
         (planted.always_certain, MESH_ONLY, "not as certain"),
         (planted.gives_up_on_the_absent, MESH_ONLY | {"sensors": 20}, "not complete"),
         (planted.replayed_slots, CLUSTER_ONLY | {"hosts": 3}, "but was heard in slot"),

@@ -127,14 +127,13 @@ def test_real_gateways_outlast_a_generated_sites_readings(tmp_path):
     assert (site.rounds, load_site(site.folder).rounds) == (MAX_ROUNDS, 2)
 
 
-@pytest.mark.parametrize("protocol", ["detector", "planned"])
 @pytest.mark.parametrize("loss", [0.96, 0.9999])
-def test_a_nearly_dead_link_costs_only_the_sensor_behind_it(tmp_path, protocol, loss):
+def test_a_nearly_dead_link_costs_only_the_sensor_behind_it(tmp_path, loss):
     links = [(21 if sensor < 4 else sensor - 4, sensor) for sensor in range(20)]
     write_site(tmp_path, np.ones((4, 21)), [*links, (19, 20)], loss=0.05)
     edit_site(tmp_path, tmp_path, links=lambda rows: [*rows[:-1], rows[-1] | {"loss": loss}])
     assert (site := load_site(tmp_path)).extent.hops == 6
-    assert unreached(played(site, protocol=protocol).decisions[-1]) <= {20}
+    assert unreached(played(site).decisions[-1]) <= {20}
 
 
 def test_a_revision_plays_the_events_as_they_were_read_whatever_its_names(site):

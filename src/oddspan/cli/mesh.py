@@ -180,9 +180,7 @@ def _print_sources(sources: Iterable["MeshSource"]) -> None:
         facts = [
             "it is not answering" if each.answering is False else "",
             f"{each.served_by} serves its mesh" if each.served_by not in (None, each.gateway) else "",
-            f"routes as of {each.as_of}"
-            if each.as_of
-            else "the stations have no routes from it, which only the planned mesh sends",
+            f"routes as of {each.as_of}" if each.as_of else "the stations have no routes from it",
             f"links probed at {each.census}" if each.census else "no link is measured",
         ]
         print(printable(f"Gateway {each.gateway}: {'; '.join(filter(None, facts))}."))

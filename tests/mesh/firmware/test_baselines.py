@@ -37,7 +37,7 @@ def test_a_break_that_the_heat_hid_is_listed_once_the_sensors_have_their_baselin
 
     calibrate(tmp_path, 5)
     calibrate(tmp_path / f"revisions/{REVISED}", SENSORS)
-    played = play(load_site(tmp_path), "planned")
+    played = play(load_site(tmp_path))
     for decision in played.decisions:
         check(played.history.sites[decision.revision], decision)
     before, revised, last = (played.decisions[number] for number in (REVISED - 1, REVISED, -1))
@@ -54,6 +54,6 @@ def test_lines_that_follow_the_answer_up_a_trunk_are_saved_with_the_next_round(t
     )
     edit_site(tmp_path, tmp_path / "revisions/4")
     edit_site(tmp_path, tmp_path, toml={"[channels": "[learning]\nall = true\n[channels"})
-    decisions = play(load_site(tmp_path), "planned").decisions
+    decisions = play(load_site(tmp_path)).decisions
     assert {each.status for each in decisions} == {"complete"}
     assert len({sensor for each in decisions for sensor, _ in each.lines}) == 300

@@ -1,4 +1,4 @@
-"""The planned mesh where each sensor hears hundreds of others."""
+"""The mesh where each sensor hears hundreds of others."""
 
 import numpy as np
 
@@ -14,5 +14,5 @@ def test_a_dense_mesh_with_uneven_links_loses_no_round_one_sensor_in_a_hundred(t
 
     random_site(tmp_path, "disc", 1000, rounds=44, degree=400)
     site = load_site(edit_site(tmp_path, tmp_path, links=uneven))
-    lost = [len(unreached(each)) for each in played(site, protocol="planned").decisions]
+    lost = [len(unreached(each)) for each in played(site).decisions]
     assert max(lost) <= site.sensors // 100

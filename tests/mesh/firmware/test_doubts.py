@@ -1,4 +1,4 @@
-"""Rounds of the planned mesh that need several passes, though nothing has failed."""
+"""Rounds of the mesh that need several passes, though nothing has failed."""
 
 import numpy as np
 
@@ -14,4 +14,4 @@ def test_steady_readings_in_two_crowds_are_decided_in_a_deep_mesh(tmp_path):
     levels = np.where(np.arange(sensors) % 2, 1500, 6000) + rng.uniform(-400, 400, sensors)
     readings, channels = levels + rng.normal(0, 5, (20, sensors)), {"c": {"k": 5, "threshold": 200, "top": 4}}
     site = write_site(tmp_path, readings.round(), links, positions=places, channels=channels)
-    assert "incomplete" not in [each.status for each in played(site, protocol="planned").decisions[10:]]
+    assert "incomplete" not in [each.status for each in played(site).decisions[10:]]

@@ -20,9 +20,9 @@ def test_sensors_that_doze_use_their_radios_exactly_as_those_that_play_each_phas
     events += [*power(site, [site.sensors], 95, 1, "off"), *power(site, [site.sensors], 105, 1, "on")]
     events += [event(site, 20, 0, "link_loss", -1, -1, 0.4), event(site, 24, 0, "link_loss", -1, -1, 0.1)]
     with patch.object(Sensor, "_collect", autospec=True, side_effect=Sensor._collect) as long_way:
-        dozing = play(site, "planned", events=events, trace=True, hosts=hosts)
+        dozing = play(site, events=events, trace=True, hosts=hosts)
     with patch.object(Sensor, "_is_quiet", lambda *_: False):
-        waking = play(site, "planned", events=events, trace=True)
+        waking = play(site, events=events, trace=True)
     for number in range(rounds):
         assert np.array_equal(dozing.meters.trace(number), waking.meters.trace(number)), number
     assert dozing.decisions == waking.decisions

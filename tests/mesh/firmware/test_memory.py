@@ -91,7 +91,7 @@ def _carried_bytes(link):
     return sum(map(len, errands))
 
 
-def peak_bytes(site, *events, protocol="planned", **options):
+def peak_bytes(site, *events, protocol="detector", **options):
     """What a sensor hears stays until its next frame is sent, so that is when its state is measured."""
 
     def measured(sensor, steps):
@@ -196,7 +196,7 @@ def test_an_aggregators_state_fits_under_packed(tmp_path):
 @pytest.fixture
 def relay(tmp_path, firmware):
     """A sensor, and a way to hand it a neighbour's message."""
-    play(random_site(tmp_path, "star", 3, rounds=1), "planned")
+    play(random_site(tmp_path, "star", 3, rounds=1))
     sensor = firmware[0]
 
     def hand(sender, cargo):

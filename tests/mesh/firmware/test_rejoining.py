@@ -17,7 +17,7 @@ def test_99_in_100_are_back_within_ten_rounds_of_a_power_cut(tmp_path, mesh, gat
     (shape, sensors, degree), back = mesh, 9 + gateway_later
     site = random_site(tmp_path, shape, sensors, rounds=back + 14, degree=degree, seed=3)
     events = power(site, range(sensors + 1), 8, 3, "off") + power(site, range(sensors), 9, 5, "on")
-    decisions = played(site, *events, *power(site, [sensors], back, 5, "on"), protocol="planned").decisions
+    decisions = played(site, *events, *power(site, [sensors], back, 5, "on")).decisions
     assert max(sensors - each.covered for each in decisions[back + 10 :]) <= sensors // 100
 
 
@@ -29,7 +29,7 @@ def test_a_crew_that_changes_a_twentieth_of_the_batteries_costs_only_those_readi
         for number, node in visits.items()
         for each in power(site, [node], number, 20, "off") + power(site, [node], number + 2, 10, "on")
     ]
-    decisions = played(site, *events, protocol="planned").decisions
+    decisions = played(site, *events).decisions
     assert set().union(*map(unreached, decisions)) == {*visits.values()}
     assert np.mean([node not in unreached(decisions[number + 4]) for number, node in visits.items()]) > 0.75
     assert decisions[-1].status == "complete"
@@ -51,7 +51,7 @@ def test_a_sensor_whose_only_working_link_leads_into_another_mesh_is_hailed_from
     site = write_site(tmp_path, random_readings(4, 70), links, gateways=2)
     assert 1 in site.members(0) and 2 in site.members(1)
     reboot = power(site, [1], 6, 0, "off") + power(site, [1], 7, 0, "on")
-    decisions = played(site, event(site, 6, 0, "link_loss", 0, 1, 1.0), *reboot, protocol="planned").decisions
+    decisions = played(site, event(site, 6, 0, "link_loss", 0, 1, 1.0), *reboot).decisions
     assert [unreached(each) for each in (decisions[10], *decisions[-5:])] == [{1}, *[set()] * 5]
 
 
@@ -59,6 +59,6 @@ def test_a_region_that_stays_lost_is_owed_its_routes_again(tmp_path, firmware):
     """A deputy may have given it others, and then have dropped them."""
     site, region = random_site(tmp_path, "strip", 60, rounds=60, degree=10), {*range(15)}
     with patch.object(Shifts, "_is_due", return_value=False):
-        played(site, *power(site, region, 30, 0, "off"), protocol="planned")
+        played(site, *power(site, region, 30, 0, "off"))
     ledger = firmware[60].shifts.ledger
     assert {*range(10)} <= ledger.owed & ledger.owed_fallback <= region

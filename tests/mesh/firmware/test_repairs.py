@@ -1,4 +1,4 @@
-"""How the planned mesh keeps its readings between two schedules: detours, heirs, new seats and a census."""
+"""How the mesh keeps its readings between two schedules: detours, heirs, new seats and a census."""
 
 from unittest.mock import patch
 

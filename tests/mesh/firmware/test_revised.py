@@ -1,4 +1,4 @@
-"""Revisions on the planned mesh. Every round is held against a centralized computation under its revision."""
+"""Revisions on the mesh. Every round is held against a centralized computation under its revision."""
 
 from unittest.mock import patch
 
@@ -17,7 +17,7 @@ from oddspan.site.load import load_site
 from tests.mesh.test_new_gateways import moved, twinned
 from tests.mesh.test_post import AT_THE_STATIONS, BY_LETTER, CALM, touched
 
-DEEP = CALM | {"protocol": "planned", "sensors": 300, "degree": 12, "loss": 0.05}
+DEEP = CALM | {"sensors": 300, "degree": 12, "loss": 0.05}
 """Enough for a trunk."""
 
 
@@ -26,7 +26,7 @@ def revised(folder, kind, seed=1, rounds=14, events=lambda site, first: [], **fi
     scenario = Scenario(seed, **DEEP | fixed, revision_kinds=[kind])
     site, first = scenario.write(folder), scenario.script.plans[1].round
     assert scenario.script.plans[1].kinds
-    decisions = play(site, "planned", rounds=first + rounds, events=events(site, first)).decisions
+    decisions = play(site, rounds=first + rounds, events=events(site, first)).decisions
     for decision in decisions:
         check_round(scenario, decision)
         assert decision.revision == (decision.round >= first)
@@ -68,7 +68,7 @@ def test_a_mesh_that_is_installed_afresh_at_28_hops_is_whole_within_50_rounds(tm
 def test_a_gateway_that_is_moved_to_the_other_end_of_the_deck_is_joined_within_40_rounds(tmp_path):
     site = random_site(tmp_path, "strip", 60, rounds=48, degree=12)
     edit_site(tmp_path, tmp_path / "revisions/8", links=moved)
-    assert play(load_site(site.folder), "planned").decisions[-1].status == "complete"
+    assert play(load_site(site.folder)).decisions[-1].status == "complete"
 
 
 def test_a_mesh_with_hubs_is_whole_within_60_rounds_of_its_gateways_move_by_half_its_length(tmp_path):
@@ -81,7 +81,7 @@ def test_a_mesh_with_hubs_is_whole_within_60_rounds_of_its_gateways_move_by_half
     site_with_hubs(tmp_path, 600, 68, gateways=2)
     edit_site(tmp_path, tmp_path / "revisions/8", **without("G0"))
     edit_site(tmp_path, tmp_path, **without("G1"))
-    played = play(load_site(tmp_path), "planned")
+    played = play(load_site(tmp_path))
     assert played.history.site.installed == {601}
     assert played.decisions[-1].status == "complete"
 
@@ -90,7 +90,7 @@ def test_a_gateway_that_stands_by_takes_over_from_a_dead_one(tmp_path):
     site = random_site(tmp_path, "strip", 60, rounds=40, degree=12)
     edit_site(tmp_path, tmp_path, gateways=twinned, links=twinned)
     site = load_site(site.folder)
-    assert play(site, "planned", events=power(site, [60], 8, 0, "off")).decisions[-1].status == "complete"
+    assert play(site, events=power(site, [60], 8, 0, "off")).decisions[-1].status == "complete"
 
 
 @pytest.mark.parametrize("sensors", [500, 700])

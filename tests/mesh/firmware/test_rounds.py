@@ -1,17 +1,15 @@
-"""The planned mesh on small sites. `played` holds every verdict against a centralized computation."""
+"""The mesh on small sites. `played` holds every verdict against a centralized computation."""
 
 import random
 from collections import deque
-from functools import partial
 from unittest.mock import patch
 
 import msgspec
 import numpy as np
 import pytest
 
-from harness import scenes
 from harness.known import known_issue
-from harness.scenes import event, power, unreached
+from harness.scenes import event, played, power, unreached
 from harness.sites import edit_site, random_site, write_site
 from oddspan.detect.plan import Planner
 from oddspan.mesh import sensor
@@ -32,7 +30,6 @@ from oddspan.site.load import load_site
 from oddspan.station.setup import settings_for
 from tests.mesh.test_new_gateways import renamed
 
-played = partial(scenes.played, protocol="planned")
 SENSORS = 400
 
 
@@ -42,7 +39,7 @@ def long_strip(folder, rounds, **more):
 
 
 def installed(site):
-    installer = Installer(site, settings_for(site, "planned"), np.arange(site.sensors + 1))
+    installer = Installer(site, settings_for(site, "detector"), np.arange(site.sensors + 1))
     return msgspec.msgpack.decode(installer.commission()[site.sensors], type=Ledger).current.routes
 
 
@@ -293,7 +290,7 @@ def test_a_gateway_that_knows_nothing_of_the_clusters_is_told_whom_they_count(tm
     """As after it has been replaced. It must not call those whose labels it cannot read."""
     site = random_site(tmp_path, "disc", 300, rounds=36, degree=12)
     edit_site(tmp_path, tmp_path / "revisions/8", gateways=renamed, links=renamed)
-    statuses = [decision.status for decision in play(load_site(site.folder), "planned").decisions]
+    statuses = [decision.status for decision in play(load_site(site.folder)).decisions]
     assert "complete" in statuses[9:14] and set(statuses[30:]) == {"complete"}
 
 
@@ -301,5 +298,5 @@ def test_a_trunk_is_not_mended_for_want_of_those_that_missed_its_start(tmp_path)
     """The gateway dies just as it has chosen the start, so it comes back to a schedule that nobody uses."""
     site = random_site(tmp_path, "strip", 150, rounds=75, degree=12)
     events = power(site, [150], 10, 0, "off") + power(site, [150], 45, 0, "on")
-    decisions = played(site, *events, protocol="planned").decisions
+    decisions = played(site, *events).decisions
     assert sum(len(unreached(each)) for each in decisions[50:]) <= 150 * 25 // 100

@@ -1,22 +1,18 @@
 """One fault at a time, on links that are otherwise perfect."""
 
-from functools import partial
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 
-from harness import scenes
 from harness.known import known_issue
 from harness.patches import booted
-from harness.scenes import event, power, subtree, unreached
+from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.mac import beacons
 from oddspan.mesh.radio import TAKE_TIME
 
 SENSORS = 400
-played = partial(scenes.played, protocol="planned")
-routes_of = partial(scenes.routes_of, protocol="planned")
 
 
 @pytest.fixture(scope="module")

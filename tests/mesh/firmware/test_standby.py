@@ -1,4 +1,4 @@
-"""A gateway of the planned mesh stands in for a dead one beside it, and costs no sound one its sensors."""
+"""A gateway of the mesh stands in for a dead one beside it, and costs no sound one its sensors."""
 
 from unittest.mock import patch
 
@@ -55,32 +55,32 @@ def with_a_standby(folder, rounds, links=twinned, **more):
 def test_a_gateway_that_is_added_with_a_standby_keeps_its_sensors(tmp_path):
     deck(tmp_path, 200, 130, (101, 21, 0))
     add_gateways(tmp_path, 30, (251, 21), (251, 21.1))
-    assert play(load_site(tmp_path), "planned").decisions[-1].status == "complete"
+    assert play(load_site(tmp_path)).decisions[-1].status == "complete"
 
 
 def test_a_gateway_that_is_back_serves_though_a_neighbour_and_the_standby_die(tmp_path):
     deck(tmp_path, 150, 160, (-21, 20, 0), (-21, 20.1, 0))
     site = load_site(tmp_path)
     events = away(site, 150, 20, 70) + away(site, 1, 90) + away(site, 151, 110)
-    assert len(unreached(played(site, *events, protocol="planned").decisions[-1])) == 1
+    assert len(unreached(played(site, *events).decisions[-1])) == 1
 
 
 def test_a_gateway_may_be_added_near_one_that_has_been_away(tmp_path):
     deck(tmp_path, 150, 160, (151, 21, 0), (166, 32.9, 0))
     add_gateways(tmp_path, 60, (156.7, 11.3))
     site = load_site(tmp_path)
-    assert play(site, "planned", events=away(site, 150, 10, 50)).decisions[-1].status == "complete"
+    assert play(site, events=away(site, 150, 10, 50)).decisions[-1].status == "complete"
 
 
 def test_a_gateway_that_is_back_serves_though_the_standby_loses_the_stations(tmp_path):
     site = with_a_standby(tmp_path, 110)
     with cut_off(1, range(70, 110)):
-        assert played(site, *away(site, 150, 10, 45), protocol="planned").decisions[-1].status == "complete"
+        assert played(site, *away(site, 150, 10, 45)).decisions[-1].status == "complete"
 
 
 def missing(site, *events):
     """How many sensors each verdict lacks."""
-    return [site.sensors - each.covered for each in played(site, *events, protocol="planned").decisions]
+    return [site.sensors - each.covered for each in played(site, *events).decisions]
 
 
 @pytest.mark.parametrize("round_seconds", [30, 120])
@@ -116,7 +116,6 @@ def test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh(tmp_path, firmware):
         site,
         *away(site, 150, 8),
         *(each for node in own for each in away(site, node, 30, 31)),
-        protocol="planned",
     )
     helpers = {helper.node for node in own if (helper := firmware[node]._helper)}
     assert helpers <= {*own}
@@ -132,7 +131,7 @@ def test_a_sensor_that_overheard_the_standbys_hail_leaves_it_for_its_own_gateway
             )
             sensor._helper = Neighbour(151, 0)
 
-    play(with_a_standby(tmp_path, 35), "planned", on_decision=overhear)
+    play(with_a_standby(tmp_path, 35), on_decision=overhear)
     assert Neighbour(151, 0) not in [firmware[node]._helper for node in range(150)]
 
 
@@ -146,7 +145,7 @@ def test_a_standby_brings_the_letters_of_a_revision(tmp_path):
     with_a_standby(tmp_path, 70)
     edit_site(tmp_path, tmp_path / "revisions/35", sensors=lambda rows: [row | {"zero": 3} for row in rows])
     site = load_site(tmp_path)
-    last = play(site, "planned", events=away(site, 150, 8)).decisions[-1]
+    last = play(site, events=away(site, 150, 8)).decisions[-1]
     assert (last.revision, last.status) == (1, "complete")
 
 
@@ -157,7 +156,7 @@ def test_a_dead_gateway_may_be_retired_while_its_standby_serves(tmp_path):
     with_a_standby(tmp_path, 100)
     edit_site(tmp_path, tmp_path / "revisions/35", gateways=kept, links=kept)
     site = load_site(tmp_path)
-    assert play(site, "planned", events=away(site, 150, 8)).decisions[-1].status == "complete"
+    assert play(site, events=away(site, 150, 8)).decisions[-1].status == "complete"
 
 
 def test_a_mesh_is_not_kept_from_its_gateway_by_a_standby_that_has_lost_the_stations(tmp_path):
@@ -170,12 +169,12 @@ def test_a_mesh_is_not_kept_from_its_gateway_by_a_standby_that_has_lost_the_stat
 
 def test_a_standby_takes_over_from_a_gateway_that_has_lost_the_stations(tmp_path):
     with cut_off(0, range(8, 70)):
-        assert played(with_a_standby(tmp_path, 70), protocol="planned").decisions[-1].status == "complete"
+        assert played(with_a_standby(tmp_path, 70)).decisions[-1].status == "complete"
 
 
 def test_the_next_gateway_along_the_deck_takes_over_from_a_dead_one(tmp_path):
     site = random_site(tmp_path, "strip", 150, gateways=2, rounds=90, degree=12)
-    assert not unreached(played(site, *away(site, 150, 8), protocol="planned").decisions[-1])
+    assert not unreached(played(site, *away(site, 150, 8)).decisions[-1])
 
 
 @pytest.mark.parametrize("rounds", [200, 110])
@@ -189,7 +188,7 @@ def test_a_few_deaths_cost_a_deputy_no_sound_sensor_of_its_own_for_long(tmp_path
     )
     edit_site(tmp_path, tmp_path, toml={"range_m = 25": "range_m = 21", "loss = 0.02": "loss = 0.03"})
     site, dead = load_site(tmp_path), [102, 164, 7, 117, 124, 116, 99, 126, 146, 49, 103, 22]
-    result = played(site, *away(site, 200, 5), *power(site, dead, 85, 0, "off"), protocol="planned")
+    result = played(site, *away(site, 200, 5), *power(site, dead, 85, 0, "off"))
     for decision in result.decisions[-10:]:
         assert not unreached(decision) & ({*site.members(1).tolist()} - {*dead})
 
@@ -214,7 +213,7 @@ def hand_back(tmp_path, seed):
     write_generated(tmp_path / "bridge", Bridge(3, 2000, None, seed))
     site = load_site(tmp_path / "bridge")
     events = power(site, [6001], 4, 6, "off") + power(site, [6001], 16, 6, "on")
-    decisions = played(site, *events, protocol="planned", seed=seed, rounds=23).decisions
+    decisions = played(site, *events, seed=seed, rounds=23).decisions
     assert max(len(unreached(each)) for each in decisions[17:]) <= 6000 // 100
 
 
@@ -223,7 +222,7 @@ def hand_back(tmp_path, seed):
 )
 def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tmp_path, firmware, ahead):
     site = random_site(tmp_path, "strip", 400, gateways=2, rounds=36, degree=14)
-    played(site, protocol="planned", rounds=18)
+    played(site, rounds=18)
     start = firmware[400].shifts.ledger.coming.start
     counts = missing(site, *away(site, 400, start - ahead))
     assert counts[start - ahead] > 100 and not any(counts[start:])

@@ -214,7 +214,7 @@ function sourceWords({ gateway, answering, served_by, as_of, census }) {
   const facts = [
     answering === false && "it is not answering",
     served_by && served_by !== gateway && `${served_by} serves its mesh`,
-    as_of ? `routes as of ${moment(as_of)}` : "the stations have no routes from it, which only the planned mesh sends",
+    as_of ? `routes as of ${moment(as_of)}` : "the stations have no routes from it",
     census ? `links probed ${moment(census)}` : "no link is measured",
   ];
   return note(`Gateway ${gateway}: ${facts.filter(Boolean).join("; ")}.`);
