@@ -20,7 +20,7 @@ from harness.scenes import played, power, unreached
 from oddspan.net.life import Basis, ChargeRecord, cautious_uc, projected_uc, years_of
 from oddspan.sim.local import WARMUP_ROUNDS
 from oddspan.sim.meter import Meters
-from oddspan.site.graph import search
+from oddspan.site.links import search
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated

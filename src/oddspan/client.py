@@ -83,7 +83,7 @@ def verdict(
     import numpy as np
 
     from oddspan.detect import exact
-    from oddspan.site.model import to_steps
+    from oddspan.site.values import to_steps
 
     try:
         readings = np.ma.asarray(values, np.float64).filled(np.nan)

@@ -27,9 +27,10 @@ from oddspan.net.uplink import Uplink
 from oddspan.site.due import slow_stretches
 from oddspan.site.history import Revision
 from oddspan.site.load import load_site
-from oddspan.site.model import Site, baselines, in_range, to_steps
+from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.site.temperatures import plausible
+from oddspan.site.values import baselines, in_range, to_steps
 from oddspan.site.wired import Reports, WiredSensors
 
 __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of", "steady_s"]

@@ -171,8 +171,8 @@ def import_toa5(
     """Turn Campbell TOA5 logger files into a site's readings."""
     from rich.console import Console
 
+    from oddspan.site import toa5
     from oddspan.site.alarming import warning_lines
-    from oddspan.site.formats import toa5
     from oddspan.site.load import load_site
 
     if every is not None and math.isnan(every):

@@ -19,7 +19,8 @@ from oddspan.diagnostics.log_facts import LogFacts
 from oddspan.diagnostics.missing import Absentees
 from oddspan.errors import UserError
 from oddspan.log.decision import revision_of
-from oddspan.site.model import Links, Site
+from oddspan.site.links import Links
+from oddspan.site.model import Site
 
 WHOLE_SENSORS: Final = 100_000
 """A larger site is answered for one gateway at a time."""

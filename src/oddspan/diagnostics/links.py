@@ -8,7 +8,7 @@ from oddspan.api.mesh import MeshLink, MeshLinks, MeshRoute, MeshRoutes
 from oddspan.detect.exact import Ints
 from oddspan.diagnostics.atlas import Atlas, Hop, share, way_of
 from oddspan.mesh.gateway.logbook import POOR_LOSS
-from oddspan.site.model import Links
+from oddspan.site.links import Links
 
 
 class LinkTable:

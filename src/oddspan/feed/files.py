@@ -18,9 +18,9 @@ from typing import BinaryIO, Final
 
 from msgspec import Struct, field, msgpack, structs
 
+from oddspan.feed.live import lines_of
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FILE_ROWS, Layer, Piece, Spool, draw_id
-from oddspan.site.formats.live import lines_of
 
 POLL_S: Final = 0.1
 PIECE_BYTES: Final = 1 << 18

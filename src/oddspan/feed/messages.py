@@ -9,8 +9,8 @@ from typing import Any, Final
 import msgspec
 
 from oddspan.errors import UserError
+from oddspan.feed.live import lines_of
 from oddspan.site.formats.columns import is_temperature, role
-from oddspan.site.formats.live import lines_of
 from oddspan.site.formats.text import shown
 
 HEADER: Final = "sensor,value,time\n"

@@ -18,9 +18,8 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
-from oddspan.errors import UserError
 from oddspan.feed.notices import Notices
-from oddspan.feed.sources import Broker, FeedOptions
+from oddspan.feed.sources import Broker, FeedOptions, tls_context
 from oddspan.feed.spool import Layer, Piece, Spool
 
 KEEPALIVE_S: Final = 15
@@ -42,20 +41,6 @@ class _Arrival(NamedTuple):
     number: int
     """It means nothing on a later connection."""
     qos: int
-
-
-def tls_context(options: FeedOptions) -> ssl.SSLContext:
-    path = options.ca_file
-    try:
-        context = ssl.create_default_context(cafile=path)
-        if path := options.client_certificate:
-            context.load_cert_chain(path, password="")
-    except ssl.SSLError:
-        needs = "certificates" if path == options.ca_file else "a certificate and its unencrypted key"
-        raise UserError(f"{path} must be a PEM file with {needs}") from None
-    except OSError as error:
-        raise UserError(f"{path}: {error.strerror}") from None
-    return context
 
 
 class MqttSource:

@@ -17,12 +17,12 @@ import numpy as np
 from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.feed.live import Habits, Layout, LiveSource, Refused, Taken, lines_of
 from oddspan.feed.messages import lines_in
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FILE_ROWS, Layer, Piece, Spool
-from oddspan.site.formats.live import Habits, Layout, LiveSource, Refused, Taken, lines_of
+from oddspan.site.formats.logger_file import LAYOUT
 from oddspan.site.formats.text import as_text
-from oddspan.site.formats.toa5 import LAYOUT
 from oddspan.site.model import Site
 
 STEP_BYTES: Final = 1 << 20

@@ -21,17 +21,18 @@ from numpy.typing import NDArray
 
 from oddspan.feed import rivals
 from oddspan.feed.judge import Judge
+from oddspan.feed.live import AHEAD_US, Taken
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import Layer, Spool, draw_id
 from oddspan.log.decision import Decision, refused
 from oddspan.net.names import Names, RoundName, merged
 from oddspan.site.due import slow_stretches
-from oddspan.site.formats.live import AHEAD_US, Taken
 from oddspan.site.formats.roster import some
 from oddspan.site.formats.timeline import Timeline
 from oddspan.site.formats.times import SECOND_US, as_datetime
-from oddspan.site.model import Site, baselines, to_steps
+from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.site.values import baselines, to_steps
 from oddspan.site.wired import WiredSensors
 
 USUAL_LATE_S: Final = 5.0, 60.0

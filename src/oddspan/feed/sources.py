@@ -1,6 +1,7 @@
 """What a feed is asked to follow, as its command line says it."""
 
 import os
+import ssl
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -89,8 +90,6 @@ class FeedOptions:
 
     def check(self) -> None:
         """Raises UserError. A file may be yet to come, but its folder must be there."""
-        from oddspan.feed.mqtt import tls_context
-
         for source in self.readings + self.temperatures:
             if not Broker.of(source) and not Path(source).parent.is_dir():
                 raise UserError(f"cannot follow {source}: there is no folder {Path(source).parent}")
@@ -119,3 +118,17 @@ class FeedOptions:
         for option, path in zip(("password-file", "ca-file", "client-certificate"), paths, strict=True):
             arguments += [f"--{option}={path.absolute()}"] if path else []
         return arguments + [f"--from={self.since}"] * bool(self.since)
+
+
+def tls_context(options: FeedOptions) -> ssl.SSLContext:
+    path = options.ca_file
+    try:
+        context = ssl.create_default_context(cafile=path)
+        if path := options.client_certificate:
+            context.load_cert_chain(path, password="")
+    except ssl.SSLError:
+        needs = "certificates" if path == options.ca_file else "a certificate and its unencrypted key"
+        raise UserError(f"{path} must be a PEM file with {needs}") from None
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}") from None
+    return context

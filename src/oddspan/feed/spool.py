@@ -19,8 +19,8 @@ from typing import Final, NamedTuple
 from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
+from oddspan.feed.live import Habits
 from oddspan.net.names import CLOCK_BITS, Names
-from oddspan.site.formats.live import Habits
 
 FILE: Final = "feed.sqlite"
 FILE_ROWS: Final = 1 << 32

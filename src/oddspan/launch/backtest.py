@@ -30,7 +30,8 @@ from oddspan.log.revisions import notes_of
 from oddspan.log.store import Store, StoreError, Write
 from oddspan.net.files import exclusive
 from oddspan.site.history import History
-from oddspan.site.model import Site, no_readings
+from oddspan.site.model import Site
+from oddspan.site.values import no_readings
 from oddspan.site.wired import WiredSensors
 
 BLOCK_READINGS: Final = 2**18

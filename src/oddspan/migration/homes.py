@@ -21,10 +21,10 @@ from msgspec import Struct, field
 
 from oddspan.log.decision import Outlier, Ranges
 from oddspan.log.values import Value
-from oddspan.migration.former import has_first_homes
 from oddspan.migration.judged import Judged, Span, count_by_channel, is_among, without
 from oddspan.migration.peers import peers_since
 from oddspan.migration.revised import Cause
+from oddspan.migration.versions import has_first_homes
 from oddspan.migration.warmth import LEAP, Warmth
 
 SLACK: Final = 1.5

@@ -22,7 +22,6 @@ from oddspan.migration.episodes import (
     Shelf,
     follow_shelves,
 )
-from oddspan.migration.former import has_first_rules, has_former_actions, names_one_unshelved
 from oddspan.migration.notes import (
     Act,
     Action,
@@ -35,6 +34,7 @@ from oddspan.migration.notes import (
     decode_note,
 )
 from oddspan.migration.rules import GROUP, AlarmId, Rise
+from oddspan.migration.versions import has_first_rules, has_former_actions, names_one_unshelved
 from oddspan.migration.works import works_name
 from oddspan.site.history import History
 from oddspan.site.model import Site

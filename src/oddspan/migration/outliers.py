@@ -8,7 +8,6 @@ from msgspec import Struct, field
 
 from oddspan.log.decision import Outlier, ranges
 from oddspan.log.values import Value
-from oddspan.migration.former import has_first_homes
 from oddspan.migration.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
 from oddspan.migration.judged import Judged, Span, count_by_channel, is_among
 from oddspan.migration.origins import Origins, View, Views
@@ -16,6 +15,7 @@ from oddspan.migration.peers import is_unchanged_since, peers_since
 from oddspan.migration.retired import Retired
 from oddspan.migration.revised import OWN_CAUSES, SETTLING_ROUNDS, Cause, Terms
 from oddspan.migration.severity import Course, outlier_severity
+from oddspan.migration.versions import has_first_homes
 from oddspan.migration.warmth import LEAP
 
 STARVED_ROUNDS: Final = 60

@@ -6,13 +6,13 @@ from typing import Self
 from msgspec import Struct
 
 from oddspan.migration.anchors import Anchor
-from oddspan.migration.former import has_first_homes
 from oddspan.migration.homes import Home
 from oddspan.migration.judged import Judged
 from oddspan.migration.origins import Origins
 from oddspan.migration.outline import Outline
 from oddspan.migration.peers import peers_since
 from oddspan.migration.revised import Terms, known_scale, scale_between
+from oddspan.migration.versions import has_first_homes
 from oddspan.site.model import Channel, Site
 
 

@@ -23,12 +23,12 @@ from msgspec import Struct, field
 
 from oddspan.log.decision import Decision, Explanation, members, ranges
 from oddspan.mesh.battery import LOW_PARTS
-from oddspan.migration.former import guesses_homes, has_first_homes, has_first_rules, has_former_rules
 from oddspan.migration.former.outliers import FormerOutliers, FormerTerms
 from oddspan.migration.judged import Judged, Return, count_by_channel, is_among
 from oddspan.migration.outliers import Outliers, Reading, Remarks
 from oddspan.migration.revised import LETTER_ROUNDS, SETTLING_ROUNDS, Ending, Terms
 from oddspan.migration.severity import absence_severity
+from oddspan.migration.versions import guesses_homes, has_first_homes, has_first_rules, has_former_rules
 from oddspan.migration.works import Schedule
 from oddspan.site.load import Site
 

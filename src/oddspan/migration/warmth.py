@@ -11,10 +11,10 @@ from typing import Final
 
 from msgspec import Struct, field
 
-from oddspan.migration.former import has_first_homes
 from oddspan.migration.judged import Judged
 from oddspan.migration.outline import Outline
 from oddspan.migration.peers import peers_since
+from oddspan.migration.versions import has_first_homes
 from oddspan.site.nearest import nearest
 
 LEAP: Final = 2

@@ -13,9 +13,9 @@ from msgspec import Struct, field
 
 from oddspan.api.models import Region
 from oddspan.log.decision import Decision, Ranges, ranges
-from oddspan.migration.former import keeps_stated_ends
 from oddspan.migration.leaps import Leap
 from oddspan.migration.notes import Stamp, Works
+from oddspan.migration.versions import keeps_stated_ends
 from oddspan.site.model import Site, ranges_of
 
 

@@ -27,7 +27,8 @@ from oddspan.sim.meter import Airtime, Meters
 from oddspan.sim.node import NO_STEP, WAKES, Node
 from oddspan.sim.radios import Radios
 from oddspan.sim.trace import Trace
-from oddspan.site.model import Event, Readings, to_step
+from oddspan.site.model import Event
+from oddspan.site.values import Readings, to_step
 
 
 @dataclass(frozen=True)

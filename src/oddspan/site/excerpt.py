@@ -8,7 +8,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.site import graph
-from oddspan.site.model import Event, Links, Readings, Site
+from oddspan.site.links import Links
+from oddspan.site.model import Event, Site
+from oddspan.site.values import Readings
 
 _CROWD: Final = 50
 """Made-up readings spread over as many thresholds as the channel has sensors, over so many times k.

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Final
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +11,7 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.formats.table import Table
 from oddspan.site.formats.text import shown
-from oddspan.site.model import Links, hop_bytes
+from oddspan.site.links import Links, hop_bytes, search
 from oddspan.site.settings import Radio
 
 _COLUMNS: Final = ("a", "b", "loss")
@@ -76,14 +76,6 @@ def links_in_range(settings_path: Path, positions: NDArray[np.float64], radio: R
     pairs = tree.query_pairs(radio.range_m, output_type="ndarray").astype(np.int64)
     key = np.sort(pairs[:, 0] << 32 | pairs[:, 1])
     return Links(key >> 32, key & 0xFFFFFFFF, np.full(len(key), radio.loss))
-
-
-def search(links: Links, cost: NDArray[np.float64], size: int, roots: NDArray[np.int64]) -> Any:
-    from scipy.sparse import csr_array
-    from scipy.sparse.csgraph import dijkstra
-
-    graph = csr_array((cost, (links.a.astype(np.int32), links.b.astype(np.int32))), (size, size))
-    return dijkstra(graph, directed=False, indices=roots, min_only=True, return_predecessors=True)
 
 
 def cheapest_paths(

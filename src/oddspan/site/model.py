@@ -23,15 +23,17 @@ from oddspan.site import limits
 from oddspan.site.dating import Dating
 from oddspan.site.files import SiteFiles, read_script
 from oddspan.site.held import HeldFile
+from oddspan.site.links import Links, hop_bytes, search
 from oddspan.site.relays import RELAY, RELAY_NAME
 from oddspan.site.settings import SLOTS_PER_SECOND, Channel, ReadingsSettings, SiteSettings
 from oddspan.site.survey import Extent, Survey
+from oddspan.site.values import Readings, baselines, in_range, no_readings, to_steps
 
 if TYPE_CHECKING:
     from oddspan.site.recording import Gauges, Recording
     from oddspan.site.temperatures import Thermometers
 
-__all__ = ["Action", "Channel", "Event", "Links", "Readings", "Site", "hop_bytes", "to_steps"]
+__all__ = ["Action", "Channel", "Event", "Site"]
 
 SURVEY_FOREIGN: Final = 2000
 """A gateway is told of at least this many sensors beyond its own, so that it can adopt them."""
@@ -50,7 +52,6 @@ Action = Literal[
     "gateway_off",
     "gateway_on",
 ]
-Readings = Callable[[int], NDArray[np.float64]]
 ValuesAre = Literal["raw", "zeroed", "compensated"]
 """What a channel's sensors subtract: nothing, a `zero`, or `zero + per_kelvin * temperature`."""
 
@@ -66,59 +67,6 @@ class Event(NamedTuple):
     """The new loss of an action that ends in `_loss`, else 0."""
     frequencies: tuple[int, ...] = ()
     """Those that `frequency_loss` applies to."""
-
-
-class Links(NamedTuple):
-    """Each link once, with `a < b`, sorted."""
-
-    a: NDArray[np.int64]
-    b: NDArray[np.int64]
-    loss: NDArray[np.float64]
-
-    def where(self, chosen: NDArray[np.bool_]) -> "Links":
-        return Links(self.a[chosen], self.b[chosen], self.loss[chosen])
-
-    def touching(self, nodes: ArrayLike) -> "Links":
-        return self.where(np.isin(self.a, nodes) | np.isin(self.b, nodes))
-
-
-def hop_bytes(loss: NDArray[np.float64]) -> NDArray[np.float64]:
-    """The expected air bytes for raw collection to carry one reading over one link."""
-    good = np.maximum(1 - loss, 1e-9)
-    return np.asarray(28 / good**2 + 25 / good)
-
-
-def no_readings(count: int) -> Readings:
-    return lambda number: np.full(count, np.nan)
-
-
-def baselines(zeros: ArrayLike, per_kelvin: ArrayLike, temperatures: ArrayLike) -> NDArray[np.float64]:
-    """NaN where a temperature is needed, and there is none."""
-    return np.asarray(zeros + np.where(np.equal(per_kelvin, 0), 0, np.multiply(per_kelvin, temperatures)))
-
-
-def to_steps(
-    values: NDArray[np.float64], baseline: NDArray[np.float64] | float, resolution: NDArray[np.float64]
-) -> NDArray[np.float64]:
-    """Whole steps, halves to even. NaN where there is no value, or it is beyond 32 bits."""
-    with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
-        steps = np.rint((values - baseline) / resolution)
-    return np.where((steps >= -(2**31)) & (steps < 2**31), steps, np.nan)
-
-
-def in_range(values: NDArray[np.float64], channels: Sequence[Channel], of: ArrayLike) -> NDArray[np.float64]:
-    """NaN in place of each value outside its channel's `range`. `of` gives each value's channel."""
-    if not any(channel.range for channel in channels):
-        return values
-    ranges = [*(channel.range for channel in channels), None]
-    low, high = np.array([each or (-np.inf, np.inf) for each in ranges])[np.asarray(of)].T
-    return np.where((values >= low) & (values <= high), values, np.nan)
-
-
-def to_step(value: float, baseline: float, resolution: float) -> int | None:
-    """The same for one value, where arrays would be slow."""
-    steps = (value - baseline) / resolution if resolution else np.nan
-    return round(steps) if -(2**31) - 0.5 <= steps < 2**31 - 0.5 else None
 
 
 def edges_of(chosen: NDArray[np.bool_]) -> NDArray[np.int64]:
@@ -607,8 +555,6 @@ class Site(ABC):
         return Extent(*(max(1, round(float(count))) for count in counts))
 
     def _fewest_hops(self, nodes: NDArray[np.int64], links: Links) -> NDArray[np.float64]:
-        from oddspan.site.graph import search
-
         a, b, loss = links.where(np.isin(links.a, nodes) & np.isin(links.b, nodes))
         among = Links(np.searchsorted(nodes, a), np.searchsorted(nodes, b), loss)
         hops = search(among, np.ones(len(a)), len(nodes), np.flatnonzero(nodes >= self.sensors))[0]

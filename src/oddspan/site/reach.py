@@ -10,7 +10,8 @@ from scipy.sparse.csgraph import depth_first_order, dijkstra
 
 from oddspan.errors import UserError
 from oddspan.site.bridge.site import BridgeSite
-from oddspan.site.model import Site, hop_bytes
+from oddspan.site.links import hop_bytes
+from oddspan.site.model import Site
 
 SPANS: Final = 10
 """A generated bridge's spans are alike, so a few stand for all."""

@@ -11,7 +11,7 @@ from dataclasses import replace
 from functools import cached_property, partial
 from io import BytesIO
 from pathlib import Path
-from typing import IO, Final, NamedTuple
+from typing import IO, Final, NamedTuple, Protocol
 
 import numpy as np
 from msgspec import structs
@@ -23,9 +23,9 @@ from oddspan.site.formats.roster import Index, Roster, some
 from oddspan.site.formats.sources import CsvSource, Source
 from oddspan.site.formats.spool import ANEW, Contents, Spool, SpoolWriter
 from oddspan.site.formats.text import shown
-from oddspan.site.model import Readings, Site, no_readings
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import USUAL_MARKERS, Channel, ReadingsSettings, SiteSettings
+from oddspan.site.values import Readings, no_readings
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +63,16 @@ class Gauges(NamedTuple):
 
     def read_by(self, stated: ReadingsSettings) -> "Gauges":
         return self._replace(settings=replace(self.settings, readings=stated))
+
+
+class RecordedSite(Protocol):
+    """What a recording needs to know of the site under one revision."""
+
+    settings: SiteSettings
+    gauges: Gauges | None
+
+    @property
+    def reads_by(self) -> ReadingsSettings: ...
 
 
 class Copy:
@@ -125,7 +135,6 @@ class Recording:
         self._path, self._own, self._own_copy, self._first = path, own, own_copy, first or own
         self._copies: dict[str, Copy] = {}
         self._contents: dict[str, Contents] = {}
-        self._unread: set[str] = set()
         self._played = set(self._first.names)
 
     def begun_with(self, first: Gauges) -> "Recording":
@@ -149,15 +158,8 @@ class Recording:
                 contents = copy.contents
                 if own.manner == first.manner:
                     self._copies[own.manner] = copy
-                else:
-                    self._unread.add(first.manner)
             self._contents[first.manner] = contents
         return self._contents[first.manner]
-
-    def has_read(self, stated: ReadingsSettings) -> bool:
-        """Whether `contents` does go by these settings."""
-        self.contents(stated)
-        return self._first_by(stated).manner not in self._unread
 
     def _first_by(self, stated: ReadingsSettings) -> Gauges:
         """Which cells mark no value has no bearing on the rounds."""
@@ -189,7 +191,9 @@ class Recording:
             return self._copies.get(gauges.manner) or self._copy(first)
         return None
 
-    def check(self, revisions: Collection[tuple[Site, Site]], starting: bool = False) -> list[str]:
+    def check(
+        self, revisions: Collection[tuple[RecordedSite, RecordedSite]], starting: bool = False
+    ) -> list[str]:
         """Each after the one before. Raises UserError if any is unfit, or returns notes for the user.
 
         If the cluster is `starting`, the file may be a new one, which the earlier settings were not for.
@@ -225,7 +229,7 @@ class Recording:
         listed = some(list(map(shown, unknown)), np.ones(len(unknown), bool))
         return [f"{self._path}: not read, as no revision has these names: {listed}"] if unknown else []
 
-    def _require_same_rounds(self, before: Site, site: Site, starting: bool) -> None:
+    def _require_same_rounds(self, before: RecordedSite, site: RecordedSite, starting: bool) -> None:
         """They may be dated anew."""
         was, stated_s = before.settings.readings, site.settings.readings.interval_seconds
         old = self.contents((site if starting else before).reads_by)

@@ -14,15 +14,17 @@ from numpy.typing import ArrayLike, NDArray
 from oddspan.errors import UserError
 from oddspan.site import graph, limits
 from oddspan.site.due import unknown_names
+from oddspan.site.events import event_notices, read_events
 from oddspan.site.formats.cache import cached
-from oddspan.site.formats.events import event_notices, read_events
 from oddspan.site.formats.roster import Index, read_roster, some
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.table import Table
-from oddspan.site.model import Event, Links, Readings, Site, hop_bytes, no_readings
+from oddspan.site.links import Links, hop_bytes
+from oddspan.site.model import Event, Site
 from oddspan.site.recording import Copy, Gauges, Recording
 from oddspan.site.settings import SiteSettings, how_to_set
 from oddspan.site.temperatures import NO_FILE, Thermometers
+from oddspan.site.values import Readings, no_readings
 
 _LISTED_IN: Final = "sensors.csv or gateways.csv"
 

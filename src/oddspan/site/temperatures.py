@@ -23,9 +23,9 @@ from oddspan.site.formats.sources import Source
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.units import is_other_than_celsius
-from oddspan.site.model import Readings, no_readings
 from oddspan.site.recording import Copy, Gauges, open_source
 from oddspan.site.settings import Channel
+from oddspan.site.values import Readings, no_readings
 
 log = logging.getLogger(__name__)
 

@@ -16,8 +16,9 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.bridge.span import KINDS, Span
-from oddspan.site.model import Readings, Site
+from oddspan.site.model import Site
 from oddspan.site.settings import USUAL_K, Bridge, parse_settings, usual_k
+from oddspan.site.values import Readings
 
 if TYPE_CHECKING:
     from oddspan.site.tune import Advice

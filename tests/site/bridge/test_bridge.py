@@ -11,8 +11,8 @@ from oddspan.detect.exact import verdict
 from oddspan.detect.query import ChannelQuery
 from oddspan.errors import UserError
 from oddspan.site import limits, write
+from oddspan.site.links import hop_bytes
 from oddspan.site.load import load_site
-from oddspan.site.model import hop_bytes
 from oddspan.site.settings import Bridge
 
 

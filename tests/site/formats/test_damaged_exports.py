@@ -16,8 +16,8 @@ import tomli_w
 
 from oddspan.errors import UserError
 from oddspan.site.formats import sheet
-from oddspan.site.formats.toa5 import import_toa5
 from oddspan.site.load import load_site
+from oddspan.site.toa5 import import_toa5
 
 START = datetime(2027, 3, 17, 8, tzinfo=UTC)
 NAMES = ["H1", "H2", "H12"]

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from oddspan.errors import UserError
-from oddspan.site.formats.toa5 import import_toa5
 from oddspan.site.history import History
 from oddspan.site.load import load_site
+from oddspan.site.toa5 import import_toa5
 
 START = datetime(2027, 7, 16, 8, tzinfo=UTC)
 NAMES = ("H1", "Süd 2", "007", "V4")

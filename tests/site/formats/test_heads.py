@@ -8,7 +8,7 @@ from numpy import nan
 from numpy.testing import assert_array_equal
 
 from oddspan.errors import UserError
-from oddspan.site.formats.toa5 import import_toa5
+from oddspan.site.toa5 import import_toa5
 
 START = datetime(2027, 3, 16, 8, tzinfo=UTC)
 TIMELESS = {"time_column": "none", "interval_seconds": 3600, "start_time": START}

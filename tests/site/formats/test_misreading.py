@@ -13,8 +13,8 @@ from numpy.testing import assert_array_equal
 from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
 from oddspan.site.formats import sources
-from oddspan.site.formats.toa5 import import_toa5
 from oddspan.site.load import load_site, open_files
+from oddspan.site.toa5 import import_toa5
 
 START = datetime(2027, 3, 16, 8, tzinfo=UTC)
 AUTUMN = datetime(2027, 10, 31, 0, tzinfo=UTC)

@@ -10,8 +10,8 @@ from numpy import nan
 from numpy.testing import assert_array_equal
 
 from oddspan.errors import UserError
-from oddspan.site.formats.toa5 import import_toa5
 from oddspan.site.load import load_site
+from oddspan.site.toa5 import import_toa5
 
 
 def logger(folder, name, fields, records, station="Pier", serial=1, unit="µm/m", first=0):

@@ -37,7 +37,7 @@ from oddspan.mesh.radio import (
 )
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import Answer, Ask, roll_of
-from oddspan.site.model import hop_bytes
+from oddspan.site.links import hop_bytes
 from oddspan.site.survey import Survey
 
 STATION_SLOTS: Final = 300

@@ -7,7 +7,6 @@ from msgspec import field, structs
 from oddspan.log.decision import Decision, Explanation, Outlier
 from oddspan.log.values import Value, values_of
 from oddspan.migration import homes
-from oddspan.migration.former import former_course, has_former_rules
 from oddspan.migration.former.homes import LEAP, Home
 from oddspan.migration.judged import Judged, Span
 from oddspan.migration.origins import Origins
@@ -15,6 +14,7 @@ from oddspan.migration.outliers import Episodic, Outliers, Reading, Remarks
 from oddspan.migration.retired import Retired
 from oddspan.migration.revised import OWN_CAUSES, Cause, Terms
 from oddspan.migration.severity import Course, outlier_severity
+from oddspan.migration.versions import former_course, has_former_rules
 from oddspan.migration.warmth import Warmth, Witness
 from oddspan.site.model import Site
 from oddspan.site.nearest import nearest

@@ -11,7 +11,8 @@ from oddspan.log.values import values_of
 from oddspan.net.downloads import Unmarked
 from oddspan.site.dating import Dating
 from oddspan.site.history import History
-from oddspan.site.model import Readings, Site, to_steps
+from oddspan.site.model import Site
+from oddspan.site.values import Readings, to_steps
 
 
 class _Sample(Struct, array_like=True, tag="specimen"):

@@ -17,10 +17,12 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.loads import SpanLoads, draw_cracks
 from oddspan.site.bridge.span import KINDS, LENGTH_M, LOSS, Span
-from oddspan.site.formats.events import event_notices, read_events
+from oddspan.site.events import event_notices, read_events
 from oddspan.site.graph import slice_ranks
-from oddspan.site.model import Event, Links, Readings, Site, ValuesAre, hop_bytes
+from oddspan.site.links import Links, hop_bytes
+from oddspan.site.model import Event, Site, ValuesAre
 from oddspan.site.settings import SiteSettings
+from oddspan.site.values import Readings
 
 SPANS_KEPT: Final = 4
 """Spans whose links stay in memory: enough for one gateway's survey."""

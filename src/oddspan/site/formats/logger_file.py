@@ -118,3 +118,7 @@ def _set_aside(
     numbers = sum(map(is_number, cells))
     if numbers + np.count_nonzero(~np.isnan(before)) < len(cells) - numbers - sum(map(is_empty, cells)):
         file.text.add(column)
+
+
+LAYOUT: Final = ("header_row", "first_row", "headings", "time_column", "time_format", "start_time")
+"""The settings that describe some other readings file."""

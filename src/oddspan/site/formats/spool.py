@@ -31,9 +31,9 @@ from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
 from oddspan.site.formats.times import SECOND_US, as_datetime
 from oddspan.site.formats.units import require_one_unit
-from oddspan.site.model import Readings, in_range, to_steps
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
+from oddspan.site.values import Readings, in_range, to_steps
 
 ANEW: Final = "that needs a new data folder"
 _STRANGER_ROUNDS: Final = 8

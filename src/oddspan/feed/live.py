@@ -17,25 +17,24 @@ from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
+from oddspan.feed.repeated_hour import Trail
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import header_rank, is_temperature
 from oddspan.site.formats.dates import proved_order
-from oddspan.site.formats.logger_file import CLOCKS, FP2_LIMIT, LONG_NAN, field_names, logger_of
+from oddspan.site.formats.logger_file import CLOCKS, FP2_LIMIT, LAYOUT, LONG_NAN, field_names, logger_of
 from oddspan.site.formats.markers import Markers
 from oddspan.site.formats.numerals import NOT_A_NUMBER, SET_MARK, BadNumber, Numerals
-from oddspan.site.formats.repeated_hour import Trail
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sheet import SEPARATORS
 from oddspan.site.formats.sources import Batch, CsvSource, Written
 from oddspan.site.formats.text import heading, logger_format, shown, split_row
 from oddspan.site.formats.times import SECOND_US, BadStamp, Times, require
-from oddspan.site.formats.toa5 import LAYOUT
 from oddspan.site.formats.units import require_one_unit
 from oddspan.site.held import HeldFile
-from oddspan.site.model import in_range
 from oddspan.site.recording import Gauges
 from oddspan.site.settings import SLOTS_PER_SECOND, ReadingsSettings, how_to_add, how_to_set
 from oddspan.site.temperatures import as_thermometers, require_celsius, reworded
+from oddspan.site.values import in_range
 
 AHEAD_US: Final = 300 * SECOND_US
 """A logger's clock may be so far ahead. One record from further on would make all that follow late."""

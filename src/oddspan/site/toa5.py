@@ -22,20 +22,18 @@ from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import role
 from oddspan.site.formats.dates import NOT_A_TIME
 from oddspan.site.formats.interval import NoGrid, Series
-from oddspan.site.formats.logger_file import FP2_LIMIT, LoggerFile, field_names, read_logger_file
+from oddspan.site.formats.logger_file import FP2_LIMIT, LAYOUT, LoggerFile, field_names, read_logger_file
 from oddspan.site.formats.numerals import is_number
-from oddspan.site.formats.outline import write_outline
 from oddspan.site.formats.roster import TOTALS, Index, read_roster
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, why_twice
 from oddspan.site.formats.times import SECOND_US, BadStamp, Times, as_datetime, seconds
 from oddspan.site.formats.units import require_one_unit
 from oddspan.site.load import find_files
+from oddspan.site.outline import write_outline
 from oddspan.site.settings import ReadingsSettings, read_settings, readings_settings
 from oddspan.site.write import write_csv
 
-LAYOUT: Final = ("header_row", "first_row", "headings", "time_column", "time_format", "start_time")
-"""The settings that describe some other readings file."""
 MAX_CELLS: Final = 100_000_000
 """Rounds times sensors. An import is held in memory."""
 
