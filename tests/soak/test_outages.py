@@ -149,6 +149,21 @@ def test_no_round_passes_while_every_host_is_dead(watch):
     assert len(run.world.saved) in (4, 5)
 
 
+@pytest.mark.parametrize(("rounds", "reboots"), [(3, 0), (6, 1)])
+def test_a_host_that_is_a_few_rounds_late_for_a_start_keeps_the_clock(watch, caplog, rounds, reboots):
+    caplog.set_level("INFO")
+    run = watch(gateways=2, hosts=2)
+    for host in 0, 1:
+        run.lose(host, "kill")
+    run.until(4)
+    run.world.start_host(host_name(0))
+    run.until(4.5 + rounds)
+    assert len(run.world.saved) >= 3 + rounds
+    run.world.heal_hosts()
+    run.until(5 + rounds)
+    assert caplog.text.count("rebooting every node") == reboots
+
+
 @pytest.mark.parametrize(
     ("stations", "leader_dies"), [("", False), ("c", False), ("c", True)], ids=["alone", "c", "c leads next"]
 )

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue
 from harness.sites import random_site
 from oddspan.errors import DecodeError
 from oddspan.mesh.wire import Answer
@@ -92,17 +91,25 @@ def test_round_zero_starts_for_all_hosts_at_once(desk):
     assert [replies[host].clock for host in (0, 1)] == [0, 0]
 
 
-@pytest.mark.parametrize("slot", [0, ROUND])
-def test_a_host_that_never_comes_is_not_awaited_for_ever(desk, slot):
+@pytest.mark.parametrize(("slot", "connected"), [(0, 1), (ROUND, 2)])
+def test_a_host_that_never_comes_is_not_awaited_for_ever(desk, slot, connected):
+    desk.peers.connected = connected
     tell(desk, 0, 0, slot, running=False)
     assert tell(desk, 0, GATHER_S - 0.1, slot, running=False)[0][0].clock is None
     assert tell(desk, 0, GATHER_S + 0.1, slot, running=False)[0][0].clock == slot
 
 
-@known_issue("a host that misses the start loses the clock, so the others wait 30 s for it")
 def test_a_host_that_stays_down_after_a_standstill_holds_up_the_others_for_three_seconds(desk):
     tell(desk, 0, 0, ROUND, running=False)
     assert tell(desk, 0, REGATHER_S + 0.1, ROUND, running=False)[0][0].clock == ROUND
+
+
+def test_a_host_that_has_got_ready_has_three_seconds_to_connect_again(desk):
+    desk.peers.connected = 2
+    assert [tell(desk, 0, now_s, ROUND, running=False)[0][0].clock for now_s in (0, 10)] == [None, None]
+    desk.peers.connected = 1
+    assert tell(desk, 0, 10 + REGATHER_S - 0.1, ROUND, running=False)[0][0].clock is None
+    assert tell(desk, 0, 10 + REGATHER_S + 0.1, ROUND, running=False)[0][0].clock == ROUND
 
 
 def test_a_host_that_never_came_does_not_delay_the_first_query(desk):
@@ -338,6 +345,7 @@ def test_a_host_that_keeps_restarting_does_not_prolong_the_wait_for_one_that_is_
 
 
 def test_hosts_that_restart_again_are_awaited_afresh_once_the_log_has_begun(desk):
+    desk.peers.connected = 2
     tell(desk, 0, 0, ROUND, running=False)
     desk.peer_down(0)
     assert tell(desk, 0, 20, ROUND, running=False)[0][0].clock is None
@@ -345,11 +353,11 @@ def test_hosts_that_restart_again_are_awaited_afresh_once_the_log_has_begun(desk
     assert tell(desk, 0, 20 + GATHER_S + 0.1, ROUND, running=False)[0][0].clock == ROUND
 
 
-@known_issue("a restarted station does not know which hosts were down before, so it waits 12 s for them")
 def test_a_restarted_station_of_a_thousand_hosts_asks_soon_after_all_live_ones_are_back(tmp_path):
     write_generated(tmp_path, Bridge(1000, 100))
     desk = desk_for(load_site(tmp_path), 1000)
     for host in range(990):
         desk.receive(host, HostToStation(1800, told=[answer(host, 0)]), host / HOSTS_PER_S)
+    assert not any(reply.words for reply in tell(desk, 0, 990 / HOSTS_PER_S, 1800)[0].values())
     replies, _ = tell(desk, 0, 990 / HOSTS_PER_S + 1, 1900)
     assert any(reply.words for reply in replies.values())

@@ -21,6 +21,7 @@ def host(
     from oddspan.net.config import Address, host_name, load_cluster
     from oddspan.net.files import exclusive
     from oddspan.net.process import run_process
+    from oddspan.sim.host.announcing import announced
     from oddspan.sim.host.host import LockstepHost
     from oddspan.sim.host.paced import NewLogError, PacedHost
     from oddspan.sim.local import rare_collections
@@ -29,23 +30,34 @@ def host(
     config = load_cluster(cluster_file, site=site, keys=keys)
     if config.gateways:
         raise UserError(f"{cluster_file} has real gateways, and no hosts")
-    if index >= len(config.host_addresses):
-        raise UserError(f"{cluster_file} has hosts 0 to {len(config.host_addresses) - 1}, so no host {index}")
+    if index >= (hosts := len(config.host_addresses)):
+        raise UserError(f"{cluster_file} has hosts 0 to {hosts - 1}, so no host {index}")
     address = Address.parse(listen) if listen else None
     folder = data or config.folder(host_name(index))
 
-    async def main() -> None:
+    async def in_lockstep() -> None:
+        played = load_site(config.site, lenient=True)
+        with rare_collections(played.sensors // hosts):
+            await LockstepHost(config, played, index, folder).serve(address)
+            gc.freeze()  # The process is about to end, and need not look for garbage.
+
+    def prepare(log: str) -> tuple[PacedHost, int]:
+        played = load_site(config.site, lenient=True)
+        with rare_collections(sensors := played.sensors // hosts):
+            return PacedHost(config, played, index, folder, log), sensors
+
+    async def paced(log: str) -> None:
+        host, sensors = await announced(config, index, lambda: prepare(log))
+        with rare_collections(sensors):
+            await host.serve(address)
+
+    async def for_each_log() -> None:
         log = ""
         while True:
-            played = load_site(config.site, lenient=True)
-            with rare_collections(played.sensors // len(config.host_addresses)):
-                if config.lockstep:
-                    await LockstepHost(config, played, index, folder).serve(address)
-                    return gc.freeze()  # The process is about to end, and need not look for garbage.
-                try:
-                    return await PacedHost(config, played, index, folder, log).serve(address)
-                except NewLogError as error:
-                    log = error.log
+            try:
+                return await paced(log)
+            except NewLogError as error:
+                log = error.log
 
     with exclusive(folder):
-        run_process(host_name(index), main)
+        run_process(host_name(index), in_lockstep if config.lockstep else for_each_log)

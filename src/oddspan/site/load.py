@@ -38,6 +38,16 @@ def load_site(
     return site
 
 
+def load_settings(folder: Path) -> SiteSettings:
+    return _settings(folder, find_files(folder))
+
+
+def _settings(folder: Path, files: dict[str, Path], name: str | None = None) -> SiteSettings:
+    if "site.toml" not in files:
+        raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
+    return read_settings(files["site.toml"], name)
+
+
 def settings_of(files: SiteFiles) -> SiteSettings:
     if "site.toml" not in files.packed:
         raise UserError("the revision has no site.toml")
@@ -63,9 +73,7 @@ def _open(
     name: str | None = None,
     saved: bool = False,
 ) -> Site:
-    if "site.toml" not in files:
-        raise UserError(f"{folder} has no site.toml; `oddspan new DIR` writes a site to start from")
-    settings = read_settings(files["site.toml"], name)
+    settings = _settings(folder, files, name)
     if settings.bridge is not None:
         from oddspan.site.bridge.site import BridgeSite
 

@@ -34,9 +34,11 @@ from oddspan.station.peers import Arrival, Era, Peers
 from oddspan.station.succession import Succession
 
 GATHER_S: Final = 30.0
-"""A start waits this long for each next peer. A host that misses it starts without the clock."""
+"""A start waits this long for each next peer in round 0, and later for a host that is getting ready."""
 REGATHER_S: Final = 3.0
-"""The same for peers whose time has gone on: those that still run, and real gateways after round 0."""
+"""Any other peer gets this long to connect."""
+LULL_S: Final = 1.0
+"""A crowd takes longer, as it connects at hundreds a second. After such a lull the rest of it is down."""
 LEAP_ROUNDS: Final = 100
 """No clock gets so far ahead between two reports."""
 SLACK_ROUNDS: Final = 1000
@@ -94,6 +96,8 @@ class _Muster:
 
     def __init__(self, now_s: float, left: int | None = None) -> None:
         self.began_s = self.arrived_s = now_s
+        self.expecting_s = now_s
+        """When a peer last arrived, or was known to be on its way."""
         self.present: set[int] = set()
         """A peer arrives only once, however often it reconnects."""
         self.reports: list[GatewayToStation] = []
@@ -101,6 +105,13 @@ class _Muster:
         """The last to arrive was in this round. Only some gateways may hold Answers for earlier ones."""
         self.left = left
         """The slot in which the station lost its last peer, while each that is back repeats all since."""
+
+    def greet(self, peer: int, now_s: float) -> bool:
+        """Returns whether it is new."""
+        if new := peer not in self.present:
+            self.present.add(peer)
+            self.arrived_s = self.expecting_s = now_s
+        return new
 
     def misses_nothing(self, report: GatewayToStation) -> bool:
         return self.left is not None and 0 <= report.slot - self.left <= REPEATED_SLOTS
@@ -227,9 +238,8 @@ class Clock:
         if peer in self._peers.apart:
             self._review(peer)
         self._settle(era, now_s)
-        if self.state is State.WAITING and peer not in self._muster.present:
-            self._muster.present.add(peer)
-            self._muster.arrived_s = now_s
+        if self.state is State.WAITING:
+            self._muster.greet(peer, now_s)
 
     def _has_gone_back(self, report: GatewayToStation) -> bool:
         """Whether another station has started the hosts anew, in rounds that this one had only overheard."""
@@ -301,7 +311,7 @@ class Clock:
         self._ran_s, self._zero_s = at_s, min(self._zero_s, at_s - report.slot / SLOTS_PER_SECOND)
         self._review(peer)
         if self.state is State.GATHERING:
-            self._gather(peer, report)
+            self._gather(peer, report, at_s)
         else:
             self._feed([report])
         gateways = peers.used.intersection(peers.gateways_of[peer])
@@ -310,11 +320,10 @@ class Clock:
             if report.slot > self.slot and (gateways or self._gateways_lost()) and not self.in_the_dark:
                 self._move(report.slot, at_s)
 
-    def _gather(self, peer: int, report: GatewayToStation) -> None:
+    def _gather(self, peer: int, report: GatewayToStation, at_s: float) -> None:
         muster = self._muster
         muster.reports.append(report)
-        if peer not in muster.present and self._peers.gateways_of[peer]:
-            muster.present.add(peer)
+        if self._peers.gateways_of[peer] and muster.greet(peer, at_s):
             muster.round = max(muster.round, report.slot // self.round_slots)
             if not muster.misses_nothing(report):
                 muster.left = None
@@ -401,7 +410,8 @@ class Clock:
         muster, peers = self._muster, self._peers
         absent = set(peers.peer_of) - muster.present
         unheard = absent - peers.ready.keys() - peers.apart.keys()
-        if unheard and now_s < muster.began_s + REGATHER_S * stretch(self._cluster):
+        until_s = max(muster.began_s + REGATHER_S, muster.arrived_s + LULL_S)
+        if unheard and now_s < min(until_s, muster.began_s + REGATHER_S * stretch(self._cluster)):
             return
         self._on(Event.WAIT_OVER)
         # A station that is away may have judged the earlier rounds with the peers that are missing here.
@@ -413,10 +423,11 @@ class Clock:
         # Hosts' readings can wait, and a backup may lack a revision that they have forgotten too.
         if self.term is None or (era.outdated and not self._live):
             return
-        peers, start = self._peers, self._first_slot()
-        if len(peers.ready) < peers.count and now_s <= self._muster.arrived_s + (
-            REGATHER_S if start and self._live else GATHER_S
-        ):
+        muster, peers, start = self._muster, self._peers, self._first_slot()
+        if not start or (peers.connected > len(peers.ready) and not self._live):
+            muster.expecting_s = now_s
+        until_s = min(muster.expecting_s + REGATHER_S, muster.arrived_s + GATHER_S)
+        if len(peers.ready) < peers.count and now_s <= until_s:
             return
         if self._live:
             self._change_to(draw_clock_id(), era)

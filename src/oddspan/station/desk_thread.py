@@ -38,7 +38,8 @@ class DeskThread(Worker):
         self._batched = is_crowded(cluster)
         super().__init__("desk", TICK_S)
         self.desk = Desk(cluster, site)
-        self.handler = Handler(self.desk.report_type, self._receive, down=partial(self._receive, report=None))
+        self._connected: set[str] = set()
+        self.handler = Handler(self.desk.report_type, self._receive, self._connected.add, self._down)
         self._pair, self._cluster = pair, cluster
         self._site = site
         """The revision 0 that the desk was made for."""
@@ -53,6 +54,10 @@ class DeskThread(Worker):
         self._reports: deque[tuple[int, GatewayToStation | None, float, float]] = deque()
         """Each with its peer and its arrival by both clocks. None stands for a lost connection."""
         pair.subscribers.append(self.wake)
+
+    def _down(self, peer: str) -> None:
+        self._connected.discard(peer)
+        self._receive(peer, None)
 
     def _receive(self, peer: str, report: GatewayToStation | None) -> None:
         self._reports.append((peer_index(peer), report, steady_s(), wall_s()))
@@ -145,6 +150,7 @@ class DeskThread(Worker):
                     self._sight(report, arrived_s, arrived_wall_s)
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
+        desk.peers.connected = len(self._connected)
         decisions, make_replies = desk.judge(steady_s())
         replica_node.set_gateways(desk.gateways_up, desk.clock.unplayed)
         if desk.placer.tend(replica_node.submit, status.term, now_s):

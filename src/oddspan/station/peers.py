@@ -47,6 +47,8 @@ class Peers:
     """Peers go by index. Each is in at most one of `ready`, `running` and `apart`."""
 
     def __init__(self, cluster: Cluster, site: Site) -> None:
+        self.connected = 0
+        """How many connections are open. A host that is getting ready has one, and says nothing."""
         self.last: dict[int, GatewayToStation] = {}
         """The last report on each open connection, whether it counted or not."""
         self.ready: dict[int, int] = {}

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import threading
 import time
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -19,6 +20,7 @@ from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.sim.border import Crossing
+from oddspan.sim.host.announcing import announced
 from oddspan.sim.host.host import LockstepHost
 from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.local import play
@@ -95,6 +97,23 @@ async def until(condition):
     async with asyncio.timeout(120):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+def test_a_host_is_connected_while_it_gets_ready_and_then_makes_way_for_itself(tmp_path, cluster):
+    site, seen = random_site(tmp_path / "site", "star", 8), threading.Event()
+    cluster = with_hosts(cluster, 1, site=str(site.folder))
+
+    async def main():
+        async with desk_of(cluster, site) as station:
+            preparing = asyncio.create_task(announced(cluster, 0, lambda: seen.wait(120)))
+            await until(lambda: station.endpoint.is_up(host_name(0)))
+            seen.set()
+            assert await preparing
+            async with serving(cluster, site, 0):
+                await until(lambda: station.desk.peers.running)
+            assert not station.endpoint.troubles()
+
+    asyncio.run(main())
 
 
 def test_four_hosts_in_lockstep_give_the_verdicts_meters_and_trace_of_one_process(tmp_path, cluster):

@@ -29,6 +29,12 @@ CATCH_UP_ROUNDS: Final = 5
 """Catching up on more, alone, does a mesh that is cut across hosts more harm than a reboot."""
 
 
+def most_lag_slots(round_slots: int, slots_per_s: float) -> float:
+    """A host that is further behind reboots at the cluster's clock, rather than catch up by simulating."""
+    # At a high speed, rounds pass during any hiccup, and during the reboot itself.
+    return max(CATCH_UP_ROUNDS * round_slots, LEAST_PATIENCE_S * slots_per_s)
+
+
 class Pace:
     def __init__(self, medium: Medium, slots_per_s: float, now_s: float) -> None:
         self.ahead = False
@@ -79,10 +85,7 @@ class Pace:
         return due
 
     def left_behind(self, clock: int) -> bool:
-        """Whether the host should reboot at the cluster's clock, rather than catch up by simulating."""
-        # At a high speed, rounds pass during any hiccup, and during the reboot itself.
-        lag_slots = max(CATCH_UP_ROUNDS * self._round_slots, LEAST_PATIENCE_S * self._slots_per_s)
-        return clock - self._medium.now > lag_slots
+        return clock - self._medium.now > most_lag_slots(self._round_slots, self._slots_per_s)
 
     def turn_round(self) -> None:
         self._waited_s.clear()

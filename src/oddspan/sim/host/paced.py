@@ -2,9 +2,10 @@
 
 It starts in the slot that a station names, as without one it could not know which rounds are past. While no
 host runs, simulated time stands still, and so do the sensors' clocks: they go on from their flash, in step.
-A host that joins running ones has missed some time, so its nodes reboot and must find the clock. A host that
-has fallen behind catches up by simulating, so that its nodes keep their state. Its neighbours have passed
-those slots and drop its frames. One that is too far behind for that reboots at the cluster's clock.
+A host that was down while others ran has missed some time, so its nodes reboot and must find the clock. A
+host that has fallen behind, or is late for a start, catches up by simulating, so that its nodes keep their
+state. Its neighbours have passed those slots and drop its frames. One that is too far behind for that reboots
+at the cluster's clock.
 
 No radio can live a slot twice, and the protocol's exactness rests on that: a parent and its child would each
 remember another report of the same round. So a host says nothing to a neighbour until it knows which frames
@@ -45,7 +46,7 @@ from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
 from oddspan.sim.host.download import Download
 from oddspan.sim.host.host import Host
 from oddspan.sim.host.marks import Marks
-from oddspan.sim.host.pace import Pace
+from oddspan.sim.host.pace import Pace, most_lag_slots
 from oddspan.sim.medium import Change, Medium
 from oddspan.sim.share import Share
 from oddspan.site.formats.cache import NoScratchError
@@ -367,7 +368,9 @@ class PacedHost(Host):
         self._recommissioned = False
         self._note_unknown_names()
         start = max((reply.start for reply in self._client.replies.values()), default=0)
-        in_step = max(self._saved_slot, self._lived) <= start <= slot < start + world.round_slots
+        slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
+        latest = start + most_lag_slots(world.round_slots, slots_per_s)
+        in_step = max(self._saved_slot, self._lived) <= start <= slot < latest
         rebooting = self._running or not in_step
         self._booted = slot = max(slot, self._lived) if rebooting else start
         if rebooting:
@@ -384,7 +387,6 @@ class PacedHost(Host):
             self._medium.plan(change)
         for host, neighbour in self._border.neighbours.items():
             neighbour.silent = not self._endpoint.is_up(host_name(host))
-        slots_per_s = self._cluster.speed * world.round_slots / self._site.round_seconds
         self._pace = Pace(self._medium, slots_per_s, started_s)
         self._running, self._started_s = True, started_s
         self._mark_own()
