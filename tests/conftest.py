@@ -4,6 +4,8 @@ from harness.processes import Processes, keeping_launchers_off
 from oddspan.launch.cluster import STATIONS
 from oddspan.launch.up import USUAL_PORT
 
+pytest.register_assert_rewrite("harness.log.stores", "harness.station", "harness.wired_example")
+
 
 def pytest_configure(config):
     """Keeps `up` off its usual ports. A test that goes on after its `up` would share them with the next."""

@@ -308,3 +308,18 @@ class Stations:
 def _unlabelled(decision):
     """Without the number and the time that the stations give it."""
     return msgspec.structs.replace(decision.numbered(decision.tick), time_ms=None).encode()
+
+
+def idle(names="abc"):
+    stations = Stations(names=names)
+    assert stations.run_until(stations.settled, 1)
+    return stations
+
+
+def settles(stations, *each_step):
+    stations.run(1, *each_step)
+    return stations.run_until(stations.settled, 5, *each_step) is not None
+
+
+def statuses(stations):
+    return [decision.status for decision in stations.decisions()]

@@ -6,12 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
+from harness.web.alarms import ALARM, hourly_site, mend, post, states
 from harness.web.fake import START, decide, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site, without
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.web import service
-from tests.alarms.test_index import ALARM, mend, post, states
 
 NEXT_NOON_S = START.timestamp() + 27.5 * 3600
 
@@ -69,16 +69,6 @@ def test_a_shelf_ends_at_its_stated_time_however_few_rounds_there_were(standstil
     assert states(url) == {ALARM: "shelved"}
     save_at(standstill, NEXT_NOON_S + 3600)
     assert states(url) == {ALARM: "new"}
-
-
-def hourly_site(tmp_path):
-    folder = small_site(tmp_path).folder
-    for old in folder.glob("readings.*"):
-        old.unlink()
-    names = ",".join(f"S{sensor}" for sensor in range(40))
-    rows = (f"2027-03-01T{hour:02}:00:00Z" + ",0" * 40 for hour in range(24))
-    (folder / "readings.csv").write_text("\n".join([f"time,{names}", *rows, ""]))
-    return load_site(folder)
 
 
 def test_on_hourly_readings_a_shelf_of_eight_hours_lasts_eight_rounds(tmp_path):

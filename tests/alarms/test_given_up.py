@@ -5,6 +5,7 @@ from contextlib import closing, suppress
 import pytest
 from msgspec import structs
 
+from harness.log.stores import execute
 from harness.web.fake import START, Log, decide, indexed, save_findings
 from harness.web.helpers import small_site
 from oddspan.alarms.notes import Act, Pin, encode_note
@@ -15,7 +16,6 @@ from oddspan.log.record import Identity, Tip, placeholder
 from oddspan.log.replica import State
 from oddspan.log.salvage import LOST
 from oddspan.log.store import Store, Write
-from tests.log.test_store import execute
 
 
 def give_up_round(log, number):

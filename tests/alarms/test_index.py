@@ -9,17 +9,15 @@ from typing import get_args
 
 import pytest
 
+from harness.web.alarms import ALARM, busy_log, mend, post, states
 from harness.web.fake import Log, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site
 from oddspan.alarms.histories import VALUE_BLOCK, Histories
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.alerting import indexer
 from oddspan.api.models import ActionKind
-from oddspan.log.decision import ranges
 from oddspan.log.values import Value
 from oddspan.web import service
-
-ALARM = "outlier-4-2"
 
 
 @pytest.fixture
@@ -27,20 +25,6 @@ def cluster(tmp_path):
     with served(small_site(tmp_path), tmp_path, stations=2) as cluster:
         cluster.save(outliers=[4], times=3)
         yield cluster
-
-
-def states(url):
-    return {alarm["id"]: alarm["state"] for alarm in answered(f"{url}/api/alarms")["alarms"]}
-
-
-def post(url, action, alarm=ALARM, key=None, **more):
-    headers = {"Idempotency-Key": key} if key else {}
-    return http.post(f"{url}/api/alarms/{action}", json={"alarms": [alarm], **more}, headers=headers)
-
-
-def mend(cluster):
-    cluster.save(times=10)
-    post(cluster.urls[0], "reset").raise_for_status()
 
 
 def test_an_acknowledgement_at_one_station_shows_at_the_other(cluster):
@@ -402,29 +386,6 @@ def test_a_folder_behind_a_symbolic_link_serves_alarms_and_keeps_them(tmp_path):
         cluster.backends[0].rounds_read = 0
         cluster.start(0)
         assert (states(cluster.urls[0]), cluster.backends[0].rounds_read) == ({ALARM: "new"}, 1)
-
-
-def busy_log(cluster, seed, rounds):
-    """Returns the lists that each sensor was in, round by round."""
-    rng, fates, truth = random.Random(seed), ["fine"] * 40, []
-    for number in range(rounds):
-        start = rng.randrange(40)
-        fate = rng.choice(["fine", "threshold", "top", "unreached", "no_reading"])
-        stop = min(40, start + rng.choice([1, 3, 30]))
-        fates[start:stop] = [fate] * (stop - start)
-        having = {
-            kind: [s for s in range(40) if fates[s] == kind]
-            for kind in ("threshold", "top", "unreached", "no_reading")
-        }
-        having["top"] += having["threshold"]
-        missing = {kind: ranges(having[kind]) for kind in ("unreached", "no_reading")}
-        cluster.save(outliers=having["threshold"], top=having["top"], **missing)
-        truth.append(having)
-        for _ in range(rng.randrange(3)):
-            named = tuple(f"outlier-{s}-{number - rng.randrange(5)}" for s in having["threshold"])
-            act = Act(rng.randbytes(8), named, "", str(number), rng.choice([None, 0, 2, 20]))
-            cluster.save_note(rng.choice([encode_note(act), encode_note(act), b"from a later version"]))
-    return truth
 
 
 def test_stations_agree_however_they_read_the_log(tmp_path):

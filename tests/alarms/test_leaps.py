@@ -6,12 +6,11 @@ from datetime import datetime, timedelta
 import pytest
 from msgspec.structs import replace
 
+from harness.web.alarms import hourly_site, post
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, http, small_site
 from oddspan.site.load import load_site
 from oddspan.web import service
-from tests.alarms.test_actions import hourly_site
-from tests.alarms.test_index import post
 
 DAY = 86_400
 

@@ -12,11 +12,11 @@ import pytest
 
 from harness.web.fake import served
 from harness.web.helpers import eventually, get, small_site
+from harness.web.receiver import changes, receiving
 from oddspan.alerting import webhook
 from oddspan.alerting.receiver import LONGEST_WAIT_S, Receiver, Undelivered
 from oddspan.net.outbound import route_to
 from oddspan.results import Results
-from tests.web.receiver import changes, receiving
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@ import random
 import msgspec
 import pytest
 
+from harness.alarm_rules import play
 from harness.web.fake import decide
 from harness.web.helpers import bridge, small_site
 from oddspan.alarms.notes import decode_note
@@ -23,18 +24,6 @@ MISSING = [
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     return small_site(tmp_path_factory.mktemp("alarms"))
-
-
-def play(site, rounds, kind="outlier"):
-    """The rounds in which alarms of one kind were raised, and were cleared or became resettable."""
-    tracker, raised, cleared = Tracker(), [], []
-    for number, made_up in enumerate(rounds):
-        step = tracker.take(decide(site, number, **made_up), site)
-        raised += [number for rise in step.raised if rise.alarm.kind == kind]
-        cleared += [number for alarm in step.cleared if alarm.kind == kind]
-        cleared += [number for change, alarm in step.remarked if (change, alarm.kind) == ("hidden", kind)]
-        assert all(alarm.kind != "outlier" for alarm in step.cleared)
-    return raised, cleared
 
 
 def test_an_alarm_waits_three_rounds_to_rise_and_ten_to_become_resettable(site):

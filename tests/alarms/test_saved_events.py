@@ -8,6 +8,7 @@ from contextlib import closing
 import msgspec
 import pytest
 
+from harness.web.alarms import ALARM, busy_log, post, states
 from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, served
 from harness.web.helpers import answered, bridge, eventually, get, http, small_site
 from oddspan.alarms import index
@@ -19,7 +20,6 @@ from oddspan.alerting import indexer
 from oddspan.alerting.paging import Page, Paging
 from oddspan.log.record import MAX_NOTE_BYTES
 from oddspan.results import Results
-from tests.alarms.test_index import ALARM, busy_log, post, states
 
 
 def all_events(url):

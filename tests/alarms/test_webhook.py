@@ -4,26 +4,21 @@ import time
 from contextlib import closing
 
 import pytest
-from msgspec import structs
 
-from harness.sites import edit_site, with_cells
+from harness.sites import with_cells
+from harness.web import receiver
+from harness.web.alarms import ALARM, busy_log, history_to_lend, post, withheld
 from harness.web.fake import Cluster, Log, decide, served
 from harness.web.helpers import answered, eventually, get, http, small_site, with_sensor
+from harness.web.receiver import changes, handled
 from oddspan.alarms.findings import Started
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Delivered, encode_note
 from oddspan.alerting import indexer, stalls, webhook
 from oddspan.api.watch import StatusWatch
-from oddspan.log.decision import LACKS_REVISION, Withheld, refused
-from tests.alarms.test_index import ALARM, busy_log, post
-from tests.web.receiver import changes, handled, receiving
+from oddspan.log.decision import LACKS_REVISION, refused
 
-
-@pytest.fixture
-def hook(monkeypatch):
-    monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.05)
-    with receiving() as server:
-        yield server
+hook = receiver.hook
 
 
 def noted(cluster):
@@ -155,18 +150,6 @@ def test_a_station_that_lacks_a_revision_does_not_tell_that_the_site_is_unreache
         cluster.saving = False
         told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
         assert [each["kind"] for each in told] == kinds
-
-
-def history_to_lend(cluster, tmp_path):
-    site = cluster.site
-    edited = edit_site(site.folder, tmp_path / "edited", toml={"[alarms]": "[alarms]\noff_rounds = 9"})
-    files = site.files.replacing({"site.toml": edited / "site.toml"})
-    return cluster.history.then(cluster.history.draft(files))
-
-
-def withheld(site, number, outliers):
-    held = Withheld(b"seal", structs.replace(decide(site, number, outliers), revision=1).encode())
-    return structs.replace(refused(number, LACKS_REVISION, 40, 2), withheld=held)
 
 
 def test_withheld_verdicts_raise_alarms_and_so_do_those_after_their_revision_is_taken_back(tmp_path):

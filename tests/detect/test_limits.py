@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
+from harness.hard_readings import CASES, draw
 from harness.paper_mesh import PaperMesh
 from oddspan.detect.limits import FULL_ROLL, FURTHEST, LIMIT_NAMES, Limit
 from oddspan.detect.query import HIGHEST, LOWEST, ChannelQuery, Lane, Query
 from oddspan.detect.summary import decode_summary, encode_summary, summarize
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, members
-from tests.detect.cases import CASES, draw
 
 LIMITS = Limit("low_low", -3000), Limit("low", -1000), Limit("high", 1000), Limit("high_high", 3000)
 

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
+from harness import hard_readings
+from harness.hard_readings import CASES, draw, reference
 from harness.paper_mesh import FIRST_SLOT, PaperMesh
 from oddspan.detect import exact
 from oddspan.detect.query import HIGHEST, LOWEST, ChannelQuery
 from oddspan.log.decision import Decision, members
-from tests.detect import cases
-from tests.detect.cases import CASES, draw, reference
 
 
 def mesh_for(query, steps, rng, **options):
@@ -42,7 +42,7 @@ def test_verdicts_are_exact_from_cold_then_planned_then_mirrored_then_shuffled(c
 @pytest.mark.parametrize("seed", range(40))
 def test_several_channels_are_exact_under_a_plan_made_for_other_readings(seed):
     rng = np.random.default_rng(seed)
-    queries, parts = zip(*(draw(cases.anything, rng) for _ in range(2)), strict=True)
+    queries, parts = zip(*(draw(hard_readings.anything, rng) for _ in range(2)), strict=True)
     channel_of = rng.permutation(np.repeat([0, 1], [len(part) for part in parts]))
     mesh = PaperMesh(queries, channel_of, np.arange(len(channel_of)) % 2)
     for _ in range(2):
@@ -51,11 +51,11 @@ def test_several_channels_are_exact_under_a_plan_made_for_other_readings(seed):
             steps[channel_of == row] = part
         truth = [reference(np.where(channel_of == row, steps, np.nan), q) for row, q in enumerate(queries)]
         assert mesh.play(steps).channels == truth
-        parts = [np.resize(draw(cases.anything, rng)[1], len(part)) for part in parts]
+        parts = [np.resize(draw(hard_readings.anything, rng)[1], len(part)) for part in parts]
 
 
 def test_a_distance_of_exactly_d_is_an_outlier_and_one_step_less_is_not():
-    query, steps = draw(cases.distance_of_exactly_d, np.random.default_rng(0))
+    query, steps = draw(hard_readings.distance_of_exactly_d, np.random.default_rng(0))
     (verdict,) = PaperMesh([query], np.zeros(len(steps), int)).play(steps).channels
     assert [(entry.sensor, entry.distance) for entry in verdict.threshold] == [(np.argmax(steps), 50)]
 
@@ -64,7 +64,9 @@ def test_an_incomplete_verdict_lists_only_what_is_true():
     proved = cut_short = 0
     for seed in range(40):
         rng = np.random.default_rng(seed)
-        query, steps = draw([cases.heavy_tails, cases.anything, cases.ties_at_the_cut][seed % 3], rng)
+        query, steps = draw(
+            [hard_readings.heavy_tails, hard_readings.anything, hard_readings.ties_at_the_cut][seed % 3], rng
+        )
         mesh = mesh_for(query, steps, rng)
         if seed % 2:
             mesh.play(steps)
@@ -88,7 +90,7 @@ def test_certain_means_that_no_unreached_sensors_could_clear_the_outlier():
     said_certain = truly_certain = uncertain = 0
     for seed in range(24):
         rng = np.random.default_rng(seed)
-        query, steps = draw(cases.heavy_tails, rng)
+        query, steps = draw(hard_readings.heavy_tails, rng)
         lost = rng.choice(len(steps), seed % 12, replace=False).tolist()
         mesh = mesh_for(query, steps, rng)
         decision = mesh.play(steps, lambda gateway, ask, lost=lost: gateway.heard.difference_update(lost))
@@ -114,7 +116,9 @@ def test_unreached_sensors_of_another_channel_leave_an_outlier_certain():
     assert decision.channels[1].too_few
 
 
-@pytest.mark.parametrize("case", [cases.heavy_tails, cases.anything, cases.ties_among_coarse_steps])
+@pytest.mark.parametrize(
+    "case", [hard_readings.heavy_tails, hard_readings.anything, hard_readings.ties_among_coarse_steps]
+)
 def test_sensors_lost_and_regained_between_passes_never_make_a_verdict_wrong(case):
     changes = 0
     for seed in range(12):

@@ -11,13 +11,10 @@ from unittest.mock import patch
 import pytest
 
 import oddspan as package
+from harness import wired_example
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site
-from oddspan.launch.ports import Ports
-from oddspan.net.admission import PROTOCOL_VERSION
-from oddspan.net.config import load_cluster
-from tests.examples import test_wired
-from tests.examples.test_wired import (
+from harness.wired_example import (
     LINES,
     assert_names_the_slack_hanger,
     await_round,
@@ -25,8 +22,11 @@ from tests.examples.test_wired import (
     start_gateway,
     start_stations,
 )
+from oddspan.launch.ports import Ports
+from oddspan.net.admission import PROTOCOL_VERSION
+from oddspan.net.config import load_cluster
 
-cluster = test_wired.cluster
+cluster = wired_example.cluster
 
 
 @contextmanager

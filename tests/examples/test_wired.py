@@ -1,24 +1,32 @@
 """The example gateway and real stations, with no simulator and no readings in the site."""
 
 import asyncio
-import re
 import runpy
 import shutil
 import signal
 import subprocess
 import sys
-import threading
 import time
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from datetime import datetime, timedelta
 from importlib.util import find_spec
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
+from harness import wired_example
+from harness.alarm_rules import play
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
+from harness.wired_example import (
+    EXAMPLE,
+    LINES,
+    assert_names_the_slack_hanger,
+    await_round,
+    edit,
+    start_gateway,
+    start_stations,
+)
 from oddspan import UserError
 from oddspan.detect.query import Lane, Query
 from oddspan.gateway import Ask, Port
@@ -30,73 +38,8 @@ from oddspan.net.port import GatewayToStation, StationToGateway
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.site.load import load_site
 from oddspan.station.desk import Desk
-from tests.alarms.test_rules import play
 
-EXAMPLE = Path(__file__).parents[2] / "examples" / "wired"
-LINES = (EXAMPLE / "lines.csv").read_bytes()
-
-
-@pytest.fixture
-def cluster(tmp_path, processes):
-    """The example's cluster file, on free ports."""
-    shutil.copytree(EXAMPLE / "site", tmp_path / "site")
-    ports, text = processes.enter_context(Ports()), (EXAMPLE / "cluster.toml").read_text()
-    usual = (f'"127.0.0.1:{port}"' for port in (7400, 7401, 8400, 8401))
-    for address in usual:
-        text = text.replace(address, f"'{ports.prefer('127.0.0.1')}'")
-    (tmp_path / "cluster.toml").write_text(text)
-    return tmp_path / "cluster.toml"
-
-
-def edit(path, old, new):
-    path.write_text(path.read_text().replace(old, new))
-
-
-def start_stations(processes, cluster, started=None, keys=True):
-    """Returns the first one's URL. Each logs what it imports."""
-    assert not keys or oddspan("keys", "--cluster", cluster).returncode == 0
-    assert oddspan("init", "--cluster", cluster, "--name", "a").returncode == 0
-    for name in "ab":
-        python = sys.executable, "-X", "importtime", "-m", "oddspan"
-        station = processes.spawn([*python, "station", "--cluster", cluster, "--name", name])
-        if started is not None:
-            started.append(station)
-    return load_cluster(cluster).stations[0].local_url
-
-
-def stamped(lines):
-    now = datetime.now().astimezone().isoformat().encode()
-    return re.sub(rb"(?m)^(\w+,[^,\n]*)(,(?=,)|$)", rb"\1," + now, lines)
-
-
-def start_gateway(processes, cluster, lines, row=0):
-    """Its logger repeats `lines` for as long as it lives, and gives the time to those that have none."""
-    argv = [sys.executable, EXAMPLE / "gateway.py", cluster, row]
-    gateway = processes.spawn(argv, stdin=subprocess.PIPE, bufsize=0)
-
-    def log():
-        with suppress(BrokenPipeError), gateway.stdin:
-            while gateway.stdin.write(stamped(lines)):
-                with suppress(subprocess.TimeoutExpired):
-                    gateway.wait(0.1)
-
-    threading.Thread(target=log, daemon=True).start()
-    return gateway
-
-
-def await_round(processes, url, covered, after=-1):
-    def found():
-        rounds = processes.rounds(url)[after + 1 :]
-        return next((r for r in rounds if r["status"] == "partial" and r["covered"] == covered), None)
-
-    return until(found)
-
-
-def assert_names_the_slack_hanger(round):
-    assert (round["unreached"], round["no_reading"]) == (["H7"], ["H6"])
-    slack = {"sensor": "H4", "value": 402.6, "distance": 197.3}
-    assert round["channels"]["strain"]["top"] == [slack]
-    assert round["channels"]["strain"]["threshold"] == [slack | {"certain": True}]
+cluster = wired_example.cluster
 
 
 def test_lines_on_standard_input_become_saved_verdicts_also_after_the_gateway_restarts(processes, cluster):

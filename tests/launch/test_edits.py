@@ -9,6 +9,7 @@ import numpy as np
 import polars as pl
 import pytest
 
+from harness.launches import grown, rounds_under
 from harness.processes import assert_exact, assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_readings, random_site, with_cells, write_site
 from oddspan.net.config import Cluster, Hosts, Station
@@ -22,17 +23,6 @@ from oddspan.site.load import load_site
 def stop(launcher):
     launcher.terminate()
     launcher.wait(60)
-
-
-def rounds_under(processes, url, revision, complete=2):
-    """All rounds, once the last few are complete under this revision."""
-
-    def settled():
-        rounds = processes.rounds(url)
-        last = [(each["status"], each["revision"]) for each in rounds[-complete:]]
-        return rounds if last == [("complete", revision)] * complete else None
-
-    return until(settled)
 
 
 def test_up_saves_an_edited_site_as_a_revision_and_an_earlier_one_changes_nothing(tmp_path, processes):
@@ -54,29 +44,6 @@ def test_up_saves_an_edited_site_as_a_revision_and_an_earlier_one_changes_nothin
     _, cluster = processes.up(site, data, "--speed", 60)
     later = processes.rounds(cluster["c"]["url"], at_least=len(processes.rounds(cluster["c"]["url"])) + 3)
     assert {each["revision"] for each in later[len(rounds) :]} == {1}
-
-
-GROWN = {
-    "toml": {"threshold = 40": "threshold = 25"},
-    "sensors": lambda rows: [
-        {"sensor": "N", "channel": "strain", "x": 0, "y": 0, "z": 0},
-        *with_cells("zero", S3=900, S20=-7.5)(rows[:0:-1]),
-    ],
-    "gateways": lambda rows: [*rows, {"gateway": "H", "x": 0, "y": 0, "z": 0}],
-    "links": lambda rows: (
-        [row for row in rows if "S0" not in (row["a"], row["b"])]
-        + [{"a": a, "b": b, "loss": 0} for a, b in (("N", "S1"), ("N", "S29"), ("H", "S28"))]
-    ),
-}
-"""A new threshold, zeros, sensor and gateway, a retired sensor, and the roster the other way round."""
-
-
-def grown(site, folder):
-    """The site with those edits, in a folder of its own. Both get readings of N."""
-    header, *rows = (site.folder / "readings.csv").read_text().splitlines()
-    (site.folder / "readings.csv").write_text(f"{header},N\n" + "".join(f"{row},7000\n" for row in rows))
-    shutil.copy(site.folder / "readings.csv", edit_site(site.folder, folder, **GROWN))
-    return load_site(folder)
 
 
 def test_a_running_cluster_takes_a_revision_and_a_host_and_station_that_were_away_learn_it(

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
+from harness.launches import cluster_file, grown, rounds_under
 from harness.processes import assert_exact, kill, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.gateway import Port
@@ -23,8 +24,6 @@ from oddspan.net.transport import Endpoint, Handler
 from oddspan.results import Results
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from tests.launch.test_edits import grown, rounds_under
-from tests.launch.test_new_log import cluster_file
 
 
 @pytest.mark.parametrize("restarted", [(), ("host-0", "host-1")])

@@ -5,26 +5,13 @@ import shutil
 
 import pytest
 
+from harness.launches import cluster_file
 from harness.processes import oddspan, until
 from harness.sites import random_site
 from oddspan.gateway import Port
-from oddspan.launch.ports import Ports
 from oddspan.net.config import load_cluster
 from oddspan.net.port import GatewayToStation, StationToGateway
 from oddspan.net.transport import Endpoint, Handler
-
-
-def cluster_file(tmp_path, processes, site, peers):
-    ports = processes.enter_context(Ports())
-    stations = (
-        f'{{name = "{name}", address = "{ports.prefer("127.0.0.1")}", http = "{ports.prefer("127.0.0.1")}"}}'
-        for name in "abc"
-    )
-    text = f'site = "{site.folder}"\nstations = [{", ".join(stations)}]\n' + peers.format(
-        ports.prefer("127.0.0.1")
-    )
-    (tmp_path / "cluster.toml").write_text(text)
-    return tmp_path / "cluster.toml"
 
 
 @pytest.mark.parametrize("host", ["keeps running", "restarts"])

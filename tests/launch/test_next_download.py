@@ -11,6 +11,8 @@ import pytest
 from harness.deployment import HOST, Deployment
 from harness.processes import assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_site, with_cells
+from harness.upgrade.archives import unpack
+from harness.web.reports import words
 from oddspan.errors import UserError
 from oddspan.launch.cluster import earlier_cluster
 from oddspan.launch.download import answer_for
@@ -22,8 +24,6 @@ from oddspan.net.config import load_cluster
 from oddspan.net.downloads import Stated
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from tests.upgrade.archives import unpack
-from tests.web.test_report_truth import words
 
 DAY = datetime(2027, 3, 1, tzinfo=UTC)
 NEXT_DAY = DAY + timedelta(days=1)

@@ -4,12 +4,12 @@ import shutil
 
 import pytest
 
+from harness.launches import grown, rounds_under
+from harness.log.stores import no_file_may_grow
 from harness.processes import assert_exact, gone, oddspan, until
 from harness.sites import random_site
 from oddspan.site.formats import cache
 from oddspan.site.load import load_site
-from tests.launch.test_edits import grown, rounds_under
-from tests.log.test_store import no_file_may_grow
 
 
 def test_stations_take_a_revision_without_scratch_files_and_a_host_waits_for_room(

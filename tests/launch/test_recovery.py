@@ -10,12 +10,12 @@ import httpx
 import pytest
 
 from harness.deployment import HOST, Deployment
+from harness.log.stores import execute
 from harness.processes import ODDSPAN, assert_exact, assert_refused, oddspan, until
 from harness.sites import edit_site, random_site
 from oddspan.log.salvage import LOST
 from oddspan.log.store import FILE
 from oddspan.site.load import load_site
-from tests.log.test_store import execute
 
 
 class Revised(Deployment):

@@ -2,11 +2,11 @@
 
 import pytest
 
+from harness.launches import rounds_under
 from harness.processes import assert_refused, oddspan
 from harness.sites import edit_site, random_site
 from oddspan.launch.up import UpOptions, serving
 from oddspan.site.history import History
-from tests.launch.test_edits import rounds_under
 
 CAUSE = "k = 10 for 11 sensors, so one fault would raise an alarm on every one; set k = 1"
 

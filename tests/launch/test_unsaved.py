@@ -8,7 +8,7 @@ import pytest
 
 from harness.processes import assert_exact, kill, until
 from harness.sites import random_site
-from tests.web.receiver import changes, handled, receiving
+from harness.web.receiver import changes, handled, receiving
 
 
 def opening_crack(tmp_path):

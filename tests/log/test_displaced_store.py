@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 from msgspec import structs
 
+from harness.log.stores import IDENTITY, all_sound, fill, no_file_may_grow, real_stations
 from oddspan.log.decision import Decision
 from oddspan.log.record import Tip
 from oddspan.log.replica import State
@@ -21,7 +22,6 @@ from oddspan.log.store import (
     initialise,
 )
 from oddspan.log.tools import backup, verify
-from tests.log.test_store import IDENTITY, all_sound, fill, no_file_may_grow, real_stations
 
 
 def swap(folder, copy):

@@ -7,11 +7,10 @@ import pytest
 
 from harness.log.disk import RealDisk
 from harness.log.outages import Gateway, simulate
-from harness.log.stations import Stations
+from harness.log.stations import Stations, settles, statuses
 from oddspan.log import queue
 from oddspan.log.decision import HEAD_BYTES
 from oddspan.log.store import FILE, BrokenStoreError
-from tests.log.test_pair import settles, statuses
 
 HELD_BYTES = 200
 

@@ -9,9 +9,12 @@ from contextlib import closing
 import pytest
 from msgspec import structs
 
+from harness.log import replacements
 from harness.log.disk import FakeDisk
 from harness.log.earlier import keep_apart
+from harness.log.replacements import goes_on, lose, replace
 from harness.log.stations import Machine, Stations
+from harness.log.stores import IDENTITY, execute, fill, no_file_may_grow
 from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.disks import Disks
@@ -20,11 +23,8 @@ from oddspan.log.record import Tip, is_placeholder, placeholder
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, DisplacedStoreError, Reader, Store, Write, connect, initialise
 from oddspan.log.tools import backup, verify
-from tests.log import test_replacement
-from tests.log.test_replacement import goes_on, lose, replace
-from tests.log.test_store import IDENTITY, execute, fill, no_file_may_grow
 
-cluster = test_replacement.cluster
+cluster = replacements.cluster
 
 
 def running():

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from harness.log.disk import Image
-from harness.log.stations import Stations
+from harness.log.stations import Stations, idle, settles, statuses
 from harness.log.workload import SENSORS, Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, refused
@@ -28,24 +28,9 @@ def saving(names="abc", round_s=1.0):
     return stations, rounds
 
 
-def idle(names="abc"):
-    stations = Stations(names=names)
-    assert stations.run_until(stations.settled, 1)
-    return stations
-
-
 def saves_again(stations, rounds, limit_s):
     goal = rounds.due + 1
     return stations.run_until(lambda: len(stations.rounds) >= goal, limit_s, rounds) is not None
-
-
-def settles(stations, *each_step):
-    stations.run(1, *each_step)
-    return stations.run_until(stations.settled, 5, *each_step) is not None
-
-
-def statuses(stations):
-    return [decision.status for decision in stations.decisions()]
 
 
 LOSSES = {

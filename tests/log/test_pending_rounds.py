@@ -5,7 +5,8 @@ from msgspec import structs
 
 from harness.log.earlier import keep_apart, keep_pending
 from harness.log.outages import REACHED_S, Gateway, Holdings, simulate
-from harness.log.stations import START_TIME, BrokenPromise, Stations
+from harness.log.stations import START_TIME, BrokenPromise, Stations, idle, settles, statuses
+from harness.log.stores import real_stations
 from harness.log.workload import exact, sighted
 from oddspan.cli import store as commands
 from oddspan.log.decision import refused
@@ -15,8 +16,6 @@ from oddspan.log.node import ReplicaNode
 from oddspan.log.patience import GRACE_S, LEAST_WAIT_S
 from oddspan.log.store import Reader
 from oddspan.station.dating import ClockCalendar
-from tests.log.test_pair import idle, settles, statuses
-from tests.log.test_store import real_stations
 
 
 def judging():

@@ -10,10 +10,10 @@ from tempfile import TemporaryDirectory
 
 import pytest
 
+from harness.log.stores import execute, fill
 from oddspan.errors import UserError
 from oddspan.log.store import FILE, Reader, connect
 from oddspan.log.tools import verify
-from tests.log.test_store import execute, fill
 
 # No permission binds root, so root becomes nobody once all is imported.
 AS_A_READER = """

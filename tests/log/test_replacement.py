@@ -6,8 +6,11 @@ from contextlib import closing
 import pytest
 from msgspec import structs
 
+from harness.log import replacements
 from harness.log.disk import FakeDisk, RealDisk
+from harness.log.replacements import goes_on, lose, replace
 from harness.log.stations import Machine, Stations
+from harness.log.stores import IDENTITY, all_sound, execute
 from harness.log.workload import Rounds, exact
 from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
@@ -19,52 +22,8 @@ from oddspan.log.salvage import LOST, Salvage
 from oddspan.log.store import Reader, Store
 from oddspan.log.tools import backup, prepare_replacement, verify
 from oddspan.site.history import History
-from tests.log.test_store import IDENTITY, all_sound, execute
 
-
-@pytest.fixture
-def cluster(tmp_path):
-    """Makes stations whose log has a note after every few rounds."""
-    made = []
-
-    def make(names, notes=tuple(f"id{number}" for number in range(6))):
-        disks = {name: RealDisk(tmp_path / name) for name in names}
-        made.append(stations := Stations(names=names, disks=disks))
-        disks["a"].initialise(stations.identity)
-        rounds = Rounds(stations, 0.1)
-        stations.run(2, rounds)
-        for note_id in notes:
-            stations.submit("a", note_id)
-            stations.run(0.4, rounds)
-        return stations, rounds
-
-    yield make
-    for stations in made:
-        stations.kill(*stations.names)
-
-
-def lose(stations, tmp_path, *names):
-    stations.kill(*names)
-    for name in names:
-        (tmp_path / name).rename(tmp_path / f"old-{name}")
-
-
-def replace(stations, tmp_path, name, accept_loss=False):
-    index = stations.names.index(name)
-    nodes = {other: stations.machines[other].replica_node for other in stations.running()}
-    beats = {other: node._beat(index) for other, node in nodes.items()}
-
-    def ask(other, request):
-        return nodes[other]._take(index, request, 0).records
-
-    return prepare_replacement(tmp_path / name, stations.names, beats, accept_loss, ask)
-
-
-def goes_on(stations, rounds):
-    goal = len(stations.rounds) + 20
-    stations.heal()
-    stations.run(6, rounds)
-    return len(stations.rounds) > goal and all(stations.status(name).serving for name in stations.names)
+cluster = replacements.cluster
 
 
 @pytest.mark.parametrize("names", ["ab", "abc"])

@@ -11,6 +11,7 @@ import msgspec
 import pytest
 import typer
 
+from harness.log.stores import IDENTITY, all_sound, execute, fill, real_stations
 from harness.sites import random_site
 from oddspan.cli import store as commands
 from oddspan.errors import UserError
@@ -23,7 +24,6 @@ from oddspan.log.tools import backup, prepare_replacement, unproved, verify
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
-from tests.log.test_store import IDENTITY, all_sound, execute, fill, real_stations
 
 
 @pytest.fixture

@@ -9,6 +9,7 @@ import pytest
 
 from harness.log.disk import RealDisk
 from harness.log.stations import Stations
+from harness.log.stores import IDENTITY, fill
 from harness.log.workload import exact, queued
 from oddspan.log import tools, transfer
 from oddspan.log.decision import refused
@@ -16,7 +17,6 @@ from oddspan.log.draft import draft_of
 from oddspan.log.numbering import NOBODY_DECIDED
 from oddspan.log.record import Tip
 from oddspan.log.store import FILE, Reader, Store, StoreError, Write
-from tests.log.test_store import IDENTITY, fill
 
 SECTOR = 4096
 SAVED, NOTES, PENDING = 100, 250, 45

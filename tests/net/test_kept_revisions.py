@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from harness.sites import random_site
+from harness.station.port import report, revised, wired
 from harness.web.helpers import eventually
 from oddspan.gateway import Port
 from oddspan.net import kept
@@ -14,8 +15,6 @@ from oddspan.net.port import Notice, StationToGateway
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.peers import Era
-from tests.station.test_clocks import report
-from tests.station.test_reach import revised, wired
 
 ALONE = StationToGateway(2, clock=0, log="log", alone=True)
 LEADER = StationToGateway(3, leads=True, clock=0, log="log")

@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from harness.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, stamped, world_of
 from harness.sites import random_site
 from oddspan.mesh.radio import BROADCAST, CHARGE, SAMPLE, SCAN, TAKE_TIME
 from oddspan.sim.meter import Meters
@@ -12,7 +13,6 @@ from oddspan.sim.node import FirmwareError
 from oddspan.sim.world import build_world
 from oddspan.site.settings import Battery
 from oddspan.station.setup import settings_for
-from tests.sim.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, stamped, world_of
 
 TAKE = (TAKE_TIME,)
 REBOOT = [(1, "sensor_off", 0), (2, "sensor_on", 0)]

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from harness.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, world_of
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SCAN, TELL, WAIT
 from oddspan.net.hostlink import Outage
 from oddspan.sim.host.checkpoint import Checkpoint
@@ -16,7 +17,6 @@ from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
 from oddspan.site.model import Event
 from oddspan.site.settings import Battery
-from tests.sim.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, world_of
 
 SCANNING_MAH = 70 * ROUND_SLOTS / 3.6e6
 """What a round of scanning costs."""

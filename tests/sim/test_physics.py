@@ -10,12 +10,12 @@ import polars as pl
 import pytest
 
 from harness.every_slot_medium import simulate
+from harness.rigs import ROUND_SLOTS, Chatter, Gossip, rows_of, run, run_hosts, split
 from harness.sites import random_site
 from oddspan.sim.outputs import Part, RadioRow, start_part, write_outputs
 from oddspan.sim.world import build_world
 from oddspan.site.history import History
 from oddspan.station.setup import settings_for
-from tests.sim.rigs import ROUND_SLOTS, Chatter, Gossip, rows_of, run, run_hosts, split
 
 SENSORS, ROUNDS = 36, 20
 

@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
+from harness.rigs import Script, run
 from harness.sites import write_site
 from oddspan.errors import UserError
 from oddspan.sim.world import build_world
 from oddspan.site.load import load_site
 from oddspan.site.model import Event
 from oddspan.station.setup import settings_for
-from tests.sim.rigs import Script, run
 
 
 def site_with(folder, settings="", *events):

@@ -5,19 +5,18 @@ from types import SimpleNamespace
 import pytest
 
 from harness.sites import random_site
+from harness.station.port import ROUND, answer, connect, desk_for, report, tell
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.mesh.wire import Ask
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.names import FIRST_CLOCK, RoundName
-from oddspan.net.port import GatewayToStation
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.station.clock import GATHER_S, REGATHER_S
 from oddspan.station.desk import Desk
 from oddspan.station.peers import Era
-from tests.station.test_desk import ROUND, answer, connect, desk_for, tell
 
 DAY_S = 86_400
 
@@ -33,12 +32,6 @@ def wired(site):
     desk.era = Era("log", 0, DAY_S)
     desk.lead(3, 0)
     return desk
-
-
-def report(desk, gateway, now_s, slot, **fields):
-    desk.receive(gateway, GatewayToStation(slot, **fields), now_s)
-    replies, decisions = desk.drain(now_s)
-    return dict(replies).get(gateway), decisions
 
 
 def test_two_programs_on_one_row_make_rounds_while_the_other_row_is_empty(wired):

@@ -5,8 +5,8 @@ import pytest
 from msgspec import structs
 
 from harness.sites import random_site
+from harness.station.port import ROUND, answer, connect, desk_for, tell
 from oddspan.errors import DecodeError
-from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.health import Gauge
 from oddspan.net.hostlink import HostToStation, Outage
@@ -17,16 +17,6 @@ from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
 from oddspan.station.clock import GATHER_S, REGATHER_S
 from oddspan.station.conductor import REFUSAL_CALL
-from oddspan.station.desk import Desk
-
-ROUND = 3000
-
-
-def desk_for(site, hosts):
-    stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
-    desk = Desk(Cluster("", stations, Hosts((f"sim{{1..{hosts}}}:3",)), speed=10), site)
-    desk.lead(3, 0)
-    return desk
 
 
 @pytest.fixture
@@ -41,21 +31,6 @@ def cut(tmp_path):
     desk, (home,) = desk_for(site, 2), site.owner(2, [site.sensors]).tolist()
     connect(desk, 0)
     return desk, home, 1 - home
-
-
-def connect(desk, slot):
-    for host in 0, 1:
-        tell(desk, host, 0, slot)
-
-
-def tell(desk, host, now_s, slot, **report):
-    desk.receive(host, HostToStation(slot, **report), now_s)
-    replies, decisions = desk.drain(now_s)
-    return dict(replies), decisions
-
-
-def answer(gateway, round, slot=300):
-    return Answer(gateway, round, slot, [], [], [], [], [], 0, 0)
 
 
 def test_no_round_is_new_that_had_begun_before_the_desk_was_made(desk):

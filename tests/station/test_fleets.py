@@ -6,13 +6,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from harness.paper_mesh import PaperMesh
+from harness.station.rounds import STEPS, cold, mend, paced
 from oddspan.detect.cost import Mesh
 from oddspan.detect.method import assess
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.detect.refine import refinements
 from oddspan.detect.summary import decode_summary, encode_summary, summarize
-from tests.station.test_conductor import STEPS, cold, mend, paced
 
 
 def test_no_refinement_asks_for_a_histogram_that_is_known_already():

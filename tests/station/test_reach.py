@@ -7,23 +7,18 @@ from msgspec import structs
 
 from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
+from harness.station.port import ROUND, answer, connect, desk_for, report, revised, tell, wired
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.log.decision import LACKS_REVISION, Decision
 from oddspan.log.revisions import notes_of
-from oddspan.net.config import Cluster, Station
 from oddspan.net.names import FIRST_CLOCK, RoundName
 from oddspan.net.port import GatewayToStation
 from oddspan.net.revisions import Follower, lent
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.station.desk import Desk
 from oddspan.station.peers import Era
 from oddspan.station.setup import settings_for
-from tests.station.test_clocks import report
-from tests.station.test_desk import ROUND, answer, connect, desk_for, tell
-
-STATIONS = tuple(Station(name, f"{name}:1") for name in "abc")
 
 
 @pytest.fixture
@@ -40,13 +35,6 @@ def history(tmp_path):
     return history.then(
         history.draft(site.files.replacing({path.name: path for path in (tmp_path / "edited").iterdir()}))
     )
-
-
-def wired(history, term=3):
-    desk = Desk(Cluster("", STATIONS, gateways=2), history.sites[0])
-    desk.follow(history, history.site.revision)
-    desk.lead(term, 0)
-    return desk
 
 
 def test_a_retired_gateway_does_not_count_towards_a_station_s_reach(history):
@@ -108,11 +96,6 @@ def saved_by_a_log_with(history, decision):
 def test_a_lone_station_judges_under_a_revision_that_only_its_gateway_has(history):
     (saved,) = saved_by_a_log_with(history, judged_alone(history)).decisions()
     assert (saved.revision, saved.status, saved.covered, saved.withheld) == (1, "complete", 8, None)
-
-
-def revised(history, folder, toml):
-    edited = edit_site(history.sites[0].folder, folder, toml=toml)
-    return history.then(history.draft(history.site.files.replacing({"site.toml": edited / "site.toml"})))
 
 
 def test_a_restarted_station_still_knows_the_first_of_two_borrowed_revisions(history, tmp_path):

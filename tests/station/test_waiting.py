@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from harness.known import known_issue
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS
+from harness.station.rounds import STEPS, cold, mend, paced, warm
 from oddspan.detect.plan import Planner
 from oddspan.station.latecomers import LATE_ROUNDS
-from tests.station.test_conductor import STEPS, cold, mend, paced, warm
 
 
 def test_a_silent_gateway_leaves_over_15_percent_of_the_round_for_saving():

@@ -5,6 +5,7 @@ import pytest
 
 from harness.scenes import played
 from harness.sites import edit_site, random_site, with_cells, write_site
+from harness.station.rounds import EACH, STEPS, paced, three_gateways
 from harness.web.fake import decide
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.watched import WORST_ALARMS, wanted
@@ -19,7 +20,6 @@ from oddspan.site.load import load_site
 from oddspan.site.nearest import nearest
 from oddspan.station.conductor import Conductor
 from oddspan.station.watcher import PATIENCE_ROUNDS, Watcher
-from tests.station.test_conductor import EACH, STEPS, paced, three_gateways
 
 CHANNELS = {name: {"k": 3, "threshold": 40} for name in ("strain", "tilt")}
 SENSORS, CRACKED, CRACK_ROUND, MEND_ROUND = 600, 300, 10, 20

@@ -4,13 +4,13 @@ import numpy as np
 
 from harness.paper_mesh import ROUND_SLOTS, PaperMesh
 from harness.sites import random_site
+from harness.station.rounds import check, paced
 from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
 from oddspan.mesh.wire import Answer, Ask
 from oddspan.net.config import Cluster, Station
 from oddspan.net.port import GatewayToStation
 from oddspan.station.desk import Desk
-from tests.station.test_conductor import check, paced
 
 STEPS = np.arange(12.0)
 

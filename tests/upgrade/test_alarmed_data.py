@@ -15,11 +15,11 @@ import pytest
 
 import oddspan
 from harness.processes import Processes, assert_exact
+from harness.upgrade.archives import holds, unpack
 from harness.web.helpers import answered
 from oddspan.log.tools import backup
 from oddspan.report.page import report
 from oddspan.site.load import load_site
-from tests.upgrade.archives import holds, unpack
 
 
 @pytest.fixture

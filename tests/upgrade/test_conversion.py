@@ -8,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 import oddspan
+from harness.upgrade.archives import unpack
 from harness.web.fake import START, Cluster, Log, decide, indexed, save_findings
 from harness.web.helpers import answered, eventually, http, small_site
+from harness.web.receiver import changes, receiving
 from oddspan.alarms import findings
 from oddspan.alarms.findings import Findings, Part
 from oddspan.alarms.notes import Act, EndWorks, Stamp, Works, encode_note
@@ -17,8 +19,6 @@ from oddspan.migration.index import FormerIndex
 from oddspan.report.page import report
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from tests.upgrade.archives import unpack
-from tests.web.receiver import changes, receiving
 
 ALARM = "outlier-4-2"
 START_MS = int(1000 * START.timestamp())

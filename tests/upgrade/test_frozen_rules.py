@@ -6,9 +6,9 @@ leaps of time, in rounds of versions 1 to 5. They were picked to reach as many l
 
 import msgspec
 
+from harness.upgrade.archives import holds, unpack
+from harness.upgrade.logs import Saved, answers
 from harness.web.fake import indexed, save_findings
-from tests.upgrade.archives import holds, unpack
-from tests.upgrade.logs import Saved, answers
 
 
 def test_every_archived_log_has_the_same_events_alarms_works_and_pins_once_it_is_converted(tmp_path):

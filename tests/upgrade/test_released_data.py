@@ -15,13 +15,13 @@ import pytest
 
 import oddspan
 from harness.processes import Processes, assert_exact, until
+from harness.upgrade.archives import holds, unpack
 from harness.web.helpers import answered, small_site
+from harness.web.receiver import changes, handled, receiving
 from oddspan.errors import UserError
 from oddspan.log.tools import backup
 from oddspan.report.page import report
 from oddspan.site.load import load_site
-from tests.upgrade.archives import holds, unpack
-from tests.web.receiver import changes, handled, receiving
 
 
 @pytest.fixture

@@ -1,6 +1,6 @@
 """A program that follows the manual of the released version goes on working.
 
-Each `.names.txt` is what `names.py` first listed for that version. Never edit one.
+Each `.names.txt` is what `harness/upgrade/names.py` first listed for that version. Never edit one.
 """
 
 from pathlib import Path
@@ -8,12 +8,12 @@ from pathlib import Path
 import numpy as np
 
 import oddspan
+from harness.upgrade import names
 from harness.web.fake import served
 from harness.web.helpers import eventually, small_site
 from oddspan.net.config import load_cluster
 from oddspan.net.health import Gauge
 from oddspan.site.load import load_site
-from tests.upgrade import names
 
 SITE = """
 name = "Every setting"

@@ -7,9 +7,9 @@ import polars as pl
 import pytest
 
 import oddspan
+from harness.upgrade.archives import holds, unpack
 from oddspan.cli.client import TableName, export
 from oddspan.report.page import report
-from tests.upgrade.archives import holds, unpack
 
 ARCHIVES = {"06183f1": "06183f1.results.tar.xz", "5b05740": "5b05740.tar.xz"}
 

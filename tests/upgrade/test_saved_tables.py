@@ -10,9 +10,9 @@ import zlib
 
 import numpy as np
 
+from harness.upgrade.archives import unpack
 from oddspan.site.files import SiteFiles
 from oddspan.site.load import open_files
-from tests.upgrade.archives import unpack
 
 
 def test_every_table_that_a_release_accepted_is_read_as_it_was(tmp_path):

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.web import dashboard
+from harness.web import dashboard
 
 browser = pytest.fixture(dashboard.launch, scope="module")
 visit = pytest.fixture(dashboard.pages)

@@ -19,13 +19,13 @@ from typer.testing import CliRunner
 
 import oddspan
 from harness.sites import random_site
+from harness.web.alarms import post
 from harness.web.fake import Log, served
 from harness.web.helpers import get, small_site
 from oddspan import client
 from oddspan.cli.main import app
 from oddspan.errors import UserError
 from oddspan.exports import tables
-from tests.alarms.test_index import post
 
 NAMES = ["=1+1", "\x1b[2J[bold]x", 'a;=2,"b"\u2028é', " @SUM(A1)"]
 

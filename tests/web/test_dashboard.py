@@ -8,11 +8,8 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from oddspan.log.decision import Band, Explanation, Pass
-from oddspan.net.health import Gauge
-from oddspan.site.load import load_site
-from tests.web import dashboard
-from tests.web.dashboard import (
+from harness.web import dashboard
+from harness.web.dashboard import (
     ALARM_ROUNDS,
     SENSORS,
     alarms,
@@ -22,6 +19,9 @@ from tests.web.dashboard import (
     send_note,
     served,
 )
+from oddspan.log.decision import Band, Explanation, Pass
+from oddspan.net.health import Gauge
+from oddspan.site.load import load_site
 
 cluster = pytest.fixture(dashboard.one_station)
 

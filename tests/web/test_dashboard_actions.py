@@ -5,9 +5,9 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from harness.web import dashboard
+from harness.web.dashboard import ALARM_ROUNDS, alarms, expect_station, hold, next_held, send_note, served
 from harness.web.helpers import http
-from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_station, hold, next_held, send_note, served
 
 ACTIONS = re.compile("/api/alarms/(acknowledge|shelve)")
 

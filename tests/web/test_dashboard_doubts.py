@@ -3,9 +3,9 @@
 import pytest
 from playwright.sync_api import expect
 
+from harness.web import dashboard
+from harness.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, amend_status, expect_round, figure, served
 from harness.web.helpers import eventually
-from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, amend_status, expect_round, figure, served
 
 NO_HOSTS = "no running host reaches this station; without any, time stands still"
 

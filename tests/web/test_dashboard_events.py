@@ -6,12 +6,12 @@ import pytest
 from playwright.sync_api import expect
 
 from harness.sites import with_cells
+from harness.web import dashboard
+from harness.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, figure, send_note, served
 from harness.web.fake import decide
 from harness.web.helpers import get, http
 from oddspan.log.values import Value
 from oddspan.remote import Remote
-from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, SENSORS, alarms, figure, send_note, served
 
 CLEAR_ROUNDS = 10
 MILD, BAD = {3: (1000, 50)}, {3: (5000, 900)}

@@ -7,11 +7,19 @@ from contextlib import contextmanager
 import pytest
 from playwright.sync_api import expect
 
+from harness.web import dashboard
+from harness.web.dashboard import (
+    ALARM_ROUNDS,
+    alarms,
+    expect_round,
+    expect_station,
+    figure,
+    send_note,
+    served,
+)
 from harness.web.fake import decide
 from harness.web.helpers import self_signed
 from oddspan.log.record import Tip
-from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, expect_station, figure, send_note, served
 
 TOKEN = "a+long/enough=token"
 

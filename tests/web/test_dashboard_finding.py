@@ -5,9 +5,8 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from harness.web.helpers import http, without
-from tests.web import dashboard
-from tests.web.dashboard import (
+from harness.web import dashboard
+from harness.web.dashboard import (
     ALARM_ROUNDS,
     SENSORS,
     alarms,
@@ -18,6 +17,7 @@ from tests.web.dashboard import (
     painted,
     served,
 )
+from harness.web.helpers import http, without
 
 cluster = pytest.fixture(dashboard.one_station)
 

@@ -5,8 +5,8 @@ from playwright.sync_api import expect
 
 from harness.charts import DOOR, UNPOWERED, charted, show, troubled_site
 from harness.sites import with_cells
+from harness.web.dashboard import figure, painted, served, small_site
 from harness.web.helpers import eventually
-from tests.web.dashboard import figure, painted, served, small_site
 
 TOKEN = "t" * 16
 HAS_LINES = """() => {

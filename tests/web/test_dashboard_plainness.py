@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from harness.web import dashboard
+from harness.web.dashboard import CHANNELS, SENSORS, expect_round, figure, served, small_site
 from harness.web.fake import decide_exactly
 from harness.web.helpers import eventually, http, with_sensor, without
+from harness.web.reports import save_from
 from oddspan.net.health import Gauge
-from tests.web import dashboard
-from tests.web.dashboard import CHANNELS, SENSORS, expect_round, figure, served, small_site
-from tests.web.test_report import save_from
 
 cluster = pytest.fixture(dashboard.one_station)
 

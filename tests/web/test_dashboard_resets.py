@@ -6,11 +6,11 @@ import pytest
 from playwright.sync_api import expect
 
 from harness.sites import with_cells
+from harness.web import dashboard
+from harness.web.dashboard import alarms, send_note, served
 from harness.web.fake import decide_exactly
 from harness.web.helpers import small_site
 from oddspan.log.values import Value
-from tests.web import dashboard
-from tests.web.dashboard import alarms, send_note, served
 
 cluster = pytest.fixture(dashboard.one_station, name="cluster")
 

@@ -4,11 +4,11 @@ import pytest
 from playwright.sync_api import expect
 
 from harness.sites import edit_site
+from harness.web import dashboard
+from harness.web.dashboard import ALARM_ROUNDS, alarms, expect_round, figure
 from harness.web.helpers import with_sensor, without
 from oddspan.remote import Remote
 from oddspan.site.load import load_site
-from tests.web import dashboard
-from tests.web.dashboard import ALARM_ROUNDS, alarms, expect_round, figure
 
 cluster = pytest.fixture(dashboard.one_station)
 

@@ -5,10 +5,10 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from harness.web import dashboard
+from harness.web.dashboard import expect_round, send_note
 from harness.web.helpers import eventually, http
 from oddspan.log.values import Value
-from tests.web import dashboard
-from tests.web.dashboard import expect_round, send_note
 
 cluster = pytest.fixture(dashboard.one_station)
 

@@ -7,16 +7,15 @@ from unittest.mock import patch
 import pytest
 from playwright.sync_api import expect
 
+from harness.web import dashboard
+from harness.web.dashboard import alarms, expect_round, report_health, send_note, send_plan
 from harness.web.fake import START
 from harness.web.helpers import eventually, http, with_sensor, without
+from harness.web.reports import save_from
+from harness.web.requests import get, post
 from oddspan.log.values import Value
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.web import service
-from tests.web import dashboard
-from tests.web.dashboard import alarms, expect_round, report_health, send_note
-from tests.web.test_dashboard_works import send_plan
-from tests.web.test_listings import get, post
-from tests.web.test_report import save_from
 
 cluster = pytest.fixture(dashboard.one_station)
 

@@ -3,21 +3,10 @@
 import pytest
 from playwright.sync_api import expect
 
-from tests.web import dashboard
-from tests.web.dashboard import expect_round, figure, send_note
+from harness.web import dashboard
+from harness.web.dashboard import expect_round, figure, send_note, send_plan
 
 cluster = pytest.fixture(dashboard.one_station)
-
-
-def send_plan(cluster, visit, fields):
-    cluster.save()
-    page = visit(f"{cluster.urls[0]}/#tab=works")
-    page.get_by_role("button", name="Plan works").click()
-    for name, typed in fields.items():
-        page.fill(f"#works-{name}", typed)
-    page.fill("#note-operator", "crew")
-    page.click("#note-send")
-    return page
 
 
 def test_works_are_planned_shown_with_the_absent_and_ended(cluster, visit):

@@ -7,15 +7,14 @@ from contextlib import suppress
 
 import pytest
 
+from harness.web import dashboard
 from harness.web.fake import START, served
 from harness.web.helpers import eventually, http, small_site
+from harness.web.reports import save_from, words
 from oddspan import client
 from oddspan.cli.client import TableName, export, watch
 from oddspan.errors import UserError
 from oddspan.web import service
-from tests.web import dashboard
-from tests.web.test_report import save_from
-from tests.web.test_report_truth import words
 
 cluster = pytest.fixture(dashboard.one_station)
 

@@ -6,24 +6,17 @@ import pytest
 
 import oddspan
 from harness.sites import with_cells
-from harness.web.helpers import http, without
+from harness.web import dashboard
+from harness.web.helpers import without
+from harness.web.requests import get, post
 from oddspan import client
 from oddspan.api import revisions
 from oddspan.cli import main
 from oddspan.client import StationSource
 from oddspan.errors import UserError
 from oddspan.mesh.battery import LOW_PARTS
-from tests.web import dashboard
 
 cluster = pytest.fixture(dashboard.one_station)
-
-
-def get(cluster, path, **query):
-    return http.get(f"{cluster.urls[0]}/api/{path}", params=query)
-
-
-def post(cluster, path, **body):
-    return http.post(f"{cluster.urls[0]}/api/{path}", json={"operator": "crew", **body})
 
 
 def test_every_alarm_is_read_once_though_some_are_acknowledged_between_pages(cluster, monkeypatch):

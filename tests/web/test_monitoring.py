@@ -13,13 +13,13 @@ import pytest
 from harness.feeds import FEED, Fed, Logger, wired_site
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import random_site
+from harness.web import dashboard
 from harness.web.fake import decide, served
 from harness.web.helpers import http, small_site
+from harness.web.receiver import receiving
 from oddspan import Remote
 from oddspan.alerting import alertmanager, indexer
 from oddspan.launch.ports import Ports
-from tests.web import dashboard
-from tests.web.receiver import receiving
 
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
 DEPLOY = Path(__file__).parents[2] / "deploy"

@@ -6,9 +6,9 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from harness.web import dashboard
 from harness.web.fake import served
 from harness.web.helpers import get
-from tests.web import dashboard
 
 BODY = '{"alarms": ["outlier-3-2"], "comment": "="}'
 FETCH = """async ([url, body, options]) => {

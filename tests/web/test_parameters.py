@@ -2,8 +2,8 @@
 
 import pytest
 
+from harness.web import dashboard
 from harness.web.helpers import get, http
-from tests.web import dashboard
 
 cluster = pytest.fixture(dashboard.one_station)
 

@@ -3,20 +3,17 @@
 import re
 import subprocess
 import sys
-from contextlib import contextmanager
-from datetime import timedelta
 
 import numpy as np
 import pytest
-from msgspec import msgpack
-from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import oddspan
 from harness.sites import edit_site, write_site
+from harness.web import dashboard
 from harness.web.fake import START, decide, served
-from harness.web.helpers import answered, http, small_site, without
-from oddspan.alarms.findings import Started
+from harness.web.helpers import http, small_site, without
+from harness.web.reports import act, save_from, stopped
 from oddspan.api.downloads import note_of
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
@@ -28,7 +25,6 @@ from oddspan.report import page as report_page
 from oddspan.report.page import report
 from oddspan.site.load import load_site
 from oddspan.web import service
-from tests.web import dashboard
 
 cluster = pytest.fixture(dashboard.one_station)
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -42,30 +38,6 @@ def read(cluster, visit, tmp_path):
         return visit(path.as_uri(), width=390)
 
     return read
-
-
-def save_from(cluster, minute, rounds, released=False, **made_up):
-    """Rounds with times of their own, so many minutes after 08:30. Version 0.2.0 saved `released` ones."""
-    for number in range(rounds):
-        time = START + timedelta(minutes=minute, seconds=30 * number)
-        decision = decide(cluster.site, cluster.tip.rounds, **made_up)
-        decision = replace(decision, version=3) if released else decision
-        cluster.save(replace(decision, time_ms=int(time.timestamp() * 1000)))
-
-
-@contextmanager
-def stopped(cluster):
-    """A station finds an earlier version's rounds only at its start, which it notes in the log."""
-    cluster.stop(0)
-    yield
-    cluster.save_note(msgpack.encode(Started("a", 0)))
-    cluster.start(0)
-    answered(f"{cluster.urls[0]}/api/intervals")
-
-
-def act(cluster, alarm, comment, verb="acknowledge", **more):
-    body = {"alarms": [alarm], "operator": "day shift", "comment": comment, **more}
-    http.post(f"{cluster.urls[0]}/api/alarms/{verb}", json=body).raise_for_status()
 
 
 def rows(page, table):

@@ -6,17 +6,16 @@ from datetime import timedelta
 import numpy as np
 import pytest
 
+from harness.web import dashboard
+from harness.web.alarms import hourly_site
 from harness.web.fake import START, served
 from harness.web.helpers import small_site
+from harness.web.reports import save_from, stopped, words
 from oddspan.api.downloads import note_of
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
 from oddspan.site.load import load_site
 from oddspan.web import service
-from tests.alarms.test_actions import hourly_site
-from tests.web import dashboard
-from tests.web.test_report import save_from, stopped
-from tests.web.test_report_truth import words
 
 cluster = pytest.fixture(dashboard.one_station)
 

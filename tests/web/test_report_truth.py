@@ -4,7 +4,6 @@ import json
 import re
 from dataclasses import replace
 from datetime import timedelta
-from html import unescape
 from unittest.mock import patch
 
 import numpy as np
@@ -13,8 +12,10 @@ from msgspec import structs
 
 import oddspan
 from harness.sites import with_cells, write_site
+from harness.web import dashboard
 from harness.web.fake import START, decide_exactly, served
-from harness.web.helpers import small_site, with_sensor, without
+from harness.web.helpers import http, small_site, with_sensor, without
+from harness.web.reports import act, save_from, stopped, words
 from oddspan.api.models import Status
 from oddspan.client import StationSource
 from oddspan.errors import UserError
@@ -22,15 +23,8 @@ from oddspan.exports.sources import write_run
 from oddspan.log.decision import ranges
 from oddspan.report.page import report
 from oddspan.web import service
-from tests.web import dashboard
-from tests.web.test_report import act, http, save_from, stopped
 
 cluster = pytest.fixture(dashboard.one_station)
-
-
-def words(source, start=None, end=None):
-    page = report(oddspan.Results(source.urls[0] if hasattr(source, "urls") else source), start, end)
-    return " ".join(unescape(re.sub("<[^>]*>", " ", re.sub("</?bdi>", "", page.split("<body>")[1]))).split())
 
 
 @pytest.mark.parametrize("how", ["unreached", "no_reading"])

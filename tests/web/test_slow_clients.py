@@ -13,12 +13,11 @@ import httpx
 import pytest
 
 from harness.web.fake import served
-from harness.web.helpers import bridge, eventually, http, small_site, stream
+from harness.web.helpers import bridge, eventually, http, self_signed, small_site, stream
 from oddspan.alarms.index import AlarmIndex
 from oddspan.client import StationSource
 from oddspan.web import acceptor, pages, server
 from oddspan.web.service import Service
-from tests.web.test_safety import self_signed
 
 ASK = b"GET /api/rounds?limit=1000 HTTP/1.1\r\nHost: localhost\r\n"
 

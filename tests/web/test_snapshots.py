@@ -5,7 +5,8 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from harness.web import helpers
+from harness.web import dashboard, helpers
+from harness.web.dashboard import SENSORS, send_note
 from harness.web.fake import decide
 from harness.web.helpers import eventually, get, http
 from oddspan import Remote, Results, UserError
@@ -13,8 +14,6 @@ from oddspan.alarms.fetches import Fetches, snapshot_request
 from oddspan.log.values import Value
 from oddspan.mesh.recorded import Gap, Sample, Span, encode_samples
 from oddspan.report.page import report
-from tests.web import dashboard
-from tests.web.dashboard import SENSORS, send_note
 
 wired = pytest.fixture(dashboard.one_station)
 

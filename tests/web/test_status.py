@@ -1,11 +1,13 @@
 """A part of a station that is stuck shows in its status and metrics, and makes it unfit to lead."""
 
+from harness.web import receiver
 from harness.web.fake import FakeBackend, served
 from harness.web.helpers import eventually, get, http, small_site
 from oddspan.alerting import indexer, stalls, webhook
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import DamagedRecordError
-from tests.alarms.test_webhook import hook  # noqa: F401
+
+hook = receiver.hook
 
 
 def shown(cluster):

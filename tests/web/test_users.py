@@ -6,10 +6,10 @@ import pytest
 from playwright.sync_api import expect
 
 from harness.processes import assert_refused, oddspan
+from harness.web.dashboard import ALARM_ROUNDS, alarms, served, small_site
 from harness.web.helpers import eventually, http
 from oddspan import Remote, UserError
 from oddspan.api.users import Accounts
-from tests.web.dashboard import ALARM_ROUNDS, alarms, served, small_site
 
 TOKEN = "the-cluster-own-token"
 

@@ -5,9 +5,9 @@ from datetime import timedelta
 
 import pytest
 
+from harness.alarm_rules import play
+from harness.logger_exports import EXPORTS, NAMES, START, Bench, long
 from oddspan.errors import UserError
-from tests.alarms.test_rules import play
-from tests.site.formats.test_damaged_exports import EXPORTS, NAMES, START, Bench, long
 
 
 def together(seconds):

@@ -5,6 +5,10 @@ import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import pytest
+
+from oddspan.alerting import webhook
+
 
 @contextmanager
 def receiving():
@@ -47,3 +51,10 @@ def changes(deliveries):
     return [
         (c["change"], c["alarm"], c["round"], c["shelved"]) for each in deliveries for c in each["changes"]
     ]
+
+
+@pytest.fixture
+def hook(monkeypatch):
+    monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.05)
+    with receiving() as server:
+        yield server

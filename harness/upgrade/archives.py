@@ -1,9 +1,13 @@
+"""Unpacking what releases have stored, and comparing it with what is served now."""
+
 import shutil
 from pathlib import Path
 
+ARCHIVES = Path(__file__).parents[2] / "tests/upgrade"
+
 
 def unpack(name, folder):
-    shutil.unpack_archive(Path(__file__).with_name(name), folder, filter="data")
+    shutil.unpack_archive(ARCHIVES / name, folder, filter="data")
     return folder
 
 

@@ -179,3 +179,14 @@ def painted(page, colour):
         }""",
         colour,
     )
+
+
+def send_plan(cluster, visit, fields):
+    cluster.save()
+    page = visit(f"{cluster.urls[0]}/#tab=works")
+    page.get_by_role("button", name="Plan works").click()
+    for name, typed in fields.items():
+        page.fill(f"#works-{name}", typed)
+    page.fill("#note-operator", "crew")
+    page.click("#note-send")
+    return page
