@@ -67,3 +67,26 @@ def test_a_stall_is_named_while_it_lasts(station, monkeypatch, fault, cause):
 
     monkeypatch.setattr(owner, name, faulty)
     asyncio.run(main())
+
+
+def test_the_webhook_stops_though_it_is_told_to_just_as_a_write_ends(station, monkeypatch):
+    to_thread, run, tasks = asyncio.to_thread, station.webhook.run, []
+
+    async def noted():
+        tasks.append(asyncio.current_task())
+        await run()
+
+    async def then_stop(work, *arguments):
+        result = await to_thread(work, *arguments)
+        if work == station.webhook._paging.write and not tasks[0].cancelling():
+            tasks[0].cancel()
+        return result
+
+    async def main():
+        station._backend.log.save(outliers=[4], times=3)
+        async with running(station) as until:
+            await until(lambda: tasks and tasks[0].cancelled())
+
+    monkeypatch.setattr(station.webhook, "run", noted)
+    monkeypatch.setattr(asyncio, "to_thread", then_stop)
+    asyncio.run(main())

@@ -70,7 +70,8 @@ class Alertmanager:
                     await self._try()
                     told, due_s = news, time.monotonic() + (REFRESH_S if self.is_up else RETRY_S)
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._watch.changed.wait(), StatusWatch.TICK_S)
+                async with asyncio.timeout(StatusWatch.TICK_S):
+                    await self._watch.changed.wait()
 
     async def _news(self) -> object:
         """It differs from the last whenever this station has something to send at once."""

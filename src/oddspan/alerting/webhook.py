@@ -201,7 +201,8 @@ class Webhook:
         self._tries.update(keys)
         kept = self._paging.keep(filter(None, (ahead[key].page for key in keys)))
         with suppress(TimeoutError):  # A station whose disk hangs must still call for help.
-            await asyncio.wait_for(asyncio.to_thread(self._paging.write, kept), WRITE_TIMEOUT_S)
+            async with asyncio.timeout(WRITE_TIMEOUT_S):
+                await asyncio.to_thread(self._paging.write, kept)
         await self._post_unsaved([ahead[key].change for key in keys])
         self._told.update(keys)
         return True

@@ -68,12 +68,13 @@ class Survivors:
 
     def _waited(self, done: Callable[[], bool]) -> bool:
         async def wait() -> None:
-            while not done():
-                await self._news.wait()
-                self._news.clear()
+            async with asyncio.timeout(self._wait_s):
+                while not done():
+                    await self._news.wait()
+                    self._news.clear()
 
         try:
-            self._runner.run(asyncio.wait_for(wait(), self._wait_s))
+            self._runner.run(wait())
         except TimeoutError:
             return False
         return True

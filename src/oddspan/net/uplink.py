@@ -62,7 +62,8 @@ class Uplink:
             beats = beats_of(self._cluster, peer_index(self._name))
             try:
                 wait_s = REPORT_S * (beats if self.running else min(beats, stretch(self._cluster)))
-                await asyncio.wait_for(self._closing.wait(), wait_s)
+                async with asyncio.timeout(wait_s):
+                    await self._closing.wait()
             except TimeoutError:
                 self._beat()
         await self._endpoint.close()
