@@ -17,7 +17,7 @@ import numpy as np
 
 from harness import every_slot_medium
 from oddspan.mesh.radio import SAMPLE, TELL, WAIT
-from oddspan.net.port import NEVER
+from oddspan.port.messages import NEVER
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play, rare_collections
 from oddspan.sim.medium import Medium

@@ -12,8 +12,8 @@ from benchmarks.oracle import Oracle
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.sensor import Sensor
-from oddspan.net.life import years_of
 from oddspan.sim.local import play
+from oddspan.telemetry.life import years_of
 
 
 @dataclass(frozen=True)

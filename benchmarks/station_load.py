@@ -30,10 +30,10 @@ from oddspan.launch.ports import Ports
 from oddspan.log.record import Identity
 from oddspan.log.store import initialise
 from oddspan.net.config import Address, host_name, load_cluster
-from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.keys import make_keys
-from oddspan.net.process import raise_open_file_limit
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.port.hostlink import HostToStation, StationToHost
+from oddspan.runtime.process import raise_open_file_limit
 
 WATCH_S = 30
 LEADER = """

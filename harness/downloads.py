@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from harness.log.stations import BrokenPromise, Stations
 from oddspan.log.decision import Decision
-from oddspan.net.downloads import Stated
+from oddspan.port.downloads import Stated
 from oddspan.sim.host.download import Download
 from oddspan.site.history import History
 from oddspan.site.load import load_site

@@ -21,7 +21,7 @@ from oddspan.launch.cluster import LOOPBACK
 from oddspan.launch.ports import Ports
 from oddspan.log.decision import Decision
 from oddspan.log.values import values_of
-from oddspan.net.port import StationToGateway
+from oddspan.port.messages import StationToGateway
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 

@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 
 from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, LISTEN, LISTEN_ALL, SAMPLE, SCAN, SEND, TAKE_TIME
-from oddspan.net.port import NEVER
+from oddspan.port.messages import NEVER
 from oddspan.sim import trace
 from oddspan.sim.border import Border
 from oddspan.sim.links import Links

@@ -13,6 +13,7 @@ from msgspec import inspect
 from oddspan.alarms.findings import Finding, Findings, Paged, Part, Started
 from oddspan.alarms.judge import Memory
 from oddspan.alarms.notes import Content
+from oddspan.api.holdings import Borrowing, Lending
 from oddspan.api.users import Accounts
 from oddspan.detect import exact
 from oddspan.detect.limits import Limit
@@ -21,9 +22,8 @@ from oddspan.detect.summary import decode_summary, encode_summary, summarize
 from oddspan.log.decision import Decision
 from oddspan.log.messages import ClockSample, Message
 from oddspan.net.admission import PROTOCOL_VERSION
-from oddspan.net.holdings import Borrowing, Lending
-from oddspan.net.hostlink import HostToStation, StationToHost
-from oddspan.net.port import GatewayToStation, StationToGateway
+from oddspan.port.hostlink import HostToStation, StationToHost
+from oddspan.port.messages import GatewayToStation, StationToGateway
 
 RECORDS = Path(__file__).parents[1] / "tests/net/wire"
 KINDS = {

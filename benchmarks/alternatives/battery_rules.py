@@ -13,11 +13,11 @@ import numpy as np
 
 from benchmarks.tables import print_table
 from harness.scenes import event, played
-from oddspan.net.life import ONE_OFF_ROUNDS, ChargeRecord
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
+from oddspan.telemetry.life import ONE_OFF_ROUNDS, ChargeRecord
 
 SENSORS, REBOOTS, ROUNDS = 1500, 40, 160
 

@@ -12,10 +12,10 @@ import numpy as np
 
 from oddspan.detect import summary
 from oddspan.log.values import values_of
-from oddspan.net.life import YEAR_S
 from oddspan.sim.local import WARMUP_ROUNDS, play
 from oddspan.site.load import load_site
 from oddspan.station import watcher
+from oddspan.telemetry.life import YEAR_S
 
 
 def write_named(out, watch, readings, named):

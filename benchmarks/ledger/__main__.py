@@ -23,10 +23,10 @@ from harness.scenes import unreached
 from oddspan.mesh import radio
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.sensor import Sensor
-from oddspan.net.life import years_of
 from oddspan.sim import local
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
+from oddspan.telemetry.life import years_of
 
 WORST, MIDDLE, DEAREST_ROUNDS = 20, 100, 8
 REST = "sleep, sample"

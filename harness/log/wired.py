@@ -17,10 +17,10 @@ from harness.log.stations import Stations
 from harness.sites import random_site
 from oddspan import gateway
 from oddspan.log.node import ReplicaNode
-from oddspan.net import kept
 from oddspan.net.config import Cluster, Station
-from oddspan.net.names import RoundName
-from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
+from oddspan.port import kept
+from oddspan.port.messages import REPORT_S, GatewayToStation, StationToGateway
+from oddspan.port.names import RoundName
 from oddspan.site.load import load_site
 from oddspan.station import clock, desk_thread
 from oddspan.station.dating import ClockCalendar

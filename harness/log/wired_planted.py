@@ -10,7 +10,7 @@ from oddspan.log.ledger import Ledger
 from oddspan.log.order import End
 from oddspan.log.patience import Patience
 from oddspan.log.queue import Queue
-from oddspan.net.names import follows, merged
+from oddspan.port.names import follows, merged
 from oddspan.station import clock
 from oddspan.station.clock import Clock
 

@@ -16,7 +16,7 @@ from oddspan.mesh.collect.cells import Parent
 from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.mesh.mac import beacons
-from oddspan.net.hostlink import Heard
+from oddspan.port.hostlink import Heard
 from oddspan.sim.host.paced import PacedHost
 from oddspan.station.clock import Clock, State
 from oddspan.station.coverage import Roster

@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 from harness.soak.checks import require
 from oddspan.net.config import host_index, host_name
-from oddspan.net.kept import Content, KeptRevisions
+from oddspan.port.kept import Content, KeptRevisions
 from oddspan.sim.host import host, paced
 from oddspan.station import desk_thread
 from oddspan.station.revisions import Revisions

@@ -3,8 +3,8 @@
 from harness.sites import edit_site
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.net.hostlink import HostToStation
-from oddspan.net.port import GatewayToStation
+from oddspan.port.hostlink import HostToStation
+from oddspan.port.messages import GatewayToStation
 from oddspan.station.desk import Desk
 
 ROUND = 3000

@@ -26,6 +26,7 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Action
 from oddspan.alarms.stretches import without
 from oddspan.api.backend import Conflict, WebOptions
+from oddspan.api.holdings import Holding
 from oddspan.api.models import Status
 from oddspan.detect import exact
 from oddspan.detect.query import ChannelQuery
@@ -46,7 +47,6 @@ from oddspan.log.record import Tip
 from oddspan.log.revisions import notes_of
 from oddspan.log.values import Value, encode_values
 from oddspan.migration.convert import Conversion
-from oddspan.net.holdings import Holding
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.services import run_services

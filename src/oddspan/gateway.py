@@ -17,13 +17,13 @@ from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import UserError
 from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
-from oddspan.net.kept import KeptNames, KeptRevisions
-from oddspan.net.port import LEAD_ROUNDS, REPORT_S, GatewayToStation, Saved, StationToGateway
-from oddspan.net.port_client import PortClient
-from oddspan.net.revisions import lent
-from oddspan.net.steady import steady_s
 from oddspan.net.transport import Handler, stretch
-from oddspan.net.uplink import Uplink
+from oddspan.port.client import PortClient
+from oddspan.port.kept import KeptNames, KeptRevisions
+from oddspan.port.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, Saved, StationToGateway
+from oddspan.port.revisions import lent
+from oddspan.port.uplink import Uplink
+from oddspan.runtime.steady import steady_s
 from oddspan.site.due import slow_stretches
 from oddspan.site.history import Revision
 from oddspan.site.load import load_site

@@ -17,7 +17,7 @@ from oddspan.alerting.stalls import Stalls
 from oddspan.api.backend import WebOptions
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import DamagedRecordError
-from oddspan.net.process import run_process
+from oddspan.runtime.process import run_process
 from oddspan.station.services import run_services
 from oddspan.web.rendered import RenderedRounds
 

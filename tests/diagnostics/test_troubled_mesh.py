@@ -13,7 +13,7 @@ from harness.sites import edit_site, random_site
 from harness.web.fake import served
 from harness.web.helpers import bridge, http, small_site, with_sensor
 from oddspan import Remote, UserError
-from oddspan.net.holdings import Holding
+from oddspan.api.holdings import Holding
 from oddspan.site.load import load_site
 
 

@@ -41,7 +41,7 @@ def release(folder, ahead):
             f"Final = {PROTOCOL_VERSION + ahead}\n",
         )
         for file, names in (
-            ("net/port.py", ("GatewayToStation", "StationToGateway")),
+            ("port/messages.py", ("GatewayToStation", "StationToGateway")),
             ("log/messages.py", ("Beat",)),
         ):
             text = (copy / file).read_text()

@@ -34,8 +34,8 @@ from oddspan.launch.ports import Ports
 from oddspan.log.decision import ranges
 from oddspan.mesh.wire import Finish
 from oddspan.net.config import load_cluster
-from oddspan.net.port import GatewayToStation, StationToGateway
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.port.messages import GatewayToStation, StationToGateway
 from oddspan.site.load import load_site
 from oddspan.station.desk import Desk
 

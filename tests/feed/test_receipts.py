@@ -9,7 +9,7 @@ from harness.feeds import wired_site
 from harness.log.stations import Stations
 from harness.log.workload import named
 from oddspan.log.decision import refused
-from oddspan.net.fed import Fed, FedVerdict
+from oddspan.port.fed import Fed, FedVerdict
 from oddspan.site.history import History
 from oddspan.station.intake import Intake
 

@@ -8,8 +8,8 @@ import pytest
 from harness.feeds import THRESHOLD, K, append, readings, wired_site
 from oddspan.feed import rounds
 from oddspan.feed.judge import Judge
-from oddspan.net.names import RoundName, follows
-from oddspan.net.port import StationToGateway
+from oddspan.port.messages import StationToGateway
+from oddspan.port.names import RoundName, follows
 
 LONG = "time,sensor,value\n"
 

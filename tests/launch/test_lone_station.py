@@ -18,9 +18,9 @@ from oddspan.log.disks import Replacement
 from oddspan.log.store import Reader, Store, Write
 from oddspan.log.tools import backup
 from oddspan.net.config import load_cluster
-from oddspan.net.port import GatewayToStation, Notice, StationToGateway
-from oddspan.net.revisions import Loan
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.port.messages import GatewayToStation, Notice, StationToGateway
+from oddspan.port.revisions import Loan
 from oddspan.results import Results
 from oddspan.site.history import History
 from oddspan.site.load import load_site

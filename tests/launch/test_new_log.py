@@ -10,8 +10,8 @@ from harness.processes import oddspan, until
 from harness.sites import random_site
 from oddspan.gateway import Port
 from oddspan.net.config import load_cluster
-from oddspan.net.port import GatewayToStation, StationToGateway
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.port.messages import GatewayToStation, StationToGateway
 
 
 @pytest.mark.parametrize("host", ["keeps running", "restarts"])

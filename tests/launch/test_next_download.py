@@ -21,7 +21,7 @@ from oddspan.launch.up import UpOptions, serving
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader
 from oddspan.net.config import load_cluster
-from oddspan.net.downloads import Stated
+from oddspan.port.downloads import Stated
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 

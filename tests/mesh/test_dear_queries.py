@@ -7,7 +7,7 @@ from harness.known import known_issue
 from harness.scenes import played
 from harness.sites import random_site
 from harness.workloads import WORKLOADS
-from oddspan.net.life import projected_uc
+from oddspan.telemetry.life import projected_uc
 from tests.mesh.test_hard_sites import share_of_raw
 from tests.mesh.test_limits import THREE_YEARS_UC
 

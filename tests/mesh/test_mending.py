@@ -3,7 +3,7 @@
 from harness.known import known_issue
 from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_site
-from oddspan.net.life import projected_uc
+from oddspan.telemetry.life import projected_uc
 from tests.mesh.test_limits import THREE_YEARS_UC
 
 

@@ -9,7 +9,7 @@ from harness.known import known_issue
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 from oddspan.mesh.wire import Answer
-from oddspan.net.hostlink import Outage
+from oddspan.port.hostlink import Outage
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated

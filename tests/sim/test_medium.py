@@ -9,7 +9,7 @@ import pytest
 
 from harness.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, world_of
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SCAN, TELL, WAIT
-from oddspan.net.hostlink import Outage
+from oddspan.port.hostlink import Outage
 from oddspan.sim.host.checkpoint import Checkpoint
 from oddspan.sim.links import Links
 from oddspan.sim.medium import Medium

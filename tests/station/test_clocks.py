@@ -10,8 +10,8 @@ from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.mesh.wire import Ask
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.net.hostlink import HostToStation, StationToHost
-from oddspan.net.names import FIRST_CLOCK, RoundName
+from oddspan.port.hostlink import HostToStation, StationToHost
+from oddspan.port.names import FIRST_CLOCK, RoundName
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.station.clock import GATHER_S, REGATHER_S

@@ -9,7 +9,7 @@ from harness.log.workload import exact, sighted
 from oddspan.log.calendar import Sighting, Sightings
 from oddspan.log.decision import Decision, refused
 from oddspan.log.node import ReplicaNode
-from oddspan.net.names import RoundName
+from oddspan.port.names import RoundName
 from oddspan.station.dating import ClockCalendar
 
 START_S = int(START_TIME.timestamp())

@@ -5,7 +5,7 @@ import pytest
 from harness.sites import random_site
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.net.hostlink import HostToStation
+from oddspan.port.hostlink import HostToStation
 from oddspan.station.desk import Desk
 
 

@@ -10,9 +10,9 @@ from harness.sites import edit_site
 from oddspan.errors import DecodeError, UserError
 from oddspan.log.decision import Decision
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.net.downloads import Playing, Stated, Waiting
-from oddspan.net.hostlink import HostToStation
-from oddspan.net.revisions import BATCH_REVISIONS
+from oddspan.port.downloads import Playing, Stated, Waiting
+from oddspan.port.hostlink import HostToStation
+from oddspan.port.revisions import BATCH_REVISIONS
 from oddspan.sim.host.download import Download
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History, Revision

@@ -12,9 +12,9 @@ from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.log.decision import LACKS_REVISION, Decision
 from oddspan.log.revisions import notes_of
-from oddspan.net.names import FIRST_CLOCK, RoundName
-from oddspan.net.port import GatewayToStation
-from oddspan.net.revisions import Follower, lent
+from oddspan.port.messages import GatewayToStation
+from oddspan.port.names import FIRST_CLOCK, RoundName
+from oddspan.port.revisions import Follower, lent
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.peers import Era

@@ -9,7 +9,7 @@ from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
 from oddspan.mesh.wire import Answer, Ask
 from oddspan.net.config import Cluster, Station
-from oddspan.net.port import GatewayToStation
+from oddspan.port.messages import GatewayToStation
 from oddspan.station.desk import Desk
 
 STEPS = np.arange(12.0)

@@ -13,7 +13,7 @@ from harness.web.helpers import get, http, small_site
 from oddspan.alarms.fetches import Fetches, snapshot_request
 from oddspan.log.fetches import Pieces
 from oddspan.mesh.recorded import Sample, encode_samples
-from oddspan.net.health import Gauge
+from oddspan.telemetry.health import Gauge
 
 ROOT = Path(__file__).parents[2]
 TYPES = {"string": str, "integer": int, "number": (int, float), "boolean": bool, "null": type(None)}

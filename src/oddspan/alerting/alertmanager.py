@@ -25,7 +25,7 @@ from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import StoreError
 from oddspan.net.outbound import route_to
-from oddspan.net.trouble import Trouble
+from oddspan.runtime.trouble import Trouble
 
 REFRESH_S: Final = 60.0
 RETRY_S: Final = 5.0

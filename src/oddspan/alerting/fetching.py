@@ -25,7 +25,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.fetches import Pieces, Request, fetch_in
 from oddspan.log.store import StoreError
 from oddspan.mesh.recorded import hour_rounds, recent_rounds
-from oddspan.net.trouble import Trouble
+from oddspan.runtime.trouble import Trouble
 
 _EVENTS_AT_ONCE: Final = 2000
 _REMEMBERED_HOURS: Final = 27

@@ -22,8 +22,8 @@ from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
 from oddspan.log.store import StoreError
 from oddspan.migration.convert import Conversion
-from oddspan.net.process import together
-from oddspan.net.trouble import Trouble, failed_write
+from oddspan.runtime.process import together
+from oddspan.runtime.trouble import Trouble, failed_write
 
 T = TypeVar("T")
 

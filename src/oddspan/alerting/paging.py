@@ -13,7 +13,7 @@ import msgspec
 
 from oddspan.alarms.events import Rise
 from oddspan.alarms.findings import PART_BYTES, Paged
-from oddspan.net.files import write_whole
+from oddspan.runtime.files import write_whole
 from oddspan.site.history import History
 
 _PREFIX: Final = "paged-"

@@ -14,7 +14,7 @@ from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.times import Times
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import StoreError
-from oddspan.net.process import together
+from oddspan.runtime.process import together
 
 
 class Alerting:

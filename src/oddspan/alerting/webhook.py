@@ -32,7 +32,7 @@ from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Change, Delivery, Status
 from oddspan.api.watch import StatusWatch
 from oddspan.log.store import StoreError
-from oddspan.net.trouble import Trouble
+from oddspan.runtime.trouble import Trouble
 
 WRITE_TIMEOUT_S: Final = 1.0
 FIRST_RETRY_S: Final = 0.25

@@ -6,15 +6,15 @@ from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
+from oddspan.api.holdings import Holding
 from oddspan.api.models import Status
 from oddspan.log.decision import Decision
 from oddspan.log.record import Entry, Note
 from oddspan.mesh.wire import Fetched, Wants
-from oddspan.net.health import HostHealth
-from oddspan.net.holdings import Holding
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, Revision
 from oddspan.site.load import Site
+from oddspan.telemetry.health import HostHealth
 
 
 class Unavailable(Exception):

@@ -20,7 +20,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.record import Entry, digest_of
 from oddspan.log.store import StoreError, connect, translated
 from oddspan.log.values import Value, decode_values, encode_values, values_of
-from oddspan.net.trouble import lacks_room
+from oddspan.runtime.trouble import lacks_room
 
 _SCHEMA: Final = "CREATE TABLE IF NOT EXISTS columns (key INTEGER PRIMARY KEY, seal BLOB, body BLOB)"
 _HEADS: Final = 2**32 - 1

@@ -12,7 +12,7 @@ from msgspec import Struct
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
 from oddspan.log.record import Note
-from oddspan.net.downloads import Placing
+from oddspan.port.downloads import Placing
 from oddspan.site.dating import Dating
 from oddspan.site.model import Site
 

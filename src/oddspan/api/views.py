@@ -21,7 +21,12 @@ from oddspan.log.late import verdict_of
 from oddspan.log.record import Entry, Note
 from oddspan.log.values import Value, values_of
 from oddspan.mesh.radio import SLOTS_PER_SECOND
-from oddspan.net.health import (
+from oddspan.site import alarming
+from oddspan.site.history import History
+from oddspan.site.learning import read_line
+from oddspan.site.load import Site
+from oddspan.site.model import ranges_of
+from oddspan.telemetry.health import (
     BUSIEST,
     NAMED_SINGLE_PARENTS,
     HostHealth,
@@ -30,12 +35,7 @@ from oddspan.net.health import (
     median_radio_uc,
     projected_uc,
 )
-from oddspan.net.life import cautious_uc, hopeful_uc, is_too_short, years_of
-from oddspan.site import alarming
-from oddspan.site.history import History
-from oddspan.site.learning import read_line
-from oddspan.site.load import Site
-from oddspan.site.model import ranges_of
+from oddspan.telemetry.life import cautious_uc, hopeful_uc, is_too_short, years_of
 
 LAYOUT_SENSORS: Final = 100_000
 VIEW_RANGES: Final = 20_000

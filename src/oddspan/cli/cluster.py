@@ -259,7 +259,7 @@ def init(
     from oddspan.log.record import Identity
     from oddspan.log.store import initialise
     from oddspan.net.config import load_cluster
-    from oddspan.net.files import exclusive
+    from oddspan.runtime.files import exclusive
     from oddspan.site.alarming import warning_lines
     from oddspan.site.history import History
 

@@ -19,8 +19,8 @@ def host(
     """Run one host of a cluster: it simulates its share of the mesh."""
     from oddspan.errors import UserError
     from oddspan.net.config import Address, host_name, load_cluster
-    from oddspan.net.files import exclusive
-    from oddspan.net.process import run_process
+    from oddspan.runtime.files import exclusive
+    from oddspan.runtime.process import run_process
     from oddspan.sim.host.announcing import announced
     from oddspan.sim.host.host import LockstepHost
     from oddspan.sim.host.paced import NewLogError, PacedHost

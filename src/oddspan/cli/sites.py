@@ -111,9 +111,9 @@ def check(
 def _predict(site: "Site") -> None:
     from rich.console import Console
 
-    from oddspan.net.life import LEAST_YEARS, TOO_EARLY, is_too_short, life_words
     from oddspan.sim.trial import trials_of
     from oddspan.site.reach import wired_gateways
+    from oddspan.telemetry.life import LEAST_YEARS, TOO_EARLY, is_too_short, life_words
 
     if wired := wired_gateways(site):
         named = listed([site.sensors + row for row in wired], site.names)

@@ -60,7 +60,7 @@ def replace_station(
     from oddspan.cli.survivors import Survivors
     from oddspan.log.tools import prepare_replacement, unproved
     from oddspan.net.config import load_cluster
-    from oddspan.net.files import exclusive
+    from oddspan.runtime.files import exclusive
     from oddspan.site.load import load_site
 
     config = load_cluster(cluster, site=site, keys=keys)

@@ -10,13 +10,13 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from oddspan.alarms.views import AlarmViews
+from oddspan.api.holdings import Holding
 from oddspan.api.mesh import MeshSource
 from oddspan.detect.exact import Ints
 from oddspan.errors import DecodeError
 from oddspan.mesh.gateway.chart import Chart, Measured, chart_of
 from oddspan.mesh.gateway.logbook import Parents
 from oddspan.mesh.wire import Deposit
-from oddspan.net.holdings import Holding
 from oddspan.site.model import Site
 
 _KEPT_SENSORS: Final = 120_000

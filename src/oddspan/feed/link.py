@@ -9,14 +9,14 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.feed.spool import Spool, draw_id
 from oddspan.net.config import Cluster
-from oddspan.net.fed import Fed, FedVerdict
-from oddspan.net.kept import KeptRevisions
-from oddspan.net.names import Names
-from oddspan.net.port import GatewayToStation, StationToGateway
-from oddspan.net.port_client import PortClient
-from oddspan.net.revisions import lent
 from oddspan.net.transport import Handler
-from oddspan.net.uplink import Uplink
+from oddspan.port.client import PortClient
+from oddspan.port.fed import Fed, FedVerdict
+from oddspan.port.kept import KeptRevisions
+from oddspan.port.messages import GatewayToStation, StationToGateway
+from oddspan.port.names import Names
+from oddspan.port.revisions import lent
+from oddspan.port.uplink import Uplink
 from oddspan.site.history import History, Revision
 from oddspan.site.model import Site
 

@@ -28,10 +28,10 @@ from oddspan.feed.rounds import Rounds
 from oddspan.feed.sources import Broker, FeedOptions, require_feedable
 from oddspan.feed.spool import FILE, Layer, Spool
 from oddspan.net.config import Cluster
-from oddspan.net.files import exclusive
-from oddspan.net.names import Names
-from oddspan.net.port import StationToGateway
-from oddspan.net.process import run_process
+from oddspan.port.messages import StationToGateway
+from oddspan.port.names import Names
+from oddspan.runtime.files import exclusive
+from oddspan.runtime.process import run_process
 from oddspan.site.formats.times import SECOND_US, as_us
 from oddspan.site.history import History
 from oddspan.site.load import load_site

@@ -25,7 +25,7 @@ from oddspan.feed.live import AHEAD_US, Taken
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import Layer, Spool, draw_id
 from oddspan.log.decision import Decision, refused
-from oddspan.net.names import Names, RoundName, merged
+from oddspan.port.names import Names, RoundName, merged
 from oddspan.site.due import slow_stretches
 from oddspan.site.formats.roster import some
 from oddspan.site.formats.timeline import Timeline

@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 from urllib.parse import quote, unquote, urlsplit
 
 from oddspan.errors import UserError
-from oddspan.net.files import write_whole
+from oddspan.runtime.files import write_whole
 from oddspan.site.model import Site
 
 PASSWORD: Final = "ODDSPAN_MQTT_PASSWORD"

@@ -20,7 +20,7 @@ from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
 from oddspan.feed.live import Habits
-from oddspan.net.names import CLOCK_BITS, Names
+from oddspan.port.names import CLOCK_BITS, Names
 
 FILE: Final = "feed.sqlite"
 FILE_ROWS: Final = 1 << 32

@@ -28,7 +28,7 @@ from oddspan.log.record import Entry, Identity, LogRecord, Note, Tip
 from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
 from oddspan.log.store import Store, StoreError, Write
-from oddspan.net.files import exclusive
+from oddspan.runtime.files import exclusive
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.site.values import no_readings

@@ -26,8 +26,8 @@ from oddspan.launch.ports import Ports
 from oddspan.log.record import Identity
 from oddspan.log.store import initialise
 from oddspan.net.config import Address, Cluster, Hosts, Station, load_cluster
-from oddspan.net.files import write_whole
 from oddspan.net.keys import make_keys, token_for
+from oddspan.runtime.files import write_whole
 from oddspan.site.model import Site
 from oddspan.site.write import written_whole
 

@@ -13,7 +13,7 @@ from oddspan.launch.cluster import STATIONS
 from oddspan.log.store import Reader, StoreError
 from oddspan.log.tools import pending
 from oddspan.net.config import Cluster, host_name
-from oddspan.net.downloads import LogEnd, Stated
+from oddspan.port.downloads import LogEnd, Stated
 from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.sim.host.joining import Checksums, Joining
 from oddspan.site.bookmarks import Records

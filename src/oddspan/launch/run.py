@@ -19,7 +19,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.store import Reader
 from oddspan.mesh.settings import Protocol
 from oddspan.net.config import Cluster, role_of
-from oddspan.net.files import exclusive
+from oddspan.runtime.files import exclusive
 from oddspan.sim.outputs import OUTPUT_FILES, Part, merge, radio_rows, write_outputs
 from oddspan.site.history import History
 from oddspan.site.model import Site

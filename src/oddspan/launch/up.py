@@ -20,7 +20,7 @@ from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
 from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Address, Cluster, check_cluster
-from oddspan.net.files import exclusive, write_whole
+from oddspan.runtime.files import exclusive, write_whole
 from oddspan.site.alarming import warning_lines
 from oddspan.site.history import AT_A_START, History, Revision
 from oddspan.site.model import Site

@@ -14,8 +14,8 @@ from collections.abc import Callable, Iterable
 from typing import Final, NamedTuple, Self
 
 from oddspan.log.decision import Decision
-from oddspan.net.names import RoundName
-from oddspan.net.port import Milliseconds
+from oddspan.port.messages import Milliseconds
+from oddspan.port.names import RoundName
 
 SLEW_MS: Final = 10_000
 """Times keep rising unless the log is ahead of the clocks by more than this and a round."""

@@ -10,7 +10,7 @@ from oddspan.detect.exact import Outlier as Outlier
 from oddspan.detect.exact import Verdict
 from oddspan.detect.limits import LIMIT_NAMES, Breach
 from oddspan.errors import DecodeError
-from oddspan.net.names import FIRST_CLOCK, Names, RoundName
+from oddspan.port.names import FIRST_CLOCK, Names, RoundName
 
 _VERSION: Final = 6
 _FIRST_NAMED_VERSION: Final = 6

@@ -22,7 +22,7 @@ from oddspan.log.record import Entry, LogRecord, Note
 from oddspan.log.revisions import revision_id, seal_of
 from oddspan.log.store import Reader, Span
 from oddspan.log.transfer import Transfer
-from oddspan.net.names import FIRST_CLOCK, RoundName
+from oddspan.port.names import FIRST_CLOCK, RoundName
 
 
 def offset_id(clock: int, index: int) -> str:

@@ -50,7 +50,7 @@ from oddspan.log.store import (
     StoreError,
     Write,
 )
-from oddspan.net.trouble import Trouble, failed_write
+from oddspan.runtime.trouble import Trouble, failed_write
 
 TICK_S: Final = 0.05
 """Call `step` at least this often, and soon after any input."""

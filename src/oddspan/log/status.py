@@ -9,7 +9,7 @@ from oddspan.log.election import Duty, Election
 from oddspan.log.messages import Beat, Standing
 from oddspan.log.record import Identity
 from oddspan.log.replica import Replica, Role
-from oddspan.net.names import Names, RoundName, merged
+from oddspan.port.names import Names, RoundName, merged
 
 
 class Status(Struct, frozen=True):

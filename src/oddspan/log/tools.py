@@ -37,7 +37,7 @@ from oddspan.log.store import (
     sync,
     translated,
 )
-from oddspan.net.files import exclusive
+from oddspan.runtime.files import exclusive
 
 MAX_FAULTS: Final = 20
 _PARTIAL: Final = ".partial-"

@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Final
 
 from oddspan.errors import UserError
 from oddspan.net.config import Cluster, role_of
-from oddspan.net.files import write_whole
+from oddspan.runtime.files import write_whole
 
 if TYPE_CHECKING:
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey

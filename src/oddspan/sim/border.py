@@ -25,7 +25,7 @@ from typing import Annotated, Final
 from msgspec import Meta, Struct
 
 from oddspan.mesh.radio import FREQUENCIES, MAX_PAYLOAD, SLOTS_PER_SECOND
-from oddspan.net.port import NEVER, Slot
+from oddspan.port.messages import NEVER, Slot
 from oddspan.site import limits
 
 _LAST_SLOT: Final = limits.MAX_ROUNDS * limits.MAX_ROUND_SECONDS * SLOTS_PER_SECOND

@@ -17,10 +17,10 @@ from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.surveys import Surveys
-from oddspan.net.health import hops_and_parents
-from oddspan.net.life import MOST_HOPS
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
+from oddspan.telemetry.health import hops_and_parents
+from oddspan.telemetry.life import MOST_HOPS
 
 FLASH_VERSION: Final = 4
 """Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""

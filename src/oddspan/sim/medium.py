@@ -19,8 +19,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh.radio import SAMPLE, SCAN, TELL, Firmware
-from oddspan.net.hostlink import Outage
-from oddspan.net.port import NEVER
+from oddspan.port.hostlink import Outage
+from oddspan.port.messages import NEVER
 from oddspan.sim.border import Border, Neighbour
 from oddspan.sim.links import Links
 from oddspan.sim.meter import Airtime, Meters

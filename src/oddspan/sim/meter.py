@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh import radio
-from oddspan.net.life import ChargeRecord
 from oddspan.site.settings import Battery
+from oddspan.telemetry.life import ChargeRecord
 
 PER_UC: Final = 100
 SEND: Final = round(radio.SEND_UC * PER_UC)

@@ -6,7 +6,7 @@ from heapq import heappush
 from typing import Any, Final
 
 from oddspan.mesh.radio import Firmware, Frame
-from oddspan.net.port import NEVER
+from oddspan.port.messages import NEVER
 from oddspan.sim.border import Neighbour
 
 INBOX_MESSAGES: Final = 256

@@ -13,12 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.log.decision import Decision
-from oddspan.net.life import Basis, Loads
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Airtime
 from oddspan.sim.trace import ACKS, ACTIONS, COLUMNS, ROW, Rows, Trace
 from oddspan.site.history import History
 from oddspan.site.model import Site
+from oddspan.telemetry.life import Basis, Loads
 
 TRACE_FILE: Final = "trace.parquet"
 OUTPUT_FILES: Final = "radio.csv", "meters.csv", TRACE_FILE

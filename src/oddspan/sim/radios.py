@@ -34,7 +34,7 @@ from oddspan.mesh.radio import (
     TELL,
     WAIT,
 )
-from oddspan.net.port import NEVER
+from oddspan.port.messages import NEVER
 from oddspan.sim import meter, trace
 from oddspan.sim.arenas import Arenas
 from oddspan.sim.border import Border, Neighbour, Transmission

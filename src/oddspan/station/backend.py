@@ -13,14 +13,13 @@ import msgspec
 from oddspan.alarms.findings import Started
 from oddspan.api.backend import Unavailable, Wanted, WebOptions
 from oddspan.api.downloads import download_of, note_of
+from oddspan.api.holdings import Holding
 from oddspan.api.models import Part, Status
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.notes import OPENING
 from oddspan.log.record import Entry, Note
 from oddspan.mesh.wire import Fetched, Wants
 from oddspan.net.config import Address, Cluster
-from oddspan.net.health import HostHealth
-from oddspan.net.holdings import Holding
 from oddspan.net.keys import token_for
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, Revision
@@ -29,6 +28,7 @@ from oddspan.station.desk_thread import DeskThread
 from oddspan.station.lender import Lender
 from oddspan.station.peer_clocks import PeerClocks
 from oddspan.station.replica_thread import ReplicaThread
+from oddspan.telemetry.health import HostHealth
 
 HUNG_S: Final = 15.0
 """A thread whose step takes longer has stalled. The others have long given such a station up."""

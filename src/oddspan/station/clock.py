@@ -25,9 +25,9 @@ from msgspec import structs
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.net.config import MAX_SPEED, Cluster
-from oddspan.net.names import CLOCK_BITS, FIRST_CLOCK, Names, RoundName, merged
-from oddspan.net.port import REPEATED_SLOTS, REPORT_S, GatewayToStation, Words
 from oddspan.net.transport import beats_of, stretch
+from oddspan.port.messages import REPEATED_SLOTS, REPORT_S, GatewayToStation, Words
+from oddspan.port.names import CLOCK_BITS, FIRST_CLOCK, Names, RoundName, merged
 from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.conductor import KEPT_ROUNDS
 from oddspan.station.peers import Arrival, Era, Peers

@@ -10,8 +10,8 @@ from msgspec import structs
 from oddspan.api.times import readings_ms
 from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, dated, refused
 from oddspan.log.revisions import notes_of, seal_of
-from oddspan.net.port import GatewayToStation, StationToGateway
-from oddspan.net.revisions import Dispatch, Loan
+from oddspan.port.messages import GatewayToStation, StationToGateway
+from oddspan.port.revisions import Dispatch, Loan
 from oddspan.site.history import History
 from oddspan.station.peers import Era, Peers
 from oddspan.station.succession import Succession

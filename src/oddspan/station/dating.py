@@ -22,7 +22,7 @@ from oddspan.log.calendar import (
     undated,
 )
 from oddspan.log.decision import Decision
-from oddspan.net.names import RoundName
+from oddspan.port.names import RoundName
 
 AGREEMENT_MS: Final = 2000
 """Rounds stay evenly spaced until the clocks disagree with that by more. Less would let delays show."""

@@ -12,8 +12,8 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
+from oddspan.api.holdings import Holding
 from oddspan.mesh.wire import Answer, Custody, Deposit, Finish, Mandate
-from oddspan.net.holdings import Holding
 from oddspan.site.model import Site
 from oddspan.station.conductor import Word
 

@@ -11,12 +11,12 @@ from typing import Any, Final
 from msgspec import structs
 
 from oddspan.api.backend import Wanted
+from oddspan.api.holdings import Holding
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.net.config import Cluster
-from oddspan.net.holdings import Holding
-from oddspan.net.hostlink import HostToStation, StationToHost
-from oddspan.net.port import LEAD_ROUNDS, REPORT_S, GatewayToStation, StationToGateway, Words
+from oddspan.port.hostlink import HostToStation, StationToHost
+from oddspan.port.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, StationToGateway, Words
 from oddspan.site.history import History
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site

@@ -14,10 +14,10 @@ from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting, Sightings
 from oddspan.log.status import Status
 from oddspan.net.config import Cluster, peer_index
-from oddspan.net.names import FIRST_CLOCK, RoundName
-from oddspan.net.port import GatewayToStation, StationToGateway, stage
-from oddspan.net.steady import steady_s
 from oddspan.net.transport import Endpoint, Handler, is_crowded
+from oddspan.port.messages import GatewayToStation, StationToGateway, stage
+from oddspan.port.names import FIRST_CLOCK, RoundName
+from oddspan.runtime.steady import steady_s
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.station.dating import AGREEMENT_MS

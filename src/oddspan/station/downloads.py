@@ -21,7 +21,7 @@ from oddspan.log.record import Note, is_placeholder
 from oddspan.log.status import Status
 from oddspan.log.store import Reader, StoreError
 from oddspan.log.values import sensors_with_values
-from oddspan.net.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Waiting
+from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Waiting
 
 GATHER_S: Final = 3.0
 """An offer waits this long for the other hosts, which may have begun later rounds."""

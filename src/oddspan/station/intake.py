@@ -7,7 +7,7 @@ from concurrent.futures import Future
 from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
-from oddspan.net.fed import Fed, Receipt
+from oddspan.port.fed import Fed, Receipt
 from oddspan.station.config_sync import ConfigSync
 
 

@@ -12,7 +12,7 @@ from typing import Final
 
 from msgspec import structs
 
-from oddspan.net.holdings import Borrowing, Holding, Lending
+from oddspan.api.holdings import Borrowing, Holding, Lending
 from oddspan.net.transport import Endpoint
 
 PATIENCE_S: Final = 1.0

@@ -9,11 +9,11 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.net.config import Cluster
-from oddspan.net.health import HostHealth
-from oddspan.net.names import Names, RoundName
-from oddspan.net.port import GatewayToStation, Saved
+from oddspan.port.messages import GatewayToStation, Saved
+from oddspan.port.names import Names, RoundName
 from oddspan.site.model import Site
 from oddspan.station.setup import peer_of
+from oddspan.telemetry.health import HostHealth
 
 KEPT_REPORTS: Final = 32
 

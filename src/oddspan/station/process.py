@@ -18,12 +18,12 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any, Final
 
+from oddspan.api.holdings import Borrowing, Lending
 from oddspan.log.messages import ClockSample
 from oddspan.net.config import Address, Cluster, Role
-from oddspan.net.files import exclusive
-from oddspan.net.holdings import Borrowing, Lending
-from oddspan.net.process import run_process, together
 from oddspan.net.transport import Endpoint, Handler, is_crowded
+from oddspan.runtime.files import exclusive
+from oddspan.runtime.process import run_process, together
 from oddspan.site.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import load_site
 from oddspan.site.model import Site

@@ -4,7 +4,7 @@ import socket
 
 from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, WebOptions
-from oddspan.net.process import together
+from oddspan.runtime.process import together
 from oddspan.web.server import check_options, serve
 
 

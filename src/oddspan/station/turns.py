@@ -15,8 +15,8 @@ from collections.abc import Iterable
 from oddspan.log.decision import Decision
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
-from oddspan.net.hostlink import Outage
-from oddspan.net.port import Words
+from oddspan.port.hostlink import Outage
+from oddspan.port.messages import Words
 from oddspan.station.succession import Succession
 
 

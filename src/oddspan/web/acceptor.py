@@ -12,7 +12,7 @@ from collections.abc import Callable, Coroutine, Sized
 from contextlib import suppress
 from typing import Any, Final
 
-from oddspan.net.tasks import background
+from oddspan.runtime.tasks import background
 
 log = logging.getLogger(__name__)
 

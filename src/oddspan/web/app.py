@@ -17,7 +17,7 @@ from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
 from oddspan.errors import UserError
 from oddspan.log.store import StoreError
-from oddspan.net.tasks import background
+from oddspan.runtime.tasks import background
 from oddspan.web import (
     routes_alarms,
     routes_fetches,

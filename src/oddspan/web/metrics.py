@@ -19,8 +19,8 @@ from oddspan.api.backend import Unavailable
 from oddspan.api.long import whole
 from oddspan.api.models import Batteries, Part, RoundStatus, RoundValues, RoundView
 from oddspan.log.store import StoreError
-from oddspan.net.life import YEAR_S
 from oddspan.site.alarming import criteria_of
+from oddspan.telemetry.life import YEAR_S
 from oddspan.web.service import Service
 
 CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"

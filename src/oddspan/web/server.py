@@ -18,8 +18,8 @@ from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
 from oddspan.net.outbound import is_loopback
-from oddspan.net.tasks import background
-from oddspan.net.trouble import Trouble
+from oddspan.runtime.tasks import background
+from oddspan.runtime.trouble import Trouble
 from oddspan.web.acceptor import Acceptor
 from oddspan.web.app import create_app
 

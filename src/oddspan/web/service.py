@@ -25,9 +25,9 @@ from oddspan.api.revisions import RevisionViews
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
 from oddspan.diagnostics.atlas import ChartCache
-from oddspan.net.health import HostHealth
-from oddspan.net.process import together
+from oddspan.runtime.process import together
 from oddspan.site.history import History, Revision
+from oddspan.telemetry.health import HostHealth
 from oddspan.web.previews import Previews
 from oddspan.web.rendered import RenderedRounds
 from oddspan.web.sensor_values import SensorValues

@@ -9,7 +9,7 @@ from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
 from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.wire import Answer
-from oddspan.net.hostlink import Outage
+from oddspan.port.hostlink import Outage
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge

@@ -15,10 +15,9 @@ from harness.sites import random_site
 from oddspan.launch.ports import Ports
 from oddspan.mesh.wire import Finish
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
-from oddspan.net.health import projected_uc
-from oddspan.net.hostlink import HostToStation, StationToHost
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.port.hostlink import HostToStation, StationToHost
 from oddspan.sim.border import Crossing
 from oddspan.sim.host.announcing import announced
 from oddspan.sim.host.host import LockstepHost
@@ -26,6 +25,7 @@ from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.local import play
 from oddspan.sim.outputs import Part, merge
 from oddspan.station.desk import Desk
+from oddspan.telemetry.health import projected_uc
 
 
 @pytest.fixture

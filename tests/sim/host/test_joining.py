@@ -14,7 +14,7 @@ from harness.log.stations import BrokenPromise
 from oddspan.api.times import unix_ms
 from oddspan.log.decision import Decision
 from oddspan.log.values import Value, encode_values
-from oddspan.net.downloads import Stated
+from oddspan.port.downloads import Stated
 from oddspan.sim.host.download import Download
 from oddspan.sim.host.joining import Checksums, Joining
 from oddspan.site.bookmarks import Records

@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from oddspan.net.config import Cluster, host_name
-from oddspan.net.hostlink import StationToHost
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.port.hostlink import StationToHost
 from oddspan.site.load import load_settings
 
 T = TypeVar("T")

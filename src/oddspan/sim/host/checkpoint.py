@@ -11,8 +11,8 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from oddspan.net.files import write_whole
-from oddspan.net.hostlink import Mark
+from oddspan.port.hostlink import Mark
+from oddspan.runtime.files import write_whole
 from oddspan.sim import installer
 from oddspan.sim.medium import Medium, World
 from oddspan.site.history import History

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec import structs
 
-from oddspan.net.downloads import LogEnd, Placing, Playing, Stated, Waiting
+from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Waiting
 from oddspan.sim.host.joining import Checksums, Joining, Place, file_of
 from oddspan.site.bookmarks import Records
 from oddspan.site.history import History

@@ -13,10 +13,9 @@ from oddspan.errors import DecodeError, UserError
 from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Address, Cluster, Role, host_index, host_name
-from oddspan.net.health import Gauge, HostHealth, single_parents
-from oddspan.net.hostlink import Heard, HostToStation, Outage, Plays, StationToHost
-from oddspan.net.port import NEVER
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.port.hostlink import Heard, HostToStation, Outage, Plays, StationToHost
+from oddspan.port.messages import NEVER
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.pages import gather_pages
 from oddspan.sim.medium import Change, Medium
@@ -25,6 +24,7 @@ from oddspan.sim.outputs import Part, start_part
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.model import Site
+from oddspan.telemetry.health import Gauge, HostHealth, single_parents
 
 log = logging.getLogger(__name__)
 

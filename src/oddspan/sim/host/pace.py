@@ -15,7 +15,7 @@ one. So beyond the station's grant a wait passes at real time, as it would on a 
 from typing import Final
 
 from oddspan.mesh.radio import SLOTS_PER_SECOND
-from oddspan.net.port import NEVER
+from oddspan.port.messages import NEVER
 from oddspan.sim.border import Neighbour
 from oddspan.sim.medium import Medium
 

@@ -33,14 +33,14 @@ from msgspec import structs
 from oddspan.errors import DecodeError, UserError
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.net.config import Cluster, host_index, host_name
-from oddspan.net.downloads import Stated
-from oddspan.net.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
-from oddspan.net.kept import KeptRevisions
-from oddspan.net.port import NEVER, REPORT_S, Words, stage
-from oddspan.net.port_client import PortClient
-from oddspan.net.revisions import lent
 from oddspan.net.transport import beats_of, stretch
-from oddspan.net.trouble import Trouble
+from oddspan.port.client import PortClient
+from oddspan.port.downloads import Stated
+from oddspan.port.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
+from oddspan.port.kept import KeptRevisions
+from oddspan.port.messages import NEVER, REPORT_S, Words, stage
+from oddspan.port.revisions import lent
+from oddspan.runtime.trouble import Trouble
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
 from oddspan.sim.host.download import Download

@@ -8,7 +8,7 @@ from msgspec import Struct, msgpack
 
 from oddspan.log.decision import Decision
 from oddspan.log.values import values_of
-from oddspan.net.downloads import Unmarked
+from oddspan.port.downloads import Unmarked
 from oddspan.site.dating import Dating
 from oddspan.site.history import History
 from oddspan.site.model import Site

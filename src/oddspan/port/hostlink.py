@@ -9,8 +9,8 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
-from oddspan.net.downloads import LogEnd, Playing, Waiting
-from oddspan.net.port import GatewayToStation, Slot, StationToGateway
+from oddspan.port.downloads import LogEnd, Playing, Waiting
+from oddspan.port.messages import GatewayToStation, Slot, StationToGateway
 
 
 class Outage(Struct, frozen=True, tag="outage"):

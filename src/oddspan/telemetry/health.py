@@ -11,9 +11,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from oddspan.net import life
-from oddspan.net.life import Basis, ChargeRecord, Loads, Ring
 from oddspan.site.survey import Survey
+from oddspan.telemetry import life
+from oddspan.telemetry.life import Basis, ChargeRecord, Loads, Ring
 
 BUSIEST: Final = 10
 NAMED_SINGLE_PARENTS: Final = 100

@@ -2,7 +2,7 @@ from msgspec import structs
 
 from harness.log.workload import exact
 from oddspan.log.decision import Decision
-from oddspan.net.names import CLOCK_BITS, KEPT_CLOCKS, RoundName, follows, merged
+from oddspan.port.names import CLOCK_BITS, KEPT_CLOCKS, RoundName, follows, merged
 
 
 def test_on_one_clock_only_a_higher_tick_follows():

@@ -11,10 +11,10 @@ from oddspan.log.election import Duty
 from oddspan.log.status import Status
 from oddspan.log.store import StoreError
 from oddspan.mesh.wire import Answer
-from oddspan.net import revisions
 from oddspan.net.config import Cluster, Station
-from oddspan.net.port import GatewayToStation, StationToGateway
-from oddspan.net.revisions import AHEAD_S, Dispatch, Follower
+from oddspan.port import revisions
+from oddspan.port.messages import GatewayToStation, StationToGateway
+from oddspan.port.revisions import AHEAD_S, Dispatch, Follower
 from oddspan.site.history import History, Revision
 from oddspan.site.load import load_site
 from oddspan.station import desk_thread

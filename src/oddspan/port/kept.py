@@ -13,10 +13,10 @@ from typing import Final, Generic, TypeVar
 import msgspec
 from msgspec import Struct
 
-from oddspan.net.files import write_whole
-from oddspan.net.names import FIRST_CLOCK, Names, RoundName, Tick
-from oddspan.net.port import Notice, StationToGateway
-from oddspan.net.revisions import slim
+from oddspan.port.messages import Notice, StationToGateway
+from oddspan.port.names import FIRST_CLOCK, Names, RoundName, Tick
+from oddspan.port.revisions import slim
+from oddspan.runtime.files import write_whole
 from oddspan.site.history import History, Revision
 
 log = logging.getLogger(__name__)

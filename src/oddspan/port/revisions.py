@@ -15,7 +15,7 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import DecodeError, UserError
-from oddspan.net.port import GatewayToStation, Notice, StationToGateway
+from oddspan.port.messages import GatewayToStation, Notice, StationToGateway
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, Revision
 from oddspan.site.model import Site

@@ -11,9 +11,9 @@ import pytest
 from harness.sites import random_site
 from oddspan import gateway
 from oddspan.mesh.wire import Ask
-from oddspan.net.names import FIRST_CLOCK, RoundName
-from oddspan.net.port import StationToGateway
-from oddspan.net.steady import steady_s
+from oddspan.port.messages import StationToGateway
+from oddspan.port.names import FIRST_CLOCK, RoundName
+from oddspan.runtime.steady import steady_s
 
 ROUND = 3000
 

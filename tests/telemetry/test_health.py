@@ -3,8 +3,8 @@ import numpy as np
 import pytest
 
 from harness.sites import write_site
-from oddspan.net.health import Gauge, HostHealth, median_radio_uc, single_parents
-from oddspan.net.life import ChargeRecord
+from oddspan.telemetry.health import Gauge, HostHealth, median_radio_uc, single_parents
+from oddspan.telemetry.life import ChargeRecord
 
 
 def test_a_sensor_with_one_way_towards_the_gateway_is_named(tmp_path):

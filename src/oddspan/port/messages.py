@@ -10,10 +10,10 @@ from typing import Annotated, Final
 from msgspec import Meta, Struct
 
 from oddspan.mesh.wire import Answer, Ask, Finish
-from oddspan.net.fed import Fed, Receipt
-from oddspan.net.health import HostHealth
-from oddspan.net.names import FIRST_CLOCK, Clock, Names, RoundName, Tick
+from oddspan.port.fed import Fed, Receipt
+from oddspan.port.names import FIRST_CLOCK, Clock, Names, RoundName, Tick
 from oddspan.site.history import Revision
+from oddspan.telemetry.health import HostHealth
 
 REPORT_S: Final = 1.0
 """A peer reports at least this often, times `transport.stretch`, and each station replies."""

@@ -9,10 +9,10 @@ from typing import Generic, TypeVar
 from msgspec import structs
 
 from oddspan.mesh.wire import Answer
-from oddspan.net.kept import KeptRevisions
-from oddspan.net.names import FIRST_CLOCK, Names, RoundName, merged
-from oddspan.net.port import REPEATED_SLOTS, GatewayToStation, StationToGateway, Word
-from oddspan.net.revisions import Follower
+from oddspan.port.kept import KeptRevisions
+from oddspan.port.messages import REPEATED_SLOTS, GatewayToStation, StationToGateway, Word
+from oddspan.port.names import FIRST_CLOCK, Names, RoundName, merged
+from oddspan.port.revisions import Follower
 from oddspan.site.history import History
 from oddspan.site.model import Site
 

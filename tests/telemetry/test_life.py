@@ -5,13 +5,13 @@ import pytest
 
 from harness.patches import watched
 from harness.scenes import played, unreached
-from oddspan.net import health
-from oddspan.net.health import Gauge
-from oddspan.net.life import WHOLE_ROUNDS, Basis, ChargeRecord, cautious_uc, hopeful_uc, projected_uc
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.write import write_generated
+from oddspan.telemetry import health
+from oddspan.telemetry.health import Gauge
+from oddspan.telemetry.life import WHOLE_ROUNDS, Basis, ChargeRecord, cautious_uc, hopeful_uc, projected_uc
 
 SHIFT, IDLE_UC, SHIFT_UC, REST_UC = 50, 100, 3100, 100
 RINGS = np.array([1] * 6 + [2] * 40)

@@ -10,8 +10,8 @@ from harness.sites import random_site
 from harness.station.port import report, revised, wired
 from harness.web.helpers import eventually
 from oddspan.gateway import Port
-from oddspan.net import kept
-from oddspan.net.port import Notice, StationToGateway
+from oddspan.port import kept
+from oddspan.port.messages import Notice, StationToGateway
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.peers import Era

@@ -11,8 +11,8 @@ from contextlib import suppress
 
 from oddspan.errors import DecodeError
 from oddspan.net.config import Cluster, peer_index
-from oddspan.net.port import REPORT_S, GatewayToStation, StationToGateway
 from oddspan.net.transport import Endpoint, Handler, beats_of, stretch
+from oddspan.port.messages import REPORT_S, GatewayToStation, StationToGateway
 
 
 class Uplink:

@@ -1,0 +1,1 @@
+"""The gateway port: its messages, and the side of it that gateways, hosts and feeds share."""

@@ -1,0 +1,1 @@
+"""What hosts measure of their sensors' batteries, and the lives projected from that."""
