@@ -9,8 +9,8 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from harness.sites import edit_site, write_site
+from oddspan.alarms.notes import Stamp
 from oddspan.errors import UserError
-from oddspan.migration.notes import Stamp
 from oddspan.migration.works import Schedule
 from oddspan.site import recording
 from oddspan.site.formats.cache import NoScratchError

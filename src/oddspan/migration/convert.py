@@ -10,11 +10,12 @@ import msgspec
 
 from oddspan.alarms import snapshot
 from oddspan.alarms.findings import Findings, Started, decoded
+from oddspan.alarms.notes import Act, Works
 from oddspan.alarms.reading import Log, first_notes, first_records, first_rounds
 from oddspan.log.record import Entry, LogRecord
 from oddspan.migration.handover import findings_of
 from oddspan.migration.index import FormerIndex
-from oddspan.migration.notes import Act, Works, decode_note
+from oddspan.migration.notes import decode_note
 from oddspan.migration.versions import has_former_actions
 from oddspan.site.history import History
 

@@ -1,11 +1,10 @@
 """The tables of 0.3.0's alarms and events. Its own `derived.sqlite` has these, and more."""
 
-from typing import Final, Literal, NamedTuple
+from typing import Final
 
 from msgspec import Struct, field
 
-from oddspan.api.models import ActionKind, WorksKind
-from oddspan.migration.leaps import Leap, Shift
+from oddspan.alarms.events import Shelf
 from oddspan.migration.rules import Tracker
 from oddspan.site.model import Site
 
@@ -51,44 +50,18 @@ CREATE TABLE charges (sensor INTEGER PRIMARY KEY, round INTEGER, parts INTEGER);
 """
 
 
-class Shelf(NamedTuple):
-    """It ends with the first round from `until_ms` on. An earlier version's goes by its round."""
-
-    act: int
-    until_round: int
-    until_ms: int | None
-    shift: Shift = Shift()
-
-    def after(self, leap: Leap) -> "Shelf":
-        if self.until_ms is None:
-            return self
-        shift = self.shift.after(leap)
-        return self._replace(until_ms=self.until_ms + self.shift.back_ms - shift.back_ms, shift=shift)
-
-    def holds(self, tracker: Tracker, site: Site) -> bool:
-        """In the last round that the tracker has taken."""
-        if self.until_ms is None:
-            return tracker.rounds <= self.until_round
-        return tracker.schedule.time_ms(tracker.rounds - 1, site) < self.until_ms
+def holds(shelf: Shelf, tracker: Tracker, site: Site) -> bool:
+    """In the last round that the tracker has taken."""
+    if shelf.until_ms is None:
+        return tracker.rounds <= shelf.until_round
+    return tracker.schedule.time_ms(tracker.rounds - 1, site) < shelf.until_ms
 
 
 def follow_shelves(shelves: dict[str, Shelf], tracker: Tracker, site: Site) -> list[str]:
     """Takes them into the tracker's last round. Returns the tags of those that have run out, in order."""
     if leap := tracker.schedule.leap:
         shelves.update({tag: shelf.after(leap) for tag, shelf in shelves.items()})
-    return sorted(tag for tag, shelf in shelves.items() if not shelf.holds(tracker, site))
-
-
-class Deed(NamedTuple):
-    """An act, and the last round before it in the log. Without `time_ms`, it has that round's time."""
-
-    round: int
-    time_ms: int | None
-    operator: str
-    comment: str
-    change: Literal[ActionKind, WorksKind] | None
-    """None for a pin."""
-    shelf: Shelf | None = None
+    return sorted(tag for tag, shelf in shelves.items() if not holds(shelf, tracker, site))
 
 
 class Progress(Struct):

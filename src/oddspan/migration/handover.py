@@ -16,13 +16,13 @@ from oddspan.alarms.events import Alarm, AlarmId, Deed, Event, Rise, Sample, She
 from oddspan.alarms.findings import Finding, Findings, Mark, Outcome, WorksEvent
 from oddspan.alarms.judge import Charge, Memory, Planned
 from oddspan.alarms.letters import Letters
+from oddspan.alarms.notes import Stamp
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.runs import Runs
 from oddspan.alarms.works import Booking, Schedule
 from oddspan.migration.episodes import UNFOUNDED
 from oddspan.migration.homes import WORDS
 from oddspan.migration.index import FormerIndex
-from oddspan.migration.notes import Stamp
 from oddspan.migration.outliers import Remarks
 from oddspan.migration.revised import Ending
 
@@ -63,11 +63,8 @@ def _memory(index: FormerIndex) -> Memory:
     if not tracker.schedule.timed:
         schedule.step_ms = float(tracker.schedule.step_ms or 1000 * site.round_seconds)
     panel = Panel(rules.Tracker(runs=Runs(index.rounds, tracker.runs), schedule=schedule))
-    panel.shelves = decode(encode(progress.shelves), type=dict[str, Shelf])
-
-    def deed(note: int) -> Deed:
-        return _DEED.decode(encode(index.deed(note)))
-
+    panel.shelves = dict(progress.shelves)
+    deed = index.deed
     query = "SELECT id, nonce, placed, planned, ended FROM works JOIN acts ON note = planned ORDER BY id"
     works = (
         Planned(number, nonce, _BOOKING.decode(placed), deed(planned), None if ended is None else deed(ended))
@@ -136,7 +133,7 @@ def _deliveries(index: FormerIndex) -> Iterator[Finding]:
 
 def _alarms(index: FormerIndex) -> Iterator[Alarm]:
     tracker, hidden = index.progress.tracker, index.progress.tracker.hidden()
-    shelves = decode(encode(index.progress.shelves), type=dict[str, Shelf])
+    shelves = index.progress.shelves
     query = """SELECT origin, alarms.severity, cleared, acknowledged, shelf, replaced, ending, alarms.remarks,
         round, events.escalation FROM alarms LEFT JOIN events ON number = alarms.escalation
         ORDER BY alarms.rowid"""

@@ -9,30 +9,15 @@ from typing import Any, Final
 
 import msgspec
 
+from oddspan.alarms.events import Deed, Shelf
+from oddspan.alarms.notes import Act, Action, Delivered, EndWorks, Pin, Stamp, Works
 from oddspan.api.models import ChangeKind, WorksKind
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Ranges
 from oddspan.log.record import Entry, Note
 from oddspan.log.revisions import revision_id
-from oddspan.migration.episodes import (
-    SCHEMA,
-    UNFOUNDED,
-    Deed,
-    Progress,
-    Shelf,
-    follow_shelves,
-)
-from oddspan.migration.notes import (
-    Act,
-    Action,
-    Delivered,
-    EndWorks,
-    Numbering,
-    Pin,
-    Stamp,
-    Works,
-    decode_note,
-)
+from oddspan.migration.episodes import SCHEMA, UNFOUNDED, Progress, follow_shelves
+from oddspan.migration.notes import Numbering, decode_note
 from oddspan.migration.rules import GROUP, AlarmId, Rise
 from oddspan.migration.versions import has_first_rules, has_former_actions, names_one_unshelved
 from oddspan.migration.works import works_name

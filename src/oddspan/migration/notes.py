@@ -1,58 +1,10 @@
-"""What the replicated log of notes holds: operators' actions, and the webhook's progress."""
-
-from typing import NamedTuple
+"""The notes of 0.3.0: today's actions and deliveries, and a kind that is no longer written."""
 
 import msgspec
 from msgspec import Struct
 
-from oddspan.api.models import ActionKind, Region
+from oddspan.alarms.notes import Action, Delivered
 from oddspan.errors import DecodeError
-from oddspan.log.decision import Ranges
-
-
-class Stamp(NamedTuple):
-    """When an action was asked for. Those that earlier versions saved have none."""
-
-    first_round_ms: int
-    """It dates the rounds that have no time of their own."""
-    now_ms: int | None
-    """The true time, in a cluster that runs by it. Otherwise the site's time is that of the last round."""
-    step_ms: float | None = None
-    """From one round's time to the next one's. It may come from readings, which the log does not hold."""
-    last_round: int | None = None
-    """The last that the station had when the request came. No operator can have seen more there."""
-
-
-class Act(Struct, frozen=True, array_like=True, tag=1):
-    """An acknowledgement, a reset or, with `lasts_ms`, a shelving for so long. Zero ends a shelving."""
-
-    nonce: bytes
-    """Makes a note that was saved twice, or a request that was sent twice, count once."""
-    alarms: tuple[str, ...]
-    operator: str
-    comment: str
-    rounds: int | None = None
-    """What earlier versions saved in place of `lasts_ms`."""
-    lasts_ms: int | None = None
-    seen_round: int | None = None
-    """The last round of which the operator knew."""
-    stamp: Stamp | None = None
-    reset: bool = False
-    seen_notes: int | None = None
-    """How many notes the operator knew of."""
-
-    @property
-    def change(self) -> ActionKind:
-        if self.reset:
-            return "reset"
-        span = self.rounds if self.lasts_ms is None else self.lasts_ms
-        return "acknowledged" if span is None else "shelved" if span else "unshelved"
-
-
-class Delivered(Struct, frozen=True, array_like=True, tag=2):
-    """The webhook has accepted every delivery up to this one."""
-
-    sequence: int
 
 
 class Numbering(Struct, frozen=True, array_like=True, tag=3):
@@ -64,47 +16,6 @@ class Numbering(Struct, frozen=True, array_like=True, tag=3):
     floor: int
 
 
-class Pin(Struct, frozen=True, array_like=True, tag=8):
-    """A sensor is to be watched whatever its alarms or, unless `pinned`, no longer."""
-
-    nonce: bytes
-    sensor: int
-    pinned: bool
-    operator: str
-    comment: str
-    stamp: Stamp | None = None
-
-
-class Works(Struct, frozen=True, array_like=True, tag=9):
-    """Sensors are to be out of service. It holds the request as it was made, so that a repeat is the same."""
-
-    nonce: bytes
-    sensors: Ranges
-    region: Region | None
-    start_ms: int | None
-    end_ms: int | None
-    lasts_ms: int
-    """Counts only without `end_ms`."""
-    first_round_ms: int
-    operator: str
-    comment: str
-    stamp: Stamp | None = None
-
-    def period(self, earliest_ms: int) -> tuple[int, int]:
-        """Its start and its end, if it can begin no earlier than that."""
-        start_ms = earliest_ms if self.start_ms is None else self.start_ms
-        return max(start_ms, earliest_ms), start_ms + self.lasts_ms if self.end_ms is None else self.end_ms
-
-
-class EndWorks(Struct, frozen=True, array_like=True, tag=10):
-    nonce: bytes
-    id: int
-    operator: str
-    comment: str
-    stamp: Stamp | None = None
-
-
-Action = Act | Pin | Works | EndWorks
 Content = Action | Delivered | Numbering
 _DECODER: msgspec.msgpack.Decoder[Content] = msgspec.msgpack.Decoder(Content)
 

@@ -15,12 +15,14 @@ time in proportion to its lists of ranges, however many sensors they hold.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from enum import Enum
 from itertools import compress
-from typing import Final, Literal, NamedTuple, TypeVar
+from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct, field
 
+from oddspan.alarms.latch import Condition
+from oddspan.alarms.runs import Run, RunKind
+from oddspan.alarms.stretches import joined, overlay
 from oddspan.log.decision import Decision, Explanation, members, ranges
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.migration.former.outliers import FormerOutliers, FormerTerms
@@ -33,21 +35,11 @@ from oddspan.migration.works import Schedule
 from oddspan.site.load import Site
 
 Kind = Literal["outlier", "unreached", "no_reading", "low_battery"]
-RunKind = Literal["threshold", "top", "unreached", "no_reading"]
 Range = tuple[int, int]
-A = TypeVar("A")
-B = TypeVar("B")
 
 GROUP: Final = -1
 ABSENCES_TO_FORGET: Final = 2
 """So many rounds without a condition take back one round with it. More raises more alarms from noise."""
-_END: Final = (2**63, 2**63, None)
-
-
-class Condition(Enum):
-    PRESENT = 1
-    ABSENT = 2
-    UNKNOWN = 3
 
 
 _Evidence = list[tuple[int, int, Condition]]
@@ -72,19 +64,6 @@ class Timer(NamedTuple):
     alarm: AlarmId | None
     rounds: int
     """The absences that would bring it back to zero or, with an alarm, the rounds towards clearing."""
-
-
-class Run(NamedTuple):
-    """The sensors from `start` up to `stop` were in one list in rounds `first` and `last`.
-
-    No round between them showed otherwise.
-    """
-
-    kind: RunKind
-    start: int
-    stop: int
-    first: int
-    last: int
 
 
 class Rise(NamedTuple):
@@ -155,7 +134,7 @@ class Tracker(Struct, omit_defaults=True):
         ]
         for kind, listed, otherwise, on, off in rules:
             before = self.timers.get(kind, [])
-            after = self.timers[kind] = _joined(
+            after = self.timers[kind] = joined(
                 (start, stop, _advance(timer, said or otherwise, decision, kind, start, on, off))
                 for start, stop, timer, said in overlay(before, listed)
             )
@@ -221,9 +200,7 @@ class Tracker(Struct, omit_defaults=True):
             self.waiting, self.waited = ranges((), [*self.waiting, *terms.moved.ranges]), 0
         roster = [(start, stop, True) for start, stop in site.roster]
         for kind, timers in self.timers.items():
-            self.timers[kind] = _joined(
-                (a, b, timer) for a, b, timer, kept in overlay(timers, roster) if kept
-            )
+            self.timers[kind] = joined((a, b, timer) for a, b, timer, kept in overlay(timers, roster) if kept)
         after = self.active()
         for alarm, sensors in before.items():
             if after.get(alarm) != sensors:
@@ -361,7 +338,7 @@ class Tracker(Struct, omit_defaults=True):
                 going.append((start, stop, rounds))
             elif rounds:
                 ended.append(Run(kind, start, stop, *rounds))
-        self.runs[kind] = _joined(going)
+        self.runs[kind] = joined(going)
         return ended
 
 
@@ -389,46 +366,9 @@ def _advance(
     return Timer(alarm or AlarmId(kind, sensor if kind == "outlier" else GROUP, decision.round), 0)
 
 
-def overlay(
-    left: Iterable[tuple[int, int, A]], right: Iterable[tuple[int, int, B]]
-) -> Iterator[tuple[int, int, A | None, B | None]]:
-    """Cuts two rising lists of disjoint stretches against each other, skipping what neither holds."""
-    lefts, rights = iter(left), iter(right)
-    a_start, a_stop, a = next(lefts, _END)
-    b_start, b_stop, b = next(rights, _END)
-    while a is not None or b is not None:
-        if a_start < b_start:
-            stop = min(a_stop, b_start)
-            yield a_start, stop, a, None
-            a_start = stop
-        elif b_start < a_start:
-            stop = min(b_stop, a_start)
-            yield b_start, stop, None, b
-            b_start = stop
-        else:
-            stop = min(a_stop, b_stop)
-            yield a_start, stop, a, b
-            a_start = b_start = stop
-        if a is not None and a_start == a_stop:
-            a_start, a_stop, a = next(lefts, _END)
-        if b is not None and b_start == b_stop:
-            b_start, b_stop, b = next(rights, _END)
-
-
-def _joined(stretches: Iterable[tuple[int, int, A | None]]) -> list[tuple[int, int, A]]:
-    joined: list[tuple[int, int, A]] = []
-    for start, stop, value in stretches:
-        if value is None:
-            continue
-        if joined and joined[-1][1:] == (start, value):
-            start = joined.pop()[0]
-        joined.append((start, stop, value))
-    return joined
-
-
 def _members(timers: Iterable[tuple[int, int, Timer]]) -> dict[AlarmId, list[Range]]:
     members: dict[AlarmId, list[Range]] = {}
-    for start, stop, alarm in _joined((start, stop, timer.alarm) for start, stop, timer in timers):
+    for start, stop, alarm in joined((start, stop, timer.alarm) for start, stop, timer in timers):
         members.setdefault(alarm, []).append((start, stop))
     return members
 

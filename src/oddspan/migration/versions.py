@@ -7,8 +7,8 @@ would move both.
 import math
 from typing import Final
 
+from oddspan.alarms.notes import Stamp
 from oddspan.log.decision import Decision, Outlier
-from oddspan.migration.notes import Stamp
 from oddspan.migration.severity import Course
 
 _LEAST_GROWTH: Final = 4

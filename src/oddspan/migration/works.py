@@ -6,55 +6,15 @@ Like every action they count from their place in the log, so they never reach ba
 
 import math
 from collections.abc import Callable
-from typing import NamedTuple
 
-import numpy as np
 from msgspec import Struct, field
 
-from oddspan.api.models import Region
+from oddspan.alarms.leaps import Leap
+from oddspan.alarms.notes import Stamp, Works
+from oddspan.alarms.works import Booking
 from oddspan.log.decision import Decision, Ranges, ranges
-from oddspan.migration.leaps import Leap
-from oddspan.migration.notes import Stamp, Works
 from oddspan.migration.versions import keeps_stated_ends
-from oddspan.site.model import Site, ranges_of
-
-
-class Booking(NamedTuple):
-    start_ms: int
-    end_ms: int
-    """Not included."""
-    listed: Ranges
-    region: Region | None
-    sensors: Ranges
-    """Those listed, and those in the region."""
-    skipped_ms: int | None = None
-    reached_ms: int = 0
-    """Where the leap forward that passed over their start began, and where it ended."""
-    begun: bool = False
-    """They have been in force, though a step back has put their start ahead again."""
-
-    def after(self, leap: Leap, step_ms: float) -> "Booking":
-        """Works that are still to come keep their dates, and those that have begun move back.
-
-        A step back that undoes the leap over their start may set a wrong clock right, or follow a true gap.
-        They then keep their start and move their end, so that they silence only what both would.
-        """
-        waiting = leap.from_ms < self.start_ms
-        if waiting and not self.begun:
-            passed = self.start_ms <= leap.to_ms
-            return self._replace(skipped_ms=leap.from_ms if passed else None, reached_ms=leap.to_ms)
-        if not (back_ms := leap.back_ms):
-            return self
-        start_ms, end_ms = self.start_ms - back_ms, self.end_ms - back_ms
-        undone = self.skipped_ms is not None and abs(self.reached_ms - self.skipped_ms - back_ms) <= step_ms
-        if waiting or (undone and leap.to_ms < self.start_ms):
-            end_ms = end_ms if self.start_ms < end_ms else min(end_ms, leap.to_ms)
-            start_ms = self.start_ms if self.start_ms < end_ms else min(start_ms, end_ms)
-        return self._replace(start_ms=start_ms, end_ms=end_ms, skipped_ms=None, begun=True)
-
-    def placed(self, site: Site) -> "Booking":
-        inside = sensors_in(self.region, site) if self.region else []
-        return self._replace(sensors=ranges((), [*self.listed, *inside]))
+from oddspan.site.model import Site
 
 
 class Schedule(Struct, omit_defaults=True):
@@ -176,12 +136,3 @@ class Schedule(Struct, omit_defaults=True):
 def works_name(works_id: int) -> str:
     """What their events have in place of an alarm's id."""
     return f"works-{works_id}"
-
-
-def sensors_in(region: Region, site: Site) -> Ranges:
-    sensors = np.arange(site.sensors)
-    inside = site.in_use(sensors)
-    for metres, limits in zip(site.positions(sensors).T, (region.x, region.y, region.z), strict=True):
-        if limits:
-            inside = inside & (min(limits) <= metres) & (metres <= max(limits))
-    return ranges_of(inside)
