@@ -25,8 +25,9 @@ from msgspec.structs import replace
 from harness.web.fake import START, FakeBackend, Log
 from harness.web.helpers import bridge
 from oddspan.api.backend import WebOptions
-from oddspan.log.decision import ChannelVerdict, Outlier, ranges, refused, time_of
-from oddspan.log.record import Identity, Tip
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import ChannelVerdict, ranges, refused, time_of
+from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State
 from oddspan.log.store import Reader, Store, Write
 from oddspan.sim.local import play
@@ -55,8 +56,10 @@ def roughened(decision, sensors):
 
     channels = []
     for verdict in decision.channels:
-        moved = [Outlier(s, v + rng.randrange(-50, 50), d + rng.randrange(9)) for s, v, d, _ in verdict.top]
-        more = [Outlier(s, rng.randrange(-9000, 20_000), rng.randrange(400, 3000)) for s in few()]
+        moved = [
+            StepOutlier(s, v + rng.randrange(-50, 50), d + rng.randrange(9)) for s, v, d, _ in verdict.top
+        ]
+        more = [StepOutlier(s, rng.randrange(-9000, 20_000), rng.randrange(400, 3000)) for s in few()]
         ranked = sorted(moved + more, key=lambda outlier: -outlier.distance)
         beyond = [
             o._replace(certain=rng.random() < 0.9) for o in ranked[: len(verdict.threshold) + len(more)]
@@ -84,7 +87,7 @@ def bodies(decisions, rounds, sensors, uneven, first):
 def fill(site, folder, rounds, uneven):
     decisions = play(site, rounds=PLAYED).decisions
     identity = Identity.new(site.fingerprint, ["a", "b"], START)
-    store, tip = Store(folder), Tip.origin(identity)
+    store, tip = Store(folder), LogHead.origin(identity)
     store.open()
     with ProcessPoolExecutor(3) as pool:
         for batch in pool.map(

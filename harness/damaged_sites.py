@@ -18,7 +18,7 @@ from msgspec import msgpack, structs
 from harness.hangers import reset, with_doubts
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide_exactly
-from oddspan.alarms.events import Event
+from oddspan.alarms.events import StoredEvent
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.watched import wanted
 from oddspan.log.decision import members, ranges, refused
@@ -163,7 +163,7 @@ class DamagedSite:
                 panel = msgpack.decode(msgpack.encode(panel), type=Panel)
             owed = {sensor for sensor in alarms if offsets[sensor]}
             for event in events:
-                reader.apply(msgpack.decode(msgpack.encode(event), type=Event))
+                reader.apply(msgpack.decode(msgpack.encode(event), type=StoredEvent))
             if reader.alarms != panel.alarms:
                 yield f"the events alone give other alarms in round {number}"
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from harness.log.stations import BrokenPromise, Stations
 from oddspan.log.decision import Decision
 from oddspan.port.downloads import Stated
-from oddspan.sim.host.download import Download
+from oddspan.sim.host.download import FilePlacement
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.downloads import Placer
@@ -50,7 +50,7 @@ class Rig:
 
     def start_host(self, site):
         self.stop_host()
-        self.history, self.download = History.begin(site), Download(site, self.stated)
+        self.history, self.download = History.begin(site), FilePlacement(site, self.stated)
 
     def stop_host(self):
         self.download = None

@@ -16,7 +16,7 @@ from harness.processes import kill, until
 from harness.promises.truth import kth_gaps
 from oddspan.feed.process import Feed
 from oddspan.feed.sources import FeedOptions
-from oddspan.feed.spool import Spool
+from oddspan.feed.spool import FeedSpool
 from oddspan.launch.cluster import LOOPBACK
 from oddspan.launch.ports import Ports
 from oddspan.log.decision import Decision
@@ -100,7 +100,7 @@ class Bench:
         self._open()
 
     def _open(self):
-        self.spool = Spool(self._folder)
+        self.spool = FeedSpool(self._folder)
         self.feed = Feed(self._options, self.spool, lambda: None)
 
     def close(self):

@@ -13,7 +13,7 @@ from oddspan.api.fetches import FetchViews
 from oddspan.api.times import Times
 from oddspan.api.views import Views
 from oddspan.log.fetches import HISTORY, SNAPSHOT
-from oddspan.log.record import Entry, Note
+from oddspan.log.record import Note, RoundRecord
 from oddspan.sim.local import play
 from oddspan.site.history import History
 from oddspan.station import succession
@@ -47,7 +47,9 @@ class Scene:
         self.courier.add(self.courier._fetches.history_request(sensor, number, site, number))
 
     def rounds(self, first, limit):
-        return [Entry(each.round, b"", b"", each.encode()) for each in self.decisions[first : first + limit]]
+        return [
+            RoundRecord(each.round, b"", b"", each.encode()) for each in self.decisions[first : first + limit]
+        ]
 
     def notes(self, first, limit):
         own = enumerate([*self.courier.unsaved][first : first + limit], first)

@@ -5,7 +5,7 @@ from msgspec import structs
 
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, as_watched, decide_exactly
-from oddspan.alarms.events import Deed
+from oddspan.alarms.events import StoredAction
 from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.watched import wanted
@@ -38,13 +38,16 @@ def with_doubts(site, decision, row):
 
 def reset(panel, site, *alarms):
     """Returns the events."""
-    act, deed = Act(b"", alarms, "", "", reset=True), Deed(panel.tracker.rounds - 1, None, "", "", "reset")
+    act, deed = (
+        Act(b"", alarms, "", "", reset=True),
+        StoredAction(panel.tracker.rounds - 1, None, "", "", "reset"),
+    )
     assert panel.refusal(act, site, panel.alarms.get) is None
     return panel.take_act(act, 0, deed, panel.alarms.get)
 
 
 def acknowledge_all(panel):
-    act, deed = Act(b"", tuple(panel.alarms), "", ""), Deed(0, None, "", "", "acknowledged")
+    act, deed = Act(b"", tuple(panel.alarms), "", ""), StoredAction(0, None, "", "", "acknowledged")
     panel.take_act(act, 0, deed, panel.alarms.get)
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 from sklearn.neighbors import NearestNeighbors
 
-from oddspan.detect.exact import Outlier, Verdict
+from oddspan.detect.exact import StepOutlier, StepVerdict
 from oddspan.detect.query import HIGHEST, LOWEST, ChannelQuery
 
 
@@ -12,17 +12,17 @@ def reference(steps, query, unreached=0):
     sensors = np.flatnonzero(~np.isnan(steps))
     values = steps[sensors]
     if len(values) <= query.k:
-        return Verdict(True, [], [])
+        return StepVerdict(True, [], [])
     model = NearestNeighbors(n_neighbors=query.k, metric="manhattan", algorithm="kd_tree")
     gaps = model.fit(values[:, None]).kneighbors()[0]
     ranked = sorted(range(len(values)), key=lambda row: (-gaps[row, -1], sensors[row]))
-    entries = [Outlier(int(sensors[row]), int(values[row]), int(gaps[row, -1])) for row in ranked]
+    entries = [StepOutlier(int(sensors[row]), int(values[row]), int(gaps[row, -1])) for row in ranked]
     beyond = [
         entry._replace(certain=bool((gaps[row] < query.threshold).sum() + unreached < query.k))
         for row, entry in zip(ranked, entries, strict=True)
         if query.threshold is not None and entry.distance >= query.threshold
     ]
-    return Verdict(False, beyond, entries[: query.top or 0])
+    return StepVerdict(False, beyond, entries[: query.top or 0])
 
 
 def distance_of_exactly_d(rng):

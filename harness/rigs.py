@@ -9,13 +9,13 @@ from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, LISTEN, LISTEN_ALL, SAMP
 from oddspan.port.messages import NEVER
 from oddspan.sim import trace
 from oddspan.sim.border import Border
-from oddspan.sim.links import Links
+from oddspan.sim.links import LossyLinks
 from oddspan.sim.medium import Medium, World
 from oddspan.sim.meter import Meters
-from oddspan.sim.outputs import Part, merge
+from oddspan.sim.outputs import MeterTotals, merge
 from oddspan.sim.world import hosts_around
-from oddspan.site.model import Event
-from oddspan.site.settings import Battery
+from oddspan.site.model import FaultEvent
+from oddspan.site.settings import BatterySettings
 
 ROUND_SLOTS = 200
 STAR = [(0, 1, 0), (0, 2, 0)]
@@ -144,14 +144,14 @@ def world_of(
     return World(
         nodes=range(len(firmware)),
         gateways={row: sensors + row for row in range(gateways)},
-        links=Links(a.astype(int), b.astype(int), loss, seed, burst_slots),
+        links=LossyLinks(a.astype(int), b.astype(int), loss, seed, burst_slots),
         round_slots=ROUND_SLOTS,
         rounds=rounds,
-        meters=Meters(np.full(sensors, 40.0), 30, Battery(**battery), warmup),
+        meters=Meters(np.full(sensors, 40.0), 30, BatterySettings(**battery), warmup),
         readings=lambda round: np.where(np.arange(len(firmware)) == 1, np.nan, 100.0 + round),
         boot=lambda node, flash: firmware[node],
         flash={},
-        events=[Event(*event, *(-1, -1, 0.0)[len(event) - 2 :]) for event in events],
+        events=[FaultEvent(*event, *(-1, -1, 0.0)[len(event) - 2 :]) for event in events],
         drift_ppm=lambda node: dict(drift_ppm).get(node, 0),
     )
 
@@ -179,7 +179,7 @@ def run_hosts(worlds, around, shuffle=None):
             while crossings and not (shuffle and shuffle.random() < 0.3):
                 media[target].border.receive(source, crossings.pop(0), media[target].now)
     return merge(
-        [Part.of(m.world, m.closed, rows.__getitem__) for m, rows in zip(media, traces, strict=True)]
+        [MeterTotals.of(m.world, m.closed, rows.__getitem__) for m, rows in zip(media, traces, strict=True)]
     )
 
 

@@ -13,7 +13,7 @@ from oddspan.log.values import values_of
 from oddspan.mesh.gateway.shifts import Ledger
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
-from oddspan.site.model import Event
+from oddspan.site.model import FaultEvent
 from oddspan.station.setup import settings_for
 
 
@@ -55,7 +55,7 @@ def subtree(routes, node):
 
 
 def event(site, number, second, action, a=-1, b=-1, value=0.0):
-    return Event(number * site.round_slots + round(second * 100), action, a, b, value)
+    return FaultEvent(number * site.round_slots + round(second * 100), action, a, b, value)
 
 
 def power(site, nodes, number, second, state):
@@ -69,10 +69,10 @@ def wrong_survey(site):
     for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True):
         if rng.random() < 0.5:
             band = tuple(((rng.integers(16) + np.arange(rng.integers(1, 7))) % 16).tolist())
-            events.append(Event(0, "frequency_loss", a, b, rng.uniform(0.3, 0.9), band))
+            events.append(FaultEvent(0, "frequency_loss", a, b, rng.uniform(0.3, 0.9), band))
         if b < site.sensors and (fate := rng.random()) < 0.18:
             action, loss = ("link_loss", 1.0 if fate < 0.1 else 0.6) if fate < 0.15 else ("one_way_loss", 0.9)
-            events.append(Event(0, action, a, b, loss))
+            events.append(FaultEvent(0, action, a, b, loss))
     return events
 
 

@@ -10,8 +10,8 @@ import msgspec
 import numpy as np
 from msgspec import inspect
 
-from oddspan.alarms.findings import Finding, Findings, Paged, Part, Started
-from oddspan.alarms.judge import Memory
+from oddspan.alarms.findings import Finding, Findings, FindingsPart, Paged, Started
+from oddspan.alarms.judge import JudgeState
 from oddspan.alarms.notes import Content
 from oddspan.api.holdings import Borrowing, Lending
 from oddspan.api.users import Accounts
@@ -32,10 +32,10 @@ KINDS = {
     "station to gateway": StationToGateway,
     "host to station": HostToStation,
     "station to host": StationToHost,
-    "notes": Content | Findings | Part | Started | Paged,
+    "notes": Content | Findings | FindingsPart | Started | Paged,
     "users": Accounts,
     "finding": Finding,
-    "checkpoint": Memory,
+    "checkpoint": JudgeState,
 }
 _RECORDED = inspect.StructType, inspect.NamedTupleType, inspect.DataclassType
 _SEQUENCES = inspect.ListType, inspect.SetType, inspect.FrozenSetType, inspect.VarTupleType

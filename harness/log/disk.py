@@ -6,7 +6,7 @@ from pathlib import Path
 
 from oddspan.log.disks import Disks
 from oddspan.log.late import is_late
-from oddspan.log.record import Tip, chain_of
+from oddspan.log.record import LogHead, chain_of
 from oddspan.log.replica import State
 from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError, initialise
 
@@ -45,7 +45,7 @@ class FakeDisk:
         self._unsynced = []
 
     def initialise(self, identity):
-        self.restore(Image(identity, State(saved=Tip.origin(identity))))
+        self.restore(Image(identity, State(saved=LogHead.origin(identity))))
 
     def store(self):
         return FakeStore(self)

@@ -19,7 +19,7 @@ from functools import cache
 from itertools import permutations
 from typing import NamedTuple
 
-from oddspan.log.record import Tip
+from oddspan.log.record import LogHead
 from oddspan.log.replica import Replica, Role, State
 
 
@@ -226,7 +226,7 @@ class Explorer:
     def _holds(self, local, log):
         """How many of the log's records this station has on disk, or None if it has saved something else."""
         state, records = self._locals[local].state, self._logs[log]
-        if Tip().after(records[: state.saved.size]) != state.saved:
+        if LogHead().after(records[: state.saved.size]) != state.saved:
             return None
         proposed = state.proposal.records if state.proposal else ()
         return state.saved.size + sum(record in records for record in proposed)

@@ -6,7 +6,7 @@ from harness.log.workload import SENSORS, exact
 from oddspan.log.decision import Decision, refused
 from oddspan.log.draft import EXACT
 from oddspan.log.node import ReplicaNode
-from oddspan.log.record import Entry
+from oddspan.log.record import RoundRecord
 
 REACHED_S = 2.0
 """A station counts as reached once a path to it has worked for this long."""
@@ -71,7 +71,7 @@ class Holdings:
         for name, machine in stations.machines.items():
             proposal = machine.disk.cached.state.proposal
             for record in proposal.records if proposal else ():
-                if isinstance(record, Entry) and record.digest not in self._proposed:
+                if isinstance(record, RoundRecord) and record.digest not in self._proposed:
                     self._proposed.add(record.digest)
                     self._judge(name, Decision.decode(record.body))
 

@@ -10,7 +10,7 @@ from harness.log.disk import RealDisk
 from harness.log.stations import Stations
 from harness.log.workload import Rounds
 from oddspan.log import tools
-from oddspan.log.record import Identity, Tip
+from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, Store, Write, initialise
 
@@ -20,7 +20,7 @@ IDENTITY = Identity("log", 1_800_000_000, "site", ("a", "b", "c"))
 def fill(folder, rounds, body_bytes=1500):
     """A closed store with a note after every tenth round. Returns its records."""
     initialise(folder, IDENTITY)
-    tip, records, rng = Tip.origin(IDENTITY), [], random.Random(0)
+    tip, records, rng = LogHead.origin(IDENTITY), [], random.Random(0)
     for number in range(rounds):
         records.append(tip.next_round(rng.randbytes(body_bytes)))
         tip = tip.after(records[-1:])

@@ -8,7 +8,7 @@ from oddspan.gateway import Port
 from oddspan.log import order
 from oddspan.log.ledger import Ledger
 from oddspan.log.order import End
-from oddspan.log.patience import Patience
+from oddspan.log.patience import GracePeriod
 from oddspan.log.queue import Queue
 from oddspan.port.names import follows, merged
 from oddspan.station import clock
@@ -103,7 +103,7 @@ def no_gap_filled():
 
 
 def wait_without_end():
-    return patch.object(Patience, "_awaits", lambda patience, horizon: patience._absent)
+    return patch.object(GracePeriod, "_awaits", lambda patience, horizon: patience._absent)
 
 
 BUGS = [

@@ -18,8 +18,8 @@ from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.mesh.mac import beacons
 from oddspan.port.hostlink import Heard
 from oddspan.sim.host.paced import PacedHost
-from oddspan.station.clock import Clock, State
-from oddspan.station.coverage import Roster
+from oddspan.station.clock import Clock, ClockState
+from oddspan.station.coverage import GatewayRosters
 from oddspan.station.evidence import Evaluation
 
 
@@ -46,7 +46,7 @@ def mixed_files():
 
 
 def counted_by_both_gateways():
-    return patch.object(Roster, "doubles", lambda roster, answers, fixed=(): {})
+    return patch.object(GatewayRosters, "doubles", lambda roster, answers, fixed=(): {})
 
 
 def stale_plan_merged():
@@ -127,7 +127,7 @@ def hosts_draw_clocks():
 
     def drawing(clock, era, now_s):
         end_waiting(clock, era, now_s)
-        if clock.state is State.STARTING and clock.start:
+        if clock.state is ClockState.STARTING and clock.start:
             clock.id = clock.start
 
     return patch.object(Clock, "_end_waiting", drawing)

@@ -31,7 +31,7 @@ from oddspan.mesh.collect.digest import Digest
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.sim.host.paced import NewLogError
-from oddspan.station.coverage import Roster
+from oddspan.station.coverage import GatewayRosters
 from oddspan.station.evidence import Evaluator, ParsedAnswer
 
 TICK_S = 0.1
@@ -245,7 +245,7 @@ def _gist(decision):
 @contextmanager
 def honest_gateways():
     """A station sets aside Answers that do not add up. No gateway here has cause to send one."""
-    make, init, holds = Evaluator._make, ParsedAnswer.__init__, Roster.holds
+    make, init, holds = Evaluator._make, ParsedAnswer.__init__, GatewayRosters.holds
 
     def checked_make(evaluator, *arguments):
         evaluation = make(evaluator, *arguments)
@@ -264,7 +264,7 @@ def honest_gateways():
     with (
         patch.object(Evaluator, "_make", checked_make),
         patch.object(ParsedAnswer, "__init__", checked_init),
-        patch.object(Roster, "holds", checked_holds),
+        patch.object(GatewayRosters, "holds", checked_holds),
     ):
         yield
 

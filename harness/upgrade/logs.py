@@ -5,12 +5,12 @@ import msgspec
 from harness.web.fake import FakeBackend, Log
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.times import Times
-from oddspan.site.history import Revision
+from oddspan.site.history import SiteRevision
 from oddspan.site.load import open_files
 
 
 class Saved(msgspec.Struct):
-    revisions: list[Revision]
+    revisions: list[SiteRevision]
     rounds: list[bytes]
     notes: list[tuple[int, str, bytes]]
     """The rounds before each, its id and its body."""

@@ -29,6 +29,7 @@ from oddspan.api.backend import Conflict, WebOptions
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Status
 from oddspan.detect import exact
+from oddspan.detect.exact import StepOutlier
 from oddspan.detect.query import ChannelQuery
 from oddspan.errors import UserError
 from oddspan.log.decision import (
@@ -36,17 +37,16 @@ from oddspan.log.decision import (
     ChannelVerdict,
     Decision,
     Explanation,
-    Outlier,
     members,
     ranges,
     refused,
     time_of,
 )
 from oddspan.log.late import is_late, late_body, late_id, verdict_digest
-from oddspan.log.record import Tip
+from oddspan.log.record import LogHead
 from oddspan.log.revisions import notes_of
 from oddspan.log.values import Value, encode_values
-from oddspan.migration.convert import Conversion
+from oddspan.migration.convert import LogConversion
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.services import run_services
@@ -65,7 +65,7 @@ def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), 
 
     def listed(sensors, channel, certain=True):
         known = sensors if isinstance(sensors, dict) else dict.fromkeys(sensors, (4026, 1632))
-        found = [Outlier(s, *known[s], certain) for s in known if site.channel_of[s] == channel]
+        found = [StepOutlier(s, *known[s], certain) for s in known if site.channel_of[s] == channel]
         return sorted(found, key=lambda outlier: (-outlier.distance, outlier.sensor))
 
     channels = [
@@ -132,7 +132,7 @@ class Log:
     def __init__(self, site):
         self.history = History.begin(site)
         self.entries, self.notes, self.pending, self.health = [], [], [], []
-        self.id, self.tip = secrets.token_hex(8), Tip()
+        self.id, self.tip = secrets.token_hex(8), LogHead()
         self.saving, self.leader = True, "a"
         self.late = ()
         self.holding = lambda mesh: Holding()
@@ -347,7 +347,7 @@ class FakeBackend:
 
 def indexed(log, path=None, history=None):
     """The whole log's index, as one who cannot write to the log makes it. It goes on from `path`."""
-    index, backend = AlarmIndex(path, lambda: history or log.history, Conversion()), FakeBackend(log)
+    index, backend = AlarmIndex(path, lambda: history or log.history, LogConversion()), FakeBackend(log)
     index.read_through(backend, log.tip.rounds, log.tip.notes)
     while index.histories.rounds < log.tip.rounds:
         index.file_histories(backend)
@@ -356,7 +356,7 @@ def indexed(log, path=None, history=None):
 
 def save_findings(log):
     """Does what a leader does that starts without a snapshot. Returns its index."""
-    index = AlarmIndex(None, lambda: log.history, Conversion())
+    index = AlarmIndex(None, lambda: log.history, LogConversion())
     while True:
         while index.taken != (log.tip.rounds, log.tip.notes):
             index.advance(FakeBackend(log), log.tip.rounds, log.tip.notes)

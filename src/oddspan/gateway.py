@@ -25,7 +25,7 @@ from oddspan.port.revisions import lent
 from oddspan.port.uplink import Uplink
 from oddspan.runtime.steady import steady_s
 from oddspan.site.due import slow_stretches
-from oddspan.site.history import Revision
+from oddspan.site.history import SiteRevision
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
@@ -200,7 +200,7 @@ class Port:
         with self._reporting:
             self._report(self._client.repeated if self._gateway is not None else [])
 
-    def _report(self, told: list[Answer], revisions: Sequence[Revision] = ()) -> None:
+    def _report(self, told: list[Answer], revisions: Sequence[SiteRevision] = ()) -> None:
         with self._reporting:
             report = GatewayToStation(self.slot, self._zero_s is not None, told, revisions=[*revisions])
             report.sent_ms = int(1000 * steady_s())

@@ -29,7 +29,7 @@ from oddspan.api.periods import NEVER_MS, Rounds, Stretches, joined, parts_of
 from oddspan.client import StationSource, decode
 from oddspan.errors import UserError
 from oddspan.exports import tables
-from oddspan.exports.sources import RUN_FILES, RoundsOnlySource, Source, run_source
+from oddspan.exports.sources import RUN_FILES, ResultSource, RoundsOnlySource, run_source
 from oddspan.exports.stored import StoreSource
 from oddspan.log import store
 from oddspan.log.revisions import revision_id
@@ -243,7 +243,7 @@ def run(
     return Results(Path(out))
 
 
-def _open(source: Where, token: str | None, site: Where | None) -> Source:
+def _open(source: Where, token: str | None, site: Where | None) -> ResultSource:
     if isinstance(source, str) and "://" in source:
         return StationSource(source, token)
     folder = Path(source)

@@ -12,7 +12,7 @@ from oddspan.alarms.notes import Act, Pin, encode_note
 from oddspan.errors import UserError
 from oddspan.exports.stored import StoreSource
 from oddspan.log.decision import refused
-from oddspan.log.record import Identity, Tip, placeholder
+from oddspan.log.record import Identity, LogHead, placeholder
 from oddspan.log.replica import State
 from oddspan.log.salvage import LOST
 from oddspan.log.store import Store, Write
@@ -84,7 +84,7 @@ def test_an_event_that_is_given_up_with_its_round_leaves_a_gap_and_moves_no_othe
 def test_a_damaged_round_does_not_stop_the_export_of_another_period(tmp_path):
     site, start_s = small_site(tmp_path), int(START.timestamp())
     identity = Identity("log", start_s, site.fingerprint, ("a", "b"))
-    tip, entries = Tip.origin(identity), []
+    tip, entries = LogHead.origin(identity), []
     for number in range(12):
         decision = structs.replace(decide(site, number), time_ms=1000 * (start_s + 30 * number))
         entries.append(tip.next_round(decision.encode()))

@@ -15,7 +15,7 @@ from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, decide, decide_exactly
 from harness.web.helpers import small_site, with_sensor
-from oddspan.alarms.events import Deed, Shelf
+from oddspan.alarms.events import Shelf, StoredAction
 from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
@@ -317,6 +317,6 @@ def test_an_alarm_is_not_shown_with_a_later_shelf_whose_event_may_not_be_saved_y
     panel = Played(tmp_path, slack(10)).panel
     act, saved = Act(b"", ("outlier-8-7",), "", "", lasts_ms=1), []
     for note in 1, 2:
-        deed = Deed(9, None, "", "", "shelved", Shelf(note, 20, None))
+        deed = StoredAction(9, None, "", "", "shelved", Shelf(note, 20, None))
         saved += panel.take_act(act, note, deed, panel.alarms.get)
     assert [panel.now(event.alarm).shelf.act for event in saved] == [1, 2]

@@ -13,11 +13,11 @@ from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, s
 from harness.web.helpers import answered, bridge, eventually, get, http, small_site
 from oddspan.alarms import index
 from oddspan.alarms.events import GROUP, AlarmId, Rise
-from oddspan.alarms.findings import Findings, Paged, Part, as_notes
+from oddspan.alarms.findings import Findings, FindingsPart, Paged, as_notes
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
 from oddspan.alerting import indexer
-from oddspan.alerting.paging import Page, Paging
+from oddspan.alerting.paging import EarlyPage, Paging
 from oddspan.log.record import MAX_NOTE_BYTES
 from oddspan.results import Results
 
@@ -82,7 +82,7 @@ def test_a_flood_of_six_thousand_alarms_is_saved_and_so_is_its_reset(tmp_path):
         (last,) = answered(f"{url}/api/events", before=10**9, limit=1)
         assert (last["number"], last["change"], states(url)) == (24_000, "cleared", {})
     sizes = [len(note.body) for note in cluster.notes]
-    assert cluster.notes_of(Part) and max(sizes) < MAX_NOTE_BYTES < sum(sizes)
+    assert cluster.notes_of(FindingsPart) and max(sizes) < MAX_NOTE_BYTES < sum(sizes)
 
 
 def test_a_start_without_a_snapshot_judges_only_the_rounds_since_the_last_checkpoint(tmp_path, monkeypatch):
@@ -153,7 +153,7 @@ def test_every_paged_id_fits_a_note_however_many_sensors_its_alarm_has(tmp_path)
     history, paging = Log(small_site(tmp_path)).history, Paging(tmp_path)
     scattered = [(sensor, sensor + 1) for sensor in range(0, 400_000, 2)]
     rises = [Rise(AlarmId("unreached", GROUP, round), scattered, None, 6) for round in range(3)]
-    paging.keep(Page(rise, history.digests[0]) for rise in rises)
+    paging.keep(EarlyPage(rise, history.digests[0]) for rise in rises)
     notes = paging.notes(history)
     told = [rise.alarm for note in notes for rise in msgspec.msgpack.decode(note, type=Paged).rises]
     assert told == [rise.alarm for rise in rises] and max(map(len, notes)) < MAX_NOTE_BYTES

@@ -112,7 +112,7 @@ def test_unreached_sensors_of_another_channel_leave_an_outlier_certain():
     steps = np.array([0, 1, 2, 900, 5, 5, 5, 5, 5], float)
     mesh = PaperMesh([ChannelQuery(2, 50)] * 2, [0] * 4 + [1] * 5)
     decision = mesh.play(steps, lambda gateway, ask: gateway.heard.difference_update([6, 7, 8]))
-    assert decision.channels[0].threshold == [exact.Outlier(3, 900, 899, certain=True)]
+    assert decision.channels[0].threshold == [exact.StepOutlier(3, 900, 899, certain=True)]
     assert decision.channels[1].too_few
 
 

@@ -9,7 +9,7 @@ from harness.scenes import played
 from harness.sites import random_site
 from harness.web.fake import START, served
 from oddspan import Remote
-from oddspan.alarms.judge import Charge
+from oddspan.alarms.judge import ChargeReport
 from oddspan.diagnostics.batteries import drain_of
 from oddspan.mesh.battery import LOW_PARTS, code_of, parts_of, report_step_uc, spent_of
 
@@ -20,7 +20,7 @@ def reports(drain_uc, rounds, charge=None, spent_uc=0):
     """The last one of a sensor that spends evenly in those rounds."""
     for number in rounds[:: int(report_step_uc(CAPACITY_UC) / drain_uc)]:
         parts = parts_of(spent_of(code_of(int(spent_uc + (number - rounds.start) * drain_uc))), CAPACITY_UC)
-        charge = charge.then(number, parts) if charge else Charge(0, number, parts)
+        charge = charge.then(number, parts) if charge else ChargeReport(0, number, parts)
     return charge
 
 

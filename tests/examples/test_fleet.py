@@ -42,7 +42,7 @@ def release(folder, ahead):
         )
         for file, names in (
             ("port/messages.py", ("GatewayToStation", "StationToGateway")),
-            ("log/messages.py", ("Beat",)),
+            ("log/messages.py", ("Heartbeat",)),
         ):
             text = (copy / file).read_text()
             for name in names:

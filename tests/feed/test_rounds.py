@@ -7,7 +7,7 @@ import pytest
 
 from harness.feeds import THRESHOLD, K, append, readings, wired_site
 from oddspan.feed import rounds
-from oddspan.feed.judge import Judge
+from oddspan.feed.judge import CentralJudge
 from oddspan.port.messages import StationToGateway
 from oddspan.port.names import RoundName, follows
 
@@ -187,7 +187,7 @@ def test_a_gauge_that_sticks_is_reported(begin, path):
 
 @pytest.mark.parametrize("absent", [1, 2])
 def test_an_outlier_is_certain_just_if_no_unreached_reading_could_hide_it(tmp_path, absent):
-    judge, seen = Judge(wired_site(tmp_path)), set()
+    judge, seen = CentralJudge(wired_site(tmp_path)), set()
     unreached = np.arange(8) >= 8 - absent
     for pair in itertools.product([600, 800, 849, 850], repeat=2):
         steps = np.where(unreached, np.nan, [*pair, *range(600, 606)])

@@ -16,7 +16,7 @@ from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.port.messages import Notice, StationToGateway
 from oddspan.sim import installer
 from oddspan.sim.host.paced import PacedHost
-from oddspan.site.history import Revision
+from oddspan.site.history import SiteRevision
 from oddspan.site.load import load_site
 
 
@@ -152,7 +152,7 @@ def test_flash_is_kept_only_for_the_same_firmware_and_meters_always(tmp_path, mo
 def test_a_host_with_an_edited_folder_finds_its_checkpoint_once_it_is_told_revision_0(tmp_path):
     site = chain(tmp_path / "site", [0, 1, 2])
     leave_checkpoint(host_of(site, tmp_path))
-    first = Notice(Revision(0, site.files), 0)
+    first = Notice(SiteRevision(0, site.files), 0)
     host = host_of(chain(tmp_path / "site", [2, 1, 0]), tmp_path)
     assert kept(host) == (False, [0, 0, 0])
     assert host._follower.take(StationToGateway(revisions=[first]))

@@ -20,7 +20,7 @@ from oddspan.log.tools import backup
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.port.messages import GatewayToStation, Notice, StationToGateway
-from oddspan.port.revisions import Loan
+from oddspan.port.revisions import RevisionPull
 from oddspan.results import Results
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -195,7 +195,7 @@ def test_a_wired_gateway_lends_a_revision_that_it_has_from_another_station(tmp_p
     assert oddspan("keys", "--cluster", file).returncode == 0
 
     async def main():
-        reports, name, loan = asyncio.Queue(), cluster.peer_names[0], Loan(first)
+        reports, name, loan = asyncio.Queue(), cluster.peer_names[0], RevisionPull(first)
         handlers = {"gateway": Handler(GatewayToStation, lambda _, report: reports.put_nowait(report))}
         a, b = (Endpoint(cluster, each, site.round_slots, handlers) for each in "ab")
         await a.listen(), await b.listen()

@@ -9,7 +9,7 @@ from msgspec import structs
 
 from harness.log.stores import IDENTITY, all_sound, fill, no_file_may_grow, real_stations
 from oddspan.log.decision import Decision
-from oddspan.log.record import Tip
+from oddspan.log.record import LogHead
 from oddspan.log.replica import State
 from oddspan.log.store import (
     FILE,
@@ -111,8 +111,8 @@ def test_a_file_that_is_overwritten_by_another_log_s_of_the_same_size_is_broken_
         initialise(tmp_path / name, identity)
         with closing(Store(tmp_path / name)) as store:
             store.open()
-            entry = Tip.origin(identity).next_round(b"round")
-            store.write(Write(identity, State(3, Tip.origin(identity).after([entry])), [entry]))
+            entry = LogHead.origin(identity).next_round(b"round")
+            store.write(Write(identity, State(3, LogHead.origin(identity).after([entry])), [entry]))
     with closing(Store(tmp_path / "a")) as store:
         store.write(Write(*store.open()))
         os.utime(store.path, (1, 1))

@@ -19,7 +19,7 @@ from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.disks import Disks
 from oddspan.log.draft import draft_of
-from oddspan.log.record import Tip, is_placeholder, placeholder
+from oddspan.log.record import LogHead, is_placeholder, placeholder
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, DisplacedStoreError, Reader, Store, Write, connect, initialise
 from oddspan.log.tools import backup, verify
@@ -103,7 +103,7 @@ def test_a_disk_that_is_mounted_over_a_mere_copy_has_not_lost_data(tmp_path):
     initialise(tmp_path / "disk", IDENTITY)
     with closing(Store(tmp_path / "folder")) as store:
         store.open()
-        store.write(Write(IDENTITY, State(5, Tip.origin(IDENTITY), lost=True)))
+        store.write(Write(IDENTITY, State(5, LogHead.origin(IDENTITY), lost=True)))
         (tmp_path / "folder").rename(tmp_path / "hidden")
         (tmp_path / "disk").rename(tmp_path / "folder")
         with pytest.raises(DisplacedStoreError):

@@ -15,7 +15,7 @@ from oddspan.log.decision import Decision, refused
 from oddspan.log.late import is_late
 from oddspan.log.messages import CHUNK_RECORDS, MESSAGE_BYTES, Chunk, Message
 from oddspan.log.numbering import NOBODY_DECIDED
-from oddspan.log.record import MAX_NOTE_BYTES, Identity, Tip
+from oddspan.log.record import MAX_NOTE_BYTES, Identity, LogHead
 from oddspan.log.store import StoreError
 from oddspan.net.transport import SILENT_BEATS
 
@@ -675,7 +675,7 @@ def test_a_chunk_that_took_longer_than_the_timeout_still_counts():
     stations.isolate("c")
     stations.run(3)
     assert stations.status("c").rounds == 0
-    chunk = Chunk(stations.identity.log, Tip.origin(stations.identity), tuple(stations.rounds))
+    chunk = Chunk(stations.identity.log, LogHead.origin(stations.identity), tuple(stations.rounds))
     stations.machines["c"].replica_node.receive("b", chunk)
     stations.step()
     assert stations.status("c").rounds == 4

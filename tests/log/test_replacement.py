@@ -16,7 +16,7 @@ from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision
 from oddspan.log.node import ReplicaNode
-from oddspan.log.record import Tip, is_placeholder, placeholder
+from oddspan.log.record import LogHead, is_placeholder, placeholder
 from oddspan.log.revisions import notes_of
 from oddspan.log.salvage import LOST, Salvage
 from oddspan.log.store import Reader, Store
@@ -172,7 +172,7 @@ def test_a_station_that_cannot_copy_past_damage_says_so(cluster, tmp_path):
 
 
 def test_a_placeholder_is_checked_like_any_record():
-    tip = Tip.origin(IDENTITY)
+    tip = LogHead.origin(IDENTITY)
     record = placeholder(tip.next_round(b"body"), b"digest")
     assert tip.precedes(record) and tip.after([record]).round_digest == b"digest"
     flipped = (bytes((*record.body[:at], record.body[at] ^ 1, *record.body[at + 1 :])) for at in range(47))

@@ -13,7 +13,7 @@ from harness.log.stores import IDENTITY, all_sound, execute, fill, no_file_may_g
 from harness.log.workload import queued
 from oddspan.errors import UserError
 from oddspan.log import tools
-from oddspan.log.record import Tip, digest_of
+from oddspan.log.record import LogHead, digest_of
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, DamagedRecordError, Reader, Store, StoreError, Write, initialise
 
@@ -75,22 +75,22 @@ def test_every_commit_is_fully_synced(tmp_path):
 
 def test_a_saved_round_is_never_written_again(tmp_path):
     first = fill(tmp_path, 1)[0]
-    other = Tip.origin(IDENTITY).next_round(b"other")
+    other = LogHead.origin(IDENTITY).next_round(b"other")
     with closing(Store(tmp_path)) as store:
         _, state = store.open()
         store.write(Write(IDENTITY, state, mended=[other]))
         with pytest.raises(StoreError):
-            store.write(Write(IDENTITY, State(3, Tip.origin(IDENTITY).after([other])), [other]))
+            store.write(Write(IDENTITY, State(3, LogHead.origin(IDENTITY).after([other])), [other]))
         assert store.rounds(0, 1) == [first]
 
 
 def test_a_write_may_be_repeated(tmp_path):
     initialise(tmp_path, IDENTITY)
-    entry = Tip.origin(IDENTITY).next_round(b"x")
+    entry = LogHead.origin(IDENTITY).next_round(b"x")
     with closing(Store(tmp_path)) as store:
         store.open()
         for _ in range(2):
-            store.write(Write(IDENTITY, State(3, Tip.origin(IDENTITY).after([entry])), [entry]))
+            store.write(Write(IDENTITY, State(3, LogHead.origin(IDENTITY).after([entry])), [entry]))
         assert store.rounds(0, 9) == [entry]
 
 
@@ -128,7 +128,7 @@ def test_a_store_of_another_format_is_refused_and_left_alone(tmp_path):
 
 
 def test_the_stored_format_does_not_change_unnoticed():
-    tip = Tip.origin(IDENTITY)
+    tip = LogHead.origin(IDENTITY)
     entry = tip.next_round(b"body")
     state = State(3, tip.after([entry, tip.after([entry]).next_note("id", b"note")]))
     assert digest_of(msgspec.msgpack.encode((IDENTITY, state))).hex()[:16] == "330c6602e1611e04"

@@ -16,8 +16,8 @@ from harness.sites import random_site
 from oddspan.cli import store as commands
 from oddspan.errors import UserError
 from oddspan.launch.ports import Ports
-from oddspan.log.messages import Beat, Message
-from oddspan.log.record import Identity, Tip
+from oddspan.log.messages import Heartbeat, Message
+from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import ReplicaReport, Role, State
 from oddspan.log.store import FILE, Reader
 from oddspan.log.tools import backup, prepare_replacement, unproved, verify
@@ -57,7 +57,7 @@ def test_verify_prints_the_last_digest_or_exits_with_1(tmp_path, capsys):
 )
 def test_verify_finds_a_round_that_was_rewritten_with_a_digest_of_its_own(tmp_path, number, fault):
     fill(tmp_path, 5)
-    forged = Tip(number, Reader(tmp_path).rounds(number, 1)[0].previous).next_round(b"forged")
+    forged = LogHead(number, Reader(tmp_path).rounds(number, 1)[0].previous).next_round(b"forged")
     execute(
         tmp_path,
         "UPDATE rounds SET body = ?, digest = ? WHERE number = ?",
@@ -170,7 +170,7 @@ def test_a_cluster_comes_back_from_one_backup_only_once_the_loss_is_accepted(run
 )
 def test_survivors_must_hold_one_log_of_this_cluster(tmp_path, identities, cause):
     report = ReplicaReport(State(), Role.FOLLOWER, 1, None)
-    beats = {name: Beat(identity, report) for name, identity in zip("bc", identities, strict=True)}
+    beats = {name: Heartbeat(identity, report) for name, identity in zip("bc", identities, strict=True)}
     with pytest.raises(UserError, match=cause):
         prepare_replacement(tmp_path, "abc", beats, True)
 
@@ -184,7 +184,7 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
 ):
     site = random_site(tmp_path / "site", sensors=10)
     identity = Identity("log", 0, site.fingerprint, ("a", "b", "c"))
-    beat = Beat(identity, ReplicaReport(State(3, Tip(7)), Role.FOLLOWER, 1, None), hears=hears)
+    beat = Heartbeat(identity, ReplicaReport(State(3, LogHead(7)), Role.FOLLOWER, 1, None), hears=hears)
 
     async def replace_beside_survivors(cluster):
         endpoints = {}
@@ -221,6 +221,6 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
 
 
 def test_no_station_is_replaced_while_another_cannot_read_its_store(tmp_path):
-    unread = Beat(None, ReplicaReport(State(lost=True), Role.RECOVERING, 0, None), stalled=True)
+    unread = Heartbeat(None, ReplicaReport(State(lost=True), Role.RECOVERING, 0, None), stalled=True)
     with pytest.raises(UserError, match="b cannot use its store"):
         prepare_replacement(tmp_path, "abc", {"b": unread}, accept_loss=True)

@@ -15,7 +15,7 @@ from oddspan.log import tools, transfer
 from oddspan.log.decision import refused
 from oddspan.log.draft import draft_of
 from oddspan.log.numbering import NOBODY_DECIDED
-from oddspan.log.record import Tip
+from oddspan.log.record import LogHead
 from oddspan.log.store import FILE, Reader, Store, StoreError, Write
 
 SECTOR = 4096
@@ -158,7 +158,7 @@ def test_the_pages_yield_pending_rounds_of_any_size_and_no_withdrawn_one(tmp_pat
         shutil.copytree(tmp_path / "closed", tmp_path / "killed")
     spoil(tmp_path / ending / FILE, 0)
     origin, found = Store(tmp_path / ending).remains()
-    assert origin == Tip.origin(IDENTITY).round_digest
+    assert origin == LogHead.origin(IDENTITY).round_digest
     assert found == drafts[300:]
 
 

@@ -7,15 +7,15 @@ import pytest
 from msgspec import structs
 
 from harness.sites import edit_site, random_site, with_cells
-from oddspan.log.election import Duty
-from oddspan.log.status import Status
+from oddspan.log.election import Lease
+from oddspan.log.status import ReplicaStatus
 from oddspan.log.store import StoreError
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Station
 from oddspan.port import revisions
 from oddspan.port.messages import GatewayToStation, StationToGateway
-from oddspan.port.revisions import AHEAD_S, Dispatch, Follower
-from oddspan.site.history import History, Revision
+from oddspan.port.revisions import AHEAD_S, Follower, RevisionPush
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import load_site
 from oddspan.station import desk_thread
 from oddspan.station.desk import Desk
@@ -31,7 +31,7 @@ def history_of(site, *zeros):
     history = History.begin(site)
     for number, zero in enumerate(zeros, 1):
         folder = edit_site(site.folder, site.folder.parent / "edit", sensors=with_cells("zero", S0=zero))
-        history = history.then(Revision(number, load_site(folder, need_readings=False).files))
+        history = history.then(SiteRevision(number, load_site(folder, need_readings=False).files))
     return history
 
 
@@ -50,7 +50,7 @@ def converse(dispatch, follower, seconds, whole=True):
 
 
 def following(history):
-    converse(Dispatch(history), follower := Follower(history.local), 20)
+    converse(RevisionPush(history), follower := Follower(history.local), 20)
     assert follower.history.digests == history.digests
     return follower
 
@@ -71,14 +71,14 @@ def test_a_peer_without_a_clock_starts_under_the_revision_of_the_last_saved_roun
 @pytest.mark.parametrize("logged", [(), (1,), (7,), (1, 7), (7, 2, 3), (7, 8, 9, 10)])
 def test_a_peer_comes_back_to_a_restored_log(site, logged):
     follower, log = following(history_of(site, 1, 2, 3)), history_of(site, *logged)
-    converse(Dispatch(log), follower, 8)
+    converse(RevisionPush(log), follower, 8)
     assert follower.history.digests == log.digests and follower.in_force(0).revision == len(logged)
 
 
 @pytest.mark.parametrize(("whole", "seconds"), [(False, 100), (True, int(AHEAD_S))])
 def test_a_station_that_may_only_be_behind_takes_nothing_away(site, whole, seconds):
     follower = following(history_of(site, 1, 2))
-    converse(Dispatch(history_of(site, 1)), follower, seconds, whole)
+    converse(RevisionPush(history_of(site, 1)), follower, seconds, whole)
     assert follower.history.site.revision == 2
 
 
@@ -87,7 +87,7 @@ def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s,
     """Its status still says that it leads, while the other two go on and save a revision."""
     log, peer, replies = History.begin(site), history_of(site, 1), []
     node = SimpleNamespace(
-        status=Status("a", pair=("a", "b"), duty=Duty(3, 0)),
+        status=ReplicaStatus("a", pair=("a", "b"), duty=Lease(3, 0)),
         reader=SimpleNamespace(note=lambda _: None),
         submit=None,
         set_gateways=lambda count, unplayed: None,
@@ -112,7 +112,7 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
     monkeypatch.setattr("oddspan.station.revisions.read_revisions", unreadable)
     reader = SimpleNamespace(note=lambda _: None)
     node = SimpleNamespace(
-        status=Status("a", pair=("a", "b"), notes=9, duty=Duty(3, 0)),
+        status=ReplicaStatus("a", pair=("a", "b"), notes=9, duty=Lease(3, 0)),
         reader=reader,
         submit=None,
         set_gateways=lambda count, unplayed: None,
@@ -130,7 +130,7 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
 
 
 def test_the_leader_sends_again_what_another_station_took_away(site):
-    dispatch, follower = Dispatch(history_of(site, 1, 2)), Follower(site)
+    dispatch, follower = RevisionPush(history_of(site, 1, 2)), Follower(site)
     converse(dispatch, follower, 3)
     follower.take(StationToGateway(kept=1))
     converse(dispatch, follower, 1)
@@ -138,7 +138,7 @@ def test_the_leader_sends_again_what_another_station_took_away(site):
 
 
 def test_a_revision_that_crosses_an_order_to_forget_comes_again(site):
-    dispatch, follower = Dispatch(history_of(site, 1, 2)), Follower(site)
+    dispatch, follower = RevisionPush(history_of(site, 1, 2)), Follower(site)
     converse(dispatch, follower, 3)
     dispatch.follow(log := history_of(site, 1, 2, 3), 0)
     dispatch.fill(0, crossing := StationToGateway())
@@ -151,7 +151,7 @@ def test_a_revision_that_crosses_an_order_to_forget_comes_again(site):
 def test_no_message_grows_with_the_history(site, monkeypatch):
     monkeypatch.setattr(revisions, "BATCH_BYTES", 1000)
     log, follower = history_of(site, *range(1, 40)), Follower(site)
-    replies = converse(Dispatch(log), follower, 20)
+    replies = converse(RevisionPush(log), follower, 20)
     assert follower.history.digests == log.digests and replies[0].more and not replies[-1].more
     assert max(len(msgspec.msgpack.encode(reply)) for reply in replies) < 2000
 

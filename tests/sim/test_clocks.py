@@ -11,7 +11,7 @@ from oddspan.mesh.radio import BROADCAST, CHARGE, SAMPLE, SCAN, TAKE_TIME
 from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
 from oddspan.sim.world import build_world
-from oddspan.site.settings import Battery
+from oddspan.site.settings import BatterySettings
 from oddspan.station.setup import settings_for
 
 TAKE = (TAKE_TIME,)
@@ -37,7 +37,9 @@ def slots_of(part, node, action):
 
 def run_apart(world):
     """Each sensor on a host of its own."""
-    worlds = [replace(world, nodes=[n], meters=Meters(np.zeros(1), 30, Battery())) for n in world.nodes]
+    worlds = [
+        replace(world, nodes=[n], meters=Meters(np.zeros(1), 30, BatterySettings())) for n in world.nodes
+    ]
     return run_hosts(worlds, [{peer: peer for peer in world.nodes if peer != n} for n in world.nodes])
 
 

@@ -17,10 +17,10 @@ import hashlib, pathlib, sys
 from oddspan.sim import radios
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from oddspan.site.model import Event
+from oddspan.site.model import FaultEvent
 
-events = [Event(3100, "sensor_off", 5, -1, 0), Event(3200, "sensor_on", 5, -1, 0)]
-events += [Event(6000, "frequency_loss", -1, -1, 0.6, (3, 4))]
+events = [FaultEvent(3100, "sensor_off", 5, -1, 0), FaultEvent(3200, "sensor_on", 5, -1, 0)]
+events += [FaultEvent(6000, "frequency_loss", -1, -1, 0.6, (3, 4))]
 played = play(load_site(pathlib.Path(sys.argv[1])), seed=2**63 + 5, trace=True, hosts=2, events=events)
 rows = b"".join(played.meters.trace(round).tobytes() for round in range(len(played.decisions)))
 print(pathlib.Path(radios.__file__).suffix)

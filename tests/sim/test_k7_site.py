@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness import k7_site
-from oddspan.sim.links import Links
+from oddspan.sim.links import LossyLinks
 from oddspan.site.load import load_site
 
 
@@ -22,7 +22,7 @@ def converted(tmp_path, monkeypatch):
         monkeypatch.setattr("sys.argv", ["k7_site", str(tmp_path / "k7"), str(tmp_path / "site")])
         k7_site.main()
         site = load_site(tmp_path / "site")
-        links = Links(*site.links(np.arange(site.sensors)))
+        links = LossyLinks(*site.links(np.arange(site.sensors)))
         for event in site.events:
             links.apply(event)
 

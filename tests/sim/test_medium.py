@@ -11,12 +11,12 @@ from harness.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_ho
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SCAN, TELL, WAIT
 from oddspan.port.hostlink import Outage
 from oddspan.sim.host.checkpoint import Checkpoint
-from oddspan.sim.links import Links
+from oddspan.sim.links import LossyLinks
 from oddspan.sim.medium import Medium
 from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
-from oddspan.site.model import Event
-from oddspan.site.settings import Battery
+from oddspan.site.model import FaultEvent
+from oddspan.site.settings import BatterySettings
 
 SCANNING_MAH = 70 * ROUND_SLOTS / 3.6e6
 """What a round of scanning costs."""
@@ -62,7 +62,7 @@ def test_each_listener_and_each_acknowledgement_draws_its_own_loss():
 
 @pytest.mark.parametrize(("loss", "burst_slots"), [(0.05, 0), (0.05, 20), (0.3, 8), (0.3, 1.5)])
 def test_bursts_have_the_stated_length_and_the_same_mean_loss(loss, burst_slots):
-    links = Links(np.zeros(20, int), np.arange(1, 21), np.full(20, loss), 7, burst_slots)
+    links = LossyLinks(np.zeros(20, int), np.arange(1, 21), np.full(20, loss), 7, burst_slots)
     lost = [not links.spares(0, peer, slot, 0) for peer in range(1, 21) for slot in range(8000)]
     spells = [len(list(spell)) for bad, spell in itertools.groupby(lost) if bad]
     assert np.mean(lost) == pytest.approx(loss, rel=0.12)
@@ -109,7 +109,7 @@ def test_a_frame_loses_the_greater_of_its_frequencys_loss_and_its_directions(end
         ("link_loss", -1, -1, 0.2),
         ("one_way_loss", 1, 0, 0.7),
     ]:
-        links.apply(Event(0, *event))
+        links.apply(FaultEvent(0, *event))
     for sender, listener, loss in (0, 1, 0.2), (1, 0, 0.7), (0, 2, 0.2), (2, 0, 0.2):
         for frequency, floor in (2, 0), (3, 0.5), (4, 0.1), (15, 0.9):
             lost = np.mean([not links.spares(sender, listener, slot, frequency) for slot in range(6000)])
@@ -125,7 +125,7 @@ def test_an_acknowledgement_is_lost_on_the_frequency_of_its_frame():
 
 def test_a_spell_takes_all_frequencies_at_once():
     links = world_of([], [(0, 1, 0.2)], burst_slots=50).links
-    links.apply(Event(0, "frequency_loss", 0, 1, 0.5, (3,)))
+    links.apply(FaultEvent(0, "frequency_loss", 0, 1, 0.5, (3,)))
     good, other, bad = ({slot for slot in range(4000) if not links.spares(0, 1, slot, f)} for f in (1, 2, 3))
     assert set() < good == other < bad
 
@@ -287,6 +287,6 @@ def test_a_gateway_that_has_just_begun_to_wait_promises_its_neighbours_nothing_b
     nodes = [Script(listen(50)), Script((WAIT, 10, 50), send(50))]
     worlds = [replace(world_of(nodes, STAR[:1], gateways=1), nodes=[node]) for node in (0, 1)]
     worlds[0] = replace(worlds[0], gateways={})
-    worlds[1] = replace(worlds[1], meters=Meters(np.zeros(0), 30, Battery()))
+    worlds[1] = replace(worlds[1], meters=Meters(np.zeros(0), 30, BatterySettings()))
     run_hosts(worlds, [{1: 1}, {0: 0}])
     assert [node.results[-1] for node in nodes] == [(50, 1, 0, b"hello"), True]

@@ -12,7 +12,7 @@ import pytest
 from harness.every_slot_medium import simulate
 from harness.rigs import ROUND_SLOTS, Chatter, Gossip, rows_of, run, run_hosts, split
 from harness.sites import random_site
-from oddspan.sim.outputs import Part, RadioRow, start_part, write_outputs
+from oddspan.sim.outputs import MeterTotals, RadioRow, start_part, write_outputs
 from oddspan.sim.world import build_world
 from oddspan.site.history import History
 from oddspan.station.setup import settings_for
@@ -99,7 +99,7 @@ def test_the_written_trace_obeys_the_physics_and_adds_up_to_the_written_figures(
         tracer._sink(air.round, played.trace(air.round))
     played.save(tmp_path)
     radio = [RadioRow(air.round, air.air_bytes, air.payload_bytes, air.frames, 0) for air in played.airtime]
-    write_outputs(History.begin(site), tmp_path, Part.load(tmp_path), radio)
+    write_outputs(History.begin(site), tmp_path, MeterTotals.load(tmp_path), radio)
 
     rows = pl.read_parquet(tmp_path / "trace.parquet").rows(named=True)
     assert max(Counter((row["round"], row["slot"], row["node"]) for row in rows).values()) == 1

@@ -7,7 +7,7 @@ import pytest
 
 from harness.sites import SHAPES, random_site, write_site
 from oddspan.sim.local import play
-from oddspan.site.model import Event
+from oddspan.site.model import FaultEvent
 
 EVENTS = [
     (1, 0.4, "sensor_off", 30),
@@ -31,7 +31,7 @@ def test_faults_give_the_same_verdicts_and_meters_on_any_number_of_hosts(tmp_pat
 
 def test_rounds_without_a_gateway_are_refused_and_count_no_raw_bytes(tmp_path):
     site = random_site(tmp_path, "star", 10, rounds=4, loss=0)
-    played = play(site, events=[Event(3000, "gateway_off", 10, -1, 0)])
+    played = play(site, events=[FaultEvent(3000, "gateway_off", 10, -1, 0)])
     assert [each.status for each in played.decisions] == ["complete", "refused", "refused", "refused"]
     assert [row.raw_bytes for row in played.radio] == [10 * 53, 0, 0, 0]
 

@@ -8,7 +8,7 @@ from harness.sites import write_site
 from oddspan.errors import UserError
 from oddspan.sim.world import build_world
 from oddspan.site.load import load_site
-from oddspan.site.model import Event
+from oddspan.site.model import FaultEvent
 from oddspan.station.setup import settings_for
 
 
@@ -23,9 +23,9 @@ def site_with(folder, settings="", *events):
 def test_losses_by_direction_and_frequency_and_battery_changes_are_read(tmp_path):
     rows = "0,0,one_way_loss,G0,S1,0.9,", "0,0,frequency_loss,S0,,50%,15 0  3", "1,0,battery_change,S1,,,"
     assert site_with(tmp_path, "", *rows).events == [
-        Event(0, "one_way_loss", 2, 1, 0.9),
-        Event(0, "frequency_loss", 0, -1, 0.5, (0, 3, 15)),
-        Event(3000, "battery_change", 1, -1, 0),
+        FaultEvent(0, "one_way_loss", 2, 1, 0.9),
+        FaultEvent(0, "frequency_loss", 0, -1, 0.5, (0, 3, 15)),
+        FaultEvent(3000, "battery_change", 1, -1, 0),
     ]
 
 

@@ -9,7 +9,7 @@ from numpy.testing import assert_array_equal
 from harness.sites import edit_site, with_cells, write_site
 from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import load_site
 
 CHANNELS = {"strain": {"k": 1, "threshold": 40, "unit": "ue"}, "tilt": {"k": 1, "top": 2}}
@@ -133,7 +133,7 @@ def test_an_unfit_revision_is_refused_with_its_cause(site, path, text, complaint
 def test_a_history_may_be_longer_than_the_stack_is_deep(site, tmp_path):
     history = revised(History.begin(site), tmp_path / "1", sensors=lambda rows: rows[::-1])
     for number in range(2, 1100):
-        history = history.then(Revision(number, history.revisions[-1].files))
+        history = history.then(SiteRevision(number, history.revisions[-1].files))
     assert_array_equal(history.site.share(2, 1), site.share(2, 1))
     assert history.site.timed is site and not history.site.installed_after(0)
 
@@ -142,7 +142,7 @@ def test_a_saved_revision_in_windows_1252_still_opens_and_a_new_one_is_refused(s
     history = History.begin(site_with())
     roster = zlib.compress(clean["sensors.csv"].replace("12.5", "13.5").encode("cp1252"))
     files = SiteFiles("site", history.local.files.packed | {"sensors.csv": roster})
-    saved = history.then(Revision(1, files)).site
+    saved = history.then(SiteRevision(1, files)).site
     assert (saved.names[1], saved.zeros([0]).tolist(), len(saved.links([1]).a)) == ("Süd 2", [13.5], 2)
     with pytest.raises(UserError, match="set encoding"):
         history.draft(files)

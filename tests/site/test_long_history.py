@@ -15,7 +15,7 @@ from oddspan.sim.local import rare_collections
 from oddspan.site import revised
 from oddspan.site.files import SiteFiles
 from oddspan.site.formats.table import Table
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.tables import TableSite
 from oddspan.web import previews
 
@@ -31,10 +31,10 @@ def history(tmp_path_factory):
     links, channels = [(4, 0), (0, 1), (5, 2), (2, 3)], {"strain": {"k": 1, "threshold": 1}}
     site = write_site(tmp_path_factory.mktemp("site"), [[1, 2, 3, 4]], links, gateways=2, channels=channels)
     history = History.begin(site)
-    history = history.then(Revision(1, first := edited(site.files, b"S0", b"N")))
+    history = history.then(SiteRevision(1, first := edited(site.files, b"S0", b"N")))
     for number in range(2, 1100):
         files = edited(edited(first, b"S3", b"R%d" % (number // 10)), b"old = 1", b"old = %d" % number)
-        history = history.then(Revision(number, files))
+        history = history.then(SiteRevision(number, files))
     return history
 
 

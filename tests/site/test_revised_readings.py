@@ -9,12 +9,12 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from harness.sites import edit_site, write_site
-from oddspan.alarms.notes import Stamp
+from oddspan.alarms.notes import ActionStamp
 from oddspan.errors import UserError
-from oddspan.migration.works import Schedule
+from oddspan.migration.works import LegacySchedule
 from oddspan.site import recording
 from oddspan.site.formats.cache import NoScratchError
-from oddspan.site.history import AT_A_START, History, Revision
+from oddspan.site.history import AT_A_START, History, SiteRevision
 from oddspan.site.load import load_site
 
 NEW, NUMBER = {"sensor": "N", "channel": "strain", "x": 9, "y": 0, "z": 0, "zero": 0}, 5
@@ -80,7 +80,7 @@ def test_an_added_sensors_readings_are_checked_before_it_is_saved_or_played(
     history, files = History.begin(load_site(folder, lenient=True)), files_of(added(folder, tmp_path / "new"))
     with pytest.raises(UserError, match=complaint):
         history.draft(files)
-    saved = history.then(Revision(1, files)).site
+    saved = history.then(SiteRevision(1, files)).site
     assert_array_equal(saved.readings([0, NUMBER])(2), [120, np.nan])
     added(folder, folder / "revisions/2")
     with pytest.raises(UserError, match=complaint):
@@ -159,10 +159,10 @@ def test_a_gauge_that_cannot_be_read_costs_the_others_nothing_under_revised_sett
 ):
     (folder / "readings.csv").write_text("round,S0,S1,S2,S3,N\n1,1,1,1,1,1\n2,120,2,2,2,ERR\n")
     new = stating(folder, tmp_path / "new", "missing = [1]")
-    history = History.begin(load_site(folder, lenient=True)).then(Revision(1, files_of(new)))
+    history = History.begin(load_site(folder, lenient=True)).then(SiteRevision(1, files_of(new)))
     if running:
         history.site.readings([0])
-    site = history.then(Revision(2, files_of(added(new, new)))).site
+    site = history.then(SiteRevision(2, files_of(added(new, new)))).site
     assert_array_equal([site.readings([0, NUMBER])(each) for each in (1, 2)], [[np.nan] * 2, [120, np.nan]])
 
 
@@ -182,14 +182,14 @@ def test_a_sensor_that_is_added_again_is_read_again(folder, tmp_path):
     history = revised_by(history, fewer)
     history.site.readings([0])
     (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,1,1,1,900\n")
-    assert history.then(Revision(2, files_of(folder))).site.readings([3])(0) == [900]
+    assert history.then(SiteRevision(2, files_of(folder))).site.readings([3])(0) == [900]
 
 
 def test_without_scratch_a_revision_dates_the_rounds_and_its_readings_wait(folder, tmp_path):
     (folder / "readings.csv").write_text((folder / "readings.csv").read_text().replace("Z", ""))
     history = History.begin(load_site(folder, lenient=True))
     start, new = history.site.start, stating(folder, tmp_path / "new", 'time_zone = "+02:00"')
-    site = history.then(Revision(1, files_of(new))).site
+    site = history.then(SiteRevision(1, files_of(new))).site
     with patch.object(recording, "cached", side_effect=NoScratchError("no scratch file")) as cached:
         assert (site.start, bool(site.dating), cached.call_count) == (start - timedelta(hours=2), True, 1)
         with pytest.raises(NoScratchError):
@@ -200,8 +200,8 @@ def test_without_scratch_a_revision_dates_the_rounds_and_its_readings_wait(folde
 def test_the_folders_markers_help_to_read_under_a_saved_revision_that_lacks_one(folder, tmp_path):
     """Up to version 0.2.0 a list of markers turned off the guard, so such a revision could be saved."""
     (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,-1,1,1,1\n1,120,2,2,2\n2,-9999,3,3,3\n")
-    first = Revision(0, files_of(folder))
-    second = Revision(1, files_of(stating(folder, tmp_path / "new", "missing = [-1]")))
+    first = SiteRevision(0, files_of(folder))
+    second = SiteRevision(1, files_of(stating(folder, tmp_path / "new", "missing = [-1]")))
     local = load_site(stating(folder, folder, "missing = [-9999]"), lenient=True)
     readings = History.begin(local, first).then(second).site.readings([0, 1])
     assert_array_equal([readings(each) for each in range(3)], [[np.nan, 1], [120, 2], [np.nan, 3]])
@@ -217,14 +217,14 @@ def test_numbered_rounds_can_be_dated_and_undated_by_revisions(folder, tmp_path)
 
 def test_an_earlier_versions_action_keeps_its_step_whatever_interval_the_file_now_has(folder):
     """Those saved none. They went by the rounds' times, which numbered records did not give."""
-    schedule = Schedule(gaps_ms=[600_000, 600_000])
-    schedule.date(0, Stamp(0, None), dated := load_site(folder, lenient=True))
+    schedule = LegacySchedule(gaps_ms=[600_000, 600_000])
+    schedule.date(0, ActionStamp(0, None), dated := load_site(folder, lenient=True))
     assert (dated.interval_s, schedule.step(dated)) == (3600, 600_000)
 
     (folder / "readings.csv").write_text("round,S0,S1,S2,S3\n0,1,1,1,1\n")
     numbered = load_site(stating(folder, folder, "start_time = 2026-03-01 00:00:00\ninterval_seconds = 600"))
-    schedule = Schedule()
-    schedule.date(0, Stamp(0, None), numbered)
+    schedule = LegacySchedule()
+    schedule.date(0, ActionStamp(0, None), numbered)
     assert (numbered.interval_s, schedule.step(numbered)) == (600, 30_000)
 
 

@@ -6,9 +6,9 @@ import pytest
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
 from oddspan.cli import sites, tuning
-from oddspan.detect.exact import distances
+from oddspan.detect.exact import StepOutlier, distances
 from oddspan.errors import UserError
-from oddspan.log.decision import ChannelVerdict, Decision, Outlier, ranges
+from oddspan.log.decision import ChannelVerdict, Decision, ranges
 from oddspan.site.distances import distance_table, least_rise
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
@@ -82,7 +82,9 @@ def alarmed(site, distance, threshold):
     """By the stations' rules, how many alarms each sensor has if each is reset as soon as it can be."""
     tracker, counts = Tracker(), np.zeros(site.sensors, int)
     for number, row in enumerate(distance):
-        outliers = [Outlier(each, 0, int(row[each])) for each in np.flatnonzero(row >= threshold).tolist()]
+        outliers = [
+            StepOutlier(each, 0, int(row[each])) for each in np.flatnonzero(row >= threshold).tolist()
+        ]
         silent, verdict = ranges(np.flatnonzero(np.isnan(row)).tolist()), ChannelVerdict(False, outliers, [])
         step = tracker.take(Decision(number, "complete", None, 0, 0, [], silent, [verdict]), site)
         counts[[rise.alarm.sensor for rise in step.raised if rise.reading and not rise.escalated]] += 1

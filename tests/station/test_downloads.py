@@ -13,9 +13,9 @@ from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.port.downloads import Playing, Stated, Waiting
 from oddspan.port.hostlink import HostToStation
 from oddspan.port.revisions import BATCH_REVISIONS
-from oddspan.sim.host.download import Download
+from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.paced import PacedHost
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import load_site
 from oddspan.station.desk import Desk
 
@@ -43,7 +43,7 @@ def second_host(rig, site):
     placer, history, download = (
         rig.placers[rig.stations.leader()],
         History.begin(site),
-        Download(site, Stated()),
+        FilePlacement(site, Stated()),
     )
     assert not placer.hear(1, download.report(history, {}), 0)
     rig.settle()
@@ -210,7 +210,7 @@ def test_a_waiting_host_that_got_its_revisions_from_another_station_is_not_promi
     site = dated(tmp_path / "site", 1)
     history = first = History.begin(site)
     for number in range(1, 2 * BATCH_REVISIONS + 2):
-        history = history.then(Revision(number, site.files))
+        history = history.then(SiteRevision(number, site.files))
     desk = Desk(CLUSTER, site)
     desk.follow(history, 0)
 

@@ -13,7 +13,7 @@ from oddspan.mesh.wire import Answer, roll_of
 from oddspan.sim.local import play
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.station.coverage import UNUSED, Roster
+from oddspan.station.coverage import UNUSED, GatewayRosters
 
 BAND, DEAD, CRACKED = range(2, 62), 5, 6
 
@@ -60,7 +60,7 @@ def test_gateways_that_mean_other_sensors_than_the_station_cost_only_coverage(si
 
 @given(st.lists(st.sampled_from([0, 1, -1, UNUSED]), min_size=1, max_size=30), st.data())
 def test_an_answer_stands_only_if_its_lists_give_the_sensors_that_it_heard(homes, data):
-    roster = Roster(np.zeros(len(homes), int), np.array(homes), 2, 1)
+    roster = GatewayRosters(np.zeros(len(homes), int), np.array(homes), 2, 1)
     heard, counted = (
         {s for s, home in enumerate(homes) if home != UNUSED and data.draw(st.booleans())} for _ in "ab"
     )

@@ -21,7 +21,7 @@ from oddspan.errors import UserError
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.files import SiteFiles
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
@@ -149,7 +149,7 @@ def test_a_revision_plays_the_events_as_they_were_read_whatever_its_names(site):
     history = History.begin(load_site(site.folder), first)
     assert [event.a for event in history.site.events] == [0, 3]
     events.unlink()
-    assert [event.a for event in history.then(Revision(1, swapped)).site.events] == [3]
+    assert [event.a for event in history.then(SiteRevision(1, swapped)).site.events] == [3]
 
 
 def test_an_edit_of_the_folder_does_not_undo_its_played_revisions(site):

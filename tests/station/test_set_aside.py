@@ -7,8 +7,8 @@ import pytest
 from harness.log.workload import exact
 from harness.processes import until
 from harness.sites import random_site
-from oddspan.log.messages import Beat
-from oddspan.log.record import Identity, Tip
+from oddspan.log.messages import Heartbeat
+from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import ReplicaReport, Role, State
 from oddspan.log.store import BrokenStoreError, Reader, Store, initialise
 from oddspan.net.config import Cluster, Station
@@ -40,7 +40,10 @@ def test_a_stations_pending_rounds_are_stored_again_first_if_it_copies_the_same_
 
         identity = Identity(log, 0, site.fingerprint, ("a", "b"))
         node.receive(
-            "b", Beat(identity, ReplicaReport(State(saved=Tip.origin(identity)), Role.RECOVERING, 1, None))
+            "b",
+            Heartbeat(
+                identity, ReplicaReport(State(saved=LogHead.origin(identity)), Role.RECOVERING, 1, None)
+            ),
         )
         with pytest.raises(LogExchanged):
             thread._step()

@@ -5,7 +5,7 @@ import pytest
 from harness.processes import kill, until
 from harness.sites import random_site
 from oddspan.launch.ports import Ports
-from oddspan.log.status import Status
+from oddspan.log.status import ReplicaStatus
 from oddspan.station.backend import StationBackend
 
 
@@ -44,7 +44,7 @@ def test_the_status_warns_of_two_programs_that_run_as_one_host(tmp_path, process
     ],
 )
 def test_damage_and_threads_that_hang_are_stalls(disk_s, desk_s, damage, stalls, saving, fit):
-    replica_node = SimpleNamespace(status=Status("a", pair=("a", "b"), serving=True, damage=damage))
+    replica_node = SimpleNamespace(status=ReplicaStatus("a", pair=("a", "b"), serving=True, damage=damage))
     revisions = SimpleNamespace(warning=None, known=SimpleNamespace(site=SimpleNamespace(round_seconds=30)))
     backend = StationBackend(
         SimpleNamespace(replica_node=replica_node, busy_s=disk_s, revisions=revisions),

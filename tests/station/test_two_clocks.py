@@ -7,7 +7,7 @@ import pytest
 from msgspec import structs
 
 from harness.log.wired import wired
-from oddspan.station.clock import State
+from oddspan.station.clock import ClockState
 
 ROUND_S = 2
 EVERY = set("abc")
@@ -342,7 +342,7 @@ def test_a_pause_does_not_make_the_first_round_after_a_standstill_late(tmp_path)
         cluster.start(0)
         station, taken = cluster.stations.machines["a"], len(cluster.taken)
         assert cluster.stations.run_until(
-            lambda: cluster.desks["a"].desk.clock.state is State.STARTING, 60, cluster
+            lambda: cluster.desks["a"].desk.clock.state is ClockState.STARTING, 60, cluster
         )
         station.paused = True
         cluster.run(7)

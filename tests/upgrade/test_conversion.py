@@ -13,9 +13,9 @@ from harness.web.fake import START, Cluster, Log, decide, indexed, save_findings
 from harness.web.helpers import answered, eventually, http, small_site
 from harness.web.receiver import changes, receiving
 from oddspan.alarms import findings
-from oddspan.alarms.findings import Findings, Part
-from oddspan.alarms.notes import Act, EndWorks, Stamp, Works, encode_note
-from oddspan.migration.index import FormerIndex
+from oddspan.alarms.findings import Findings, FindingsPart
+from oddspan.alarms.notes import Act, ActionStamp, EndWorks, PlanWorks, encode_note
+from oddspan.migration.index import LegacyIndex
 from oddspan.report.page import report
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -52,7 +52,7 @@ def test_an_open_alarm_latches_also_in_rounds_that_the_earlier_release_left_pend
     save_former(cluster, 12)
     cluster.start(0)
     assert told(cluster.urls[0]) == [*FORMER, (25, "hidden", "outlier-4-15")]
-    monkeypatch.delattr(FormerIndex, "take")
+    monkeypatch.delattr(LegacyIndex, "take")
     cluster.start(1)
     assert told(cluster.urls[1]) == told(cluster.urls[0])
 
@@ -61,7 +61,7 @@ def test_an_open_alarm_latches_also_in_rounds_that_the_earlier_release_left_pend
 def test_a_conversion_that_is_cut_short_counts_for_nothing_and_is_finished(cluster, monkeypatch, successor):
     def saving_each_once(most):
         async def submit(note):
-            if len(cluster.notes_of(Part)) >= most:
+            if len(cluster.notes_of(FindingsPart)) >= most:
                 await asyncio.Event().wait()
             if note not in (each.body for each in cluster.notes):
                 cluster.save_note(note)
@@ -72,13 +72,13 @@ def test_a_conversion_that_is_cut_short_counts_for_nothing_and_is_finished(clust
     cluster.note_start()
     cluster.backends[0].submit = saving_each_once(3)
     cluster.start(0)
-    eventually(lambda: len(cluster.notes_of(Part)) == 3)
+    eventually(lambda: len(cluster.notes_of(FindingsPart)) == 3)
     cluster.stop(0)
     assert not (cluster.options[0].folder / "derived.sqlite").exists()
     cluster.backends[successor].submit = saving_each_once(1000)
     cluster.start(successor)
     assert told(cluster.urls[successor]) == FORMER
-    assert len(parts := cluster.notes_of(Part)) == parts[0].count > 3
+    assert len(parts := cluster.notes_of(FindingsPart)) == parts[0].count > 3
 
 
 def test_a_station_that_cannot_save_serves_the_earlier_releases_alarms(cluster):
@@ -115,14 +115,14 @@ def test_a_webhook_that_comes_with_the_upgrade_gets_the_last_days_events_above_a
 
 @pytest.mark.parametrize("derived", ["sound", "damaged", "of another log"])
 def test_no_round_is_judged_again_if_91df9bd_left_a_sound_derived_file(tmp_path, monkeypatch, derived):
-    folder, taken, take = unpack("91df9bd.tar.xz", tmp_path) / "data/b", [], FormerIndex.take
+    folder, taken, take = unpack("91df9bd.tar.xz", tmp_path) / "data/b", [], LegacyIndex.take
     truth = list(oddspan.Results(tmp_path / "backup").events())
     if derived == "damaged":
         (folder / "derived.sqlite").write_bytes(b"x" * 8192)
     elif derived == "of another log":
         for path in unpack("aa77a72.tar.xz", tmp_path / "other").glob("data/b/derived.*"):
             shutil.copy(path, folder)
-    monkeypatch.setattr(FormerIndex, "take", lambda *all: taken.append(all) or take(*all))
+    monkeypatch.setattr(LegacyIndex, "take", lambda *all: taken.append(all) or take(*all))
     assert list(oddspan.Results(folder).events()) == truth
     assert bool(taken) == (derived != "sound")
 
@@ -146,9 +146,9 @@ def test_an_action_on_an_alarm_that_other_delays_move_or_remove_is_still_shown(c
 def test_actions_of_aa77a72_keep_their_events(cluster):
     now_ms = START_MS + 27 * HOUR_MS
     for action in (
-        Act(b"1", (ALARM,), "", "", lasts_ms=60_000, stamp=Stamp(START_MS, now_ms)),
-        Works(b"2", [(5, 6)], None, None, None, 1000, START_MS, "", "", Stamp(START_MS, now_ms)),
-        EndWorks(b"3", 1, "", "", Stamp(START_MS, now_ms + 5000)),
+        Act(b"1", (ALARM,), "", "", lasts_ms=60_000, stamp=ActionStamp(START_MS, now_ms)),
+        PlanWorks(b"2", [(5, 6)], None, None, None, 1000, START_MS, "", "", ActionStamp(START_MS, now_ms)),
+        EndWorks(b"3", 1, "", "", ActionStamp(START_MS, now_ms + 5000)),
     ):
         cluster.save_note(encode_note(action))
     cluster.note_start()
@@ -175,10 +175,10 @@ def without_readings(log):
 def test_works_and_shelves_of_aa77a72_on_dated_rounds_do_not_depend_on_the_readings(tmp_path, readings):
     log = Log(site_with_times(tmp_path, "time", [f"2027-03-01T{hour:02}:00:00Z" for hour in range(24)]))
     first_ms = int(1000 * log.site.start.timestamp())
-    stamp = Stamp(first_ms, None)
+    stamp = ActionStamp(first_ms, None)
     for hour in range(24):
         if hour == 3:
-            works = Works(b"1", [(5, 6)], None, None, None, 9 * HOUR_MS // 2, first_ms, "", "", stamp)
+            works = PlanWorks(b"1", [(5, 6)], None, None, None, 9 * HOUR_MS // 2, first_ms, "", "", stamp)
             log.save_note(encode_note(works))
         save_former(log, 1, time_ms=first_ms + hour * HOUR_MS, unreached=[(5, 6)] * (hour >= 3))
     log.save_note(encode_note(Act(b"2", ("unreached-17",), "", "", lasts_ms=2 * HOUR_MS, stamp=stamp)))
@@ -193,12 +193,12 @@ def test_works_and_shelves_of_aa77a72_on_dated_rounds_do_not_depend_on_the_readi
 @pytest.fixture
 def on_elapsed_hours(tmp_path):
     """aa77a72 saved a shelf and works of ten hours in round 19, and no round has a time."""
-    site, stamp = site_with_times(tmp_path, "time (s)", range(0, 216_000, 3600)), Stamp(START_MS, None)
+    site, stamp = site_with_times(tmp_path, "time (s)", range(0, 216_000, 3600)), ActionStamp(START_MS, None)
     with closing(Cluster(site, tmp_path, 1)) as cluster:
         save_former(cluster, 20, [4], version=3)
         for action in (
             Act(b"1", (ALARM,), "", "", lasts_ms=10 * HOUR_MS, stamp=stamp),
-            Works(b"2", [(5, 6)], None, None, None, 10 * HOUR_MS, START_MS, "", "", stamp),
+            PlanWorks(b"2", [(5, 6)], None, None, None, 10 * HOUR_MS, START_MS, "", "", stamp),
         ):
             cluster.save_note(encode_note(action))
         save_former(cluster, 4, [4], version=3, unreached=[(5, 6)])

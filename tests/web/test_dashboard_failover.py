@@ -19,7 +19,7 @@ from harness.web.dashboard import (
 )
 from harness.web.fake import decide
 from harness.web.helpers import self_signed
-from oddspan.log.record import Tip
+from oddspan.log.record import LogHead
 
 TOKEN = "a+long/enough=token"
 
@@ -172,7 +172,7 @@ def test_a_new_log_at_the_same_address_replaces_the_old_one(tmp_path, visit, rou
         page.evaluate("window.old = true")
         cluster.stop(0)
         (tmp_path / "data").rename(tmp_path / "old")
-        cluster.entries, cluster.tip = [], Tip()
+        cluster.entries, cluster.tip = [], LogHead()
         cluster.save(times=rounds)
         cluster.start(0)
         expect_round(page, rounds - 1)

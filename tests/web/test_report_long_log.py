@@ -15,7 +15,7 @@ from harness.web.helpers import small_site
 from oddspan.alarms import snapshot
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.exports.stored import StoreSource
-from oddspan.log.record import Identity, Tip
+from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State
 from oddspan.log.store import Reader, Store, Write
 from oddspan.report.page import report
@@ -27,7 +27,7 @@ PERIOD = START + timedelta(seconds=30 * 4100), START + timedelta(seconds=30 * 41
 def write_store(folder, site, outlier, dated=True):
     """One alarm stands throughout, one is long over, one is acted on in the period, and one rises in it."""
     log, identity = Log(site), Identity("log", int(START.timestamp()), site.fingerprint, ("a", "b"))
-    log.tip = Tip.origin(identity)
+    log.tip = LogHead.origin(identity)
     log.note_start()
     acts = {50: [("outlier-9-12", True)], 60: [("outlier-5-12", False)], 4120: [("outlier-5-12", True)]}
     for number in range(ROUNDS):

@@ -17,7 +17,7 @@ from harness.web.helpers import bridge, eventually, http, self_signed, small_sit
 from oddspan.alarms.index import AlarmIndex
 from oddspan.client import StationSource
 from oddspan.web import acceptor, pages, server
-from oddspan.web.service import Service
+from oddspan.web.service import WebService
 
 ASK = b"GET /api/rounds?limit=1000 HTTP/1.1\r\nHost: localhost\r\n"
 
@@ -102,7 +102,7 @@ def test_a_page_is_asked_for_again_if_its_connection_was_closed_meanwhile(tmp_pa
 
 
 def test_an_action_does_not_queue_behind_the_readers_of_lists(tmp_path, monkeypatch):
-    asked, order, release, ask, act = [], [], threading.Event(), Service.ask, AlarmIndex.act
+    asked, order, release, ask, act = [], [], threading.Event(), WebService.ask, AlarmIndex.act
 
     def read(*_):
         release.wait(60)
@@ -116,7 +116,7 @@ def test_an_action_does_not_queue_behind_the_readers_of_lists(tmp_path, monkeypa
         (alarm,) = eventually(lambda: http.get(f"{url}/alarms").json().get("alarms"))
         monkeypatch.setattr(AlarmIndex, "events", read)
         monkeypatch.setattr(AlarmIndex, "act", lambda *args: order.append("act") or act(*args))
-        monkeypatch.setattr(Service, "ask", lambda *args: asked.append(args) or ask(*args))
+        monkeypatch.setattr(WebService, "ask", lambda *args: asked.append(args) or ask(*args))
         for _ in range(20):
             pool.submit(http.get, f"{url}/events")
         eventually(lambda: len(asked) == 20)

@@ -10,13 +10,13 @@ from typing import Any, Final, NamedTuple
 import msgspec
 from msgspec import Struct, field
 
-from oddspan.alarms.events import Alarm, Deed, Event
-from oddspan.alarms.findings import Mark, WorksEvent
+from oddspan.alarms.events import StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.findings import LogPosition, WorksEvent
 from oddspan.alarms.histories import Histories
-from oddspan.alarms.judge import Charge, Memory, Planned, Unsaved
+from oddspan.alarms.judge import ChargeReport, JudgeState, Planned, Unsaved
 from oddspan.alarms.ledger import SPACING, STATES, Filed
 from oddspan.alarms.rules import LATCHED, Tracker
-from oddspan.alarms.runs import Run, Runs, blocks_holding
+from oddspan.alarms.runs import ListRun, Runs, blocks_holding
 from oddspan.alarms.works import Booking
 from oddspan.api.models import AlarmState
 from oddspan.log.decision import Ranges
@@ -32,13 +32,13 @@ _OPEN_IN: Final = """(SELECT number FROM events INDEXED BY by_alarm WHERE alarm 
         UNION SELECT id FROM alarms WHERE ended_by NOT NULL
         UNION SELECT alarm FROM events WHERE number >= :first
     ) UNION SELECT number FROM events INDEXED BY by_alarm WHERE alarm > 'works-' AND alarm < 'works.')"""
-_ALARM: Final = msgspec.msgpack.Decoder(Alarm)
-_EVENT: Final = msgspec.msgpack.Decoder(Event)
+_ALARM: Final = msgspec.msgpack.Decoder(StoredAlarm)
+_EVENT: Final = msgspec.msgpack.Decoder(StoredEvent)
 _WORKS: Final = msgspec.msgpack.Decoder(WorksEvent)
-_DEED: Final = msgspec.msgpack.Decoder(Deed)
+_DEED: Final = msgspec.msgpack.Decoder(StoredAction)
 
 
-class Window(NamedTuple):
+class TimeWindow(NamedTuple):
     """A span of time, and the rounds that lie in it."""
 
     rounds: list[range]
@@ -46,41 +46,41 @@ class Window(NamedTuple):
     until_ms: int
 
 
-class WorksHappening(NamedTuple):
+class NumberedWorksEvent(NamedTuple):
     """An event that is about works, as they were planned."""
 
     number: int
     round: int
     id: int
     booking: Booking
-    deed: Deed
+    deed: StoredAction
     revision: int
 
 
-class Happening(NamedTuple):
+class NumberedEvent(NamedTuple):
     number: int
-    event: Event
-    deed: Deed | None
+    event: StoredEvent
+    deed: StoredAction | None
 
 
 class Episode(NamedTuple):
-    alarm: Alarm
+    alarm: StoredAlarm
     sensors: Ranges
-    acknowledged: Deed | None
-    shelved: Deed | None
-    deeds: list[Deed]
+    acknowledged: StoredAction | None
+    shelved: StoredAction | None
+    deeds: list[StoredAction]
     revision: int
     """The last round's while it is active, and then the one under which it rose."""
 
 
-class Progress(Struct):
+class IndexProgress(Struct):
     """What a snapshot holds besides the tables."""
 
     basis: str
     filed: Filed = field(default_factory=Filed)
-    memory: Memory = field(default_factory=Memory)
+    memory: JudgeState = field(default_factory=JudgeState)
     unsaved: list[Unsaved] = field(default_factory=list)
-    began: Mark = Mark()
+    began: LogPosition = LogPosition()
     """The checkpoint from which the judge has come."""
     overruled: bool = False
     """The saved alarms have overruled its own since the last checkpoint."""
@@ -91,14 +91,14 @@ class Progress(Struct):
 
 
 class Episodes:
-    def __init__(self, db: sqlite3.Connection, history: History, progress: Progress) -> None:
+    def __init__(self, db: sqlite3.Connection, history: History, progress: IndexProgress) -> None:
         self._db = db
         self._history = history
         self.progress = progress
         self.histories = Histories(db, progress.runs)
 
     @property
-    def memory(self) -> Memory:
+    def memory(self) -> JudgeState:
         return self.progress.memory
 
     @property
@@ -111,7 +111,7 @@ class Episodes:
         return self._history.sites[self.tracker.revision]
 
     @property
-    def settled(self) -> Mark:
+    def settled(self) -> LogPosition:
         """The place up to which all findings are saved. Alarms and events are served as of it."""
         return self.progress.unsaved[0].before if self.progress.unsaved else self.memory.mark
 
@@ -146,7 +146,7 @@ class Episodes:
     def has_alarm(self, alarm: str) -> bool:
         return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))
 
-    def alarm(self, name: str, events: int = sys.maxsize) -> Alarm | None:
+    def alarm(self, name: str, events: int = sys.maxsize) -> StoredAlarm | None:
         """As it was last saved, if it is in the first so many events."""
         query = """SELECT body FROM alarms
             WHERE id = ?1 AND EXISTS (SELECT 1 FROM events WHERE alarm = ?1 AND number <= ?2)"""
@@ -156,7 +156,7 @@ class Episodes:
     def episode(self, alarm: str) -> Episode | None:
         return next(self._episodes("id = :alarm", alarm=alarm), None)
 
-    def open_alarms(self) -> list[Alarm]:
+    def open_alarms(self) -> list[StoredAlarm]:
         query = "SELECT body FROM alarms WHERE state < 4 ORDER BY raised, id"
         return [_ALARM.decode(body) for (body,) in self._db.execute(query)]
 
@@ -192,7 +192,7 @@ class Episodes:
             risen, key=lambda episode: (episode.alarm.cleared is not None, -episode.alarm.origin.alarm.raised)
         )
 
-    def runs_of(self, sensor: int, before: int, limit: int) -> tuple[list[Run], bool]:
+    def runs_of(self, sensor: int, before: int, limit: int) -> tuple[list[ListRun], bool]:
         self.histories.require(self.tracker.rounds)
         return self.histories.runs_of(sensor, self.site.sensors, before, limit)
 
@@ -200,7 +200,7 @@ class Episodes:
         self.histories.require(self.tracker.rounds)
         return self.histories.rounds_with_values(sensor, first)
 
-    def pins(self) -> dict[int, Deed]:
+    def pins(self) -> dict[int, StoredAction]:
         return self.memory.pins
 
     def works(self, offset: int, limit: int) -> list[Planned]:
@@ -215,10 +215,10 @@ class Episodes:
         """Of the works that were planned with this nonce."""
         return {each.nonce: each.id for each in self.memory.works.values()}[nonce]
 
-    def charge_of(self, sensor: int) -> Charge | None:
+    def charge_of(self, sensor: int) -> ChargeReport | None:
         return self.memory.charges.get(sensor)
 
-    def lowest_charges(self, limit: int) -> list[Charge]:
+    def lowest_charges(self, limit: int) -> list[ChargeReport]:
         return heapq.nsmallest(limit, self.memory.charges.values(), lambda each: (-each.parts, each.sensor))
 
     def events(
@@ -226,11 +226,11 @@ class Episodes:
         after: int,
         limit: int,
         before: int | None = None,
-        window: Window | None = None,
+        window: TimeWindow | None = None,
         sensor: int | None = None,
         alarm: str | None = None,
         open_in: int = 0,
-    ) -> list[Happening | WorksHappening]:
+    ) -> list[NumberedEvent | NumberedWorksEvent]:
         """The first `limit` that match or, with `before`, the last. Either way they are in order.
 
         `open_in` leaves out the alarms that had ended by themselves, and had their last event, before it.
@@ -265,7 +265,7 @@ class Episodes:
         clauses += f" ORDER BY number {'' if before is None else 'DESC'} LIMIT :limit"
         return sorted(self._happenings(clauses, **bindings), key=lambda event: event.number)
 
-    def next_changes(self, after: int | None) -> tuple[int, list[Happening | WorksHappening]] | None:
+    def next_changes(self, after: int | None) -> tuple[int, list[NumberedEvent | NumberedWorksEvent]] | None:
         """The first delivery after the one with that number: its own number, and its events."""
         if after is None:
             query = "SELECT sequence FROM events WHERE round >= ? ORDER BY round, number LIMIT 1"
@@ -312,16 +312,16 @@ class Episodes:
                 self.site.revision if active else alarm.origin.revision,
             )
 
-    def _happenings(self, clauses: str, **bindings: Any) -> Iterator[Happening | WorksHappening]:
+    def _happenings(self, clauses: str, **bindings: Any) -> Iterator[NumberedEvent | NumberedWorksEvent]:
         query = f"SELECT number, act, change, body FROM events WHERE {clauses}"
         for number, act, change, body in self._db.execute(query, bindings):
             if change:
-                yield Happening(number, _EVENT.decode(body), None if act is None else self._deed(act))
+                yield NumberedEvent(number, _EVENT.decode(body), None if act is None else self._deed(act))
             else:
                 round, revision, works, booking, _ = _WORKS.decode(body)
-                yield WorksHappening(number, round, works, booking, self._deed(act), revision)
+                yield NumberedWorksEvent(number, round, works, booking, self._deed(act), revision)
 
-    def _deed(self, note: int) -> Deed:
+    def _deed(self, note: int) -> StoredAction:
         return _DEED.decode(self._value("SELECT deed FROM acts WHERE note = ?", note))
 
     def _blocks(self, sensor: int) -> str:

@@ -8,7 +8,7 @@ from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct
 
-from oddspan.alarms.leaps import Leap, Shift
+from oddspan.alarms.leaps import Leap, TimeShift
 from oddspan.api.models import ActionKind, AlarmKind, AlarmState, ChangeKind, UnsavedKind, WorksKind
 from oddspan.detect.limits import LimitName
 from oddspan.log.decision import Ranges
@@ -41,7 +41,7 @@ class AlarmId(NamedTuple):
         return name
 
 
-class Reading(NamedTuple):
+class StoredReading(NamedTuple):
     """What raised an outlier's alarm. One of an earlier release may lack its distance."""
 
     sensor: int
@@ -50,7 +50,7 @@ class Reading(NamedTuple):
     certain: bool
 
 
-class Sample(NamedTuple):
+class StoredSample(NamedTuple):
     """A sensor's value in one round, in the steps of that round's revision."""
 
     value: int
@@ -60,14 +60,14 @@ class Sample(NamedTuple):
     """That of a late verdict, which has no round of its own."""
 
 
-class Excursion(NamedTuple):
+class StoredExcursion(NamedTuple):
     """What raised a limit's alarm."""
 
     channel: str
     sensors: dict[LimitName, Ranges]
     shown: int | None
     """The furthest of its newest sensors, unless the furthest values were all those of other alarms."""
-    sample: Sample | None
+    sample: StoredSample | None
 
 
 class Rise(NamedTuple):
@@ -75,7 +75,7 @@ class Rise(NamedTuple):
 
     alarm: AlarmId
     sensors: Ranges
-    reading: Reading | None
+    reading: StoredReading | None
     severity: int
     escalated: bool = False
     revision: int = 0
@@ -84,7 +84,7 @@ class Rise(NamedTuple):
     """It comes from verdicts that were too late for a round's number."""
     time_ms: int | None = None
     """That of the late verdict."""
-    excursion: Excursion | None = None
+    excursion: StoredExcursion | None = None
 
 
 class Shelf(NamedTuple):
@@ -93,7 +93,7 @@ class Shelf(NamedTuple):
     act: int
     until_round: int
     until_ms: int | None
-    shift: Shift = Shift()
+    shift: TimeShift = TimeShift()
 
     def after(self, leap: Leap) -> "Shelf":
         if self.until_ms is None:
@@ -102,7 +102,7 @@ class Shelf(NamedTuple):
         return self._replace(until_ms=self.until_ms + self.shift.back_ms - shift.back_ms, shift=shift)
 
 
-class Deed(NamedTuple):
+class StoredAction(NamedTuple):
     """An act, and the last round before it in the log. Without `time_ms`, it has that round's time."""
 
     round: int
@@ -114,14 +114,14 @@ class Deed(NamedTuple):
     shelf: Shelf | None = None
 
 
-class Alarm(Struct, frozen=True, array_like=True, omit_defaults=True):
+class StoredAlarm(Struct, frozen=True, array_like=True, omit_defaults=True):
     """One episode, at one moment. An act is named by the number of its note."""
 
     origin: Rise
     severity: int
-    latest: Sample | None = None
+    latest: StoredSample | None = None
     """An outlier's last known value."""
-    before: Sample | None = None
+    before: StoredSample | None = None
     """Its last saved value from before it was listed."""
     uncertain: bool = False
     acknowledged: int | None = None
@@ -166,13 +166,13 @@ class Alarm(Struct, frozen=True, array_like=True, omit_defaults=True):
         return "returned" if self.acknowledged is None and not self.replaced else "closed"
 
 
-class Event(Struct, frozen=True, array_like=True, omit_defaults=True):
+class StoredEvent(Struct, frozen=True, array_like=True, omit_defaults=True):
     change: Literal[ChangeKind, UnsavedKind]
     round: int
     """The one that made it, or the last before the act or the late verdict that did."""
     revision: int
     """That round's."""
-    alarm: Alarm
+    alarm: StoredAlarm
     act: int | None = None
     """The `cleared` that follows a reset has that act too, for its time, but is not an action."""
 

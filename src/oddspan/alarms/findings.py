@@ -13,7 +13,7 @@ from typing import Final, NamedTuple, TypeVar
 import msgspec
 from msgspec import Raw, Struct
 
-from oddspan.alarms.events import Alarm, Deed, Event, Rise
+from oddspan.alarms.events import Rise, StoredAction, StoredAlarm, StoredEvent
 from oddspan.alarms.works import Booking
 
 T = TypeVar("T")
@@ -22,7 +22,7 @@ PART_BYTES: Final = 256 << 10
 """A note that waits is repeated in every beat."""
 
 
-class Mark(NamedTuple):
+class LogPosition(NamedTuple):
     """A place in the log, and what was found up to it: how many events, and a checksum of the findings."""
 
     rounds: int = 0
@@ -35,13 +35,13 @@ class Mark(NamedTuple):
         return self.rounds + self.notes
 
 
-class Outcome(NamedTuple):
+class ActionOutcome(NamedTuple):
     """The note of an action, with its deed if it took effect, and otherwise with the reason why not."""
 
     note: int
     nonce: bytes
     body: bytes
-    deed: Deed | None
+    deed: StoredAction | None
     refusal: str | None
 
 
@@ -58,18 +58,18 @@ class WorksEvent(NamedTuple):
 class Finding(Struct, array_like=True, omit_defaults=True):
     """What one round or note has changed. Its events make one delivery."""
 
-    events: list[Event] = []
-    outcome: Outcome | None = None
+    events: list[StoredEvent] = []
+    outcome: ActionOutcome | None = None
     works: WorksEvent | None = None
-    restated: list[Alarm] = []
+    restated: list[StoredAlarm] = []
     """Alarms that have changed without an event of their own."""
     sequence: int | None = None
     """The number that an earlier release gave the delivery."""
 
 
 class Findings(Struct, frozen=True, array_like=True, omit_defaults=True, tag=20):
-    start: Mark
-    end: Mark
+    start: LogPosition
+    end: LogPosition
     found: list[Raw]
     """Each is a `Finding`."""
     checkpoint: bytes | None = None
@@ -79,7 +79,7 @@ class Findings(Struct, frozen=True, array_like=True, omit_defaults=True, tag=20)
     """How far an earlier release had numbered its deliveries, and how far they were accepted."""
 
 
-class Part(Struct, frozen=True, array_like=True, tag=21):
+class FindingsPart(Struct, frozen=True, array_like=True, tag=21):
     """Of `Findings` that are too large for one note. They count once all their parts are saved."""
 
     digest: bytes
@@ -93,7 +93,7 @@ class Started(Struct, frozen=True, array_like=True, tag=22):
 
     station: str
     clock_us: int | None
-    """Its time since 1970, if it has a webhook. See `Ledger._take_start`."""
+    """Its time since 1970, if it has a webhook. See `FindingTables._take_start`."""
 
 
 class Paged(Struct, frozen=True, array_like=True, tag=23):
@@ -116,6 +116,6 @@ def as_notes(findings: Findings) -> list[bytes]:
         return [whole]
     digest, starts = hashlib.sha256(whole).digest(), range(0, len(whole), PART_BYTES)
     return [
-        msgspec.msgpack.encode(Part(digest, place, len(starts), whole[start : start + PART_BYTES]))
+        msgspec.msgpack.encode(FindingsPart(digest, place, len(starts), whole[start : start + PART_BYTES]))
         for place, start in enumerate(starts)
     ]

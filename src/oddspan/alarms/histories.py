@@ -6,7 +6,7 @@ They come from the rounds. Without a snapshot they are filed again from round 0,
 import sqlite3
 from typing import Final, get_args
 
-from oddspan.alarms.runs import Run, RunKind, Runs, blocks_holding, blocks_tiling
+from oddspan.alarms.runs import ListRun, RunKind, Runs, blocks_holding, blocks_tiling
 from oddspan.api.backend import Unavailable
 from oddspan.api.periods import BLOCK_ROUNDS, BlockTimes
 from oddspan.log.decision import Decision
@@ -69,13 +69,13 @@ class Histories:
         rows = self._db.execute("SELECT * FROM times WHERE block < ?", (self.rounds // BLOCK_ROUNDS,))
         return list(map(BlockTimes._make, rows))
 
-    def runs_of(self, sensor: int, sensors: int, before: int, limit: int) -> tuple[list[Run], bool]:
+    def runs_of(self, sensor: int, sensors: int, before: int, limit: int) -> tuple[list[ListRun], bool]:
         """About `limit` runs that began before that round, the newest first, and whether more remain."""
         runs = [run for run in self._runs.open_runs(sensor) if run.first < before]
         query = "SELECT kind, first, more FROM runs WHERE block = ? AND first < ? ORDER BY first DESC LIMIT ?"
         for block in blocks_holding(sensor, sensors):
             for kind, first, more in self._db.execute(query, (block, before, limit + len(_KINDS))):
-                runs.append(Run(_KINDS[kind], sensor, sensor + 1, first, first + more))
+                runs.append(ListRun(_KINDS[kind], sensor, sensor + 1, first, first + more))
         runs.sort(key=lambda run: (-run.first, run.kind))
         # The next page begins at a round, so this one must not end between two runs of the same round.
         page = [run for run in runs if run.first >= runs[:limit][-1].first]

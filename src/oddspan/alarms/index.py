@@ -12,11 +12,11 @@ from typing import Final, Protocol
 import msgspec
 
 from oddspan.alarms import histories, ledger, snapshot
-from oddspan.alarms.episodes import Episodes, Progress
-from oddspan.alarms.findings import Findings, Mark
-from oddspan.alarms.judge import Judge, Memory
+from oddspan.alarms.episodes import Episodes, IndexProgress
+from oddspan.alarms.findings import Findings, LogPosition
+from oddspan.alarms.judge import AlarmJudge, JudgeState
 from oddspan.alarms.panel import Panel
-from oddspan.alarms.reading import Log, first_notes, first_records, first_rounds
+from oddspan.alarms.reading import ReadableLog, first_notes, first_records, first_rounds
 from oddspan.alarms.snapshot import Untrusted
 from oddspan.alarms.watched import wanted
 from oddspan.api.backend import Wanted
@@ -39,7 +39,7 @@ class Conversion(Protocol):
     def is_former(self, record: LogRecord) -> bool:
         """That part ends at the first record that only this release can have written."""
 
-    def advance(self, log: Log, history: History, rounds: int, notes: int) -> Findings | None:
+    def advance(self, log: ReadableLog, history: History, rounds: int, notes: int) -> Findings | None:
         """Takes one batch. After the last it returns all the findings, with a checkpoint."""
 
 
@@ -51,10 +51,10 @@ class AlarmIndex(Episodes):
     ) -> None:
         """It goes on from the snapshot at `path`, if this version has made one."""
         self._read_history, known = history, history()
-        db, progress = snapshot.load(path), Progress(_basis(known))
+        db, progress = snapshot.load(path), IndexProgress(_basis(known))
         if db.execute("PRAGMA user_version").fetchone() == (_VERSION,):
             (body,) = db.execute("SELECT body FROM progress").fetchone()
-            progress = msgspec.msgpack.decode(body, type=Progress)
+            progress = msgspec.msgpack.decode(body, type=IndexProgress)
         else:
             db.close()
             db = snapshot.load(None)
@@ -64,7 +64,7 @@ class AlarmIndex(Episodes):
             db.close()
             raise Untrusted("it was made for another site or other delays")
         super().__init__(db, known, progress)
-        self._ledger = ledger.Ledger(db, progress.filed)
+        self._ledger = ledger.FindingTables(db, progress.filed)
         self._conversion = conversion
         self.converted: Findings | None = None
         """Until the log has them. They are filed at once, as an earlier release has served them already."""
@@ -81,7 +81,7 @@ class AlarmIndex(Episodes):
         """How many rounds and notes are judged. Their findings may not all be saved yet."""
         return self.memory.mark[:2]
 
-    def follows(self, log: Log) -> bool:
+    def follows(self, log: ReadableLog) -> bool:
         """Whether it was made from a beginning of this log, which must be at least as long."""
         (rounds, digest), filed = self.progress.last_read, self.progress.filed
         if rounds and first_rounds(log, range(rounds - 1, rounds))[0].digest != digest:
@@ -91,7 +91,7 @@ class AlarmIndex(Episodes):
     def wanted(self) -> Wanted:
         return wanted(self.site, self.tracker, self.memory.pins)
 
-    def advance(self, log: Log, rounds: int, notes: int) -> None:
+    def advance(self, log: ReadableLog, rounds: int, notes: int) -> None:
         """Takes one batch, on the way to the moment at which the log had so many rounds and notes."""
         self._history, filed = self._read_history(), self.progress.filed
         if _basis(self._history) != self.progress.basis:
@@ -111,7 +111,7 @@ class AlarmIndex(Episodes):
         if filed.blocked and self.taken == filed.blocked[:2]:
             self._fill_gap(filed.blocked)
 
-    def file_histories(self, log: Log) -> None:
+    def file_histories(self, log: ReadableLog) -> None:
         """Takes one batch of the rounds that the judge has skipped."""
         for entry in first_rounds(log, range(self.histories.rounds, self.taken[0])[:_FILED_AT_ONCE]):
             decision = Decision.decode(entry.body, explained=False)
@@ -128,7 +128,7 @@ class AlarmIndex(Episodes):
         """What the log should save next."""
         return (self.converted or self._findings(self._owes_checkpoint)) if self.owes else None
 
-    def read_through(self, log: Log, rounds: int, notes: int) -> None:
+    def read_through(self, log: ReadableLog, rounds: int, notes: int) -> None:
         """For a log that cannot be written. It files what a station would save."""
         while self.taken != (rounds, notes):
             self.advance(log, rounds, notes)
@@ -157,7 +157,7 @@ class AlarmIndex(Episodes):
         self._ledger.commit()
         self._settle()
 
-    def _read_notes(self, log: Log, notes: int) -> None:
+    def _read_notes(self, log: ReadableLog, notes: int) -> None:
         filed = self.progress.filed
         if filed.blocked:
             return
@@ -175,7 +175,7 @@ class AlarmIndex(Episodes):
                 self.converted, filed.parts = None, {}
         self._ledger.commit()
 
-    def _convert(self, log: Log, rounds: int, notes: int) -> bool:
+    def _convert(self, log: ReadableLog, rounds: int, notes: int) -> bool:
         """Returns whether it had a batch to take. The conversion is kept until its end is certain."""
         conversion, filed = self._conversion, self.progress.filed
         if conversion is None or not rounds:
@@ -187,7 +187,7 @@ class AlarmIndex(Episodes):
                     raise Untrusted("it was converted before this station had caught up")
                 self._conversion = None
             return False
-        is_untouched = filed.mark == self.memory.mark == Mark()
+        is_untouched = filed.mark == self.memory.mark == LogPosition()
         if not (is_untouched and conversion.is_former(first_rounds(log, range(1))[0])):
             self._conversion = None
             return False
@@ -199,12 +199,14 @@ class AlarmIndex(Episodes):
 
     def _go_to_checkpoint(self) -> None:
         progress = self.progress
-        progress.memory = Memory.at(progress.filed.checkpoint[1]) if progress.filed.checkpoint else Memory()
+        progress.memory = (
+            JudgeState.at(progress.filed.checkpoint[1]) if progress.filed.checkpoint else JudgeState()
+        )
         progress.unsaved, progress.began = [], progress.memory.mark
 
-    def _judge(self, log: Log, rounds: int, notes: int) -> None:
+    def _judge(self, log: ReadableLog, rounds: int, notes: int) -> None:
         mark = self.memory.mark
-        judge = Judge(self.memory, self.progress.unsaved, self, self._history)
+        judge = AlarmJudge(self.memory, self.progress.unsaved, self, self._history)
         for record in first_records(log, range(mark.rounds, rounds), range(mark.notes, notes)):
             if isinstance(record, Note):
                 judge.take_note(record)
@@ -221,7 +223,7 @@ class AlarmIndex(Episodes):
         progress.unsaved = [each for each in progress.unsaved if each.before.records >= filed.mark.records]
         if self.memory.mark.records < filed.mark.records or self.settled[2:] == filed.mark[2:]:
             return
-        began_at_checkpoint = progress.began == (filed.checkpoint[0] if filed.checkpoint else Mark())
+        began_at_checkpoint = progress.began == (filed.checkpoint[0] if filed.checkpoint else LogPosition())
         if began_at_checkpoint and self.taken == filed.mark[:2]:
             self._overrule()
         else:
@@ -239,7 +241,7 @@ class AlarmIndex(Episodes):
         self.memory.panel, self.memory.mark = panel, self.progress.filed.mark
         self.progress.overruled = True
 
-    def _fill_gap(self, end: Mark) -> None:
+    def _fill_gap(self, end: LogPosition) -> None:
         """Findings that were given up are found again. The next ones' checksum shows if they are the same."""
         filed = self.progress.filed
         own = self._findings(checkpoint=False)

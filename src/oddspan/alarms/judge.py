@@ -12,9 +12,9 @@ import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from oddspan.alarms.events import Alarm, Deed, Event, Rise, Shelf
-from oddspan.alarms.findings import Finding, Mark, Outcome, Paged, WorksEvent, decoded
-from oddspan.alarms.notes import Act, Action, EndWorks, Pin, Works
+from oddspan.alarms.events import Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.findings import ActionOutcome, Finding, LogPosition, Paged, WorksEvent, decoded
+from oddspan.alarms.notes import Act, Action, EndWorks, Pin, PlanWorks
 from oddspan.alarms.panel import Find, Panel
 from oddspan.alarms.stretches import is_among
 from oddspan.alarms.works import Booking
@@ -27,7 +27,7 @@ from oddspan.mesh.battery import PARTS
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
-_WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
+_WORKS_CHANGES: Final[dict[type, WorksKind]] = {PlanWorks: "works_planned", EndWorks: "works_ended"}
 _NOTE: Final[msgspec.msgpack.Decoder[Action | Paged]] = msgspec.msgpack.Decoder(Action | Paged)
 
 
@@ -37,11 +37,11 @@ class Planned(NamedTuple):
     id: int
     nonce: bytes
     booking: Booking
-    planned: Deed
-    ended: Deed | None
+    planned: StoredAction
+    ended: StoredAction | None
 
 
-class Charge(NamedTuple):
+class ChargeReport(NamedTuple):
     """A sensor's latest report of the parts of its battery that it has spent."""
 
     sensor: int
@@ -60,21 +60,21 @@ class Charge(NamedTuple):
     def left_share(self) -> float:
         return (PARTS - self.parts) / PARTS
 
-    def then(self, round: int, parts: int) -> "Charge":
+    def then(self, round: int, parts: int) -> "ChargeReport":
         if parts < self.parts:
-            return Charge(self.sensor, round, parts, None, True)
-        return Charge(self.sensor, round, parts, self.first, self.changed)
+            return ChargeReport(self.sensor, round, parts, None, True)
+        return ChargeReport(self.sensor, round, parts, self.first, self.changed)
 
 
-class Memory(Struct, omit_defaults=True):
+class JudgeState(Struct, omit_defaults=True):
     """All that it takes to go on from a place in the log. Checkpoints store it: add fields with defaults."""
 
-    mark: Mark = Mark()
+    mark: LogPosition = LogPosition()
     panel: Panel = field(default_factory=Panel)
-    pins: dict[int, Deed] = field(default_factory=dict)
+    pins: dict[int, StoredAction] = field(default_factory=dict)
     """By sensor."""
     works: dict[int, Planned] = field(default_factory=dict)
-    charges: dict[int, Charge] = field(default_factory=dict)
+    charges: dict[int, ChargeReport] = field(default_factory=dict)
     inexact: int = 0
     """How many rounds were incomplete or refused."""
     saved_revision: int = 0
@@ -88,12 +88,12 @@ class Memory(Struct, omit_defaults=True):
         return zlib.compress(msgspec.msgpack.encode(self))
 
     @staticmethod
-    def at(checkpoint: bytes) -> "Memory":
-        return msgspec.msgpack.decode(zlib.decompress(checkpoint), type=Memory)
+    def at(checkpoint: bytes) -> "JudgeState":
+        return msgspec.msgpack.decode(zlib.decompress(checkpoint), type=JudgeState)
 
 
 class Unsaved(NamedTuple):
-    before: Mark
+    before: LogPosition
     finding: Finding
 
 
@@ -104,11 +104,11 @@ class Facts(Protocol):
 
     def first_with(self, nonce: bytes) -> int | None: ...
 
-    def alarm(self, name: str, events: int) -> Alarm | None: ...
+    def alarm(self, name: str, events: int) -> StoredAlarm | None: ...
 
 
-class Judge:
-    def __init__(self, memory: Memory, unsaved: list[Unsaved], facts: Facts, history: History) -> None:
+class AlarmJudge:
+    def __init__(self, memory: JudgeState, unsaved: list[Unsaved], facts: Facts, history: History) -> None:
         self._memory = memory
         self._unsaved = unsaved
         self._facts = facts
@@ -137,7 +137,7 @@ class Judge:
         memory.inexact += decision.status in ("incomplete", "refused")
         for sensor, parts in decision.charges:
             last, report = memory.charges.get(sensor), (decision.round, parts)
-            memory.charges[sensor] = last.then(*report) if last else Charge(sensor, *report)
+            memory.charges[sensor] = last.then(*report) if last else ChargeReport(sensor, *report)
         self._go_past(Finding(events), rounds=1)
 
     def take_note(self, note: Note) -> None:
@@ -164,13 +164,13 @@ class Judge:
             self._unsaved.append(Unsaved(before, finding))
             events += len(finding.events) + bool(finding.works)
             checksum = zlib.crc32(msgspec.msgpack.encode(finding), checksum)
-        self._memory.mark = Mark(before.rounds + rounds, before.notes + notes, events, checksum)
+        self._memory.mark = LogPosition(before.rounds + rounds, before.notes + notes, events, checksum)
 
     def _finder(self) -> Find:
         findings = [each.finding for each in self._unsaved]
         return partial(self._find, {e.alarm.id: e.alarm for finding in findings for e in finding.events})
 
-    def _find(self, unsaved: dict[str, Alarm], name: str) -> Alarm | None:
+    def _find(self, unsaved: dict[str, StoredAlarm], name: str) -> StoredAlarm | None:
         """The alarm with this name, as it is at the judge's place in the log."""
         mark = self._memory.mark
         if listed := self._panel.alarms.get(name):
@@ -185,22 +185,22 @@ class Judge:
 
     def _take_paged(self, paged: Paged) -> Finding:
         """An id that the saved rounds have not raised rises now, unless its sensors have another alarm."""
-        find, events = self._finder(), list[Event]()
+        find, events = self._finder(), list[StoredEvent]()
         for rise in paged.rises:
             if find(str(rise.alarm)) is None:
                 site = self._history.sites[max(rise.revision, self._site.revision)]
                 events += self._panel.adopt(rise, site) or [self._merged(rise)]
         return Finding(events)
 
-    def _merged(self, rise: Rise) -> Event:
+    def _merged(self, rise: Rise) -> StoredEvent:
         round, other = max(self._memory.mark.rounds - 1, 0), self._panel.covering(rise)
-        alarm = Alarm(rise, rise.severity, cleared=round, replaced=True)
+        alarm = StoredAlarm(rise, rise.severity, cleared=round, replaced=True)
         if other is None:
-            return Event(
+            return StoredEvent(
                 "cleared", round, self._site.revision, replace(alarm, reason="its sensors are retired")
             )
         alarm = replace(alarm, same_as=str(other), reason=f"it is another name of the alarm {other}")
-        return Event("merged", round, self._site.revision, alarm)
+        return StoredEvent("merged", round, self._site.revision, alarm)
 
     def _take_act(self, note: Note, act: Action) -> Finding:
         """Whether it can take effect is judged here: several requests can pass an earlier check at once."""
@@ -208,8 +208,8 @@ class Judge:
             return Finding()
         deed = self._as_deed(note.number, act)
         if refusal := self._refusal(act):
-            return Finding(outcome=Outcome(note.number, act.nonce, note.body, None, refusal))
-        finding = Finding(outcome=Outcome(note.number, act.nonce, note.body, deed, None))
+            return Finding(outcome=ActionOutcome(note.number, act.nonce, note.body, None, refusal))
+        finding = Finding(outcome=ActionOutcome(note.number, act.nonce, note.body, deed, None))
         if isinstance(act, Act):
             finding.events = self._panel.take_act(act, note.number, deed, self._finder())
         elif isinstance(act, Pin):
@@ -223,7 +223,7 @@ class Judge:
         outcomes = filter(None, (each.finding.outcome for each in self._unsaved))
         return (first is not None and first < note) or any(each.nonce == nonce for each in outcomes)
 
-    def _as_deed(self, note: int, act: Action) -> Deed:
+    def _as_deed(self, note: int, act: Action) -> StoredAction:
         round, schedule = self._memory.mark.rounds - 1, self._schedule
         time_ms = shelf = None
         if isinstance(act, Act) and act.rounds:
@@ -237,7 +237,7 @@ class Judge:
                 rounds = math.ceil((until_ms - round_ms) / schedule.step(self._site))
                 shelf = Shelf(note, round + rounds, until_ms)
         change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
-        return Deed(round, time_ms, act.operator, act.comment, change, shelf)
+        return StoredAction(round, time_ms, act.operator, act.comment, change, shelf)
 
     def _refusal(self, act: Action) -> str | None:
         site, pins = self._latest_site, self._memory.pins
@@ -262,7 +262,7 @@ class Judge:
         site = self._latest_site
         return [s for s in self._memory.pins if s < site.sensors and not site.in_use([s])[0]]
 
-    def _take_pin(self, pin: Pin, deed: Deed) -> None:
+    def _take_pin(self, pin: Pin, deed: StoredAction) -> None:
         pins = self._memory.pins
         pins.pop(pin.sensor, None)
         if pin.pinned:
@@ -272,9 +272,9 @@ class Judge:
                 del pins[sensor]
             pins[pin.sensor] = deed
 
-    def _take_works(self, note: int, act: Works | EndWorks, deed: Deed) -> WorksEvent:
+    def _take_works(self, note: int, act: PlanWorks | EndWorks, deed: StoredAction) -> WorksEvent:
         works = self._memory.works
-        if isinstance(act, Works):
+        if isinstance(act, PlanWorks):
             works_id = max(works, default=0) + 1
             booking = self._schedule.book(works_id, act, self._memory.mark.rounds, self._site)
             works[works_id] = Planned(works_id, act.nonce, booking, deed, None)

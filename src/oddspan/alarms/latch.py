@@ -8,7 +8,7 @@ its crowd, or a revision was mistaken. The rounds cannot tell these apart, so th
 3. It announces that once for each time that it is raised, however often its condition comes back.
 4. From then on its sensors can *relapse*, which raises it again if it has been acknowledged.
 
-Nothing here knows what the condition is. Each latched kind says that in a `Finding`.
+Nothing here knows what the condition is. Each latched kind says that in a `Observation`.
 """
 
 from collections.abc import Container
@@ -24,7 +24,7 @@ class Condition(Enum):
     UNKNOWN = 3
 
 
-class Finding(NamedTuple):
+class Observation(NamedTuple):
     """What one round says of one latched alarm."""
 
     condition: Condition
@@ -32,7 +32,7 @@ class Finding(NamedTuple):
     """Rule 2, in words."""
 
 
-class Heed(NamedTuple):
+class OperatorState(NamedTuple):
     """What operators have done with the active alarms, and have been told."""
 
     acknowledged: Container[str] = ()
@@ -43,7 +43,7 @@ class Heed(NamedTuple):
     """Ids that no new alarm may take."""
 
 
-UNHEEDED: Final = Heed()
+UNHEEDED: Final = OperatorState()
 
 
 class Latch(Struct, array_like=True):
@@ -59,7 +59,7 @@ class Latch(Struct, array_like=True):
     def resettable(self) -> bool:
         return self.settled or self.release is not None
 
-    def take(self, finding: Finding, round: int, off_rounds: int) -> bool:
+    def take(self, finding: Observation, round: int, off_rounds: int) -> bool:
         """Returns whether it must now be announced as resettable."""
         self.release = finding.release
         if finding.condition is Condition.PRESENT:

@@ -18,9 +18,9 @@ class Leap(NamedTuple):
         return max(self.from_ms - self.to_ms, 0)
 
 
-class Shift(NamedTuple):
+class TimeShift(NamedTuple):
     back_ms: int = 0
     """How far it has been moved from its stated times."""
 
-    def after(self, leap: Leap) -> "Shift":
-        return Shift(self.back_ms + leap.back_ms)
+    def after(self, leap: Leap) -> "TimeShift":
+        return TimeShift(self.back_ms + leap.back_ms)

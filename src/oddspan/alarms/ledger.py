@@ -6,8 +6,8 @@ from typing import Final
 import msgspec
 from msgspec import Struct, field
 
-from oddspan.alarms.events import Alarm
-from oddspan.alarms.findings import Finding, Findings, Mark, Part, Started, decoded
+from oddspan.alarms.events import StoredAlarm
+from oddspan.alarms.findings import Finding, Findings, FindingsPart, LogPosition, Started, decoded
 from oddspan.alarms.notes import Delivered
 from oddspan.alarms.runs import blocks_tiling
 from oddspan.alarms.works import works_name
@@ -44,7 +44,7 @@ CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WIT
 _EARLIEST_US: Final = 1_577_836_800_000_000
 """The start of 2020. A clock that was never set counts from 1970 or 2000."""
 _SLOW: Final = 0
-_Entry = Findings | Part | Delivered | Started
+_Entry = Findings | FindingsPart | Delivered | Started
 _ENTRY: Final[msgspec.msgpack.Decoder[_Entry]] = msgspec.msgpack.Decoder(_Entry)
 _FINDING: Final = msgspec.msgpack.Decoder(Finding)
 _encode: Final = msgspec.msgpack.encode
@@ -55,11 +55,11 @@ class Filed(Struct):
 
     notes: int = 0
     note_digest: bytes = b""
-    mark: Mark = Mark()
+    mark: LogPosition = LogPosition()
     """The findings of every record up to here are filed."""
-    checkpoint: tuple[Mark, bytes] | None = None
+    checkpoint: tuple[LogPosition, bytes] | None = None
     parts: dict[bytes, dict[int, bytes]] = field(default_factory=dict)
-    blocked: Mark | None = None
+    blocked: LogPosition | None = None
     """Where the next note's findings begin, if those before them were given up. It waits for the gap's."""
     sequence: int = 0
     """No delivery so far has a higher number."""
@@ -71,13 +71,13 @@ class Filed(Struct):
     delivered: int | None = None
 
 
-class Ledger:
+class FindingTables:
     def __init__(self, db: sqlite3.Connection, filed: Filed) -> None:
         self._db = db
         self._filed = filed
         self._events: list[tuple[object, ...]] = []
         self._acts: list[tuple[object, ...]] = []
-        self._alarms: dict[str, Alarm] = {}
+        self._alarms: dict[str, StoredAlarm] = {}
         self._members: list[tuple[str, Ranges]] = []
 
     def take_note(self, note: Note) -> Findings | None:
@@ -89,7 +89,7 @@ class Ledger:
         elif isinstance(entry, Started):
             self._take_start(entry, note.rounds_before)
         else:
-            findings = self._take_part(entry) if isinstance(entry, Part) else entry
+            findings = self._take_part(entry) if isinstance(entry, FindingsPart) else entry
         if findings and findings.start == filed.mark:
             self.take(findings)
             filed.parts = {}
@@ -155,7 +155,7 @@ class Ledger:
         self._events += [(number, sequence, time_ms, *row) for number, row in enumerate(rows, first)]
         return len(rows)
 
-    def _take_part(self, part: Part) -> Findings | None:
+    def _take_part(self, part: FindingsPart) -> Findings | None:
         parts = self._filed.parts.setdefault(part.digest, {})
         parts[part.place] = part.data
         if len(parts) < part.count:
@@ -189,6 +189,6 @@ class Ledger:
         filed.sequence, filed.numbered = filed.sequence + rise, True
 
 
-def _row(name: str, alarm: Alarm) -> tuple[object, ...]:
+def _row(name: str, alarm: StoredAlarm) -> tuple[object, ...]:
     state = STATES.index(alarm.state)
     return name, alarm.tag, alarm.origin.alarm.raised, alarm.cleared, alarm.ended_by, state, _encode(alarm)

@@ -16,7 +16,7 @@ LETTER_ROUNDS: Final = 3
 """Sensors are taken to await their letters until none has had one for so many rounds."""
 
 
-class Letters(Struct, omit_defaults=True):
+class AwaitedUpdates(Struct, omit_defaults=True):
     waiting: Ranges = field(default_factory=list)
     """The sensors that a revision has changed, and that have not been heard since."""
     waited: int = 0

@@ -17,12 +17,12 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
-from oddspan.alarms.events import GROUP, Alarm, AlarmId, Excursion, Rise, Sample
-from oddspan.alarms.latch import Condition, Finding, Heed
+from oddspan.alarms.events import GROUP, AlarmId, Rise, StoredAlarm, StoredExcursion, StoredSample
+from oddspan.alarms.latch import Condition, Observation, OperatorState
 from oddspan.alarms.outliers import ABSENCES_TO_FORGET
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.stretches import common, is_among, joined, marked, overlay, without
-from oddspan.detect.limits import LIMIT_NAMES, Breach, LimitName, Reading
+from oddspan.detect.limits import LIMIT_NAMES, LimitName, Reading, StepBreach
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.log.values import values_of
 from oddspan.site.model import Site
@@ -39,7 +39,7 @@ class Due(NamedTuple):
 
     channel: str
     sensors: ByLimit
-    values: list[tuple[int, Sample]]
+    values: list[tuple[int, StoredSample]]
     """Those that came, the gravest first."""
     revision: int
 
@@ -58,9 +58,9 @@ class Incident(Struct, array_like=True):
     """Those that were beyond a limit when last covered."""
     shown: int | None = None
     """The sensor whose values the alarm shows."""
-    at_raising: Sample | None = None
-    latest: Sample | None = None
-    to_show: tuple[int, Sample] | None = None
+    at_raising: StoredSample | None = None
+    latest: StoredSample | None = None
+    to_show: tuple[int, StoredSample] | None = None
     """One of those that are waiting."""
     held: Counts = field(default_factory=dict)
     """Rule 6: those that cannot be due, and for how many rounds running they have been within the limit."""
@@ -120,7 +120,7 @@ class Incident(Struct, array_like=True):
             self.latest, self.to_show = self.at_raising, None
         size = sum(stop - start for start, stop in self.sensors)
         severity = absence_severity(size) + any(limit in WIDER for limit in self.named)
-        excursion = Excursion(self.channel, self.named, self.shown, self.at_raising)
+        excursion = StoredExcursion(self.channel, self.named, self.shown, self.at_raising)
         return Rise(self.alarm, self.sensors, None, severity, is_again, self.revision, excursion=excursion)
 
 
@@ -130,7 +130,7 @@ class LimitAlarms(Struct, omit_defaults=True):
     counts: Counts = field(default_factory=dict)
     """The rounds within that limit that would bring them back to none."""
 
-    def take(self, decision: Decision, site: Site, heed: Heed) -> list[Rise]:
+    def take(self, decision: Decision, site: Site, heed: OperatorState) -> list[Rise]:
         round, revision = decision.round, site.revision
         for incident in [*self.incidents.values()]:
             incident.count_rounds_within(decision, site)
@@ -140,13 +140,15 @@ class LimitAlarms(Struct, omit_defaults=True):
         for index, (channel, verdict) in enumerate(zip(site.channels, decision.channels, strict=True)):
             found = {breach.limit: common(breach.sensors, due[breach.limit]) for breach in verdict.beyond}
             if own := _merged(found):
-                values = [(s, Sample(value, round, revision)) for s, value in _gravest(verdict.beyond, found)]
+                values = [
+                    (s, StoredSample(value, round, revision)) for s, value in _gravest(verdict.beyond, found)
+                ]
                 self._admit(
                     Due(channel.name, own, values, revision), AlarmId("limit", GROUP, round, index), heed
                 )
         return self._rises(round, site)
 
-    def take_late(self, rise: Rise, round: int, site: Site, heed: Heed) -> list[Rise]:
+    def take_late(self, rise: Rise, round: int, site: Site, heed: OperatorState) -> list[Rise]:
         """The sensors that were due among late verdicts are due now, unless an alarm holds them."""
         assert rise.excursion
         channel, sensors, shown, sample = rise.excursion
@@ -156,7 +158,7 @@ class LimitAlarms(Struct, omit_defaults=True):
         self._admit(Due(channel, own, values, rise.revision), rise.alarm, heed)
         return self._rises(round, site)
 
-    def findings(self, decision: Decision, site: Site, revision: int) -> dict[AlarmId, Finding]:
+    def findings(self, decision: Decision, site: Site, revision: int) -> dict[AlarmId, Observation]:
         """`revision` is the latest of any round. One under an earlier revision releases nothing."""
         if not self.incidents:
             return {}
@@ -167,16 +169,16 @@ class LimitAlarms(Struct, omit_defaults=True):
             present = common(sensors, beyond)
             incident.beyond = _union([present, common(incident.beyond, unknown)])
             if incident.shown in values:
-                incident.latest = Sample(values[incident.shown].value, decision.round, site.revision)
+                incident.latest = StoredSample(values[incident.shown].value, decision.round, site.revision)
             if present:
-                findings[incident.alarm] = Finding(Condition.PRESENT)
+                findings[incident.alarm] = Observation(Condition.PRESENT)
             elif release := _release(sensors, site):
                 is_current = site.revision >= max(revision, incident.revision)
-                findings[incident.alarm] = Finding(Condition.UNKNOWN, release if is_current else None)
+                findings[incident.alarm] = Observation(Condition.UNKNOWN, release if is_current else None)
             elif not incident.beyond and without(common(sensors, site.measuring), unknown):
-                findings[incident.alarm] = Finding(Condition.ABSENT)
+                findings[incident.alarm] = Observation(Condition.ABSENT)
             else:
-                findings[incident.alarm] = Finding(Condition.UNKNOWN)
+                findings[incident.alarm] = Observation(Condition.UNKNOWN)
         return findings
 
     def rearm(self, alarm: AlarmId) -> None:
@@ -188,7 +190,7 @@ class LimitAlarms(Struct, omit_defaults=True):
         alarmed = _merged(*(part for each in self.incidents.values() for part in (each.named, each.waiting)))
         return common(_union(_less(rise.excursion.sensors, _with_narrower(alarmed)).values()), rise.sensors)
 
-    def adopt(self, alarm: Alarm) -> None:
+    def adopt(self, alarm: StoredAlarm) -> None:
         """Follows an alarm that other rounds raised."""
         round, rise = alarm.escalation or (alarm.origin.alarm.raised, alarm.origin)
         assert rise.excursion
@@ -209,7 +211,7 @@ class LimitAlarms(Struct, omit_defaults=True):
         if not alarm.resettable:
             incident.hold(named)
 
-    def _admit(self, due: Due, new: AlarmId, heed: Heed) -> None:
+    def _admit(self, due: Due, new: AlarmId, heed: OperatorState) -> None:
         """A sensor that relapses stays with its alarm. The others join the last that is not shelved."""
         own = [each for each in reversed(self.incidents.values()) if each.channel == due.channel]
         for incident in sorted(own, key=lambda each: each.alarm.tag in heed.shelved):
@@ -253,7 +255,7 @@ class LimitAlarms(Struct, omit_defaults=True):
         return ranges((), (each[:2] for own in self.incidents.values() for each in own.held.get(limit, [])))
 
 
-def _gravest(breaches: Iterable[Breach], due: ByLimit) -> list[Reading]:
+def _gravest(breaches: Iterable[StepBreach], due: ByLimit) -> list[Reading]:
     """The due sensors' values that came: those beyond the wider limits first, and then the furthest."""
     ordered = sorted(breaches, key=lambda breach: breach.limit not in WIDER)
     return [each for breach in ordered for each in breach.furthest if is_among(each[0], due[breach.limit])]

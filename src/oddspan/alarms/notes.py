@@ -10,7 +10,7 @@ from oddspan.errors import DecodeError
 from oddspan.log.decision import Ranges
 
 
-class Stamp(NamedTuple):
+class ActionStamp(NamedTuple):
     """When an action was asked for. Those that earlier versions saved have none."""
 
     first_round_ms: int
@@ -36,7 +36,7 @@ class Act(Struct, frozen=True, array_like=True, tag=1):
     lasts_ms: int | None = None
     seen_round: int | None = None
     """The last round of which the operator knew."""
-    stamp: Stamp | None = None
+    stamp: ActionStamp | None = None
     reset: bool = False
     seen_notes: int | None = None
     """How many notes the operator knew of."""
@@ -65,10 +65,10 @@ class Pin(Struct, frozen=True, array_like=True, tag=8):
     pinned: bool
     operator: str
     comment: str
-    stamp: Stamp | None = None
+    stamp: ActionStamp | None = None
 
 
-class Works(Struct, frozen=True, array_like=True, tag=9):
+class PlanWorks(Struct, frozen=True, array_like=True, tag=9):
     """Sensors are to be out of service. It holds the request as it was made, so that a repeat is the same."""
 
     nonce: bytes
@@ -81,7 +81,7 @@ class Works(Struct, frozen=True, array_like=True, tag=9):
     first_round_ms: int
     operator: str
     comment: str
-    stamp: Stamp | None = None
+    stamp: ActionStamp | None = None
 
     def period(self, earliest_ms: int) -> tuple[int, int]:
         """Its start and its end, if it can begin no earlier than that."""
@@ -94,17 +94,17 @@ class EndWorks(Struct, frozen=True, array_like=True, tag=10):
     id: int
     operator: str
     comment: str
-    stamp: Stamp | None = None
+    stamp: ActionStamp | None = None
 
 
-Action = Act | Pin | Works | EndWorks
+Action = Act | Pin | PlanWorks | EndWorks
 Content = Action | Delivered
 _DECODER: msgspec.msgpack.Decoder[Content] = msgspec.msgpack.Decoder(Content)
 
 
 def as_asked(action: Action) -> Action:
     """Without what may differ when its request is sent again."""
-    if isinstance(action, Works):
+    if isinstance(action, PlanWorks):
         action = structs.replace(action, first_round_ms=0)
     elif isinstance(action, Act):
         action = structs.replace(action, seen_notes=None)

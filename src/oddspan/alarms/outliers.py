@@ -8,13 +8,14 @@ from typing import Final
 
 from msgspec import Struct, field
 
-from oddspan.alarms.events import Alarm, AlarmId, Reading, Rise, Sample
-from oddspan.alarms.latch import Condition, Finding, Heed
-from oddspan.alarms.letters import Letters
+from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
+from oddspan.alarms.latch import Condition, Observation, OperatorState
+from oddspan.alarms.letters import AwaitedUpdates
 from oddspan.alarms.severity import LEAST_GROWTH, Course, Terms
 from oddspan.alarms.stretches import is_among
 from oddspan.api.views import values_in_roster
-from oddspan.log.decision import Decision, Outlier
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import Decision
 from oddspan.site.model import Site
 
 ABSENCES_TO_FORGET: Final = 2
@@ -23,26 +24,26 @@ MOST_SAMPLES: Final = 2000
 """A round saves about 500 values. More gives more alarms a value from before, but enlarges checkpoints."""
 
 
-class Case(Struct, array_like=True):
+class OutlierCase(Struct, array_like=True):
     """A sensor in alarm."""
 
     alarm: AlarmId
     course: Course
-    latest: Sample
-    before: Sample | None
+    latest: StoredSample
+    before: StoredSample | None
     relapse: int | None = None
     """Once its alarm has been resettable: like the count towards an alarm, but of listings far out."""
 
 
-class Outliers(Struct, omit_defaults=True):
-    cases: dict[int, Case] = field(default_factory=dict)
+class OutlierAlarms(Struct, omit_defaults=True):
+    cases: dict[int, OutlierCase] = field(default_factory=dict)
     counts: dict[int, int] = field(default_factory=dict)
     """For each sensor on its way to an alarm, the unlisted rounds that would bring it back to none."""
-    samples: dict[int, Sample] = field(default_factory=dict)
+    samples: dict[int, StoredSample] = field(default_factory=dict)
     """The last saved values of other sensors, the oldest first."""
-    letters: Letters = field(default_factory=Letters)
+    letters: AwaitedUpdates = field(default_factory=AwaitedUpdates)
 
-    def take(self, decision: Decision, site: Site, heed: Heed) -> tuple[list[Rise], list[AlarmId]]:
+    def take(self, decision: Decision, site: Site, heed: OperatorState) -> tuple[list[Rise], list[AlarmId]]:
         """Returns the alarms that it raises or raises again, and those that it is the first to confirm."""
         listed, unsettled = _listed(decision), self.letters.take(decision, site)
         for sensor in [each for each in self.counts if each not in listed and _judges(decision, site, each)]:
@@ -71,17 +72,17 @@ class Outliers(Struct, omit_defaults=True):
         self._note_values(decision, site)
         return rises, confirmed
 
-    def findings(self, decision: Decision, site: Site, revision: int) -> dict[AlarmId, Finding]:
+    def findings(self, decision: Decision, site: Site, revision: int) -> dict[AlarmId, Observation]:
         """`revision` is the latest of any round. One under an earlier revision releases nothing."""
         listed = _listed(decision)
 
-        def finding(sensor: int, case: Case) -> Finding:
+        def finding(sensor: int, case: OutlierCase) -> Observation:
             if sensor in listed:
-                return Finding(Condition.PRESENT)
+                return Observation(Condition.PRESENT)
             if release := _release(sensor, site):
                 is_current = site.revision >= max(revision, case.latest.revision)
-                return Finding(Condition.UNKNOWN, release if is_current else None)
-            return Finding(Condition.ABSENT if _judges(decision, site, sensor) else Condition.UNKNOWN)
+                return Observation(Condition.UNKNOWN, release if is_current else None)
+            return Observation(Condition.ABSENT if _judges(decision, site, sensor) else Condition.UNKNOWN)
 
         return {case.alarm: finding(sensor, case) for sensor, case in sorted(self.cases.items())}
 
@@ -91,25 +92,27 @@ class Outliers(Struct, omit_defaults=True):
             sensor: count for sensor, count in self.counts.items() if is_among(sensor, new.measuring)
         }
 
-    def adopt(self, alarm: Alarm, site: Site) -> None:
+    def adopt(self, alarm: StoredAlarm, site: Site) -> None:
         """Follows an alarm that other rounds raised. `site` is under their revision, or a later one."""
         round, rise = alarm.escalation or (alarm.origin.alarm.raised, alarm.origin)
         assert rise.reading
         while site.previous and site.revision > rise.revision:
             site = site.previous
         sensor, value, distance, _ = rise.reading
-        outlier = Outlier(sensor, value, distance or 0, not alarm.uncertain)
+        outlier = StepOutlier(sensor, value, distance or 0, not alarm.uncertain)
         course = Course.starting(outlier, round, Terms.of(sensor, site))
         course.size = max(course.size, course.terms.threshold << alarm.severity - 1)
-        latest = alarm.latest or Sample(value, round, rise.revision, rise.time_ms)
-        self.cases[sensor] = Case(rise.alarm, course, latest, alarm.before, 0 if alarm.announced else None)
+        latest = alarm.latest or StoredSample(value, round, rise.revision, rise.time_ms)
+        self.cases[sensor] = OutlierCase(
+            rise.alarm, course, latest, alarm.before, 0 if alarm.announced else None
+        )
         self.counts.pop(sensor, None)
 
-    def take_late(self, rise: Rise, round: int, site: Site, heed: Heed) -> list[Rise]:
+    def take_late(self, rise: Rise, round: int, site: Site, heed: OperatorState) -> list[Rise]:
         """For a sensor in alarm, a rise among late verdicts is a relapse if it is far out."""
         assert rise.reading
         sensor, value, distance, certain = rise.reading
-        case, outlier = self.cases[sensor], Outlier(sensor, value, distance or 0, certain)
+        case, outlier = self.cases[sensor], StepOutlier(sensor, value, distance or 0, certain)
         if case.relapse is None or not _is_far_out(outlier, site) or str(case.alarm) not in heed.acknowledged:
             return []
         return [_relapse(case, outlier, round, site)]
@@ -135,13 +138,13 @@ class Outliers(Struct, omit_defaults=True):
                 case.relapse -= 1
         return due
 
-    def _open(self, outlier: Outlier, round: int, site: Site, heed: Heed) -> Case:
+    def _open(self, outlier: StepOutlier, round: int, site: Site, heed: OperatorState) -> OutlierCase:
         sensor = outlier.sensor
         self.counts.pop(sensor, None)
-        self.cases[sensor] = Case(
+        self.cases[sensor] = OutlierCase(
             AlarmId("outlier", sensor, round).unused(lambda name: name in heed.paged),
             Course.starting(outlier, round, Terms.of(sensor, site)),
-            Sample(outlier.value, round, site.revision),
+            StoredSample(outlier.value, round, site.revision),
             self.samples.pop(sensor, None),
         )
         return self.cases[sensor]
@@ -149,7 +152,7 @@ class Outliers(Struct, omit_defaults=True):
     def _note_values(self, decision: Decision, site: Site) -> None:
         listed = _listed(decision)
         for sensor, known in values_in_roster(decision, site).items():
-            sample = Sample(known.value, decision.round, site.revision)
+            sample = StoredSample(known.value, decision.round, site.revision)
             if sensor in self.cases:
                 self.cases[sensor].latest = sample
             elif sensor not in self.counts and sensor not in listed:
@@ -159,11 +162,11 @@ class Outliers(Struct, omit_defaults=True):
             del self.samples[sensor]
 
 
-def _listed(decision: Decision) -> dict[int, Outlier]:
+def _listed(decision: Decision) -> dict[int, StepOutlier]:
     return {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
 
 
-def _is_far_out(outlier: Outlier, site: Site) -> bool:
+def _is_far_out(outlier: StepOutlier, site: Site) -> bool:
     threshold = site.channels[site.channel_of[outlier.sensor]].threshold_steps
     return outlier.distance >= LEAST_GROWTH * (threshold or 1)
 
@@ -186,12 +189,14 @@ def _release(sensor: int, site: Site) -> str | None:
     return None
 
 
-def _relapse(case: Case, outlier: Outlier, round: int, site: Site) -> Rise:
+def _relapse(case: OutlierCase, outlier: StepOutlier, round: int, site: Site) -> Rise:
     """Growth is counted from the new failure."""
     case.course, case.relapse = Course.starting(outlier, round, Terms.of(outlier.sensor, site)), None
     return _rise(case, outlier, escalated=True)
 
 
-def _rise(case: Case, outlier: Outlier, escalated: bool) -> Rise:
+def _rise(case: OutlierCase, outlier: StepOutlier, escalated: bool) -> Rise:
     sensors, course = [(outlier.sensor, outlier.sensor + 1)], case.course
-    return Rise(case.alarm, sensors, Reading(*outlier), course.severity, escalated, course.terms.revision)
+    return Rise(
+        case.alarm, sensors, StoredReading(*outlier), course.severity, escalated, course.terms.revision
+    )

@@ -11,8 +11,8 @@ from typing import Final
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from oddspan.alarms.events import Alarm, AlarmId, Deed, Event, Rise, Shelf
-from oddspan.alarms.latch import Heed
+from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.latch import OperatorState
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import LATCHED, Tracker
 from oddspan.alarms.streaks import Streaks
@@ -29,13 +29,13 @@ _ABSENCES: Final = {
     "low_battery": "with a low battery",
     "stuck": "stuck",
 }
-Find = Callable[[str], Alarm | None]
+Find = Callable[[str], StoredAlarm | None]
 """Looks up an id that the panel lacks: that of a closed alarm, or another name of any."""
 
 
 class Panel(Struct, omit_defaults=True):
     tracker: Tracker = field(default_factory=Tracker)
-    alarms: dict[str, Alarm] = field(default_factory=dict)
+    alarms: dict[str, StoredAlarm] = field(default_factory=dict)
     """By id, each as of its last event. `now` gives the rest."""
     tagged: dict[str, list[str]] = field(default_factory=dict)
     """Their ids by tag."""
@@ -44,12 +44,12 @@ class Panel(Struct, omit_defaults=True):
     late: dict[int, Tracker] = field(default_factory=dict)
     """By clock, of the last run of late verdicts."""
     streaks: Streaks = field(default_factory=Streaks)
-    quiet: list[Alarm] = field(default_factory=list)
+    quiet: list[StoredAlarm] = field(default_factory=list)
     """Those that judging has changed without an event of their own. Whoever files them empties this."""
     paged: dict[str, int] = field(default_factory=dict)
     """The ids that pages have brought before the rounds that they name, and those rounds."""
 
-    def apply(self, event: Event) -> list[Alarm]:
+    def apply(self, event: StoredEvent) -> list[StoredAlarm]:
         """Returns the alarms that the event changes, its own first."""
         alarm = event.alarm
         if alarm.shelf is None and event.change == "unshelved":
@@ -65,7 +65,7 @@ class Panel(Struct, omit_defaults=True):
             self.restate(each)
         return changed
 
-    def restate(self, alarm: Alarm) -> None:
+    def restate(self, alarm: StoredAlarm) -> None:
         name, tag = alarm.id, alarm.tag
         names = [each for each in self.tagged.pop(tag, ()) if each != name]
         if alarm.state == "closed":
@@ -86,14 +86,14 @@ class Panel(Struct, omit_defaults=True):
                 self.tracker.adopt(alarm, site)
             self.paged[alarm.id] = alarm.origin.alarm.raised
 
-    def now(self, alarm: Alarm) -> Alarm:
+    def now(self, alarm: StoredAlarm) -> StoredAlarm:
         """The alarm with all that changes without an event."""
         shelf = self.shelves.get(alarm.tag)
         if alarm.shelf and shelf and shelf.act == alarm.shelf.act:
             alarm = replace(alarm, shelf=shelf)
         return self.tracker.now(alarm)
 
-    def take_round(self, decision: Decision, site: Site) -> list[Event]:
+    def take_round(self, decision: Decision, site: Site) -> list[StoredEvent]:
         """`site` is under the decision's revision."""
         self.streaks.credit(self.tracker, decision, site.alarms.on_rounds, late=False)
         step = self.tracker.take(decision, site, self._heed())
@@ -107,7 +107,7 @@ class Panel(Struct, omit_defaults=True):
         events += [self._raise(rise) for rise in step.raised]
         return events + [self._record(change, self.alarms[str(name)]) for change, name in step.remarked]
 
-    def take_late(self, decision: Decision, site: Site, find: Find) -> list[Event]:
+    def take_late(self, decision: Decision, site: Site, find: Find) -> list[StoredEvent]:
         """A run of late verdicts is judged apart. It raises alarms as of the last round, and ends none."""
         run, events = self.late.get(decision.clock), []
         if decision.status == "refused" or (run and decision.round == run.rounds - 1):
@@ -129,14 +129,14 @@ class Panel(Struct, omit_defaults=True):
                 events += self.adopt(late, site)
         return events
 
-    def adopt(self, rise: Rise, site: Site) -> list[Event]:
+    def adopt(self, rise: Rise, site: Site) -> list[StoredEvent]:
         """Raises an alarm that the saved rounds did not, for those of its sensors that have none."""
         self.paged[str(rise.alarm)] = rise.alarm.raised
         if not (sensors := self.tracker.unalarmed(rise, site)):
             return []
         rise = rise._replace(sensors=sensors, escalated=False)
         self.tracker.adopt(
-            Alarm(rise, rise.severity, uncertain=bool(rise.reading and not rise.reading.certain)), site
+            StoredAlarm(rise, rise.severity, uncertain=bool(rise.reading and not rise.reading.certain)), site
         )
         return [self._raise(rise)]
 
@@ -156,7 +156,7 @@ class Panel(Struct, omit_defaults=True):
             return f"the alarm of {site.names[alarm.origin.alarm.sensor]} {why}"
         return f"the alarm “{self._title(alarm, site)}” {why}"
 
-    def take_act(self, act: Act, note: int, deed: Deed, find: Find) -> list[Event]:
+    def take_act(self, act: Act, note: int, deed: StoredAction, find: Find) -> list[StoredEvent]:
         """For an act that has no `refusal`."""
         named = [alarm for alarm in self._named(act, find) if not self._objection(act, alarm)]
         if act.change in ("shelved", "unshelved"):
@@ -180,11 +180,11 @@ class Panel(Struct, omit_defaults=True):
     def _round(self) -> int:
         return max(self.tracker.rounds - 1, 0)
 
-    def _heed(self) -> Heed:
+    def _heed(self) -> OperatorState:
         acknowledged = {name for name, each in self.alarms.items() if each.acknowledged is not None}
-        return Heed(acknowledged, self.shelves, self.paged)
+        return OperatorState(acknowledged, self.shelves, self.paged)
 
-    def _title(self, alarm: Alarm, site: Site) -> str:
+    def _title(self, alarm: StoredAlarm, site: Site) -> str:
         """Of a shared alarm, as the dashboard has it."""
         rise = alarm.last_rise
         if rise.excursion:
@@ -194,23 +194,25 @@ class Panel(Struct, omit_defaults=True):
             return f"{_who(wanting, site)} {absence}"
         return f"{_who(rise.sensors, site)} back after being {absence}"
 
-    def _record(self, change: ChangeKind, alarm: Alarm, act: int | None = None) -> Event:
-        event = Event(change, self._round, self.tracker.revision, self.now(alarm), act)
+    def _record(self, change: ChangeKind, alarm: StoredAlarm, act: int | None = None) -> StoredEvent:
+        event = StoredEvent(change, self._round, self.tracker.revision, self.now(alarm), act)
         self.quiet += self.apply(event)[1:]
         return event
 
-    def _raise(self, rise: Rise) -> Event:
+    def _raise(self, rise: Rise) -> StoredEvent:
         if not rise.escalated:
-            return self._record("raised", Alarm(rise, rise.severity, shelf=self.shelves.get(rise.alarm.tag)))
+            return self._record(
+                "raised", StoredAlarm(rise, rise.severity, shelf=self.shelves.get(rise.alarm.tag))
+            )
         alarm = replace(self.alarms[str(rise.alarm)], severity=rise.severity, acknowledged=None)
         return self._record("raised", replace(alarm, escalation=(self._round, rise)))
 
-    def _with_tag(self, tag: str) -> list[Alarm]:
+    def _with_tag(self, tag: str) -> list[StoredAlarm]:
         """The oldest first."""
         alarms = (self.alarms[name] for name in self.tagged.get(tag, ()))
         return sorted(alarms, key=lambda alarm: alarm.origin.alarm.raised)
 
-    def _sharing_a_shelf(self, alarm: Alarm, new: Shelf | None) -> list[Alarm]:
+    def _sharing_a_shelf(self, alarm: StoredAlarm, new: Shelf | None) -> list[StoredAlarm]:
         """Those on its tag's present shelf. A new shelf takes the active one too."""
         return [each for each in self._with_tag(alarm.tag) if each.shelf or (new and each.cleared is None)]
 
@@ -227,11 +229,11 @@ class Panel(Struct, omit_defaults=True):
 
         return sorted(tag for tag, shelf in self.shelves.items() if is_over(shelf))
 
-    def _named(self, act: Act, find: Find) -> list[Alarm]:
+    def _named(self, act: Act, find: Find) -> list[StoredAlarm]:
         found = filter(None, (self.alarms.get(name) or find(name) for name in act.alarms))
         return list({alarm.id: self.alarms.get(alarm.id, alarm) for alarm in found}.values())
 
-    def _objection(self, act: Act, alarm: Alarm) -> str | None:
+    def _objection(self, act: Act, alarm: StoredAlarm) -> str | None:
         seen_round = act.stamp.last_round if act.seen_round is None and act.stamp else act.seen_round
         shelf = self.shelves.get(alarm.tag)
         if shelf and act.seen_notes is not None and shelf.act >= act.seen_notes:

@@ -6,7 +6,7 @@ from itertools import accumulate
 from typing import Final, Protocol, TypeVar
 
 from oddspan.api.backend import Unavailable
-from oddspan.log.record import Entry, LogRecord, Note
+from oddspan.log.record import LogRecord, Note, RoundRecord
 
 T = TypeVar("T")
 
@@ -15,23 +15,23 @@ _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
 
 
-class Log(Protocol):
-    def rounds(self, first: int, limit: int) -> Sequence[Entry]: ...
+class ReadableLog(Protocol):
+    def rounds(self, first: int, limit: int) -> Sequence[RoundRecord]: ...
 
     def notes(self, first: int, limit: int) -> Sequence[Note]: ...
 
 
-def first_rounds(log: Log, rounds: range) -> Sequence[Entry]:
+def first_rounds(log: ReadableLog, rounds: range) -> Sequence[RoundRecord]:
     entries = _some(log.rounds(rounds.start, min(_BATCH, len(rounds)))) if rounds else ()
     sizes = accumulate(len(entry.body) for entry in entries)
     return entries[: 1 + sum(size < _BATCH_BYTES for size in sizes)]
 
 
-def first_notes(log: Log, notes: range, most: int = _BATCH) -> Sequence[Note]:
+def first_notes(log: ReadableLog, notes: range, most: int = _BATCH) -> Sequence[Note]:
     return _some(log.notes(notes.start, min(most, len(notes)))) if notes else ()
 
 
-def first_records(log: Log, rounds: range, notes: range) -> Iterator[LogRecord]:
+def first_records(log: ReadableLog, rounds: range, notes: range) -> Iterator[LogRecord]:
     """The next batch of a stretch of the log."""
     batch = first_notes(log, notes)
     if len(batch) < len(notes):

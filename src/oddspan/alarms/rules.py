@@ -20,14 +20,14 @@ from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct, field, structs
 
-from oddspan.alarms.events import GROUP, Alarm, AlarmId, Rise
-from oddspan.alarms.latch import UNHEEDED, Condition, Heed, Latch
+from oddspan.alarms.events import GROUP, AlarmId, Rise, StoredAlarm
+from oddspan.alarms.latch import UNHEEDED, Condition, Latch, OperatorState
 from oddspan.alarms.limits import LimitAlarms
-from oddspan.alarms.outliers import ABSENCES_TO_FORGET, Outliers
-from oddspan.alarms.runs import Evidence, Run, RunKind, Runs, absences
+from oddspan.alarms.outliers import ABSENCES_TO_FORGET, OutlierAlarms
+from oddspan.alarms.runs import Evidence, ListRun, RunKind, Runs, absences
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.stretches import common, joined, marked, overlay
-from oddspan.alarms.works import Schedule
+from oddspan.alarms.works import WorksSchedule
 from oddspan.api.models import AlarmKind
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.mesh.battery import LOW_PARTS
@@ -48,7 +48,7 @@ class Timer(NamedTuple):
     """The absences that would bring it back to zero or, with an alarm, the rounds towards clearing."""
 
 
-class Ending(NamedTuple):
+class RevisionEnding(NamedTuple):
     """The part that a revision has in the end of a shared alarm."""
 
     revision: int
@@ -57,7 +57,7 @@ class Ending(NamedTuple):
 
 class Step(NamedTuple):
     raised: list[Rise]
-    cleared: dict[AlarmId, Ending | None]
+    cleared: dict[AlarmId, RevisionEnding | None]
     remarked: list[tuple[Literal["confirmed", "hidden"], AlarmId]]
 
 
@@ -68,20 +68,20 @@ class Tracker(Struct, omit_defaults=True):
     """The round after the last one that it has taken."""
     timers: dict[AlarmKind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
     runs: Runs = field(default_factory=Runs)
-    ended: list[Run] = field(default_factory=list)
+    ended: list[ListRun] = field(default_factory=list)
     """The runs that the last round ended."""
-    outliers: Outliers = field(default_factory=Outliers)
+    outliers: OutlierAlarms = field(default_factory=OutlierAlarms)
     limits: LimitAlarms = field(default_factory=LimitAlarms)
     latches: dict[str, Latch] = field(default_factory=dict)
     """By id, for each active alarm of a latched kind."""
     revision: int = 0
-    endings: dict[str, Ending] = field(default_factory=dict)
+    endings: dict[str, RevisionEnding] = field(default_factory=dict)
     """By id, for the active alarms whose end would be a revision's doing."""
-    schedule: Schedule = field(default_factory=Schedule)
+    schedule: WorksSchedule = field(default_factory=WorksSchedule)
     empty_rounds: int = 0
     """Those in which sensors were heard, since the last one in which any had a reading."""
 
-    def take(self, decision: Decision, site: Site, heed: Heed = UNHEEDED) -> Step:
+    def take(self, decision: Decision, site: Site, heed: OperatorState = UNHEEDED) -> Step:
         """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
         assert decision.round >= self.rounds
         self.rounds, step = decision.round + 1, Step([], {}, [])
@@ -139,14 +139,14 @@ class Tracker(Struct, omit_defaults=True):
             return 0
         return overdue if self.empty_rounds == overdue else 1
 
-    def take_late(self, rise: Rise, site: Site, heed: Heed) -> list[Rise]:
+    def take_late(self, rise: Rise, site: Site, heed: OperatorState) -> list[Rise]:
         """What a late verdict's rise raises here. It is a limit's, or that of an outlier in alarm."""
         round, kind = rise.alarm.raised, self.limits if rise.excursion else self.outliers
         rises = kind.take_late(rise, round, site, heed)
         self.latches.update((str(each.alarm), Latch(round)) for each in rises)
         return [each._replace(late=True, time_ms=rise.time_ms) for each in rises]
 
-    def now(self, alarm: Alarm) -> Alarm:
+    def now(self, alarm: StoredAlarm) -> StoredAlarm:
         """The alarm with what changes without an event: its values, and whether it can be reset."""
         if (latch := self.latches.get(alarm.id)) is None:
             return alarm
@@ -170,7 +170,7 @@ class Tracker(Struct, omit_defaults=True):
         else:
             self.outliers.drop(alarm)
 
-    def adopt(self, alarm: Alarm, site: Site) -> None:
+    def adopt(self, alarm: StoredAlarm, site: Site) -> None:
         """Follows an active alarm that it has not raised itself. Sensors that have another keep that."""
         name = alarm.origin.alarm
         if name.kind in LATCHED:
@@ -215,13 +215,13 @@ class Tracker(Struct, omit_defaults=True):
         cut = overlay(self.listed("unreached"), out)
         return sum(stop - start for start, stop, since, excuse in cut if excuse and since is not None)
 
-    def open_runs(self, sensor: int) -> list[Run]:
+    def open_runs(self, sensor: int) -> list[ListRun]:
         return self.runs.open_runs(sensor)
 
     def _shared(self) -> dict[AlarmId, Ranges]:
         return _members(stretch for timers in self.timers.values() for stretch in timers)
 
-    def _follow_latched(self, decision: Decision, site: Site, heed: Heed, step: Step) -> None:
+    def _follow_latched(self, decision: Decision, site: Site, heed: OperatorState, step: Step) -> None:
         rises, confirmed = self.outliers.take(decision, site, heed)
         findings = self.outliers.findings(decision, site, self.revision)
         rises += self.limits.take(decision, site, heed)
@@ -261,7 +261,7 @@ class Tracker(Struct, omit_defaults=True):
                 reason = _larger_batteries(number)
             else:
                 continue
-            self.endings[str(alarm)] = Ending(number, reason)
+            self.endings[str(alarm)] = RevisionEnding(number, reason)
         self._clear([alarm for alarm in before if alarm not in after], step)
 
     def _clear(self, alarms: list[AlarmId], step: Step) -> None:

@@ -20,7 +20,7 @@ RunKind = Literal["threshold", "top", "unreached", "no_reading"]
 Evidence = list[tuple[int, int, Condition]]
 
 
-class Run(NamedTuple):
+class ListRun(NamedTuple):
     """The sensors from `start` up to `stop` were in one list in rounds `first` and `last`.
 
     No round between them showed otherwise.
@@ -39,7 +39,7 @@ class Runs(Struct, omit_defaults=True):
     open: dict[RunKind, list[tuple[int, int, tuple[int, int]]]] = field(default_factory=dict)
     """The stretches whose runs have not ended, with the first and last round of each so far."""
 
-    def take(self, decision: Decision, site: Site) -> list[Run]:
+    def take(self, decision: Decision, site: Site) -> list[ListRun]:
         """Returns the runs that the round ends. One that cannot tell ends none."""
         self.rounds, ended = decision.round + 1, []
         has_verdict = decision.status in ("complete", "partial")
@@ -53,7 +53,7 @@ class Runs(Struct, omit_defaults=True):
                 elif rounds and (said is Condition.UNKNOWN or not tells):
                     going.append((start, stop, rounds))
                 elif rounds:
-                    ended.append(Run(kind, start, stop, *rounds))
+                    ended.append(ListRun(kind, start, stop, *rounds))
             self.open[kind] = joined(going)
         return ended
 
@@ -61,9 +61,9 @@ class Runs(Struct, omit_defaults=True):
         """The stretches that were in a list in the last round, and since which round."""
         return [(a, b, first) for a, b, (first, last) in self.open.get(kind, []) if last == self.rounds - 1]
 
-    def open_runs(self, sensor: int) -> list[Run]:
+    def open_runs(self, sensor: int) -> list[ListRun]:
         return [
-            Run(kind, start, stop, *rounds)
+            ListRun(kind, start, stop, *rounds)
             for kind, stretches in self.open.items()
             for start, stop, rounds in stretches
             if start <= sensor < stop

@@ -15,7 +15,7 @@ from typing import Final, NamedTuple, Self
 
 from msgspec import Struct
 
-from oddspan.log.decision import Outlier
+from oddspan.detect.exact import StepOutlier
 from oddspan.site.model import Site
 
 CREEP_ROUNDS: Final = 4
@@ -59,7 +59,7 @@ class Course(Struct, array_like=True):
     """A revision has come since that listing."""
 
     @classmethod
-    def starting(cls, outlier: Outlier, round: int, terms: Terms) -> Self:
+    def starting(cls, outlier: StepOutlier, round: int, terms: Terms) -> Self:
         _, value, distance, certain = outlier
         return cls(terms, distance, value, round, value, distance, certain)
 
@@ -67,7 +67,7 @@ class Course(Struct, array_like=True):
     def severity(self) -> int:
         return max(1, (self.size // self.terms.threshold).bit_length())
 
-    def take(self, outlier: Outlier, round: int, site: Site) -> bool:
+    def take(self, outlier: StepOutlier, round: int, site: Site) -> bool:
         """Takes a listing, and returns whether that raises the alarm again."""
         if site.revision != self.terms.revision:
             self._convert(Terms.of(outlier.sensor, site), outlier.value)
@@ -83,7 +83,7 @@ class Course(Struct, array_like=True):
         self.size, self.baseline, self.worse_rounds = self.size + growth, outlier.value, 0
         return True
 
-    def _trusted_distance(self, outlier: Outlier) -> float:
+    def _trusted_distance(self, outlier: StepOutlier) -> float:
         """A certain listing also corrects the size, for missing sensors and for revisions."""
         moved = abs(outlier.value - self.value)
         explained = self.distance + moved

@@ -20,7 +20,7 @@ _Kind = LimitName | Literal["outlier"]
 _Counts = list[tuple[int, int, int]]
 
 
-class Listings(Struct, array_like=True):
+class VerdictLists(Struct, array_like=True):
     """Of one verdict."""
 
     late: bool
@@ -32,13 +32,13 @@ class Listings(Struct, array_like=True):
 
 
 class Streaks(Struct, omit_defaults=True):
-    listings: dict[tuple[int, int], Listings] = field(default_factory=dict)
+    listings: dict[tuple[int, int], VerdictLists] = field(default_factory=dict)
     """By clock and tick, in the order in which they were saved."""
     size: int = 0
 
     def credit(self, tracker: Tracker, decision: Decision, on_rounds: int, *, late: bool) -> None:
         """Call this before the tracker takes the verdict."""
-        own = Listings(late, _listed(decision))
+        own = VerdictLists(late, _listed(decision))
         sides = [self._adjoining(decision, step, on_rounds - 1) for step in (-1, 1)] if own.sensors else []
         if any(each.late != late for side in sides for each in side):
             for kind, sensors in own.sensors.items():
@@ -46,15 +46,15 @@ class Streaks(Struct, omit_defaults=True):
                 _prime(tracker, kind, due, ABSENCES_TO_FORGET * (on_rounds - 1))
         self._keep((decision.clock, decision.tick), own)
 
-    def _adjoining(self, decision: Decision, step: int, most: int) -> list[Listings]:
-        found: list[Listings] = []
+    def _adjoining(self, decision: Decision, step: int, most: int) -> list[VerdictLists]:
+        found: list[VerdictLists] = []
         while len(found) < most and (
             each := self.listings.get((decision.clock, decision.tick + step * (len(found) + 1)))
         ):
             found.append(each)
         return found
 
-    def _keep(self, name: tuple[int, int], own: Listings) -> None:
+    def _keep(self, name: tuple[int, int], own: VerdictLists) -> None:
         if earlier := self.listings.pop(name, None):
             self.size -= earlier.size
         if own.sensors:
@@ -73,7 +73,7 @@ def _listed(decision: Decision) -> dict[_Kind, Ranges]:
     return found
 
 
-def _lengths(kind: _Kind, sensors: Ranges, sides: list[list[Listings]]) -> _Counts:
+def _lengths(kind: _Kind, sensors: Ranges, sides: list[list[VerdictLists]]) -> _Counts:
     """At how many other ticks each of the sensors is listed without a break."""
     lengths: _Counts = []
     for side in sides:

@@ -9,14 +9,14 @@ from typing import Final, Literal, TypedDict
 from oddspan.alarms.episodes import (
     Episode,
     Episodes,
-    Happening,
-    WorksHappening,
+    NumberedEvent,
+    NumberedWorksEvent,
 )
-from oddspan.alarms.events import Alarm, Deed, Rise, Sample
+from oddspan.alarms.events import Rise, StoredAction, StoredAlarm, StoredSample
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.judge import Charge, Planned
+from oddspan.alarms.judge import ChargeReport, Planned
 from oddspan.alarms.rules import Tracker
-from oddspan.alarms.runs import Run
+from oddspan.alarms.runs import ListRun
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.stretches import overlay
 from oddspan.alarms.works import works_name
@@ -78,8 +78,8 @@ class AlarmViews(Views):
             **outcome,
         )
 
-    def change(self, happening: Happening | WorksHappening) -> models.Change:
-        if isinstance(happening, WorksHappening):
+    def change(self, happening: NumberedEvent | NumberedWorksEvent) -> models.Change:
+        if isinstance(happening, NumberedWorksEvent):
             return self._change_of_works(happening)
         event, deed = happening.event, happening.deed
         rise = event.alarm.last_rise if event.rise.excursion else event.rise
@@ -105,7 +105,7 @@ class AlarmViews(Views):
             **self._outcome(event.alarm),
         )
 
-    def _change_of_works(self, happening: WorksHappening) -> models.Change:
+    def _change_of_works(self, happening: NumberedWorksEvent) -> models.Change:
         action, (start_ms, end_ms, *_) = self._action(happening.deed), happening.booking
         if action.change == "works_ended":
             end_ms = max(start_ms, min(end_ms, unix_ms(datetime.fromisoformat(action.time))))
@@ -133,7 +133,7 @@ class AlarmViews(Views):
     def _named_places(self, sensors: Ranges) -> list[models.Place]:
         return self.places(list(islice(members(sensors), NAMED)))
 
-    def _outcome(self, alarm: Alarm) -> _Outcome:
+    def _outcome(self, alarm: StoredAlarm) -> _Outcome:
         latest = self._sample(_shown(alarm), alarm.latest) if alarm.latest else None
         return _Outcome(
             ended_by_revision=alarm.ended_by,
@@ -146,7 +146,7 @@ class AlarmViews(Views):
             beyond=self._excursion(alarm),
         )
 
-    def _excursion(self, alarm: Alarm) -> models.Excursion | None:
+    def _excursion(self, alarm: StoredAlarm) -> models.Excursion | None:
         round, rise = alarm.escalation or (alarm.origin.alarm.raised, alarm.origin)
         if rise.excursion is None:
             return None
@@ -157,10 +157,10 @@ class AlarmViews(Views):
             furthest = models.NamedReading(self.under()._site.names[shown], self._sample(shown, sample).value)
         return models.Excursion(round, self._when(round, rise.time_ms), counts, furthest)
 
-    def _alarm_values(self, alarm: Alarm) -> models.AlarmValues | None:
+    def _alarm_values(self, alarm: StoredAlarm) -> models.AlarmValues | None:
         origin, sensor, excursion = alarm.origin, _shown(alarm), alarm.last_rise.excursion
         if origin.reading:
-            raised = Sample(origin.reading.value, origin.alarm.raised, origin.revision, origin.time_ms)
+            raised = StoredSample(origin.reading.value, origin.alarm.raised, origin.revision, origin.time_ms)
         elif excursion and excursion.sample:
             raised = excursion.sample
         else:
@@ -169,7 +169,7 @@ class AlarmViews(Views):
         latest = self._sample(sensor, alarm.latest or raised)
         return models.AlarmValues(before, self._sample(sensor, raised), latest)
 
-    def _sample(self, sensor: int, sample: Sample) -> models.Sample:
+    def _sample(self, sensor: int, sample: StoredSample) -> models.Sample:
         then, time = self.under(sample.revision), self._when(sample.round, sample.time_ms)
         index, zero = int(then._site.channel_of[sensor]), then._site.zeros([sensor]).item()
         value, per_kelvin = then._units(index, sample.value), then._site.per_kelvin([sensor]).item()
@@ -178,9 +178,9 @@ class AlarmViews(Views):
     def _when(self, round: int, time_ms: int | None) -> str:
         return self.time(max(round, 0)) if time_ms is None else self.moment(time_ms)
 
-    def event(self, happening: Happening | WorksHappening) -> models.Event:
+    def event(self, happening: NumberedEvent | NumberedWorksEvent) -> models.Event:
         change, around = self.change(happening), []
-        if isinstance(happening, Happening) and change.place and change.change == "raised":
+        if isinstance(happening, NumberedEvent) and change.place and change.change == "raised":
             site = self.under(happening.event.rise.revision)._site
             around = [site.names[sensor] for sensor in nearest(site, change.place.number)]
         return models.Event(
@@ -209,7 +209,7 @@ class AlarmViews(Views):
             reason=outage,
         )
 
-    def run(self, run: Run) -> models.Run:
+    def run(self, run: ListRun) -> models.Run:
         return models.Run(run.kind, run.first, run.last, self.time(run.first), self.time(run.last))
 
     def absences(self, tracker: Tracker) -> models.Absences:
@@ -267,7 +267,7 @@ class AlarmViews(Views):
             for each in listed
         ]
 
-    def _signature(self, deed: Deed) -> models.Signature:
+    def _signature(self, deed: StoredAction) -> models.Signature:
         return models.Signature(self._when(deed.round, deed.time_ms), deed.operator, deed.comment)
 
     def moment(self, time_ms: int) -> str:
@@ -284,13 +284,13 @@ class AlarmViews(Views):
             dead=sum(stop - start for start, stop, low, since in cut if low and since is not None),
         )
 
-    def battery(self, charge: Charge, episodes: Episodes) -> models.Battery:
+    def battery(self, charge: ChargeReport, episodes: Episodes) -> models.Battery:
         firsts = (
             first for start, stop, first in self._fallen_silent(episodes) if start <= charge.sensor < stop
         )
         return self.battery_at(self.places([charge.sensor])[0], charge, next(map(self.time, firsts), None))
 
-    def battery_at(self, place: models.Place, charge: Charge, since: str | None) -> models.Battery:
+    def battery_at(self, place: models.Place, charge: ChargeReport, since: str | None) -> models.Battery:
         """Its sensor has been unreached `since` then."""
         share = charge.left_share
         left_mah = round(share * self._site.battery.capacity_mah, 9)
@@ -323,7 +323,7 @@ class AlarmViews(Views):
             models.Escalation(round, self._when(round, rise.time_ms), reading, settings) if reading else None
         )
 
-    def _action(self, deed: Deed) -> models.Action:
+    def _action(self, deed: StoredAction) -> models.Action:
         assert deed.change
         until_round = until = None
         if deed.shelf:
@@ -341,7 +341,7 @@ def _channel(rise: Rise, settings: models.ChannelInfo | None) -> str | None:
     return settings.name if settings else None
 
 
-def _shown(alarm: Alarm) -> int:
+def _shown(alarm: StoredAlarm) -> int:
     """The sensor whose values it has."""
     excursion = alarm.last_rise.excursion
     return excursion.shown if excursion and excursion.shown is not None else alarm.origin.alarm.sensor

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from oddspan.alarms.leaps import Leap
-from oddspan.alarms.notes import Stamp, Works
+from oddspan.alarms.notes import ActionStamp, PlanWorks
 from oddspan.api.models import Region
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.site.model import Site, ranges_of
@@ -54,7 +54,7 @@ class Booking(NamedTuple):
         return self._replace(sensors=ranges((), [*self.listed, *inside]))
 
 
-class Schedule(Struct, omit_defaults=True):
+class WorksSchedule(Struct, omit_defaults=True):
     bookings: dict[int, Booking] = field(default_factory=dict)
     """By id, the works that are not over."""
     over: dict[int, int] = field(default_factory=dict)
@@ -70,13 +70,13 @@ class Schedule(Struct, omit_defaults=True):
     leap: Leap | None = None
     """The one that the last round made."""
 
-    def date(self, stamp: Stamp) -> None:
+    def date(self, stamp: ActionStamp) -> None:
         """Makes `time_ms` known, even if no round has a time of its own."""
         self.dated = self.dated or (0, stamp.first_round_ms)
         self.step_ms, self.clock_ms = stamp.step_ms, stamp.now_ms
 
-    def book(self, works_id: int, works: Works, next_round: int, site: Site) -> Booking:
-        self.date(works.stamp or Stamp(works.first_round_ms, None))
+    def book(self, works_id: int, works: PlanWorks, next_round: int, site: Site) -> Booking:
+        self.date(works.stamp or ActionStamp(works.first_round_ms, None))
         period = works.period(self.earliest_ms(next_round, site, works.stamp and works.stamp.now_ms))
         booking = Booking(*period, works.sensors, works.region, []).placed(site)
         self.bookings[works_id] = booking

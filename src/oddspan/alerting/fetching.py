@@ -12,8 +12,8 @@ from typing import Final
 
 import msgspec
 
-from oddspan.alarms.episodes import Happening
-from oddspan.alarms.events import Event
+from oddspan.alarms.episodes import NumberedEvent
+from oddspan.alarms.events import StoredEvent
 from oddspan.alarms.fetches import Fetches
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.reading import first_notes, first_rounds
@@ -110,10 +110,10 @@ class Fetching:
         notes = self._watch.status.notes
         oldest = newest - recent_rounds(self._backend.site.round_slots)
 
-        def risen(index: AlarmIndex) -> tuple[int, list[Event]]:
+        def risen(index: AlarmIndex) -> tuple[int, list[StoredEvent]]:
             after = max(self._events, index.first_event(oldest) - 1)
             page = index.events(after, _EVENTS_AT_ONCE)
-            events = (each.event for each in page if isinstance(each, Happening))
+            events = (each.event for each in page if isinstance(each, NumberedEvent))
             rises = [each for each in events if each.change == "raised" and not each.alarm.shelf]
             return page[-1].number if page else after, rises
 

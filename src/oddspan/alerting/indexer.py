@@ -15,13 +15,13 @@ from operator import methodcaller
 from pathlib import Path
 from typing import Final, NamedTuple, TypeVar
 
-from oddspan.alarms.findings import Mark, as_notes
+from oddspan.alarms.findings import LogPosition, as_notes
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.snapshot import FILE, Untrusted
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
 from oddspan.log.store import StoreError
-from oddspan.migration.convert import Conversion
+from oddspan.migration.convert import LogConversion
 from oddspan.runtime.process import together
 from oddspan.runtime.trouble import Trouble, failed_write
 
@@ -71,14 +71,14 @@ class _Place(NamedTuple):
 
     taken: tuple[int, int] = 0, 0
     settled: tuple[int, int] = 0, 0
-    saved: Mark = Mark()
+    saved: LogPosition = LogPosition()
     """The end of the findings in the log."""
     owes: bool = False
     history_rounds: int = 0
 
     @classmethod
     def of(cls, index: AlarmIndex) -> "_Place":
-        saved = Mark() if index.converted else index.progress.filed.mark
+        saved = LogPosition() if index.converted else index.progress.filed.mark
         settled = saved if index.converted and index.owes else index.settled
         return cls(index.taken, settled[:2], saved, index.owes, index.histories.rounds)
 
@@ -188,7 +188,7 @@ class AlarmIndexer:
             except (TimeoutError, Unavailable, StoreError):
                 await asyncio.sleep(GRACE_S)
 
-    async def _submit(self, saved: Mark) -> None:
+    async def _submit(self, saved: LogPosition) -> None:
         """Returns once the log has findings beyond these, from whichever station."""
 
         def notes(index: AlarmIndex) -> list[bytes]:
@@ -308,7 +308,7 @@ class AlarmIndexer:
 
     def _open(self) -> None:
         self._index = AlarmIndex(
-            None if self._suspect else self._path, self._backend.history, Conversion(self._path)
+            None if self._suspect else self._path, self._backend.history, LogConversion(self._path)
         )
         self._kept = _Place.of(self._index)
 

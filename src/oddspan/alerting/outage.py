@@ -11,7 +11,7 @@ from oddspan.api.models import Change, Status
 _MARK: Final = "not-saving-"
 
 
-class Outage:
+class SavingOutage:
     """An empty file, which needs no room on a full disk, carries an open `not_saving` over a restart."""
 
     def __init__(self, folder: Path, views: AlarmViews) -> None:

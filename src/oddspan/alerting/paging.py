@@ -19,7 +19,7 @@ from oddspan.site.history import History
 _PREFIX: Final = "paged-"
 
 
-class Page(NamedTuple):
+class EarlyPage(NamedTuple):
     rise: Rise
     revision_digest: bytes
     """Its numbers mean nothing without that revision, which a restore can lose."""
@@ -30,20 +30,20 @@ class Paging:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self.kept: dict[Path, list[Page]] = {}
+        self.kept: dict[Path, list[EarlyPage]] = {}
         for path in sorted(folder.glob(f"{_PREFIX}*")):
             with suppress(OSError):
                 if path == self._path(body := path.read_bytes()):
-                    self.kept[path] = msgspec.msgpack.decode(body, type=list[Page])
+                    self.kept[path] = msgspec.msgpack.decode(body, type=list[EarlyPage])
 
-    def keep(self, pages: Iterable[Page]) -> list[Page]:
+    def keep(self, pages: Iterable[EarlyPage]) -> list[EarlyPage]:
         """Returns those that are new. `write` them before they are posted."""
         known = {page.rise.alarm for kept in self.kept.values() for page in kept}
         if new := [page for page in pages if page.rise.alarm not in known]:
             self.kept[self._path(msgspec.msgpack.encode(new))] = new
         return new
 
-    def write(self, pages: list[Page]) -> None:
+    def write(self, pages: list[EarlyPage]) -> None:
         if pages:
             with suppress(OSError):  # A station whose disk has failed must still call for help.
                 self._folder.mkdir(exist_ok=True)

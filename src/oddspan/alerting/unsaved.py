@@ -12,15 +12,15 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from oddspan.alarms.episodes import Happening
-from oddspan.alarms.events import Event
+from oddspan.alarms.episodes import NumberedEvent
+from oddspan.alarms.events import StoredEvent
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Delivered, decode_note
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.views import AlarmViews
 from oddspan.alerting.indexer import AlarmIndexer
-from oddspan.alerting.paging import Page
+from oddspan.alerting.paging import EarlyPage
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Change
 from oddspan.api.watch import StatusWatch
@@ -35,7 +35,7 @@ RECENT_ROUNDS: Final = 1000
 
 class Ahead(NamedTuple):
     change: Change
-    page: Page | None = None
+    page: EarlyPage | None = None
     """Unless the log is known to have its alarm."""
 
 
@@ -195,13 +195,13 @@ class RecentAlarms:
 
 
 def _ahead(
-    events: list[Event], history: History, views: AlarmViews, pending: Decision | None = None
+    events: list[StoredEvent], history: History, views: AlarmViews, pending: Decision | None = None
 ) -> list[Ahead]:
     found = []
     for event in events:
         if event.change == "raised":
-            change, rise = views.change(Happening(0, event, None)), event.alarm.origin
+            change, rise = views.change(NumberedEvent(0, event, None)), event.alarm.origin
             time = views.pending_time(pending) if pending else change.time
-            page = Page(rise, history.digests[rise.revision])
+            page = EarlyPage(rise, history.digests[rise.revision])
             found.append(Ahead(replace(change, change="unsaved_raised", time=time), page))
     return found

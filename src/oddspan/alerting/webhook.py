@@ -19,12 +19,12 @@ from typing import Final
 
 import msgspec
 
-from oddspan.alarms.episodes import Happening
+from oddspan.alarms.episodes import NumberedEvent
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Delivered, encode_note
 from oddspan.alarms.views import AlarmViews
 from oddspan.alerting.indexer import SAVE_TIMEOUT_S, AlarmIndexer, Delay
-from oddspan.alerting.outage import Outage
+from oddspan.alerting.outage import SavingOutage
 from oddspan.alerting.paging import Paging
 from oddspan.alerting.receiver import Receiver, Undelivered
 from oddspan.alerting.unsaved import Ahead, RecentAlarms, UnsavedAlarms
@@ -66,7 +66,7 @@ class Webhook:
         self._paging = Paging(options.folder)
         self._posted: int | None = None
         self._unnoted = 0
-        self._outage = Outage(options.folder, views)
+        self._outage = SavingOutage(options.folder, views)
         self._refusals = Delay()
         self._trouble = Trouble("the webhook is no longer failing at this station")
         self._told: set[tuple[str, int]] = set()
@@ -222,7 +222,9 @@ class Webhook:
         while found := index.next_changes(sequence):
             sequence, happenings = found
             raised = (
-                each for each in happenings if isinstance(each, Happening) and each.event.change == "raised"
+                each
+                for each in happenings
+                if isinstance(each, NumberedEvent) and each.event.change == "raised"
             )
             rises += (Ahead(replace(self._views.change(each), change="unsaved_raised")) for each in raised)
         return rises

@@ -9,10 +9,10 @@ from typing import NamedTuple, Protocol
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Status
 from oddspan.log.decision import Decision
-from oddspan.log.record import Entry, Note
+from oddspan.log.record import Note, RoundRecord
 from oddspan.mesh.wire import Fetched, Wants
 from oddspan.site.files import SiteFiles
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import Site
 from oddspan.telemetry.health import HostHealth
 
@@ -51,7 +51,7 @@ class Backend(Protocol):
     def history(self) -> History:
         """The saved revisions, with that of every round that has been saved or is pending here."""
 
-    async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Revision:
+    async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> SiteRevision:
         """Saves the files as the revision after `base`. The caller cancels this when it has waited enough.
 
         Raises Conflict if there is one already, and UserError if the files are unfit or change nothing.
@@ -63,7 +63,7 @@ class Backend(Protocol):
     def start_time(self) -> datetime:
         """When the log was made. Asked only of a station that is serving or has pending rounds."""
 
-    def rounds(self, first: int, limit: int) -> Sequence[Entry]:
+    def rounds(self, first: int, limit: int) -> Sequence[RoundRecord]:
         """Up to `limit` consecutive entries from round `first`. Only saved rounds are asked for."""
 
     def time_ms(self, round: int) -> int | None:

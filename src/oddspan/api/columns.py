@@ -17,7 +17,7 @@ from typing import Final, NamedTuple
 from msgspec import msgpack
 
 from oddspan.log.decision import Decision
-from oddspan.log.record import Entry, digest_of
+from oddspan.log.record import RoundRecord, digest_of
 from oddspan.log.store import StoreError, connect, translated
 from oddspan.log.values import Value, decode_values, encode_values, values_of
 from oddspan.runtime.trouble import lacks_room
@@ -38,7 +38,9 @@ class FiledValue(NamedTuple):
 class ValueColumns:
     """For one thread at a time. `entries` reads all of some saved rounds, or raises."""
 
-    def __init__(self, path: Path, block_rounds: int, entries: Callable[[range], Sequence[Entry]]) -> None:
+    def __init__(
+        self, path: Path, block_rounds: int, entries: Callable[[range], Sequence[RoundRecord]]
+    ) -> None:
         self._path, self._block_rounds, self._entries = path, block_rounds, entries
 
     def samples(self, sensor: int, rounds: range) -> list[FiledValue]:

@@ -26,7 +26,7 @@ from oddspan.api.views import Views
 from oddspan.log.decision import Decision, Ranges, members, revision_of, time_of
 from oddspan.log.fetches import Pieces, Request, fetch_in, pieces_of
 from oddspan.log.late import LATE, verdict_of
-from oddspan.log.record import Entry, Note
+from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
 from oddspan.mesh.recorded import Gap, Sample, Span, decode_samples, hour_rounds
 from oddspan.site.model import Site, within
@@ -41,8 +41,8 @@ _STALLED_ROUNDS: Final = 30
 """After so many without a reply, all that have yet to answer count as out of reach."""
 
 
-class Log(Protocol):
-    def rounds(self, first: int, limit: int) -> Sequence[Entry]: ...
+class FetchLog(Protocol):
+    def rounds(self, first: int, limit: int) -> Sequence[RoundRecord]: ...
 
     def notes(self, first: int, limit: int) -> Sequence[Note]: ...
 
@@ -77,7 +77,7 @@ def _judged(sample: Sample, is_outdated: bool) -> int | Reason:
 class FetchViews:
     """Of a log with so many saved `rounds`. For worker threads."""
 
-    def __init__(self, log: Log, views: Views, sites: Sequence[Site], rounds: int) -> None:
+    def __init__(self, log: FetchLog, views: Views, sites: Sequence[Site], rounds: int) -> None:
         self._log, self._views, self._sites, self._newest = log, views, sites, rounds - 1
         self._decision = lru_cache(2)(self._read_decision)
 
@@ -89,7 +89,7 @@ class FetchViews:
         numbers = self._log.notes_named(prefix)[part]
         return [fetch_in(note) for number in numbers for note in self._log.notes(number, 1)]
 
-    def _entries(self, first: int, count: int) -> Sequence[Entry]:
+    def _entries(self, first: int, count: int) -> Sequence[RoundRecord]:
         if len(entries := self._log.rounds(first, count)) < count:
             raise Unavailable("this station is copying its log again")
         return entries

@@ -6,9 +6,9 @@ from typing import Final
 from oddspan.api import models
 from oddspan.api.backend import Unavailable
 from oddspan.api.views import Views
-from oddspan.log.record import Entry
+from oddspan.log.record import RoundRecord
 from oddspan.log.revisions import first_round
-from oddspan.site.history import Revision
+from oddspan.site.history import SiteRevision
 
 SHOWN_ENDINGS: Final = 1000
 
@@ -16,12 +16,12 @@ SHOWN_ENDINGS: Final = 1000
 class RevisionViews:
     """For worker threads."""
 
-    def __init__(self, views: Views, rounds: Callable[[int, int], Sequence[Entry]]) -> None:
+    def __init__(self, views: Views, rounds: Callable[[int, int], Sequence[RoundRecord]]) -> None:
         self._views, self._rounds = views, rounds
         self._firsts: dict[int, int] = {}
 
     def revision(
-        self, revision: Revision, saved_rounds: int, ended: list[str] | None = None
+        self, revision: SiteRevision, saved_rounds: int, ended: list[str] | None = None
     ) -> models.Revision:
         first, site = self._first(revision.number, saved_rounds), self._views.under(revision.number)
         shown = (ended or [])[:SHOWN_ENDINGS]

@@ -7,7 +7,7 @@ from typing import Final, Protocol
 
 from oddspan.log.calendar import Calendar, Dated
 from oddspan.log.decision import time_of
-from oddspan.log.record import Entry
+from oddspan.log.record import RoundRecord
 from oddspan.site.model import Site
 
 _UNIX: Final = datetime(1970, 1, 1)
@@ -57,7 +57,7 @@ class Times:
         before = Dated.of(last, self._stored_ms(last)) if last >= 0 else None
         return self.of_record(round, self._calendar.infer(round, before))
 
-    def ms_of(self, entries: Iterable[Entry]) -> list[int]:
+    def ms_of(self, entries: Iterable[RoundRecord]) -> list[int]:
         return [self.ms(entry.round, time_of(entry.body)) for entry in entries]
 
     def ms(self, round: int, time_ms: int | None) -> int:

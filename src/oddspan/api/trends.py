@@ -11,7 +11,7 @@ from oddspan.api.downloads import Downloads
 from oddspan.api.intervals import RoundTime, after_standstills, seconds
 from oddspan.api.views import Views
 from oddspan.log.decision import Decision
-from oddspan.log.record import Entry
+from oddspan.log.record import RoundRecord
 from oddspan.site.nearest import nearest
 
 POINTS: Final = 240
@@ -42,7 +42,7 @@ def with_histograms(rounds: range) -> range:
     return sampled(rounds, _HISTOGRAMS)
 
 
-def saved_entries(backend: Backend, rounds: range) -> Sequence[Entry]:
+def saved_entries(backend: Backend, rounds: range) -> Sequence[RoundRecord]:
     entries = backend.rounds(rounds.start, len(rounds))
     if len(entries) < len(rounds):
         raise Unavailable("this station is copying its log again")

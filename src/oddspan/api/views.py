@@ -18,7 +18,7 @@ from oddspan.api.times import Times, unix_ms
 from oddspan.detect import spans
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.late import verdict_of
-from oddspan.log.record import Entry, Note
+from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.site import alarming
@@ -81,7 +81,7 @@ class Views:
         """For other revisions than the log's."""
         return type(self)(history.site, self._times, lambda: history)
 
-    def round(self, entry: Entry, ranges: bool = False) -> Body:
+    def round(self, entry: RoundRecord, ranges: bool = False) -> Body:
         """The JSON of a `models.Round`, or of a `models.RangedRound`."""
         chain = {"previous": entry.previous.hex(), "digest": entry.digest.hex()}
         decision = Decision.decode(entry.body, explained=False)
@@ -104,14 +104,14 @@ class Views:
             return self.time(decision.round)
         return self._times.of_record(decision.round, decision.time_ms)
 
-    def tally(self, entry: Entry) -> bytes:
+    def tally(self, entry: RoundRecord) -> bytes:
         decision = Decision.decode(entry.body, explained=False)
         outliers = sum(len(channel.threshold) for channel in decision.channels)
         unreached = _count(self.under(decision.revision)._unreached(decision))
         time = self._times.of_record(entry.round, decision.time_ms)
         return msgspec.json.encode(models.Tally(entry.round, time, decision.status, outliers, unreached))
 
-    def round_view(self, entry: Entry) -> bytes:
+    def round_view(self, entry: RoundRecord) -> bytes:
         decision = Decision.decode(entry.body)
         return msgspec.json.encode(self.under(decision.revision)._round_view(decision, entry.digest))
 
@@ -129,7 +129,7 @@ class Views:
             lost_relays=self._set(self._lost_relays(decision), VIEW_RANGES),
         )
 
-    def values(self, entry: Entry) -> bytes:
+    def values(self, entry: RoundRecord) -> bytes:
         """The JSON of a `models.RoundValues`."""
         decision = Decision.decode(entry.body, explained=False)
         then = self.under(decision.revision)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
-    from oddspan.log.record import Tip
+    from oddspan.log.record import LogHead
 
 Folder = Annotated[Path, typer.Argument(help="A station's folder, or a backup.", show_default=False)]
 
@@ -86,7 +86,7 @@ def replace_station(
     print(f"{folder} is ready. Start station {name}, and it will copy the rest from the others.")
 
 
-def _contents(saved: "Tip") -> str:
+def _contents(saved: "LogHead") -> str:
     last = f"; round {saved.rounds - 1} has the digest {saved.round_digest.hex()}" if saved.rounds else ""
     return f"{saved.rounds:,} rounds and {saved.notes:,} notes{last}"
 

@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Callable
 
 from oddspan.errors import UserError
-from oddspan.log.messages import Beat, Chunk, ClockSample, Fetch, Mend, Message, Patch
+from oddspan.log.messages import Chunk, ClockSample, Fetch, Heartbeat, Message, RepairReply, RepairRequest
 from oddspan.log.record import LogRecord
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Endpoint, Handler
@@ -22,8 +22,8 @@ class Survivors:
     ) -> None:
         self._name, self._wait_s, self._runner = name, wait_s, runner
         self._others = [other for other in cluster.station_names if other != name]
-        self._beats: dict[str, Beat] = {}
-        self._answers: dict[str, Chunk | Patch] = {}
+        self._beats: dict[str, Heartbeat] = {}
+        self._answers: dict[str, Chunk | RepairReply] = {}
         self._news = asyncio.Event()
 
         async def dial() -> Endpoint:
@@ -35,7 +35,7 @@ class Survivors:
 
         self._endpoint = runner.run(dial())
 
-    def hear(self) -> dict[str, Beat]:
+    def hear(self) -> dict[str, Heartbeat]:
         def still_hear() -> list[str]:
             return [peer for peer, beat in self._beats.items() if beat.hears and not beat.stalled]
 
@@ -49,7 +49,7 @@ class Survivors:
             " start it with an empty folder first"
         )
 
-    def ask(self, peer: str, request: Fetch | Mend) -> tuple[LogRecord, ...]:
+    def ask(self, peer: str, request: Fetch | RepairRequest) -> tuple[LogRecord, ...]:
         """Each request is sent once, so an answer cannot be that of an earlier one."""
         self._runner.get_loop().call_soon(self._endpoint.send, peer, request)
         if not self._waited(lambda: peer in self._answers):
@@ -60,9 +60,9 @@ class Survivors:
         self._runner.run(self._endpoint.close())
 
     def _take(self, peer: str, message: Message | ClockSample) -> None:
-        if isinstance(message, Beat):
+        if isinstance(message, Heartbeat):
             self._beats[peer] = message
-        elif isinstance(message, Chunk | Patch):
+        elif isinstance(message, Chunk | RepairReply):
             self._answers[peer] = message
         self._news.set()
 

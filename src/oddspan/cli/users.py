@@ -13,7 +13,7 @@ from oddspan.cli.text import printable
 Name = Annotated[str, typer.Argument(help="It is saved with everything that they do.")]
 
 
-class Role(StrEnum):
+class UserRole(StrEnum):
     viewer = "viewer"
     operator = "operator"
     administrator = "administrator"
@@ -23,9 +23,9 @@ def add_user(
     url: Station,
     name: Name,
     role: Annotated[
-        Role,
+        UserRole,
         typer.Option(help="Viewers read, operators also act, and administrators also revise and add users."),
-    ] = Role.viewer,
+    ] = UserRole.viewer,
     token: Token = None,
 ) -> None:
     """Make a token for a person or a program, and print it this once."""

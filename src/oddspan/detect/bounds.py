@@ -14,16 +14,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from oddspan.detect.exact import FAR, Ints, Outlier, Verdict, kth_gap
+from oddspan.detect.exact import FAR, Ints, StepOutlier, StepVerdict, kth_gap
 from oddspan.detect.picture import EVERYONE, Picture
 from oddspan.detect.query import ChannelQuery
 from oddspan.detect.spans import Mask
 
 
 @dataclass(frozen=True)
-class Finding:
+class ChannelBounds:
     picture: Picture
-    verdict: Verdict
+    verdict: StepVerdict
     """What is proved so far. It is the whole verdict once nothing is in doubt."""
     lower: Ints
     upper: Ints
@@ -67,13 +67,13 @@ def _line_up(picture: Picture, counts: Ints) -> tuple[Ints, Ints, Ints]:
     return np.cumsum(counts) - counts, np.repeat(picture.low, counts), np.repeat(picture.high, counts)
 
 
-def judge(query: ChannelQuery, picture: Picture, readings: int, unreached: int = 0) -> Finding:
+def judge(query: ChannelQuery, picture: Picture, readings: int, unreached: int = 0) -> ChannelBounds:
     """Judge a picture of so many covered `readings`, with so many of the channel's sensors `unreached`."""
     k, top = query.k, query.top or 0
     nothing = np.zeros(len(picture.low), bool)
     if readings <= k:
         zeros = np.zeros_like(picture.low)
-        return Finding(picture, Verdict(True, [], []), zeros, zeros, 0, nothing, nothing)
+        return ChannelBounds(picture, StepVerdict(True, [], []), zeros, zeros, 0, nothing, nothing)
     lower, upper = lower_bounds(picture, k), upper_bounds(picture, k)
     known = picture.exact & (lower == upper)
     horizon = np.where(known, picture.horizon(), -1)
@@ -105,12 +105,14 @@ def judge(query: ChannelQuery, picture: Picture, readings: int, unreached: int =
             furthest = upper[top_doubt].max()
             best = -furthest, horizon[top_doubt & (upper == furthest)].min()
             proved = [entry for entry in proved if (-entry.distance, entry.sensor) <= best]
-    return Finding(picture, Verdict(False, beyond, proved), lower, upper, cut, threshold_doubt, top_doubt)
+    return ChannelBounds(
+        picture, StepVerdict(False, beyond, proved), lower, upper, cut, threshold_doubt, top_doubt
+    )
 
 
 def _rank(
     query: ChannelQuery, picture: Picture, known: Mask, distance: Ints
-) -> tuple[list[int], list[Outlier]]:
+) -> tuple[list[int], list[StepOutlier]]:
     """The settled readings that a verdict may list, in its order, and their pieces."""
     if not known.any():
         return [], []
@@ -123,4 +125,4 @@ def _rank(
     beyond = 0 if query.threshold is None else np.count_nonzero(distance[piece[rows]] >= query.threshold)
     rows = rows[: max(beyond, query.top or 0)]
     columns = sensor[rows].tolist(), value[rows].tolist(), distance[piece[rows]].tolist()
-    return piece[rows].tolist(), list(map(Outlier, *columns))
+    return piece[rows].tolist(), list(map(StepOutlier, *columns))

@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.cost import Scene
+from oddspan.detect.cost import ChannelState
 from oddspan.detect.plan import Planner
 from oddspan.detect.query import COUNT, MAX_CELLS, NAMES, Lane, Query
 from oddspan.detect.refine import limited
@@ -17,7 +17,7 @@ _SPARE_BUCKETS: Final = 8
 """On each side, so that a drift seldom calls for a new plan."""
 
 
-def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
+def next_query(scenes: Sequence[ChannelState], passes_left: int) -> Query:
     """Pull the buckets in doubt, with those that may hold their neighbours."""
     lanes = []
     for scene in scenes:
@@ -34,11 +34,11 @@ def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
 class ClassicPlanner(Planner):
     """Buckets are as wide as the deciding distance, the widest that can prove itself crowded."""
 
-    def observe(self, scenes: Sequence[Scene], hurried: bool = False, overdue: bool = False) -> None:
+    def observe(self, scenes: Sequence[ChannelState], hurried: bool = False, overdue: bool = False) -> None:
         self.plan = Query(tuple(map(_lane, self.plan.lanes, scenes)))
 
 
-def _lane(current: Lane, scene: Scene) -> Lane:
+def _lane(current: Lane, scene: ChannelState) -> Lane:
     if not len(scene.sample):
         return current
     low, high = int(scene.sample[0]), int(scene.sample[-1])

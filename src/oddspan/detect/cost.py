@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.bounds import Finding, judge
+from oddspan.detect.bounds import ChannelBounds, judge
 from oddspan.detect.cells import CellCounts
 from oddspan.detect.density import radii_of, sparse
 from oddspan.detect.exact import Ints
@@ -71,11 +71,11 @@ class Price(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Scene:
+class ChannelState:
     """A channel as far as it is known, and a guess at the rest."""
 
     query: ChannelQuery
-    finding: Finding
+    finding: ChannelBounds
     readings: int
     mesh: Mesh
     _sent: dict[Lane, bytes] = field(default_factory=dict, init=False, compare=False, repr=False)
@@ -160,7 +160,7 @@ class Scene:
         """The cost of a lane's bytes down and up."""
         return (len(Query((lane,)).encode()) + len(self.sent(lane))) * MEAN_BYTE_UC
 
-    def rehearse(self, lane: Lane, known: Picture) -> "Scene":
+    def rehearse(self, lane: Lane, known: Picture) -> "ChannelState":
         """The likely scene once `lane` is answered on top of `known`."""
         query = Query((lane,))
         (link,) = decode_summary(query, self.sent(lane))
@@ -169,7 +169,7 @@ class Scene:
         whole = summarize_lane(lane, list(enumerate(self.sample.tolist())))
         (summary,) = merge(query, [[whole], [LaneSummary(losses, [], {})]])
         finding = judge(self.query, known.overlay(lane, summary), len(self.sample))
-        return Scene(self.query, finding, self.readings, self.mesh)
+        return ChannelState(self.query, finding, self.readings, self.mesh)
 
 
 def cheapest(

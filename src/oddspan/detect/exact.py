@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from oddspan.detect.limits import Breach, breach_of, excess_of
+from oddspan.detect.limits import StepBreach, breach_of, excess_of
 from oddspan.detect.query import ChannelQuery
 
 Ints = NDArray[np.int64]
@@ -17,7 +17,7 @@ FAR = 2**40
 """Further than any two readings can be apart."""
 
 
-class Outlier(NamedTuple):
+class StepOutlier(NamedTuple):
     """In sensor numbers and steps."""
 
     sensor: int
@@ -26,11 +26,11 @@ class Outlier(NamedTuple):
     certain: bool = True
 
 
-class Verdict(NamedTuple):
+class StepVerdict(NamedTuple):
     too_few: bool
-    threshold: list[Outlier]
-    top: list[Outlier]
-    beyond: tuple[Breach, ...] = ()
+    threshold: list[StepOutlier]
+    top: list[StepOutlier]
+    beyond: tuple[StepBreach, ...] = ()
     """One for each limit that has a reading beyond it."""
 
 
@@ -70,26 +70,26 @@ def kth_gaps(values: Gaps, k: int, far: float) -> Gaps:
     return result
 
 
-def verdict(steps: ArrayLike, query: ChannelQuery, sensors: ArrayLike | None = None) -> Verdict:
+def verdict(steps: ArrayLike, query: ChannelQuery, sensors: ArrayLike | None = None) -> StepVerdict:
     """One channel's verdict. NaN is no reading. Sensors are numbered from 0 unless they are given."""
     readings = np.asarray(steps, np.float64)
     present = np.isfinite(readings)
     numbers = (np.arange(len(readings)) if sensors is None else np.asarray(sensors))[present]
     values = readings[present].astype(np.int64)
-    beyond: tuple[Breach, ...] = ()
+    beyond: tuple[StepBreach, ...] = ()
     for limit in query.limits:
         excess = excess_of(limit, zip(numbers.tolist(), values.tolist(), strict=True))
         if excess.sensors:
             beyond += (breach_of(limit, excess, excess.sensors),)
     if len(values) <= query.k:
-        return Verdict(True, [], [], beyond)
+        return StepVerdict(True, [], [], beyond)
     distance = distances(values, query.k)
 
-    def listed(rows: NDArray[np.intp]) -> list[Outlier]:
-        return [Outlier(int(numbers[row]), int(values[row]), int(distance[row])) for row in rows]
+    def listed(rows: NDArray[np.intp]) -> list[StepOutlier]:
+        return [StepOutlier(int(numbers[row]), int(values[row]), int(distance[row])) for row in rows]
 
     threshold, top = map(listed, ranked(distance, numbers, query.threshold, query.top))
-    return Verdict(False, threshold, top, beyond)
+    return StepVerdict(False, threshold, top, beyond)
 
 
 def ranked(distance: Gaps, numbers: Ints, threshold: float | None, top: int | None) -> tuple[Ints, Ints]:

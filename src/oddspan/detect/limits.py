@@ -61,7 +61,7 @@ class Excess(NamedTuple):
     """None once a link has had too many to carry."""
 
 
-class Breach(NamedTuple):
+class StepBreach(NamedTuple):
     """A round's covered readings beyond one limit."""
 
     limit: LimitName
@@ -91,11 +91,11 @@ def _furthest(limit: Limit, readings: list[Reading]) -> list[Reading]:
     return nsmallest(FURTHEST, readings, key=lambda reading: (-sign * reading[1], reading[0]))
 
 
-def breach_of(limit: Limit, excess: Excess, sensors: ArrayLike) -> Breach:
+def breach_of(limit: Limit, excess: Excess, sensors: ArrayLike) -> StepBreach:
     ordered = np.sort(sensors)
     ends = np.flatnonzero(np.diff(ordered) > 1)
     starts, stops = ordered[np.append(0, ends + 1)], ordered[np.append(ends, -1)] + 1
-    return Breach(limit.name, list(zip(starts.tolist(), stops.tolist(), strict=True)), excess.furthest)
+    return StepBreach(limit.name, list(zip(starts.tolist(), stops.tolist(), strict=True)), excess.furthest)
 
 
 def write_limits(out: Writer, limits: Limits, roll: int) -> None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from oddspan.detect import classic, refine
 from oddspan.detect.bounds import judge
-from oddspan.detect.cost import Mesh, Scene
+from oddspan.detect.cost import ChannelState, Mesh
 from oddspan.detect.exact import Ints
 from oddspan.detect.picture import Picture
 from oddspan.detect.plan import Planner
@@ -19,7 +19,7 @@ from oddspan.detect.summary import Summary
 
 class Strategy(NamedTuple):
     planner: Callable[[Sequence[ChannelQuery]], Planner]
-    next_query: Callable[[Sequence[Scene], int], Query]
+    next_query: Callable[[Sequence[ChannelState], int], Query]
     """From the channels' scenes and the number of passes that there is time for."""
 
 
@@ -35,7 +35,7 @@ def assess(
     mesh: Mesh,
     unasked: Mapping[tuple[int, int], Spans] | None = None,
     order: Ints | None = None,
-) -> list[Scene]:
+) -> list[ChannelState]:
     """Judge each channel, given how many of its sensors are covered and how many unreached.
 
     `unasked` gives, by query and channel, where covered readings may lie that the query's summary lacks.
@@ -49,5 +49,5 @@ def assess(
             if unasked and (place, row) in unasked:
                 picture = picture.except_within(unasked[place, row], before)
         finding = judge(channel, picture, readings[row], unreached[row])
-        scenes.append(Scene(channel, finding, readings[row], mesh))
+        scenes.append(ChannelState(channel, finding, readings[row], mesh))
     return scenes

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.detect import spans
-from oddspan.detect.cost import Scene
+from oddspan.detect.cost import ChannelState
 from oddspan.detect.density import radii_of, sparse
 from oddspan.detect.exact import FAR, Ints
 from oddspan.detect.query import HIGHEST, LOWEST, NAMES, Lane
@@ -41,7 +41,7 @@ _SLOPE_NOISE: Final = 5
 class Drift:
     """How fast each crowd of readings has been moving, in steps a round."""
 
-    def __init__(self, history: Sequence[Scene]) -> None:
+    def __init__(self, history: Sequence[ChannelState]) -> None:
         self._edges, self._speeds = np.zeros(1, np.int64), np.zeros(1)
         if len(history) < TREND_ROUNDS:
             return
@@ -74,7 +74,7 @@ def safety_for(odds: float) -> float:
 
 
 class Outlook:
-    def __init__(self, history: Sequence[Scene], drift: Drift, rounds: int = LEAD_ROUNDS) -> None:
+    def __init__(self, history: Sequence[ChannelState], drift: Drift, rounds: int = LEAD_ROUNDS) -> None:
         """For so many `rounds` from now."""
         self.history, self.drift, self._k = history, drift, history[-1].query.k
         self._samples = [

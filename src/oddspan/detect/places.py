@@ -20,7 +20,7 @@ def occupied(lane: Lane, summaries: Sequence[LaneSummary]) -> Spans:
     return spans.union(*found)
 
 
-class Region:
+class CellRegion:
     """Some spans as a lane's cells, so that thousands of summaries can each be held against them."""
 
     def __init__(self, lane: Lane, where: Spans) -> None:

@@ -24,7 +24,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.cost import CUT_MARGIN, MEAN_BYTE_UC, PASS_UC, Mesh, Price, Scene, cheapest
+from oddspan.detect.cost import CUT_MARGIN, MEAN_BYTE_UC, PASS_UC, ChannelState, Mesh, Price, cheapest
 from oddspan.detect.outlook import TREND_ROUNDS, Drift, Outlook, safety_for
 from oddspan.detect.picture import Picture
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUES, ChannelQuery, Lane, Query
@@ -80,7 +80,9 @@ def blind(query: ChannelQuery) -> Lane:
 class Drafter:
     """One channel's possible lanes, and their prices."""
 
-    def __init__(self, history: Sequence[Scene], trials: Sequence[Scene], regulars: int) -> None:
+    def __init__(
+        self, history: Sequence[ChannelState], trials: Sequence[ChannelState], regulars: int
+    ) -> None:
         self._history, self.trials, self._most_regulars = history, trials, regulars
         self._drift = Drift(history)
         self._typical = trials if trials[-1] is history[-1] else [*history, *trials][::-4]
@@ -200,7 +202,7 @@ class Drafter:
         return Price(lane, float(size) * MEAN_BYTE_UC, another * sum(later) / max(1, len(later)), another)
 
 
-def _limit(scene: Scene, region: Spans) -> int:
+def _limit(scene: ChannelState, region: Spans) -> int:
     """Room for all the region's readings in one branch, as like sensors often share one."""
     return min(
         1 << (int(spans.held(region, scene.sample).sum()) + _BLIND_NAMES - 1).bit_length(), RELAY_READINGS
@@ -211,10 +213,10 @@ class _Track:
     """One channel's recent rounds."""
 
     def __init__(self) -> None:
-        self.history: deque[Scene] = deque(maxlen=HISTORY_ROUNDS)
+        self.history: deque[ChannelState] = deque(maxlen=HISTORY_ROUNDS)
         self.jumps: deque[bool] = deque(maxlen=HISTORY_ROUNDS)
 
-    def add(self, scene: Scene) -> None:
+    def add(self, scene: ChannelState) -> None:
         before = self.history[-1] if self.history else scene
         self.jumps.append(_jumped(before, scene) or _jumped(scene, before))
         self.history.append(scene)
@@ -227,7 +229,7 @@ class _Track:
     def restless(self) -> bool:
         return sum(self.jumps) > 2 and len(self.history) > 4
 
-    def split(self) -> tuple[list[Scene], list[Scene]]:
+    def split(self) -> tuple[list[ChannelState], list[ChannelState]]:
         """The rounds to draft from, and those to rehearse on."""
         history, jumps = list(self.history), np.flatnonzero(self.jumps)
         if self.restless:
@@ -237,7 +239,7 @@ class _Track:
         return history, history[-_REHEARSALS:]
 
 
-def _jumped(before: Scene, after: Scene) -> bool:
+def _jumped(before: ChannelState, after: ChannelState) -> bool:
     """Whether many readings now lie where outliers would have."""
     lonely = before.lonely
     return bool(spans.held(lonely, after.sample).sum() > 3 * spans.held(lonely, before.sample).sum() + 30)
@@ -251,9 +253,9 @@ def _is_held(prices: Sequence[Price], mesh: Mesh) -> bool:
     return mesh.can_hold(sum(price.now_uc for price in prices) / MEAN_BYTE_UC)
 
 
-def _fits(lanes: Sequence[Lane], scenes: Sequence[Scene]) -> bool:
+def _fits(lanes: Sequence[Lane], scenes: Sequence[ChannelState]) -> bool:
     room_bytes = scenes[0].mesh.room_bytes
-    return not room_bytes or sum(map(len, map(Scene.sent, scenes, lanes))) <= room_bytes
+    return not room_bytes or sum(map(len, map(ChannelState.sent, scenes, lanes))) <= room_bytes
 
 
 class Planner:
@@ -269,7 +271,7 @@ class Planner:
         self._failed = False
         """The plan has served a round badly, and has yet to be reviewed."""
 
-    def observe(self, scenes: Sequence[Scene], hurried: bool = False, overdue: bool = False) -> None:
+    def observe(self, scenes: Sequence[ChannelState], hurried: bool = False, overdue: bool = False) -> None:
         """Learn from the end of a round. If the plan served it badly, it is reviewed at once.
 
         `hurried` says that the mesh had no time for a pass after its first Answers. If the verdict is

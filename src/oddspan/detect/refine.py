@@ -18,7 +18,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.cost import Price, Scene, cheapest
+from oddspan.detect.cost import ChannelState, Price, cheapest
 from oddspan.detect.query import COUNT, MAX_CELLS, NAMES, VALUES, Lane, Query
 from oddspan.detect.spans import Mask, Spans
 
@@ -38,7 +38,7 @@ _GUESS_SAVING_UC: Final = 15
 """Guessing the top-n cut risks a further pass, so it must save at least this."""
 
 
-def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
+def next_query(scenes: Sequence[ChannelState], passes_left: int) -> Query:
     """The cheapest query that takes every undecided channel on."""
     open_rows = [row for row, scene in enumerate(scenes) if not scene.finding.decided]
     lanes = [Lane()] * len(scenes)
@@ -63,14 +63,14 @@ def next_query(scenes: Sequence[Scene], passes_left: int) -> Query:
     return Query(tuple(lanes))
 
 
-def _price(scene: Scene, lane: Lane) -> Price:
+def _price(scene: ChannelState, lane: Lane) -> Price:
     after = scene.rehearse(lane, scene.finding.picture)
     if after.finding.decided:
         return Price(lane, scene.pass_uc(lane), 0, 0)
     return Price(lane, scene.pass_uc(lane), finishing_uc(after), 1)
 
 
-def finishing_uc(scene: Scene) -> float:
+def finishing_uc(scene: ChannelState) -> float:
     """The cost of a pull that no limit cuts short. One that is cut short looks cheap, but decides nothing."""
     guessing, sure = (
         scene.pass_uc(replace(lane, cells=MAX_CELLS, names=MAX_CELLS) if lane.zones else lane)
@@ -79,7 +79,7 @@ def finishing_uc(scene: Scene) -> float:
     return guessing + LAST_PASSES * (sure - guessing)
 
 
-def pull(scene: Scene, guess: bool = True) -> Lane:
+def pull(scene: ChannelState, guess: bool = True) -> Lane:
     sure = _pull(scene, *_wanted(scene, scene.finding.cut))
     if guess and scene.mesh.share and scene.query.top and scene.likely_cut > scene.finding.cut:
         doubt, rings = _wanted(scene, scene.likely_cut)
@@ -90,7 +90,7 @@ def pull(scene: Scene, guess: bool = True) -> Lane:
     return sure
 
 
-def refinements(scene: Scene) -> list[Lane]:
+def refinements(scene: ChannelState) -> list[Lane]:
     picture = scene.finding.picture
     doubt, rings = _wanted(scene, max(scene.finding.cut, scene.likely_cut))
     vague = (doubt & ~picture.exact) | rings
@@ -107,14 +107,14 @@ def refinements(scene: Scene) -> list[Lane]:
     return lanes
 
 
-def limited(scene: Scene, lane: Lane) -> Lane:
+def limited(scene: ChannelState, lane: Lane) -> Lane:
     """Give a follow-up its limits. They grow if a round drags on, so that every round can end."""
     growth = 2 * max(0, scene.finding.picture.queries - 3) if scene.mesh.share else 11
     most, cap = min(RELAY_READINGS << growth, MAX_CELLS), min(scene.query.k + 1, MAX_CELLS)
     return replace(lane, cap=cap, cells=most, names=most)
 
 
-def _wanted(scene: Scene, cut: int) -> tuple[Mask, Mask]:
+def _wanted(scene: ChannelState, cut: int) -> tuple[Mask, Mask]:
     """The pieces in doubt if the n-th greatest distance is `cut` or more, and those that their rings need."""
     finding, picture, threshold = scene.finding, scene.finding.picture, scene.query.threshold
     ranked = finding.top_doubt & (finding.upper >= cut)
@@ -133,7 +133,7 @@ def _wanted(scene: Scene, cut: int) -> tuple[Mask, Mask]:
     return doubt, uncounted | (~picture.exact & spans.touches(ring, picture.low, picture.high))
 
 
-def _pull(scene: Scene, doubt: Mask, rings: Mask) -> Lane:
+def _pull(scene: ChannelState, doubt: Mask, rings: Mask) -> Lane:
     picture, tied = scene.finding.picture, _tied(scene, doubt)
     name_bits = scene.mesh.sensors.bit_length()
     names = _bridged(scene, picture.spans(doubt & ~tied), name_bits, picture.spans(tied))
@@ -150,7 +150,7 @@ def _pull(scene: Scene, doubt: Mask, rings: Mask) -> Lane:
     return lane
 
 
-def _tied(scene: Scene, doubt: Mask) -> Mask:
+def _tied(scene: ChannelState, doubt: Mask) -> Mask:
     """Pieces whose readings at best tie with the n-th, if they are many. Only the first n can be listed."""
     finding, picture, query = scene.finding, scene.finding.picture, scene.query
     if picture.order is not None:  # The relays' first n are not the roster's.
@@ -162,7 +162,7 @@ def _tied(scene: Scene, doubt: Mask) -> Mask:
     return tied & doubt & bool(query.top and scene.counts[tied & doubt].sum() > _MANY_TIES * query.top)
 
 
-def _bridged(scene: Scene, region: Spans, bits: int, barred: Spans | None = None) -> Spans:
+def _bridged(scene: ChannelState, region: Spans, bits: int, barred: Spans | None = None) -> Spans:
     """Close the gaps whose readings, at so many bits each, cost the busiest relay less than two edges."""
     picture, between = scene.finding.picture, spans.gaps(region)
     totals = np.append(0, np.cumsum(scene.counts))

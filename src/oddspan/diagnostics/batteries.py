@@ -11,7 +11,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.alarms.judge import Charge
+from oddspan.alarms.judge import ChargeReport
 from oddspan.api.mesh import Basis, BatteryForecast
 from oddspan.api.models import Place
 from oddspan.detect.exact import Ints
@@ -27,7 +27,7 @@ _LAST_S: Final = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
 
 
 def drain_of(
-    charge: Charge | None, installed: int, round: int, reckoned_uc: float, capacity_uc: float
+    charge: ChargeReport | None, installed: int, round: int, reckoned_uc: float, capacity_uc: float
 ) -> tuple[float, Basis]:
     """A sensor's charge a round, erring on the high side. `reckoned_uc` is its gateway's figure, or 0."""
     step_uc = report_step_uc(capacity_uc)

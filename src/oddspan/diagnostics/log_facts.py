@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.judge import Charge
+from oddspan.alarms.judge import ChargeReport
 from oddspan.detect.exact import Ints
 
 
@@ -15,7 +15,7 @@ class LogFacts(NamedTuple):
     """The last, or -1."""
     unreached: Ints
     """Rising stretches as three rows: their starts, their stops, and since which round."""
-    charges: dict[int, Charge]
+    charges: dict[int, ChargeReport]
     installed: Callable[[Ints], Ints]
     """Gives each sensor's first round in the roster."""
 

@@ -27,7 +27,7 @@ class _Dated(msgspec.Struct):
     time: datetime
 
 
-class Source(Protocol):
+class ResultSource(Protocol):
     """Every method raises UserError if it cannot read."""
 
     def saved(self) -> int:
@@ -177,7 +177,7 @@ def run_source(folder: Path) -> RunSource:
     return RunSource(folder) if any(map(Path.exists, later)) else RoundsOnlySource(folder)
 
 
-def write_run(source: Source, folder: Path) -> None:
+def write_run(source: ResultSource, folder: Path) -> None:
     revisions = list(source.revisions())
     alike = groupby(map(source.layout, range(len(revisions))))
     items = {

@@ -1,4 +1,4 @@
-"""A station's store or a backup as a `Source`, with no station running. Its files are only read."""
+"""A station's store or a backup as a `ResultSource`, with no station running. Its files are only read."""
 
 import sqlite3
 import sys
@@ -25,10 +25,10 @@ from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
 from oddspan.log.decision import time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
-from oddspan.log.record import Entry
+from oddspan.log.record import RoundRecord
 from oddspan.log.revisions import read_history, read_revisions
 from oddspan.log.store import Reader, StoreError
-from oddspan.migration.convert import Conversion
+from oddspan.migration.convert import LogConversion
 from oddspan.site.history import History
 from oddspan.site.load import open_files
 from oddspan.site.model import Site
@@ -79,7 +79,7 @@ class StoreSource:
         if tried or self._kept:
             return
         with suppress(snapshot.Untrusted, sqlite3.DatabaseError, StoreError):
-            index, tip = AlarmIndex(self._copy, self.history, Conversion(self._copy)), self._tip
+            index, tip = AlarmIndex(self._copy, self.history, LogConversion(self._copy)), self._tip
             is_within = 0 < index.taken[0] <= tip.rounds and index.progress.filed.notes <= tip.notes
             if is_within and index.follows(self._reader):
                 index.read_through(self._reader, tip.rounds, tip.notes)
@@ -160,7 +160,7 @@ class StoreSource:
     def time_ms(self, round: int) -> int | None:
         return time_of(self._reader.rounds(round, 1)[0].body)
 
-    def _entries(self, wanted: range) -> Iterator[Entry]:
+    def _entries(self, wanted: range) -> Iterator[RoundRecord]:
         with self._reading():
             size = _PAGE if wanted.step == 1 else 1
             for first in wanted[::size]:
@@ -172,7 +172,7 @@ class StoreSource:
         self._load_copy()
         index, self._kept = self._kept, None
         with self._reading():
-            index = index or AlarmIndex(None, self.history, Conversion(self._copy))
+            index = index or AlarmIndex(None, self.history, LogConversion(self._copy))
             index.read_through(self._reader, self._tip.rounds, self._tip.notes)
             self._kept = index
             yield index

@@ -20,7 +20,7 @@ from msgspec import Struct, field, msgpack, structs
 
 from oddspan.feed.live import lines_of
 from oddspan.feed.notices import Notices
-from oddspan.feed.spool import FILE_ROWS, Layer, Piece, Spool, draw_id
+from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece, draw_id
 
 POLL_S: Final = 0.1
 PIECE_BYTES: Final = 1 << 18
@@ -93,7 +93,9 @@ class _Text:
 
 
 class FileSource:
-    def __init__(self, path: Path, layer: Layer, spool: Spool, notices: Notices, needed: bool = True) -> None:
+    def __init__(
+        self, path: Path, layer: Layer, spool: FeedSpool, notices: Notices, needed: bool = True
+    ) -> None:
         self._path, self._layer, self._spool, self._notices = path, layer, spool, notices
         self._needed, self._key = needed, bytes([layer]) + os.fsencode(path.absolute())
         stored = spool.db.execute("SELECT name, body FROM cursors WHERE source = ?", (self._key,))

@@ -6,8 +6,8 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.detect.exact import Outlier, Verdict, ranked
-from oddspan.detect.limits import Breach, breach_of, excess_of
+from oddspan.detect.exact import StepOutlier, StepVerdict, ranked
+from oddspan.detect.limits import StepBreach, breach_of, excess_of
 from oddspan.log.decision import Band, Decision, Explanation
 from oddspan.log.values import encode_columns
 from oddspan.site.distances import distance_table
@@ -18,7 +18,7 @@ BANDS: Final = 96
 Floats = NDArray[np.float64]
 
 
-class Judge:
+class CentralJudge:
     """For one revision. Arrays go by sensor, with NaN where there is no reading."""
 
     def __init__(self, site: Site) -> None:
@@ -72,18 +72,18 @@ class Judge:
 
     def _verdict(
         self, channel: Channel, sensors: NDArray[np.int64], steps: Floats, distance: Floats, unreached: int
-    ) -> Verdict:
-        values, beyond = steps[sensors].astype(np.int64), list[Breach]()
+    ) -> StepVerdict:
+        values, beyond = steps[sensors].astype(np.int64), list[StepBreach]()
         for limit in channel.limits:
             if len(over := np.flatnonzero((values - limit.steps) * limit.sign > 0)):
                 excess = excess_of(limit, zip(sensors[over].tolist(), values[over].tolist(), strict=True))
                 beyond.append(breach_of(limit, excess, sensors[over]))
         if len(sensors) <= channel.k:
-            return Verdict(True, [], [], tuple(beyond))
+            return StepVerdict(True, [], [], tuple(beyond))
         gaps = distance[sensors].astype(np.int64)
         lists = ranked(gaps, self._order[sensors], channel.threshold_steps, channel.top)
         threshold, top = (
-            list(map(Outlier, sensors[rows].tolist(), values[rows].tolist(), gaps[rows].tolist()))
+            list(map(StepOutlier, sensors[rows].tolist(), values[rows].tolist(), gaps[rows].tolist()))
             for rows in lists
         )
         if unreached and threshold:
@@ -92,7 +92,7 @@ class Judge:
             least = distance_table(steps[None, sensors], others)[0] if others > 0 else np.zeros(len(sensors))
             sure = (least[lists[0]] >= (channel.threshold_steps or 0)).tolist()
             threshold = [entry._replace(certain=each) for entry, each in zip(threshold, sure, strict=True)]
-        return Verdict(False, threshold, top, tuple(beyond))
+        return StepVerdict(False, threshold, top, tuple(beyond))
 
 
 def _bands(steps: Floats) -> list[Band]:

@@ -7,7 +7,7 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import UserError
-from oddspan.feed.spool import Spool, draw_id
+from oddspan.feed.spool import FeedSpool, draw_id
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Handler
 from oddspan.port.client import PortClient
@@ -17,7 +17,7 @@ from oddspan.port.messages import GatewayToStation, StationToGateway
 from oddspan.port.names import Names
 from oddspan.port.revisions import lent
 from oddspan.port.uplink import Uplink
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.model import Site
 
 BATCH_VERDICTS: Final = 256
@@ -27,8 +27,8 @@ WINDOW: Final = 4
 REPEAT_S: Final = 2.0
 
 
-class Link:
-    def __init__(self, cluster: Cluster, site: Site, spool: Spool, wake: Callable[[], None]) -> None:
+class FeedLink:
+    def __init__(self, cluster: Cluster, site: Site, spool: FeedSpool, wake: Callable[[], None]) -> None:
         self._spool, self._wake = spool, wake
         self._client = PortClient[StationToGateway](site, KeptRevisions(spool.path.parent))
         (first,) = spool.db.execute("SELECT min(serial) FROM outbox").fetchone()
@@ -94,7 +94,7 @@ class Link:
         return batch
 
     def _report(
-        self, verdicts: Sequence[FedVerdict] = (), revisions: Sequence[Revision] = ()
+        self, verdicts: Sequence[FedVerdict] = (), revisions: Sequence[SiteRevision] = ()
     ) -> GatewayToStation:
         fed = structs.replace(self._fed, verdicts=[*verdicts])
         return self._client.stamped(GatewayToStation(0, fed=fed, revisions=[*revisions]), self.history)

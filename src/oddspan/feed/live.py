@@ -88,7 +88,7 @@ class _Lenient(Numerals):
             return super().parse([cell if self.reads(cell) else "" for cell in cells])
 
 
-class Layout:
+class LiveLayout:
     """How the sensors of one revision are read: their readings, or their `temperatures`."""
 
     def __init__(self, gauges: Gauges, temperatures: bool, warn: Callable[[str], None]) -> None:
@@ -108,7 +108,7 @@ class Layout:
 class LiveSource(CsvSource):
     """`opening` has a file's first lines. Raises UserError if they hold no head that can be read."""
 
-    def __init__(self, opening: list[str], layout: Layout, stated: ReadingsSettings) -> None:
+    def __init__(self, opening: list[str], layout: LiveLayout, stated: ReadingsSettings) -> None:
         gauges, self._layout = layout.gauges, layout
         self._others = gauges.retired.union(stated.ignore or ())
         sensors = Index(gauges.names, "sensor", "sensors.csv", lambda name: True, self._others)

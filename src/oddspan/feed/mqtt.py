@@ -20,7 +20,7 @@ from paho.mqtt.reasoncodes import ReasonCode
 
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import Broker, FeedOptions, tls_context
-from oddspan.feed.spool import Layer, Piece, Spool
+from oddspan.feed.spool import FeedSpool, Layer, Piece
 
 KEEPALIVE_S: Final = 15
 RETRY_S: Final = 2.0
@@ -53,7 +53,7 @@ class MqttSource:
         broker: Broker,
         options: FeedOptions,
         layer: Layer,
-        spool: Spool,
+        spool: FeedSpool,
         notices: Notices,
         wake: Callable[[], None],
     ) -> None:

@@ -17,10 +17,10 @@ import numpy as np
 from msgspec import structs
 
 from oddspan.errors import UserError
-from oddspan.feed.live import Habits, Layout, LiveSource, Refused, Taken, lines_of
+from oddspan.feed.live import Habits, LiveLayout, LiveSource, Refused, Taken, lines_of
 from oddspan.feed.messages import lines_in
 from oddspan.feed.notices import Notices
-from oddspan.feed.spool import FILE_ROWS, Layer, Piece, Spool
+from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece
 from oddspan.site.formats.logger_file import LAYOUT
 from oddspan.site.formats.text import as_text
 from oddspan.site.model import Site
@@ -55,13 +55,15 @@ class _Table(NamedTuple):
     """Its head is that of `messages.py`, to which no setting of a file's layout applies."""
 
 
-class Pieces:
+class PieceReader:
     """Under one revision."""
 
-    def __init__(self, spool: Spool, site: Site, notices: Notices) -> None:
+    def __init__(self, spool: FeedSpool, site: Site, notices: Notices) -> None:
         assert site.gauges
         self._spool, self._notices = spool, notices
-        self._layouts = [Layout(site.gauges, layer is Layer.TEMPERATURES, notices.warn) for layer in Layer]
+        self._layouts = [
+            LiveLayout(site.gauges, layer is Layer.TEMPERATURES, notices.warn) for layer in Layer
+        ]
         self._numbers = np.array([site.number(name) for name in site.gauges.names])
         stated = site.settings.readings, site.settings.readings.of_temperatures
         self._least_lines = 10 + max(max(each.first_row or 0, each.header_row or 0) for each in stated)

@@ -20,13 +20,13 @@ from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.feed.files import POLL_S, FileSource
-from oddspan.feed.link import Link
+from oddspan.feed.link import FeedLink
 from oddspan.feed.mqtt import MqttSource
 from oddspan.feed.notices import Notices
-from oddspan.feed.pieces import Pieces
+from oddspan.feed.pieces import PieceReader
 from oddspan.feed.rounds import Rounds
 from oddspan.feed.sources import Broker, FeedOptions, require_feedable
-from oddspan.feed.spool import FILE, Layer, Spool
+from oddspan.feed.spool import FILE, FeedSpool, Layer
 from oddspan.net.config import Cluster
 from oddspan.port.messages import StationToGateway
 from oddspan.port.names import Names
@@ -46,7 +46,7 @@ ALONE_S: Final = 10.0
 class Feed:
     """From the sources to the outbox. Times are Unix seconds."""
 
-    def __init__(self, options: FeedOptions, spool: Spool, wake: Callable[[], None]) -> None:
+    def __init__(self, options: FeedOptions, spool: FeedSpool, wake: Callable[[], None]) -> None:
         self.notices, self._spool = Notices(), spool
         self._sources: list[FileSource | MqttSource] = []
         for layer, sources in zip(Layer, (options.readings, options.temperatures), strict=True):
@@ -80,7 +80,7 @@ class Feed:
             self._rounds = Rounds(spool, self.notices, now_s)
         if digest != self._digest:
             self.notices.forget()
-            self._digest, self._pieces = digest, Pieces(spool, history.site, self.notices)
+            self._digest, self._pieces = digest, PieceReader(spool, history.site, self.notices)
             self._rounds.revise(history.site, digest)
         if voice.leads and voice.digest == digest != self._vouched:
             self._vouched = digest
@@ -146,9 +146,9 @@ async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
         loop.call_soon_threadsafe(news.set)
 
     with ExitStack() as stack:
-        spool = stack.enter_context(closing(Spool(folder)))
+        spool = stack.enter_context(closing(FeedSpool(folder)))
         feed = stack.enter_context(closing(Feed(options, spool, wake)))
-        link, heard_s = Link(cluster, site, spool, news.set), time.monotonic()
+        link, heard_s = FeedLink(cluster, site, spool, news.set), time.monotonic()
         await link.uplink.open()
         try:
             while True:
@@ -165,7 +165,7 @@ async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
             await link.uplink.close()
 
 
-def _step(feed: Feed, link: Link) -> bool:
+def _step(feed: Feed, link: FeedLink) -> bool:
     """Returns whether there may be more to do at once. No round is judged while records wait to be read."""
     busy, voice = feed.gather(), link.voice
     if voice and feed.follow(link.history, voice, now_s := time.time()):

@@ -20,10 +20,10 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.feed import rivals
-from oddspan.feed.judge import Judge
+from oddspan.feed.judge import CentralJudge
 from oddspan.feed.live import AHEAD_US, Taken
 from oddspan.feed.notices import Notices
-from oddspan.feed.spool import Layer, Spool, draw_id
+from oddspan.feed.spool import FeedSpool, Layer, draw_id
 from oddspan.log.decision import Decision, refused
 from oddspan.port.names import Names, RoundName, merged
 from oddspan.site.due import slow_stretches
@@ -50,7 +50,7 @@ _COLUMNS: Final = "place, opened_s, touched_s, covered, cells"
 
 
 @dataclass
-class _Round:
+class _OpenRound:
     place: int
     opened_s: float | None
     """When the first record came that is yet to be judged."""
@@ -61,7 +61,7 @@ class _Round:
 
 
 class Rounds:
-    def __init__(self, spool: Spool, notices: Notices, now_s: float) -> None:
+    def __init__(self, spool: FeedSpool, notices: Notices, now_s: float) -> None:
         self._spool, self._state, self._notices = spool, spool.state, notices
         self._wired = WiredSensors()
         self._news_s = self._started_s = now_s
@@ -73,7 +73,7 @@ class Rounds:
 
     def revise(self, site: Site, digest: bytes) -> None:
         """Call this before anything else too."""
-        self._site, self._digest, self._judge = site, digest, Judge(site)
+        self._site, self._digest, self._judge = site, digest, CentralJudge(site)
         sensors = np.arange(site.sensors)
         self._in_use, self._pace = site.measures(sensors), np.ones(site.sensors, np.int64)
         _, self._zeros, self._per_kelvin, self._resolutions = site.gauging(sensors)
@@ -122,7 +122,7 @@ class Rounds:
 
     def _set_aside(
         self,
-        rounds: list[_Round],
+        rounds: list[_OpenRound],
         layer: int,
         rows: NDArray[np.int64],
         sensors: NDArray[np.int64],
@@ -158,7 +158,7 @@ class Rounds:
 
     def _merge(
         self,
-        rounds: list[_Round],
+        rounds: list[_OpenRound],
         layer: int,
         rows: NDArray[np.int64],
         sensors: NDArray[np.int64],
@@ -192,20 +192,20 @@ class Rounds:
             stored = this.place, this.opened_s, now_s, _packed(this.covered), this.cells.tobytes()
             self._spool.db.execute(f"REPLACE INTO rounds ({_COLUMNS}) VALUES (?, ?, ?, ?, ?)", stored)
 
-    def _load(self, place: int) -> _Round:
+    def _load(self, place: int) -> _OpenRound:
         found = self._spool.db.execute(f"SELECT {_COLUMNS} FROM rounds WHERE place = ?", (place,)).fetchone()
         return self._round(*found or (place, None, 0.0, b"", None))
 
     def _round(
         self, place: int, opened_s: float | None, touched_s: float, bits: bytes, body: bytes | None
-    ) -> _Round:
+    ) -> _OpenRound:
         """A revision may have added sensors since it was stored."""
         sensors = self._site.sensors
         cells = np.full((sensors, len(Layer)), np.nan, _CELL)
         stored = np.frombuffer(body or b"", _CELL).reshape(-1, len(Layer))[:sensors]
         cells[: len(stored)] = stored
         covered = np.frombuffer(zlib.decompress(bits) if bits else b"\0", np.uint8)
-        return _Round(place, opened_s, touched_s, np.unpackbits(covered, count=sensors) > 0, cells)
+        return _OpenRound(place, opened_s, touched_s, np.unpackbits(covered, count=sensors) > 0, cells)
 
     # Verdicts
 
@@ -244,7 +244,7 @@ class Rounds:
         self._mind_silence(now_s)
         return bool(late or timely or rivalled)
 
-    def _rivalled(self, now_s: float, size: int) -> Iterator[_Round]:
+    def _rivalled(self, now_s: float, size: int) -> Iterator[_OpenRound]:
         came_s = now_s - min(self._late_s, USUAL_LATE_S[1])
         for place, values in rivals.due(self._spool.db, self._state.head or 0, came_s, size):
             this = self._load(place)
@@ -252,7 +252,7 @@ class Rounds:
                 this.cells["value"][cell] = value
             yield this
 
-    def _ready(self, now_s: float, side: str, size: int) -> Iterator[_Round]:
+    def _ready(self, now_s: float, side: str, size: int) -> Iterator[_OpenRound]:
         """The first rounds on that side of the head that wait for nothing more."""
         sql = f"SELECT {_COLUMNS} FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL"
         place = self._state.head
@@ -269,7 +269,7 @@ class Rounds:
             place = max(place or 0, this.place + 1)
             yield this
 
-    def _is_whole(self, this: _Round, now_s: float) -> bool:
+    def _is_whole(self, this: _OpenRound, now_s: float) -> bool:
         """An empty cell may be another logger's column, so it counts only from a gauge that has failed."""
         offsets_s, values = this.cells["offset_s"], this.cells["value"]
         rested = np.where(self._valued > 0, np.abs(this.place - self._valued), self._pace)
@@ -282,12 +282,12 @@ class Rounds:
         early_s = -offsets_s[(offsets_s[:, 0] < 0) & (self._latest_us < self._time_us(this.place)), 0]
         return not 0 <= now_s - this.touched_s < 2 * early_s.max(initial=0)
 
-    def _steps(self, this: _Round) -> NDArray[np.float64]:
+    def _steps(self, this: _OpenRound) -> NDArray[np.float64]:
         values, celsius = this.cells["value"].T
         steps = to_steps(values, baselines(self._zeros, self._per_kelvin, celsius), self._resolutions)
         return np.where(self._in_use, steps, np.nan)
 
-    def _verdicts(self, rounds: list[_Round]) -> Iterator[Decision]:
+    def _verdicts(self, rounds: list[_OpenRound]) -> Iterator[Decision]:
         table = np.array([self._steps(each) for each in rounds])
         for this, steps, distance in zip(
             rounds, table, self._judge.distances(table) if rounds else (), strict=True
@@ -301,7 +301,7 @@ class Rounds:
             unreached = np.isnan(this.cells["offset_s"][:, 0]) & (self._pace == 1) & self._in_use
             yield self._judge.decision(0, steps, distance, self._kept, unreached)
 
-    def _close(self, this: _Round) -> None:
+    def _close(self, this: _OpenRound) -> None:
         this.covered |= ~np.isnan(self._steps(this))
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
         sql = "UPDATE rounds SET opened_s = NULL, covered = ? WHERE place = ?"

@@ -76,7 +76,7 @@ def draw_id() -> int:
     return 1 + secrets.randbelow(2**CLOCK_BITS - 1)
 
 
-class State(Struct):
+class FeedState(Struct):
     """A round's *place* counts rounds since 1970, on a grid that goes through the first records."""
 
     name: int = field(default_factory=draw_id)
@@ -103,7 +103,7 @@ class State(Struct):
     """By a checksum of the header."""
 
 
-class Spool:
+class FeedSpool:
     def __init__(self, folder: Path) -> None:
         self.path = folder / FILE
         self.db = sqlite3.connect(self.path)
@@ -123,7 +123,7 @@ class Spool:
             self.db.executescript(_SCHEMA)
         self._stored: bytes = (self.db.execute("SELECT body FROM state").fetchone() or (b"",))[0]
         with self.transaction():
-            self.state = msgpack.decode(self._stored, type=State) if self._stored else State()
+            self.state = msgpack.decode(self._stored, type=FeedState) if self._stored else FeedState()
 
     @contextmanager
     def transaction(self) -> Iterator[None]:

@@ -20,11 +20,11 @@ from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
 from oddspan.exports.sources import write_run
 from oddspan.exports.stored import StoreSource
-from oddspan.feed.judge import Floats, Judge
+from oddspan.feed.judge import CentralJudge, Floats
 from oddspan.launch.run import START_TIME, publish
 from oddspan.launch.summary import summarize
 from oddspan.log.decision import Decision
-from oddspan.log.record import Entry, Identity, LogRecord, Note, Tip
+from oddspan.log.record import Identity, LogHead, LogRecord, Note, RoundRecord
 from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
 from oddspan.log.store import Store, StoreError, Write
@@ -39,7 +39,7 @@ BLOCK_ROUNDS: Final = 512
 WATCH_ROUNDS: Final = 10
 """How often the list of watched sensors is made anew while no alarm changes."""
 
-Record = TypeVar("Record", Entry, Note)
+Record = TypeVar("Record", RoundRecord, Note)
 
 
 def backtest(site: Site, out: Path, rounds: int, progress: Callable[[int], None]) -> str:
@@ -66,14 +66,14 @@ class _Log:
     def __init__(self, store: Store, history: History) -> None:
         self._store, self._history = store, history
         self._identity = Identity.new(history.sites[0].fingerprint, ["backtest"], START_TIME)
-        self._tip, self._unwritten = Tip.origin(self._identity), list[LogRecord]()
+        self._tip, self._unwritten = LogHead.origin(self._identity), list[LogRecord]()
         self._notes: dict[str, Note] = {}
-        self._entries: dict[int, Entry] = {}
+        self._entries: dict[int, RoundRecord] = {}
         self.index = AlarmIndex(None, lambda: history)
         store.open()
         self._write()
 
-    def rounds(self, first: int, limit: int) -> list[Entry]:
+    def rounds(self, first: int, limit: int) -> list[RoundRecord]:
         return [self._entries[number] for number in range(first, first + limit)]
 
     def notes(self, first: int, limit: int) -> list[Note]:
@@ -86,7 +86,7 @@ class _Log:
             for note_id, body in notes_of(self._history.revisions[revision]):
                 if note_id not in self._notes:
                     self._notes[note_id] = self._append(self._tip.next_note(note_id, body))
-            judge, sensors = Judge(site), np.arange(site.sensors)
+            judge, sensors = CentralJudge(site), np.arange(site.sensors)
             wired.revise(site, sensors[site.in_use(sensors)])
             raw = site.values(sensors)
             celsius = site.temperatures(sensors) if wired.is_learning else no_readings(site.sensors)
@@ -123,7 +123,7 @@ class _Log:
         return self._tip.rounds
 
 
-def _rows(site: Site, judge: Judge, numbers: range) -> Iterator[tuple[int, Floats, Floats]]:
+def _rows(site: Site, judge: CentralJudge, numbers: range) -> Iterator[tuple[int, Floats, Floats]]:
     """Each round with every sensor's steps and distance."""
     read, size = site.readings(np.arange(site.sensors)), BLOCK_READINGS // site.sensors + 1
     for block in (numbers[first : first + size] for first in range(0, len(numbers), size)):

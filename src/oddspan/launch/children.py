@@ -20,7 +20,7 @@ STOP_S: Final = 8.0
 
 
 @dataclass(frozen=True)
-class Child:
+class ChildProcess:
     name: str
     argv: list[str]
     process: "subprocess.Popen[bytes]"
@@ -53,10 +53,10 @@ def argv(cluster_file: Path, name: str, feed: Sequence[str] = ()) -> list[str]:
 @contextmanager
 def started(
     cluster: Cluster, cluster_file: Path, logs: Path, feed: Sequence[str] = ()
-) -> Iterator[list[Child]]:
+) -> Iterator[list[ChildProcess]]:
     """Start every process, and stop them all on the way out. `feed` has the arguments of that command."""
     logs.mkdir(exist_ok=True)
-    children: list[Child] = []
+    children: list[ChildProcess] = []
     reading, writing = os.pipe()
     try:
         for name in cluster.names if feed else cluster.addresses:
@@ -72,7 +72,7 @@ def started(
                     # Ctrl-C then reaches only the launcher, and a paused child is woken if the launcher dies.
                     process_group=0,
                 )
-            children.append(Child(name, command, process, log))
+            children.append(ChildProcess(name, command, process, log))
         yield children
     finally:
         try:
@@ -98,7 +98,7 @@ def _stop(processes: "list[subprocess.Popen[bytes]]") -> None:
             process.wait()
 
 
-def require_alive(children: list[Child], *, hosts_finish: bool = False) -> None:
+def require_alive(children: list[ChildProcess], *, hosts_finish: bool = False) -> None:
     """Raise if a process has ended. With `hosts_finish`, a host may end once its work is done."""
     dead = [
         child

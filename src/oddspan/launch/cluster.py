@@ -21,7 +21,7 @@ from msgspec import structs
 
 from oddspan.api.models import Status
 from oddspan.errors import UserError
-from oddspan.launch.children import Child, command_of, started
+from oddspan.launch.children import ChildProcess, command_of, started
 from oddspan.launch.ports import Ports
 from oddspan.log.record import Identity
 from oddspan.log.store import initialise
@@ -39,7 +39,7 @@ POLL_S: Final = 0.25
 @dataclass(frozen=True)
 class Running:
     cluster: Cluster
-    children: list[Child]
+    children: list[ChildProcess]
     status: Callable[[Station], Status | None]
     """None while the station does not answer."""
 

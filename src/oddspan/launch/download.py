@@ -16,7 +16,7 @@ from oddspan.net.config import Cluster, host_name
 from oddspan.port.downloads import LogEnd, Stated
 from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.sim.host.joining import Checksums, Joining
-from oddspan.site.bookmarks import Records
+from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.station.downloads import PlacingNotes
 
@@ -72,7 +72,7 @@ def _require_own_settings(history: History, joining: Joining, end: LogEnd) -> No
         )
 
 
-def _record(named: str, records: Records, dated: bool) -> int:
+def _record(named: str, records: RecordBookmarks, dated: bool) -> int:
     if named.isdecimal():
         if int(named) > len(records):
             raise UserError(f"--from {named}: the readings file has only {len(records):,} records")

@@ -20,7 +20,7 @@ from oddspan.log.store import Reader
 from oddspan.mesh.settings import Protocol
 from oddspan.net.config import Cluster, role_of
 from oddspan.runtime.files import exclusive
-from oddspan.sim.outputs import OUTPUT_FILES, Part, merge, radio_rows, write_outputs
+from oddspan.sim.outputs import OUTPUT_FILES, MeterTotals, merge, radio_rows, write_outputs
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
@@ -104,16 +104,16 @@ def publish(results: Path, out: Path) -> None:
         move()
 
 
-def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -> list[Part]:
+def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -> list[MeterTotals]:
     hosts = [child for child in running.children if role_of(child.name) == "host"]
-    parts: dict[str, Part] = {}
+    parts: dict[str, MeterTotals] = {}
     saved, sound_s, ask_s = 0, None, 0.0
     for now_s in polling():
         require_alive(running.children, hosts_finish=True)
         for host in hosts:
             if host.process.returncode is not None and host.name not in parts:
                 try:
-                    parts[host.name] = Part.load(running.cluster.folder(host.name))
+                    parts[host.name] = MeterTotals.load(running.cluster.folder(host.name))
                 except FileNotFoundError:
                     raise UserError(host.exit_reason()) from None
         playing = len(parts) < len(hosts)
@@ -133,7 +133,7 @@ def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -
     raise UserError(f"the run is stuck after {saved} of {rounds} rounds: {reason}")
 
 
-def _write_figures(history: History, cluster: Cluster, whole: Part, out: Path) -> str:
+def _write_figures(history: History, cluster: Cluster, whole: MeterTotals, out: Path) -> str:
     def decisions() -> Iterator[Decision]:
         entries = Reader(cluster.folder(cluster.stations[0].name)).records("round", 0, len(whole.airtime))
         return (Decision.decode(entry.body) for entry in entries)

@@ -8,7 +8,7 @@ import numpy as np
 
 from oddspan.alarms.stretches import common
 from oddspan.log.decision import Decision, members
-from oddspan.sim.outputs import Part, RadioRow
+from oddspan.sim.outputs import MeterTotals, RadioRow
 from oddspan.site.alarming import warning_lines
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -21,7 +21,7 @@ def summarize(
     history: History,
     decisions: Iterable[Decision],
     radio: Sequence[RadioRow] = (),
-    meters: Part | None = None,
+    meters: MeterTotals | None = None,
 ) -> str:
     """`radio` and `meters` leave out the warm-up. A backtest has neither."""
     site = history.site
@@ -72,7 +72,7 @@ def _radio(radio: Sequence[RadioRow]) -> str:
     return f"{share}{air_bytes / len(radio):,.0f} bytes a round from round {radio[0].round} on"
 
 
-def _batteries(site: Site, meters: Part) -> dict[str, str]:
+def _batteries(site: Site, meters: MeterTotals) -> dict[str, str]:
     loads, basis, battery = meters.loads, meters.basis, site.battery
     if meters.empty:  # Their means take in rounds in which they drew nothing, and so give too long a life.
         return {"Battery": f"{meters.empty:,} ran out within these {len(meters.airtime):,} rounds"}

@@ -12,7 +12,7 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.feed.sources import FeedOptions
-from oddspan.launch.children import Child, require_alive
+from oddspan.launch.children import ChildProcess, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.download import answer_for
 from oddspan.launch.ports import Ports
@@ -22,7 +22,7 @@ from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.runtime.files import exclusive, write_whole
 from oddspan.site.alarming import warning_lines
-from oddspan.site.history import AT_A_START, History, Revision
+from oddspan.site.history import AT_A_START, History, SiteRevision
 from oddspan.site.model import Site
 
 USUAL_PORT: Final = 8400
@@ -99,7 +99,7 @@ def _longest_history(site: Site, folder: Path) -> History | None:
     return longest
 
 
-def _edits(longest: History, folder: Path, tell: Callable[[str], None]) -> Revision | None:
+def _edits(longest: History, folder: Path, tell: Callable[[str], None]) -> SiteRevision | None:
     """How the site differs from the log's latest revision, as far as that counts."""
     for name in longest.overruled():
         tell(f"Note: the edit of {name} is not in force, as a played revisions/ROUND/ replaces it; edit that")
@@ -174,11 +174,11 @@ def _await_stations(running: Running, tell: Callable[[str], None]) -> None:
 
 
 @contextmanager
-def _watch_exits(children: list[Child], tell: Callable[[str], None]) -> Iterator[None]:
+def _watch_exits(children: list[ChildProcess], tell: Callable[[str], None]) -> Iterator[None]:
     """Reports each process that ends, and collects it so that its id is seen to be gone."""
     over = threading.Event()
 
-    def watch(living: list[Child]) -> None:
+    def watch(living: list[ChildProcess]) -> None:
         while not over.wait(0.1):
             for child in [child for child in living if child.process.poll() is not None]:
                 living.remove(child)

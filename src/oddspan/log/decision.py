@@ -6,9 +6,8 @@ from typing import Final, Literal, get_args
 from msgspec import Struct, structs
 
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
-from oddspan.detect.exact import Outlier as Outlier
-from oddspan.detect.exact import Verdict
-from oddspan.detect.limits import LIMIT_NAMES, Breach
+from oddspan.detect.exact import StepOutlier, StepVerdict
+from oddspan.detect.limits import LIMIT_NAMES, StepBreach
 from oddspan.errors import DecodeError
 from oddspan.port.names import FIRST_CLOCK, Names, RoundName
 
@@ -35,7 +34,7 @@ _LINES: Final = 64
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
 
-ChannelVerdict = Verdict
+ChannelVerdict = StepVerdict
 Status = Literal["complete", "partial", "incomplete", "refused"]
 Fate = Literal["pruned", "refined", "pulled"]
 Ranges = list[tuple[int, int]]
@@ -359,7 +358,7 @@ def _read_channel(source: Reader) -> ChannelVerdict:
     beyond, shared, more = source.number(3), source.number(3), source.number(3)
     count, lowest = beyond + more, source.signed(10)
     columns = zip(source.rice(count), source.rice(count), source.numbers(count), strict=True)
-    entries = [Outlier(sensor, lowest + above, gap, source.flag()) for sensor, above, gap in columns]
+    entries = [StepOutlier(sensor, lowest + above, gap, source.flag()) for sensor, above, gap in columns]
     top = [entry._replace(certain=True) for entry in entries[:shared]] + entries[beyond:]
     return ChannelVerdict(too_few, entries[:beyond], top)
 
@@ -371,7 +370,7 @@ def _read_explanation(source: Reader) -> Explanation:
     )
 
 
-def _write_breaches(out: Writer, breaches: Sequence[Breach]) -> None:
+def _write_breaches(out: Writer, breaches: Sequence[StepBreach]) -> None:
     out.number(len(breaches))
     for limit, sensors, furthest in breaches:
         out.fixed(LIMIT_NAMES.index(limit), 2)
@@ -381,13 +380,13 @@ def _write_breaches(out: Writer, breaches: Sequence[Breach]) -> None:
         out.numbers([zigzag(value) for _, value in furthest])
 
 
-def _read_breaches(source: Reader) -> tuple[Breach, ...]:
+def _read_breaches(source: Reader) -> tuple[StepBreach, ...]:
     breaches = []
     for _ in range(source.number()):
         limit, sensors = LIMIT_NAMES[source.fixed(2)], _read_ranges(source)
         valued = source.numbers(source.number())
         values = map(unzigzag, source.numbers(len(valued)))
-        breaches.append(Breach(limit, sensors, list(zip(valued, values, strict=True))))
+        breaches.append(StepBreach(limit, sensors, list(zip(valued, values, strict=True))))
     return tuple(breaches)
 
 

@@ -15,8 +15,8 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from oddspan.log.messages import BATCH_ROUNDS, Beat, Standing
-from oddspan.log.patience import Patience
+from oddspan.log.messages import BATCH_ROUNDS, Heartbeat, Standing
+from oddspan.log.patience import GracePeriod
 from oddspan.log.replica import Replica, Role
 
 BEAT_S: Final = 0.2
@@ -32,7 +32,7 @@ SURGE_GATEWAYS: Final = 10
 """The wait begins again whenever the leader has gained so many."""
 
 
-class Duty(NamedTuple):
+class Lease(NamedTuple):
     """An order to conduct rounds.
 
     Gateways prefer the higher term. A station without a pair has its index for a term, below any leader's.
@@ -54,8 +54,8 @@ class Election:
         self._dark = False
         """It has lost its last gateway, and another station has had some ever since."""
         self._frontiers: dict[int, int] = {}
-        self.patience = Patience(now_s, poll)
-        self.beats: dict[int, Beat] = {}
+        self.patience = GracePeriod(now_s, poll)
+        self.beats: dict[int, Heartbeat] = {}
         """The last beat of each peer that is not silent."""
         self.gateways = 0
         self.fit = True
@@ -63,7 +63,7 @@ class Election:
         self.disputed = False
         """A peer has shown a log that does not go with this station's."""
 
-    def hear(self, peer: int, beat: Beat, now_s: float) -> None:
+    def hear(self, peer: int, beat: Heartbeat, now_s: float) -> None:
         saved, theirs = self._replica.state.saved.rounds, beat.report.state
         # A backup that is ahead of a voter may hold other rounds, so it counts only once copied.
         if theirs.lost and theirs.saved.rounds > saved and self._replica.role is not Role.RECOVERING:
@@ -129,7 +129,7 @@ class Election:
         return [peer for peer in self._replica.peers if peer not in present]
 
     @property
-    def linked(self) -> dict[int, Beat]:
+    def linked(self) -> dict[int, Heartbeat]:
         return {peer: beat for peer, beat in self.beats.items() if beat.hears and not beat.stalled}
 
     @property
@@ -176,11 +176,11 @@ class Election:
         return self._replica.state.lost and not self._heard_s
 
     @property
-    def duty(self) -> Duty | None:
+    def duty(self) -> Lease | None:
         replica = self._replica
         if replica.role >= Role.CANDIDATE:
             proposal = replica.state.proposal
-            return Duty(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))
+            return Lease(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))
         # Any part of the log will do to judge by, as on an old disk, unless it may be another log.
         usable = replica.state.saved.size > 0 and not self.disputed
         settled = (usable or not self.outdated) and self._now_s - self._started_s >= SILENCE_S
@@ -188,11 +188,11 @@ class Election:
         first = not self._near_leader and self._first_among({peer: present[peer] for peer in self.linked})
         # One that alone reaches the gateways may have no vote, and so no way to take the lead.
         if settled and (first or self._now_s - self._alone_s >= SILENCE_S):
-            return Duty(replica.index, self.horizon)
+            return Lease(replica.index, self.horizon)
         return None
 
     @property
-    def voters(self) -> dict[int, Beat]:
+    def voters(self) -> dict[int, Heartbeat]:
         return {peer: beat for peer, beat in self.linked.items() if beat.report.role is not Role.RECOVERING}
 
     @property

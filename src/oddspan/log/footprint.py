@@ -12,7 +12,7 @@ WAL: Final = "-wal"
 _ENDINGS: Final = ("", WAL, "-shm")
 
 
-class Change(NamedTuple):
+class FileChange(NamedTuple):
     name: str
     in_place: bool
     """It is the same file, with other content."""
@@ -21,21 +21,21 @@ class Change(NamedTuple):
         return f"{self.name} was {'overwritten or cut short' if self.in_place else 'deleted or replaced'}"
 
 
-class Footprint:
+class FileIdentity:
     """Of the files as they are now. It opens only the write-ahead log: closing another drops its locks."""
 
     def __init__(self, path: Path) -> None:
         self._files = {f"{path}{ending}": _stat(f"{path}{ending}") for ending in _ENDINGS}
         self._main = str(path)
 
-    def changes(self, since: "Footprint", written: bool = False) -> list[Change]:
+    def changes(self, since: "FileIdentity", written: bool = False) -> list[FileChange]:
         """The main file comes first. Sizes count unless the writer has `written` meanwhile."""
         found = []
         for (name, now), then in zip(self._files.items(), since._files.values(), strict=True):
             if now is None or then is None or not os.path.samestat(now, then):
-                found.append(Change(os.path.basename(name), in_place=False))
+                found.append(FileChange(os.path.basename(name), in_place=False))
             elif self._headless(name) if written else self._resized(name, now.st_size - then.st_size):
-                found.append(Change(os.path.basename(name), in_place=True))
+                found.append(FileChange(os.path.basename(name), in_place=True))
         return found
 
     def _resized(self, name: str, more_bytes: int) -> bool:
@@ -49,7 +49,7 @@ class Footprint:
         with open(name, "rb", buffering=0) as file:
             return file.read(4) == bytes(4)
 
-    def touched(self, since: "Footprint") -> bool:
+    def touched(self, since: "FileIdentity") -> bool:
         """Whether the main file may have been written to."""
         now, then = self._files[self._main], since._files[self._main]
         return bool(now and then and now.st_mtime_ns != then.st_mtime_ns)

@@ -18,7 +18,7 @@ from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, refused, re
 from oddspan.log.draft import Draft
 from oddspan.log.late import is_late, late_id, verdict_digest
 from oddspan.log.order import End
-from oddspan.log.record import Entry, LogRecord, Note
+from oddspan.log.record import LogRecord, Note, RoundRecord
 from oddspan.log.revisions import revision_id, seal_of
 from oddspan.log.store import Reader, Span
 from oddspan.log.transfer import Transfer
@@ -36,7 +36,7 @@ def placing_id(number: int) -> str:
 class Ledger:
     def __init__(self, store: Reader, transfer: Transfer, rounds: int) -> None:
         self._store, self._transfer = store, transfer
-        self._entries: dict[int, Entry] = {}
+        self._entries: dict[int, RoundRecord] = {}
         self._notes: dict[str, Note] = {}
         """These two are saved, but the store has yet to take them."""
         self._has_note, self._holds = cache(self.has_note), cache(self._find)

@@ -7,8 +7,8 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.log.disks import Disks
-from oddspan.log.messages import Beat
-from oddspan.log.record import Identity, Tip
+from oddspan.log.messages import Heartbeat
+from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import Replica, Role
 from oddspan.log.transfer import Transfer
 
@@ -33,7 +33,7 @@ class Membership:
         self._name = names[replica.index]
         self._logs: dict[int, Identity | None] = {}
 
-    def admits(self, peer: int, beat: Beat, transfer: Transfer, now_s: float) -> bool:
+    def admits(self, peer: int, beat: Heartbeat, transfer: Transfer, now_s: float) -> bool:
         if self.identity is None:
             self._choose_log(peer, beat, now_s)
         if beat.identity and beat.identity == self.identity and not self.other_past(peer, beat):
@@ -45,14 +45,14 @@ class Membership:
             self.strangers[peer] = fault
         return not fault
 
-    def _choose_log(self, peer: int, beat: Beat, now_s: float) -> None:
+    def _choose_log(self, peer: int, beat: Heartbeat, now_s: float) -> None:
         """A copy of the wrong one of two logs would make that look like the right one."""
         self._logs[peer] = beat.identity
         logs = {each for each in self._logs.values() if each and not each.mismatch(None, self._names)}
         heard = len(self._logs) == len(self._replica.peers) or now_s - self._started_s > _MEETING_S
         if heard and len(logs) == 1:
             (self.identity,) = logs
-            self._replica.state = structs.replace(self._replica.state, saved=Tip.origin(self.identity))
+            self._replica.state = structs.replace(self._replica.state, saved=LogHead.origin(self.identity))
 
     def _compare_disks(self, theirs: Disks) -> None:
         replica, name, disks = self._replica, self._name, self.disks.merged(theirs)
@@ -67,7 +67,7 @@ class Membership:
             replica.role, replica.answers = Role.RECOVERING, {}
         self.disks = disks
 
-    def other_past(self, peer: int, beat: Beat) -> str | None:
+    def other_past(self, peer: int, beat: Heartbeat) -> str | None:
         """Why not even what this peer says of the disks may be believed."""
         mine, theirs = self.disks, beat.disks
         if mine.parted_from(theirs):
@@ -80,7 +80,7 @@ class Membership:
             return "says that this station holds rounds whose loss was accepted, so it must be emptied"
         return None
 
-    def strangeness(self, peer: int, beat: Beat) -> str | None:
+    def strangeness(self, peer: int, beat: Heartbeat) -> str | None:
         """Why nothing that this peer says may be believed."""
         if beat.identity is None:
             return "cannot use its store" if beat.stalled else "holds no log"
@@ -99,7 +99,7 @@ class Membership:
             return "has saved other rounds than this station, so one of them must be emptied"
         return None
 
-    def _contradicts(self, theirs: Tip, transfer: Transfer) -> bool:
+    def _contradicts(self, theirs: LogHead, transfer: Transfer) -> bool:
         """A shorter log finds that out when it fetches, but a longer one must not serve until then."""
         mine = self._replica.state.saved
         if mine.size > theirs.size and self._replica.role is Role.RECOVERING:

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from oddspan.log.calendar import Sighting
 from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft
-from oddspan.log.record import Chain, Count, Gap, Identity, LogRecord, Tip, Unchained
+from oddspan.log.record import Chain, Count, Gap, Identity, LogHead, LogRecord, Unchained
 from oddspan.log.replica import ReplicaReport, Role
 from oddspan.port.names import Names
 
@@ -48,7 +48,7 @@ class Offer(Struct, frozen=True, array_like=True):
 
 
 class Standing(Struct, frozen=True, array_like=True):
-    """What a station could do for the others. The fields are as in `Beat`."""
+    """What a station could do for the others. The fields are as in `Heartbeat`."""
 
     reach: Reach
     fit: bool
@@ -60,7 +60,7 @@ class Standing(Struct, frozen=True, array_like=True):
     offer: Offer | None
 
 
-class Beat(Struct, frozen=True, array_like=True, tag="beat"):
+class Heartbeat(Struct, frozen=True, array_like=True, tag="beat"):
     """Everything that a station has to say to one peer. Each beat replaces the last."""
 
     identity: Identity | None
@@ -125,23 +125,23 @@ class Beat(Struct, frozen=True, array_like=True, tag="beat"):
 class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):
     """Asks for what was saved after a tip."""
 
-    after: Tip
+    after: LogHead
 
 
 class Chunk(Struct, frozen=True, array_like=True, tag="chunk"):
     log: str
-    after: Tip
+    after: LogHead
     records: tuple[LogRecord, ...]
 
 
-class Mend(Struct, frozen=True, array_like=True, tag="mend"):
+class RepairRequest(Struct, frozen=True, array_like=True, tag="mend"):
     """Asks for sound copies of the records from one that is damaged."""
 
     chain: Chain
     first: Count
 
 
-class Patch(Struct, frozen=True, array_like=True, tag="patch"):
+class RepairReply(Struct, frozen=True, array_like=True, tag="patch"):
     log: str
     records: tuple[LogRecord, ...]
 
@@ -155,4 +155,4 @@ class ClockSample(Struct, frozen=True, array_like=True, tag="clock"):
     """None in a request."""
 
 
-Message = Beat | Fetch | Chunk | Mend | Patch
+Message = Heartbeat | Fetch | Chunk | RepairRequest | RepairReply

@@ -28,19 +28,19 @@ from oddspan.log.draft import Draft, draft_of
 from oddspan.log.election import BEAT_S, SILENCE_S, Election
 from oddspan.log.ledger import Ledger
 from oddspan.log.membership import Membership
-from oddspan.log.messages import Beat, Chunk, Fetch, Mend, Message, Offer, Patch, bounded
+from oddspan.log.messages import Chunk, Fetch, Heartbeat, Message, Offer, RepairReply, RepairRequest, bounded
 from oddspan.log.notes import WaitingNotes
 from oddspan.log.numbering import foreseen, propose
 from oddspan.log.order import End
 from oddspan.log.poll import Polls
 from oddspan.log.queue import Queue
 from oddspan.log.receipts import Receipts
-from oddspan.log.record import Identity, Tip
+from oddspan.log.record import Identity, LogHead
 from oddspan.log.repair import Repair
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.revisions import revision_id
-from oddspan.log.standin import StandIn
-from oddspan.log.status import Status, names_of, standing
+from oddspan.log.standin import DegradedLeader
+from oddspan.log.status import ReplicaStatus, names_of, standing
 from oddspan.log.store import (
     UNFINISHED,
     BrokenStoreError,
@@ -73,7 +73,7 @@ class Ready(NamedTuple):
     """What one step has made. All that it tells of is synced."""
 
     sends: list[tuple[str, Message]]
-    status: Status
+    status: ReplicaStatus
 
 
 class ReplicaNode:
@@ -89,7 +89,7 @@ class ReplicaNode:
         calendar: Calendar | None = None,
         new_start: Callable[[], int] = lambda: secrets.randbits(62),
     ) -> None:
-        self.status = Status(name, reason="opening its store")
+        self.status = ReplicaStatus(name, reason="opening its store")
         """That of the last `Ready`, for any thread."""
         self._complaints: deque[Span] = deque(maxlen=MAX_QUEUED)
         self.reader = store.reader(self._complaints.append)
@@ -109,7 +109,7 @@ class ReplicaNode:
         self._wrote_s: float | None = None
         self._retry_s = float("-inf")
         self._stuck: Write | None = None
-        self._stand_in: StandIn | None = None
+        self._stand_in: DegradedLeader | None = None
         self._rescued: dict[Identity | bytes | None, list[Draft]] = {}
         """The queue of a file that was given up, by its identity or origin, for the next one of that log."""
         self._dating_s = float("inf")
@@ -119,7 +119,7 @@ class ReplicaNode:
         self._replica = Replica(self._names.index(name), len(self._names), State(), 0)
         self._members = Membership(self._replica, self._names, None, Disks(), 0)
         self._queue = Queue((), End())
-        self._sent: dict[int, tuple[Beat, float]] = {}
+        self._sent: dict[int, tuple[Heartbeat, float]] = {}
         self._stall = Trouble(f"{store.path} can be written again")
         self._damage = Trouble(f"{store.path} has no known damage any more")
         self._blindness = Trouble(f"{store.path} can be read again")
@@ -229,7 +229,7 @@ class ReplicaNode:
 
     def _give_up(self, error: StoreError, now_s: float) -> None:
         reason = f"its store cannot be used: {error}"
-        self.status = Status(self.status.name, self.status.identity, reason=reason, stalled=True)
+        self.status = ReplicaStatus(self.status.name, self.status.identity, reason=reason, stalled=True)
         if isinstance(error, BrokenStoreError) and (self._queue.abridged or not self._open):
             with suppress(StoreError):
                 source, drafts = self._store.rescue()
@@ -304,7 +304,7 @@ class ReplicaNode:
         queue, calendar, identity = self._queue, self._calendar, self._members.identity
         calendar.follow(self._ledger.last, 1000 * identity.start_s if identity else 0)
         if self._rescued and identity:
-            for source in identity, Tip.origin(identity).round_digest, None:
+            for source in identity, LogHead.origin(identity).round_digest, None:
                 for draft in self._rescued.pop(source, ()):
                     if not self._ledger.settles(draft):
                         queue.add(draft)
@@ -334,17 +334,17 @@ class ReplicaNode:
 
     def _take(self, peer: int, message: Message, now_s: float) -> Message | None:
         replica, repair, identity = self._replica, self._repair, self._members.identity
-        if isinstance(message, Beat):
+        if isinstance(message, Heartbeat):
             self._hear(peer, message, now_s)
         elif identity is None:
             pass
         elif isinstance(message, Fetch):
             return Chunk(identity.log, message.after, repair.transfer.chunk(message.after))
-        elif isinstance(message, Mend):
-            return Patch(identity.log, repair.transfer.patch(message))
+        elif isinstance(message, RepairRequest):
+            return RepairReply(identity.log, repair.transfer.patch(message))
         elif message.log != identity.log:
             pass
-        elif isinstance(message, Patch):
+        elif isinstance(message, RepairReply):
             repair.take_patch(message.records)
         elif message.records and message.after == replica.state.saved:
             if mend := repair.lacking_placeholders(peer):
@@ -354,7 +354,7 @@ class ReplicaNode:
                 self._members.forked.add((peer, self._election.beats[peer].report.start))
         return None
 
-    def _hear(self, peer: int, beat: Beat, now_s: float) -> None:
+    def _hear(self, peer: int, beat: Heartbeat, now_s: float) -> None:
         replica, election, members = self._replica, self._election, self._members
         if not members.admits(peer, beat, self._repair.transfer, now_s):
             election.disputed |= beat.identity is not None
@@ -389,7 +389,7 @@ class ReplicaNode:
             self._stall.report(failed_write(self._store.path, error), _STALLING)
             self._stuck, self._retry_s = write, now_s + RETRY_S
             if self._stand_in is None:
-                self._stand_in = StandIn(self._replica.index, now_s)
+                self._stand_in = DegradedLeader(self._replica.index, now_s)
                 own = self._own_status()
                 # No reader can find what the failed write held.
                 was = self.status if write.records else own
@@ -407,13 +407,13 @@ class ReplicaNode:
         members, stand_in, sends = self._members, self._stand_in, []
         for _ in range(len(self._messages)):
             peer, message = self._messages.popleft()
-            if isinstance(message, Beat):
+            if isinstance(message, Heartbeat):
                 self._replica.echoes[peer] = message.report.stamp
                 if message.identity == self._synced.identity and not members.other_past(peer, message):
                     members.disks = members.disks.merged(message.disks)
                 if stand_in and not members.strangeness(peer, message):
                     stand_in.hear(peer, message, now_s)
-            elif self._open and isinstance(message, Fetch | Mend):
+            elif self._open and isinstance(message, Fetch | RepairRequest):
                 reply = self._take(peer, message, now_s)
                 sends += [(peer, reply)] if reply else []
         if stand_in:
@@ -443,9 +443,9 @@ class ReplicaNode:
         if self._repair.may_set_aside(now_s) and not self._queue.forecast:
             raise BrokenStoreError(transfer.broken)
 
-    def _beat(self, peer: int) -> Beat:
+    def _beat(self, peer: int) -> Heartbeat:
         election, theirs = self._election, self._election.beats.get(peer)
-        beat = Beat(
+        beat = Heartbeat(
             self._members.identity,
             self._replica.report(peer),
             led=election.leader is not None,
@@ -464,16 +464,20 @@ class ReplicaNode:
         )
         return self._with_queue(beat, theirs, election.beats)
 
-    def _stalled_beat(self, peer: int, now_s: float) -> Beat:
+    def _stalled_beat(self, peer: int, now_s: float) -> Heartbeat:
         replica, synced = self._replica, self._synced
         report = ReplicaReport(synced.state, Role.RECOVERING, replica.start, replica.echoes.get(peer))
-        beat = Beat(synced.identity, report, hears=True, reach=-1, stalled=True, disks=self._members.disks)
+        beat = Heartbeat(
+            synced.identity, report, hears=True, reach=-1, stalled=True, disks=self._members.disks
+        )
         if self._stand_in is None:
             return beat
         beats = self._stand_in.beats(now_s)
         return self._with_queue(structs.replace(beat, reach=self._gateways[0]), beats.get(peer), beats)
 
-    def _with_queue(self, beat: Beat, theirs: Beat | None, beats: dict[int, Beat]) -> Beat:
+    def _with_queue(
+        self, beat: Heartbeat, theirs: Heartbeat | None, beats: dict[int, Heartbeat]
+    ) -> Heartbeat:
         """It makes an offer to the leader or, with no link to that, to a station that has one."""
         queue = self._queue
         beat = structs.replace(beat, frontier=queue.frontier.rounds, placing=queue.end.placing)
@@ -489,7 +493,7 @@ class ReplicaNode:
             )
         return structs.replace(beat, hears=True, poll_echo=(theirs.report.start, theirs.poll))
 
-    def _beats(self, make: Callable[[int], Beat], now_s: float) -> _Sends:
+    def _beats(self, make: Callable[[int], Heartbeat], now_s: float) -> _Sends:
         """News goes at once, and is repeated in case it was lost."""
         sends: _Sends = []
         for peer in self._replica.peers:
@@ -499,10 +503,10 @@ class ReplicaNode:
                 sends.append((peer, beat))
         return sends
 
-    def _own_status(self) -> Status:
+    def _own_status(self) -> ReplicaStatus:
         """All that does not depend on its peers."""
         state, disks, ledger, queue = self._synced.state, self._members.disks, self._ledger, self._queue
-        return Status(
+        return ReplicaStatus(
             self.status.name,
             self._synced.identity,
             state.term,

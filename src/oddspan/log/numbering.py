@@ -18,7 +18,7 @@ from oddspan.log.late import late_body, late_id
 from oddspan.log.ledger import Ledger, offset_id
 from oddspan.log.messages import BATCH_ROUNDS, Offer
 from oddspan.log.order import End, ordered
-from oddspan.log.patience import Patience
+from oddspan.log.patience import GracePeriod
 from oddspan.log.queue import Numbered
 from oddspan.log.record import Unchained
 
@@ -29,7 +29,7 @@ def propose(
     ledger: Ledger,
     offers: Sequence[Offer],
     own: Sequence[Numbered],
-    patience: Patience,
+    patience: GracePeriod,
     calendar: Calendar,
     unplayed: int | None,
 ) -> Iterator[Unchained]:
@@ -89,7 +89,7 @@ def _times_of(rounds: Sequence[Numbered], after: int) -> Iterator[Dated]:
             yield Dated(number, time_ms)
 
 
-def _stop(end: End, rounds: list[Numbered], horizon: int, patience: Patience, round_s: float) -> int:
+def _stop(end: End, rounds: list[Numbered], horizon: int, patience: GracePeriod, round_s: float) -> int:
     """The first number that may not be saved yet."""
     batch = range(end.rounds, rounds[-1].number + 1)[:BATCH_ROUNDS]
     grades = {number: EXACT if draft.final else draft.grade for number, draft in rounds}

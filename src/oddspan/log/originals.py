@@ -8,8 +8,8 @@ placeholders.
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 
-from oddspan.log.messages import Beat, Mend
-from oddspan.log.record import Gap, LogRecord, Tip, chain_of, is_placeholder
+from oddspan.log.messages import Heartbeat, RepairRequest
+from oddspan.log.record import Gap, LogHead, LogRecord, chain_of, is_placeholder
 from oddspan.log.store import Span
 from oddspan.log.transfer import RETRY_S, Transfer
 
@@ -22,15 +22,15 @@ class Originals:
         self._asked_s = float("-inf")
 
     def requests(
-        self, gaps: Iterable[Gap], beats: Mapping[int, Beat], now_s: float
-    ) -> Iterator[tuple[int, Mend]]:
+        self, gaps: Iterable[Gap], beats: Mapping[int, Heartbeat], now_s: float
+    ) -> Iterator[tuple[int, RepairRequest]]:
         holders = {gap: [peer for peer, beat in beats.items() if _holds(beat, gap)] for gap in gaps}
         gap = next((gap for gap, peers in holders.items() if peers), None)
         if gap != self._gap:
             self._gap, self._got = gap, []
         if gap and now_s - self._asked_s >= RETRY_S:
             self._asked_s = now_s
-            yield from ((peer, Mend(gap.chain, gap.first + len(self._got))) for peer in holders[gap])
+            yield from ((peer, RepairRequest(gap.chain, gap.first + len(self._got))) for peer in holders[gap])
 
     def take(self, records: Iterable[LogRecord]) -> list[LogRecord]:
         """Returns a whole run, once it has one."""
@@ -56,7 +56,7 @@ class Placeholders:
         self._part: Gap | None = None
         self._got: list[LogRecord] = []
 
-    def request(self, tip: Tip, theirs: Iterable[Gap]) -> Mend | None:
+    def request(self, tip: LogHead, theirs: Iterable[Gap]) -> RepairRequest | None:
         """None unless this log ends within one of the peer's runs, and is the same up to that."""
         within = (gap for gap in theirs if gap.first < tip.length(gap.chain) < gap.stop)
         parts = (gap._replace(stop=tip.length(gap.chain)) for gap in within)
@@ -64,9 +64,9 @@ class Placeholders:
             self._part, self._got = part, []
         if part is None or (self._got and not self._joins(self._got[0])):
             return None
-        return Mend(part.chain, part.first + len(self._got))
+        return RepairRequest(part.chain, part.first + len(self._got))
 
-    def take(self, tip: Tip, records: Iterable[LogRecord]) -> list[LogRecord]:
+    def take(self, tip: LogHead, records: Iterable[LogRecord]) -> list[LogRecord]:
         """Returns them all, once it has them."""
         if (part := self._part) is None or part.stop != tip.length(part.chain):
             return []
@@ -76,7 +76,7 @@ class Placeholders:
         run, self._part, self._got = self._got, None, []
         return run if _linked(run) else []
 
-    def _taken(self, part: Gap, tip: Tip) -> bool:
+    def _taken(self, part: Gap, tip: LogHead) -> bool:
         """A repair of damaged rows brings placeholders too, but leaves the tip as it was."""
         digest = tip.round_digest if part.chain == "round" else tip.note_digest
         last = self._transfer.check(Span(part.chain, part.stop - 1, 1))
@@ -103,7 +103,7 @@ def _linked(run: Sequence[LogRecord]) -> bool:
     return all(one.digest == other.previous for one, other in pairwise(run))
 
 
-def _holds(beat: Beat, gap: Gap) -> bool:
+def _holds(beat: Heartbeat, gap: Gap) -> bool:
     lacks = any(
         each.chain == gap.chain and each.first < gap.stop and gap.first < each.stop for each in beat.gaps
     )

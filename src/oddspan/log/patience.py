@@ -19,7 +19,7 @@ MOST_CHANGE_WAIT_S: Final = 30.0
 """A change of clock waits as long as a round was overdue: up to this, unless several ticks are missing."""
 
 
-class Patience:
+class GracePeriod:
     """`poll` numbers a question to the peers, which their beats echo."""
 
     def __init__(self, now_s: float, poll: Callable[[], int]) -> None:

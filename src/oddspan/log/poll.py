@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 
-from oddspan.log.messages import Beat
+from oddspan.log.messages import Heartbeat
 from oddspan.log.replica import Replica, Role
 
 
@@ -42,7 +42,7 @@ class Polls:
         self._open = [(number, bound) for number, bound in self._open if not bound.done()]
         self._ends = {number: self._ends[number] for number, _ in self._open if number in self._ends}
 
-    def settle(self, replica: Replica, voters: Iterable[Beat]) -> None:
+    def settle(self, replica: Replica, voters: Iterable[Heartbeat]) -> None:
         if replica.role is Role.RECOVERING:
             return
         echoes = [(*beat.poll_echo, beat.report.state) for beat in voters if beat.poll_echo]

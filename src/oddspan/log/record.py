@@ -1,6 +1,6 @@
 """What the stations save: a hash chain of rounds, a second chain of notes, and the log's identity.
 
-Each record holds the digest before it, so one record can be checked alone, and a `Tip` stands for everything
+Each record holds the digest before it, so one record can be checked alone, and a `LogHead` stands for all
 up to it. A round's digest does not depend on the notes. A note holds the number of rounds saved before it,
 which puts both chains in one order that is the same on every station.
 
@@ -64,7 +64,7 @@ class Identity(Struct, frozen=True, array_like=True):
         return None
 
 
-class Entry(Struct, frozen=True, array_like=True, tag=0):
+class RoundRecord(Struct, frozen=True, array_like=True, tag=0):
     """A saved round."""
 
     round: Count
@@ -99,7 +99,7 @@ class Note(Struct, frozen=True, array_like=True, tag=1):
         return self.digest == digest_of("note", *fields) or is_placeholder(self)
 
 
-LogRecord = Entry | Note
+LogRecord = RoundRecord | Note
 
 
 class Unchained(NamedTuple):
@@ -131,10 +131,10 @@ def is_placeholder(record: LogRecord) -> bool:
 
 
 def chain_of(record: LogRecord) -> Chain:
-    return "round" if isinstance(record, Entry) else "note"
+    return "round" if isinstance(record, RoundRecord) else "note"
 
 
-class Tip(Struct, frozen=True, array_like=True):
+class LogHead(Struct, frozen=True, array_like=True):
     """The end of both chains: how many records each has, and its last digest."""
 
     rounds: Count = 0
@@ -155,9 +155,9 @@ class Tip(Struct, frozen=True, array_like=True):
     def length(self, chain: Chain) -> int:
         return self.rounds if chain == "round" else self.notes
 
-    def next_round(self, body: bytes) -> Entry:
+    def next_round(self, body: bytes) -> RoundRecord:
         digest = digest_of("round", self.rounds, self.round_digest, body)
-        return Entry(self.rounds, self.round_digest, digest, body)
+        return RoundRecord(self.rounds, self.round_digest, digest, body)
 
     def next_note(self, note_id: str, body: bytes) -> Note:
         digest = digest_of("note", self.notes, self.note_digest, body, note_id, self.rounds)
@@ -172,7 +172,7 @@ class Tip(Struct, frozen=True, array_like=True):
 
     def precedes(self, record: LogRecord) -> bool:
         """Whether `record` is sound and continues the log exactly here."""
-        if isinstance(record, Entry):
+        if isinstance(record, RoundRecord):
             fits = (record.round, record.previous) == (self.rounds, self.round_digest)
         else:
             # The place of a lost note among the rounds is not known, so its placeholder has the earliest.
@@ -182,11 +182,11 @@ class Tip(Struct, frozen=True, array_like=True):
             fits = due and (record.number, record.previous) == (self.notes, self.note_digest)
         return fits and record.intact
 
-    def after(self, records: Iterable[LogRecord]) -> "Tip":
+    def after(self, records: Iterable[LogRecord]) -> "LogHead":
         rounds, round_digest, notes, note_digest = structs.astuple(self)
         for record in records:
-            if isinstance(record, Entry):
+            if isinstance(record, RoundRecord):
                 rounds, round_digest = record.round + 1, record.digest
             else:
                 notes, note_digest = record.number + 1, record.digest
-        return Tip(rounds, round_digest, notes, note_digest)
+        return LogHead(rounds, round_digest, notes, note_digest)

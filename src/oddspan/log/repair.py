@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from msgspec import structs
 
 from oddspan.log.election import Election
-from oddspan.log.messages import Mend, Message
+from oddspan.log.messages import Message, RepairRequest
 from oddspan.log.originals import Originals, Placeholders
 from oddspan.log.record import Gap, LogRecord
 from oddspan.log.replica import Replica, Role
@@ -35,7 +35,7 @@ class Repair:
             self._replacing += run
             self._replica.state = structs.replace(state, saved=state.saved.after(run), proposal=None)
 
-    def lacking_placeholders(self, peer: int) -> Mend | None:
+    def lacking_placeholders(self, peer: int) -> RepairRequest | None:
         """Ask this before taking a chunk, or its rounds would run on past a note that does not fit yet."""
         theirs = self.gaps_of.get(peer, ()) if self._replica.role is Role.RECOVERING else ()
         return self._placeholders.request(self._replica.state.saved, theirs)

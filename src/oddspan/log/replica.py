@@ -27,7 +27,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, structs
 
-from oddspan.log.record import Count, LogRecord, Tip
+from oddspan.log.record import Count, LogHead, LogRecord
 
 
 class Role(IntEnum):
@@ -37,30 +37,30 @@ class Role(IntEnum):
     LEADER = 3
 
 
-class Proposal(Struct, frozen=True, array_like=True):
+class LogProposal(Struct, frozen=True, array_like=True):
     term: Count
-    base: Tip
+    base: LogHead
     records: tuple[LogRecord, ...]
 
     @property
-    def end(self) -> Tip:
+    def end(self) -> LogHead:
         return self.base.after(self.records)
 
-    def reaches(self, tip: Tip) -> bool:
+    def reaches(self, tip: LogHead) -> bool:
         """Whether `tip` is the base and a beginning of these records."""
         count = tip.size - self.base.size
         return count >= 0 and self.base.after(self.records[:count]) == tip
 
-    def beyond(self, tip: Tip) -> "Proposal | None":
+    def beyond(self, tip: LogHead) -> "LogProposal | None":
         """What is left to save, for a log that ends at `tip`."""
         rest = self.records[tip.size - self.base.size :] if self.reaches(tip) else ()
-        return Proposal(self.term, tip, rest) if rest else None
+        return LogProposal(self.term, tip, rest) if rest else None
 
 
 class State(Struct, frozen=True, array_like=True):
     term: Count = 0
-    saved: Tip = Tip()
-    proposal: Proposal | None = None
+    saved: LogHead = LogHead()
+    proposal: LogProposal | None = None
     lost: bool = False
     """This store began empty or as a backup, and has not caught up since."""
 
@@ -153,7 +153,7 @@ class Replica:
     def propose(self, records: tuple[LogRecord, ...]) -> None:
         """`records` must continue the saved log."""
         if self.can_propose and records:
-            self._change(proposal=Proposal(self.state.term, self.state.saved, records))
+            self._change(proposal=LogProposal(self.state.term, self.state.saved, records))
 
     @property
     def unanswered(self) -> list[int]:
@@ -188,19 +188,19 @@ class Replica:
             self._change(proposal=inherited and structs.replace(inherited, term=self.state.term))
             self.role = Role.LEADER
 
-    def _take_acceptance(self, theirs: Proposal | None) -> None:
+    def _take_acceptance(self, theirs: LogProposal | None) -> None:
         mine = self.state.proposal
         if mine and theirs and theirs.term == mine.term and theirs.end == mine.end:
             self._save(mine.records)
 
-    def _accept(self, proposal: Proposal | None) -> None:
+    def _accept(self, proposal: LogProposal | None) -> None:
         if proposal and (rest := proposal.beyond(self.state.saved)):
             self._change(proposal=rest)
 
     def _has_saved(self, other: State) -> bool:
         return other.saved.size < self.state.saved.size or other.saved == self.state.saved
 
-    def _newest_proposal(self, *others: State) -> Proposal | None:
+    def _newest_proposal(self, *others: State) -> LogProposal | None:
         held = (state.proposal for state in (self.state, *others) if state.proposal)
         rests = (rest for proposal in held if (rest := proposal.beyond(self.state.saved)))
         return max(rests, key=lambda rest: rest.term, default=None)

@@ -14,10 +14,10 @@ import msgspec
 from msgspec import Struct
 
 from oddspan.log.decision import revision_of
-from oddspan.log.record import Entry
+from oddspan.log.record import RoundRecord
 from oddspan.log.store import Reader, StoreError
 from oddspan.site.files import FileName, SiteFiles
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.model import Site
 
 PIECE_BYTES: Final = 256 << 10
@@ -42,7 +42,7 @@ def revision_id(number: int) -> str:
     return f"revision-{number}"
 
 
-def notes_of(revision: Revision) -> list[tuple[str, bytes]]:
+def notes_of(revision: SiteRevision) -> list[tuple[str, bytes]]:
     """Ids and bodies, to be saved in this order."""
     notes: list[tuple[str, bytes]] = []
 
@@ -71,7 +71,7 @@ def seal_of(bodies: Iterable[bytes]) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode(pieces, order="sorted")).digest()
 
 
-def read_revisions(reader: Reader, first: int = 0) -> Iterator[Revision]:
+def read_revisions(reader: Reader, first: int = 0) -> Iterator[SiteRevision]:
     """Those that are saved, from `first` on. Raises StoreError."""
     known: dict[tuple[str, ...], bytes] = {}
 
@@ -87,7 +87,7 @@ def read_revisions(reader: Reader, first: int = 0) -> Iterator[Revision]:
         record = msgspec.msgpack.decode(note.body, type=_Record)
         files = SiteFiles(record.folder_name, {name: file(tuple(ids)) for name, ids in record.pieces.items()})
         said = record.changes, record.comment, record.scripted, record.operator
-        yield Revision(first, files, *said, file(tuple(record.effect)))
+        yield SiteRevision(first, files, *said, file(tuple(record.effect)))
         first += 1
 
 
@@ -99,7 +99,7 @@ def read_history(reader: Reader, local: Site) -> History | None:
     return history
 
 
-def first_round(revision: int, rounds: Callable[[int, int], Sequence[Entry]], saved: int) -> int | None:
+def first_round(revision: int, rounds: Callable[[int, int], Sequence[RoundRecord]], saved: int) -> int | None:
     """The first of `saved` rounds that was judged under it. None if none was, or none yet."""
 
     def revision_at(number: int) -> int:

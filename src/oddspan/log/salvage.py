@@ -13,20 +13,20 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, refused, time_of
-from oddspan.log.messages import Fetch, Mend
-from oddspan.log.record import Chain, Entry, Identity, LogRecord, Note, Tip, placeholder
+from oddspan.log.messages import Fetch, RepairRequest
+from oddspan.log.record import Chain, Identity, LogHead, LogRecord, Note, RoundRecord, placeholder
 from oddspan.log.replica import State
 from oddspan.log.store import Store, Write
 
 LOST: Final = "every copy of this round was damaged"
 
-Ask = Callable[[str, Fetch | Mend], tuple[LogRecord, ...]]
+Ask = Callable[[str, Fetch | RepairRequest], tuple[LogRecord, ...]]
 """The records with which a survivor answers."""
 
 
 class Salvage:
     def __init__(
-        self, store: Store, identity: Identity, state: State, tips: Mapping[str, Tip], ask: Ask
+        self, store: Store, identity: Identity, state: State, tips: Mapping[str, LogHead], ask: Ask
     ) -> None:
         self.state = state
         self._store, self._identity, self._ask = store, identity, ask
@@ -104,17 +104,17 @@ class Salvage:
             yield decision.encode()
 
     def _sound(self, chain: Chain, number: int) -> LogRecord | None:
-        records = self._first(Mend(chain, number)) if number < self._end.length(chain) else ()
+        records = self._first(RepairRequest(chain, number)) if number < self._end.length(chain) else ()
         return records[0] if records else None
 
-    def _first(self, request: Fetch | Mend) -> tuple[LogRecord, ...]:
+    def _first(self, request: Fetch | RepairRequest) -> tuple[LogRecord, ...]:
         return next(filter(None, (self._ask(name, request) for name in self._names)), ())
 
     def _keep(self, records: tuple[LogRecord, ...], unfinished: bool | None = None) -> None:
         tip, proposal = self.state.saved, self.state.proposal
         for record in records:
             if not tip.precedes(record):
-                what = "round" if isinstance(record, Entry) else "note"
+                what = "round" if isinstance(record, RoundRecord) else "note"
                 raise UserError(
                     f"{self._store.path.parent} and the other stations hold different logs, as {what}"
                     f" {record.number} shows: use an empty folder, or a later backup"

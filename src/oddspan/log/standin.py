@@ -5,26 +5,26 @@ unless it has no gateway. Of the others, the one with the most gateways does, an
 cluster file.
 """
 
-from oddspan.log.election import SILENCE_S, Duty
-from oddspan.log.messages import Beat
+from oddspan.log.election import SILENCE_S, Lease
+from oddspan.log.messages import Heartbeat
 
 
-class StandIn:
+class DegradedLeader:
     """Lasts as long as one stall."""
 
     def __init__(self, index: int, now_s: float) -> None:
         self._index = index
         self._since_s = now_s
-        self._heard: dict[int, tuple[Beat, float]] = {}
+        self._heard: dict[int, tuple[Heartbeat, float]] = {}
 
-    def hear(self, peer: int, beat: Beat, now_s: float) -> None:
+    def hear(self, peer: int, beat: Heartbeat, now_s: float) -> None:
         self._heard[peer] = beat, now_s
 
-    def beats(self, now_s: float) -> dict[int, Beat]:
+    def beats(self, now_s: float) -> dict[int, Heartbeat]:
         """The last of each peer that is not silent."""
         return {peer: beat for peer, (beat, heard_s) in self._heard.items() if now_s - heard_s <= SILENCE_S}
 
-    def duty(self, gateways: int, frontier: int, now_s: float) -> Duty | None:
+    def duty(self, gateways: int, frontier: int, now_s: float) -> Lease | None:
         first = all(
             (gateways, -self._index) > (beat.reach, -peer) if beat.stalled else beat.reach <= 0 < gateways
             for peer, beat in self.beats(now_s).items()
@@ -32,4 +32,4 @@ class StandIn:
         if not first or now_s - self._since_s < SILENCE_S:
             return None
         frontiers = (beat.frontier for beat, _ in self._heard.values())
-        return Duty(self._index, max([frontier, *frontiers]))
+        return Lease(self._index, max([frontier, *frontiers]))

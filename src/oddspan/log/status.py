@@ -5,14 +5,14 @@ from collections.abc import Iterable, Sequence
 from msgspec import Struct, structs
 
 from oddspan.log.calendar import Sighting, TrueTime
-from oddspan.log.election import Duty, Election
-from oddspan.log.messages import Beat, Standing
+from oddspan.log.election import Election, Lease
+from oddspan.log.messages import Heartbeat, Standing
 from oddspan.log.record import Identity
 from oddspan.log.replica import Replica, Role
 from oddspan.port.names import Names, RoundName, merged
 
 
-class Status(Struct, frozen=True):
+class ReplicaStatus(Struct, frozen=True):
     name: str
     identity: Identity | None = None
     term: int = 0
@@ -23,7 +23,7 @@ class Status(Struct, frozen=True):
     notes: int = 0
     pending: int = 0
     serving: bool = False
-    duty: Duty | None = None
+    duty: Lease | None = None
     """Whenever its term changes, the conductor starts afresh. With None it only listens."""
     awaiting: tuple[str, ...] = ()
     reason: str | None = None
@@ -66,8 +66,8 @@ class Status(Struct, frozen=True):
 
 
 def standing(
-    own: Status, replica: Replica, election: Election, names: Sequence[str], strangers: dict[int, str]
-) -> Status:
+    own: ReplicaStatus, replica: Replica, election: Election, names: Sequence[str], strangers: dict[int, str]
+) -> ReplicaStatus:
     """Adds what depends on its peers."""
     pair = election.pair or max((beat.pair for beat in election.linked.values()), default=())
     pair = tuple(station for station in pair if station < len(names))
@@ -92,7 +92,7 @@ def standing(
     )
 
 
-def names_of(own: Names, peers: Iterable[Beat | Standing]) -> Names:
+def names_of(own: Names, peers: Iterable[Heartbeat | Standing]) -> Names:
     return merged((name for peer in peers for name in peer.names), own)
 
 

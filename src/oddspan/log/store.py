@@ -24,16 +24,16 @@ from oddspan.log import pages
 from oddspan.log.decision import Decision, ranges, time_of
 from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft, draft_of
-from oddspan.log.footprint import WAL, Footprint, stamp
+from oddspan.log.footprint import WAL, FileIdentity, stamp
 from oddspan.log.late import LATE
 from oddspan.log.record import (
     Chain,
-    Entry,
     Gap,
     Identity,
+    LogHead,
     LogRecord,
     Note,
-    Tip,
+    RoundRecord,
     chain_of,
     digest_of,
     is_placeholder,
@@ -56,7 +56,7 @@ _SCHEMA: Final = (
     "CREATE TABLE damaged (chain TEXT, number INTEGER, previous BLOB, digest BLOB, body BLOB)",
 )
 _TABLES: Final[dict[Chain, tuple[str, Callable[..., LogRecord]]]] = {
-    "round": ("rounds", Entry),
+    "round": ("rounds", RoundRecord),
     "note": ("notes", Note),
 }
 _ROWS_AT_ONCE: Final = 128
@@ -153,9 +153,9 @@ class Reader:
         with self._connection() as db:
             return _meta(db, "unfinished", bool, absent=False)
 
-    def rounds(self, first: int, limit: int) -> list[Entry]:
+    def rounds(self, first: int, limit: int) -> list[RoundRecord]:
         """Up to `limit` consecutive saved rounds."""
-        return cast(list[Entry], list(self.records("round", first, limit)))
+        return cast(list[RoundRecord], list(self.records("round", first, limit)))
 
     def unchecked_times(self, rounds: range) -> list[tuple[int, int | None]]:
         """Each round's number and stored time, without the cost of its digest. Never serve these."""
@@ -176,7 +176,7 @@ class Reader:
         try:
             # Never the writer's connection, whose cache would hide what other readers find.
             with self._snapshot() as db:
-                end = max(min(first + limit, _meta(db, "saved", Tip).length(chain)), 0)
+                end = max(min(first + limit, _meta(db, "saved", LogHead).length(chain)), 0)
                 with closing(db.execute(query, (min(number, end), end - 1))) as rows:
                     while number < end:
                         row = rows.fetchone()
@@ -278,7 +278,7 @@ class Store(Reader):
     rewritten = False
     """It has stored placeholders, or taken some out again."""
     _db: sqlite3.Connection | None = None
-    _left: Footprint | None = None
+    _left: FileIdentity | None = None
     """Its files after it last used them."""
     _confirmed: Write = Write(None, State())
     _voted: Write = Write(None, State())
@@ -329,7 +329,11 @@ class Store(Reader):
                 with self._transaction():
                     set_head(db, identity, state)
             self._peeked = None
-            self._left, self._confirmed, self._suspect = Footprint(self.path), Write(identity, state), False
+            self._left, self._confirmed, self._suspect = (
+                FileIdentity(self.path),
+                Write(identity, state),
+                False,
+            )
             return identity, state
 
     def peek(self) -> tuple[Identity | None, State]:
@@ -357,7 +361,7 @@ class Store(Reader):
             self._open_after_peeking(self._peeked)
         assert self._db is not None and self._left is not None
         with translated():
-            now = Footprint(self.path)
+            now = FileIdentity(self.path)
             if not (changes := now.changes(self._left, written)):
                 touched, self._left = not written and now.touched(self._left), now
                 if touched and self._reads_mixed():
@@ -407,7 +411,7 @@ class Store(Reader):
 
     def _commit(self, write: Write) -> None:
         with translated(), self._transaction() as db:
-            stored = _meta(db, "saved", Tip)
+            stored = _meta(db, "saved", LogHead)
             # A write whose sync failed may yet have got through.
             if stored != write.state.saved:
                 _insert(db, write.records)
@@ -448,7 +452,7 @@ class Store(Reader):
             identity = self.head()[0]
             return identity, self.drafts()
         origin, drafts = self.remains()
-        is_own = identity and origin in (None, Tip.origin(identity).round_digest)
+        is_own = identity and origin in (None, LogHead.origin(identity).round_digest)
         return identity if is_own else origin, drafts
 
     def remains(self) -> tuple[bytes | None, list[Draft]]:
@@ -458,7 +462,7 @@ class Store(Reader):
             return len(row[1]) == 2 and _is_draft(*row[1])
 
         def is_first_round(row: pages.Row) -> bool:
-            return row[0] == 0 and len(row[1]) == 3 and Entry(0, *row[1]).intact
+            return row[0] == 0 and len(row[1]) == 3 and RoundRecord(0, *row[1]).intact
 
         self.close()
         with translated():
@@ -535,7 +539,7 @@ def initialise(folder: Path, identity: Identity) -> None:
         with closing(Store(folder)) as store:
             if store.open()[0] is not None:
                 raise UserError(f"{folder} already holds a log")
-            store.write(Write(identity, State(saved=Tip.origin(identity))))
+            store.write(Write(identity, State(saved=LogHead.origin(identity))))
     except StoreError as error:
         raise UserError(f"{folder / FILE}: {error}") from None
 
@@ -618,7 +622,7 @@ def _is_mixed(db: sqlite3.Connection, identity: Identity | None) -> bool:
     """Whether sound rows of another log show through its own, as when its main file was overwritten."""
     for table, make in _TABLES.values() if identity else ():
         assert identity is not None
-        links = {0: Tip.origin(identity).round_digest}
+        links = {0: LogHead.origin(identity).round_digest}
         for row in db.execute(f"SELECT * FROM {table} ORDER BY number LIMIT {_MIXED_ROWS}").fetchall():
             if (record := make(*row)).intact:
                 if links.get(record.number, record.previous) != record.previous:
@@ -668,7 +672,7 @@ def _check_format(db: sqlite3.Connection, path: Path) -> None:
 
 def read_head(db: sqlite3.Connection) -> tuple[Identity | None, State]:
     state = _meta(db, "state", State)
-    if state.saved != _meta(db, "saved", Tip):
+    if state.saved != _meta(db, "saved", LogHead):
         raise BrokenStoreError("the state and the end of the log disagree")
     return _meta(db, "identity", cast(type[Identity | None], Identity | None)), state
 
@@ -709,7 +713,7 @@ def _insert(db: sqlite3.Connection, records: Sequence[LogRecord]) -> None:
             db.execute(f"INSERT INTO {table} VALUES {places}", list(itertools.chain.from_iterable(batch)))
 
 
-def _mend(db: sqlite3.Connection, record: LogRecord, saved: Tip) -> bool:
+def _mend(db: sqlite3.Connection, record: LogRecord, saved: LogHead) -> bool:
     chain = chain_of(record)
     table, make = _TABLES[chain]
     if record.number >= saved.length(chain):

@@ -15,9 +15,9 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, revision_of
 from oddspan.log.disks import Disks
-from oddspan.log.messages import Beat, Offer
+from oddspan.log.messages import Heartbeat, Offer
 from oddspan.log.order import End, ordered
-from oddspan.log.record import Chain, Identity, Note, Tip
+from oddspan.log.record import Chain, Identity, LogHead, Note
 from oddspan.log.replica import Role, State
 from oddspan.log.revisions import read_revisions, revision_id
 from oddspan.log.salvage import Ask, Salvage
@@ -49,8 +49,8 @@ Progress = Callable[[int, int], None]
 
 
 @dataclass(frozen=True)
-class Findings:
-    saved: Tip
+class Verification:
+    saved: LogHead
     faults: list[str]
     late: int = 0
     """How many of the notes are late verdicts."""
@@ -65,7 +65,7 @@ def pending(reader: Reader) -> list[Decision]:
     return [Decision.decode(draft.body).numbered(number) for number, draft in steps if number is not None]
 
 
-def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved: bool = True) -> Findings:
+def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved: bool = True) -> Verification:
     """Checks every digest, both chains from their origin to the stored tip, and SQLite's own structure.
 
     A station can do without `unsaved` records, so a backup does not check them.
@@ -73,7 +73,7 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
     reader = Reader(folder)
     if not reader.path.is_file():
         raise UserError(f"{folder} is not a station's folder or a backup: it has no {FILE}")
-    saved, faults, late = Tip(), [], 0
+    saved, faults, late = LogHead(), [], 0
     try:
         identity, state = reader.head()
         if identity is None:
@@ -84,10 +84,10 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
         if reader.unfinished():
             faults.append(f"it {UNFINISHED}")
         for chain in get_args(Chain):
-            for fault in _chain_faults(reader, chain, Tip.origin(identity), saved, progress):
+            for fault in _chain_faults(reader, chain, LogHead.origin(identity), saved, progress):
                 faults.append(fault)
                 if len(faults) == MAX_FAULTS:
-                    return Findings(saved, [*faults, f"the check stopped at {MAX_FAULTS} faults"])
+                    return Verification(saved, [*faults, f"the check stopped at {MAX_FAULTS} faults"])
         with translated(), reading(reader.path) as db:
             lines = db.execute(f"PRAGMA integrity_check({MAX_FAULTS})").fetchall()
         faults += (line for (line,) in lines if line != "ok")
@@ -100,10 +100,12 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
         if not faults:
             raise UserError(f"cannot read {reader.path}, so it was not checked: {error}") from None
         faults.append(f"the check stopped: {error}")
-    return Findings(saved, faults, late)
+    return Verification(saved, faults, late)
 
 
-def _chain_faults(reader: Reader, chain: Chain, origin: Tip, saved: Tip, progress: Progress) -> Iterator[str]:
+def _chain_faults(
+    reader: Reader, chain: Chain, origin: LogHead, saved: LogHead, progress: Progress
+) -> Iterator[str]:
     previous: bytes | None = origin.round_digest
     number, length, rounds_before = 0, saved.length(chain), 0
     while number < length:
@@ -124,7 +126,7 @@ def _chain_faults(reader: Reader, chain: Chain, origin: Tip, saved: Tip, progres
         yield f"the last {chain} is not the one that the station recorded"
 
 
-def backup(folder: Path, target: Path, progress: Progress = lambda done, total: None) -> Tip:
+def backup(folder: Path, target: Path, progress: Progress = lambda done, total: None) -> LogHead:
     """Copies a store, running or not, as it is at one moment. The copy appears once checked and synced."""
     if not (folder / FILE).is_file():
         raise UserError(f"{folder} is not a station's folder: it has no {FILE}")
@@ -165,7 +167,7 @@ def _seal(db: sqlite3.Connection, source: Path) -> None:
     set_head(db, identity, structs.replace(state, lost=True))
 
 
-def unproved(survivors: Mapping[str, Beat]) -> list[str]:
+def unproved(survivors: Mapping[str, Heartbeat]) -> list[str]:
     """Those that have restarted or stalled, and cannot yet show that their disks are current.
 
     They are believed, as they are when the lost station simply starts with an empty folder.
@@ -176,7 +178,7 @@ def unproved(survivors: Mapping[str, Beat]) -> list[str]:
 def prepare_replacement(
     folder: Path,
     stations: Sequence[str],
-    survivors: Mapping[str, Beat],
+    survivors: Mapping[str, Heartbeat],
     accept_loss: bool,
     ask: Ask | None = None,
 ) -> list[str]:
@@ -208,7 +210,7 @@ def prepare_replacement(
                 f"a loss of saved rounds cannot be ruled out: {'; '.join(found)}. The first {most:,} rounds"
                 " are at hand. To go on from there, repeat this with --accept-loss"
             )
-        state = state if own else State(saved=Tip.origin(identity), lost=True)
+        state = state if own else State(saved=LogHead.origin(identity), lost=True)
         tips = {name: beat.report.state.saved for name, beat in survivors.items() if beat.identity}
         sound = sum(beat.sound for beat in survivors.values() if not beat.report.state.lost)
         if ask and tips and (sound < 2 or store.unfinished()):
@@ -252,7 +254,7 @@ def _salvaged(salvage: Salvage, store: Store, accept_loss: bool) -> list[str]:
     ]
 
 
-def _has_its_revisions(store: Store, saved: Tip) -> bool:
+def _has_its_revisions(store: Store, saved: LogHead) -> bool:
     try:
         revisions = sum(1 for _ in read_revisions(store))
     except StoreError:

@@ -14,8 +14,8 @@ from heapq import merge
 from itertools import islice
 from typing import Final
 
-from oddspan.log.messages import CHUNK_RECORDS, Beat, Fetch, Mend, Message, bounded
-from oddspan.log.record import Chain, Entry, LogRecord, Note, Tip, chain_of
+from oddspan.log.messages import CHUNK_RECORDS, Fetch, Heartbeat, Message, RepairRequest, bounded
+from oddspan.log.record import Chain, LogHead, LogRecord, Note, RoundRecord, chain_of
 from oddspan.log.replica import Role
 from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError
 
@@ -33,7 +33,7 @@ _Read = Callable[[], Iterator[LogRecord]]
 class Transfer:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._asked: Tip | None = None
+        self._asked: LogHead | None = None
         self._asked_s = self._mended_s = self._scrubbed_s = float("-inf")
         self._turn = 0
         self._mend_turn = 0
@@ -59,7 +59,7 @@ class Transfer:
         """Notes any damage in these records, and returns the sound ones before it."""
         return self._sound(partial(self._store.records, *span))
 
-    def may_continue(self, tip: Tip) -> bool:
+    def may_continue(self, tip: LogHead) -> bool:
         """Whether the stored log passes through this tip, as far as it can be read.
 
         Within a run of placeholders it cannot, as only the last has its record's true digest.
@@ -73,7 +73,7 @@ class Transfer:
             for record in self.check(Span(chain, tip.length(chain) - 1, 1))
         )
 
-    def chunk(self, after: Tip) -> tuple[LogRecord, ...]:
+    def chunk(self, after: LogHead) -> tuple[LogRecord, ...]:
         """What follows `after`, rounds and notes in their one order, up to any damage."""
 
         def read() -> Iterator[LogRecord]:
@@ -84,7 +84,7 @@ class Transfer:
 
         return self._sound(read)
 
-    def patch(self, mend: Mend) -> tuple[LogRecord, ...]:
+    def patch(self, mend: RepairRequest) -> tuple[LogRecord, ...]:
         return self._sound(lambda: bounded(self._store.records(mend.chain, mend.first, PATCH_RECORDS)))
 
     @property
@@ -103,7 +103,9 @@ class Transfer:
         if self.damaged.keys() != damaged.keys():
             self._mended_s = float("-inf")
 
-    def requests(self, saved: Tip, beats: dict[int, Beat], now_s: float) -> Iterator[tuple[int, Message]]:
+    def requests(
+        self, saved: LogHead, beats: dict[int, Heartbeat], now_s: float
+    ) -> Iterator[tuple[int, Message]]:
         # Sound copies come first, and of those the followers', to leave the leader to its saving.
         hearing = (peer for peer, beat in beats.items() if beat.hears)
         peers = sorted(
@@ -117,10 +119,10 @@ class Transfer:
         if self.wants_patches and now_s - self._mended_s >= RETRY_S:
             self._mended_s = now_s
             self._mend_turn += 1
-            mend = Mend(*sorted(self.damaged)[self._mend_turn % len(self.damaged)])
+            mend = RepairRequest(*sorted(self.damaged)[self._mend_turn % len(self.damaged)])
             yield from ((peer, mend) for peer in peers)
 
-    def scrub(self, saved: Tip, now_s: float) -> None:
+    def scrub(self, saved: LogHead, now_s: float) -> None:
         if now_s - self._scrubbed_s < SCRUB_S:
             return
         self._scrubbed_s = now_s
@@ -178,4 +180,4 @@ class Transfer:
 
 
 def _place(record: LogRecord) -> tuple[int, int]:
-    return (record.round, 1) if isinstance(record, Entry) else (record.rounds_before, 0)
+    return (record.round, 1) if isinstance(record, RoundRecord) else (record.rounds_before, 0)

@@ -74,8 +74,8 @@ AWAIT_ACK_UC: Final = 20
 SEND_ACK_UC: Final = 16
 IDLE_LISTEN_UC: Final = 22
 SCAN_UC: Final = 70
-SLEEP_UC_PER_SECOND: Final = settings.Battery().sleep_ua
-BATTERY_UC: Final = settings.Battery().capacity_uc
+SLEEP_UC_PER_SECOND: Final = settings.BatterySettings().sleep_ua
+BATTERY_UC: Final = settings.BatterySettings().capacity_uc
 """These two are the defaults. A site may set its own."""
 
 

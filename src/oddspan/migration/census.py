@@ -11,12 +11,12 @@ from msgspec import Struct
 
 from oddspan.log.decision import Ranges, ranges
 from oddspan.log.values import Value
-from oddspan.migration.judged import Judged, Span, count_by_channel, is_among, without
+from oddspan.migration.judged import Judged, ValueRange, count_by_channel, is_among, without
 from oddspan.migration.outline import FEW
 from oddspan.migration.warmth import LEAP
 
 
-class Census(Struct):
+class ChannelCensus(Struct):
     """Of one channel. Its ranges may hold other channels' sensors too. Everything is in steps."""
 
     groups: int
@@ -72,11 +72,11 @@ class Census(Struct):
     def can_place(self, round: Judged, channel: int, suspect: Iterable[int]) -> bool:
         return bool(self.unplaced) and round.has_regained(without(self.unplaced, ranges(suspect)), channel)
 
-    def place(self, round: Judged, channel: int, lone: Span) -> None:
+    def place(self, round: Judged, channel: int, lone: ValueRange) -> None:
         """If every reading outside the only crowd has come by name, all other sensors lie in it."""
         threshold = round.site.channels[channel].threshold_steps or 1
         bands = [b for b in round.bands(channel) if max(lone.gap(b.low), lone.gap(b.high)) > threshold]
-        spans = [Span(band.low, band.high) for band in bands]
+        spans = [ValueRange(band.low, band.high) for band in bands]
         values = round.values_by_channel[channel].values()
         named = [each.sensor for each in values if any(not span.gap(each.value) for span in spans)]
         if not any(band.at_least for band in bands) and sum(band.count for band in bands) <= len(named):
@@ -85,7 +85,7 @@ class Census(Struct):
                 self.width = max(self.width, lone.high - lone.low)
             self.unplaced = without(self.unplaced, found)
 
-    def has_left(self, known: Value, lone: Span, threshold: int) -> bool:
+    def has_left(self, known: Value, lone: ValueRange, threshold: int) -> bool:
         """Whether it has moved out of the only crowd, and that has not just shrunk away from it."""
         shrunk = max(self.width - (lone.high - lone.low), 0)
         return lone.gap(known.value) > shrunk + LEAP * threshold and not is_among(known.sensor, self.unplaced)
@@ -93,11 +93,11 @@ class Census(Struct):
     def unplace(self, sensor: int) -> None:
         self.unplaced = ranges([sensor], self.unplaced)
 
-    def revised(self, scale: float, displaced: Ranges, added: Ranges) -> "Census":
+    def revised(self, scale: float, displaced: Ranges, added: Ranges) -> "ChannelCensus":
         uncounted, unplaced = (ranges((), [*each, *displaced]) for each in (self.uncounted, self.unplaced))
         gap, width = self.gap * scale, self.width * scale
         unheard = ranges((), [*self.unheard, *added])
-        return Census(self.groups, gap, uncounted, unplaced, unheard, width, self.parted)
+        return ChannelCensus(self.groups, gap, uncounted, unplaced, unheard, width, self.parted)
 
 
 def count_crowds(round: Judged, channel: int, proved: Container[int], gap: float) -> int:

@@ -10,11 +10,11 @@ import msgspec
 
 from oddspan.alarms import snapshot
 from oddspan.alarms.findings import Findings, Started, decoded
-from oddspan.alarms.notes import Act, Works
-from oddspan.alarms.reading import Log, first_notes, first_records, first_rounds
-from oddspan.log.record import Entry, LogRecord
+from oddspan.alarms.notes import Act, PlanWorks
+from oddspan.alarms.reading import ReadableLog, first_notes, first_records, first_rounds
+from oddspan.log.record import LogRecord, RoundRecord
 from oddspan.migration.handover import findings_of
-from oddspan.migration.index import FormerIndex
+from oddspan.migration.index import LegacyIndex
 from oddspan.migration.notes import decode_note
 from oddspan.migration.versions import has_former_actions
 from oddspan.site.history import History
@@ -27,20 +27,20 @@ _LAST_SNAPSHOT: Final = 34
 _STARTED: Final = msgspec.msgpack.Decoder(Started)
 
 
-class Conversion:
+class LogConversion:
     """`derived` is a station's `derived.sqlite`. If 0.3.0 left it, only the records after it are judged."""
 
     def __init__(self, derived: Path | None = None) -> None:
         self._derived = derived
-        self._index: FormerIndex | None = None
+        self._index: LegacyIndex | None = None
 
     def is_former(self, record: LogRecord) -> bool:
-        if isinstance(record, Entry):
+        if isinstance(record, RoundRecord):
             return record.body[0] <= _LAST_DECISION
         return decoded(_STARTED, record.body) is None
 
-    def advance(self, log: Log, history: History, rounds: int, notes: int) -> Findings | None:
-        self._index = self._index or self._kept(log, history, rounds, notes) or FormerIndex(history, None)
+    def advance(self, log: ReadableLog, history: History, rounds: int, notes: int) -> Findings | None:
+        self._index = self._index or self._kept(log, history, rounds, notes) or LegacyIndex(history, None)
         index = self._index
         index.history = history
         for record in first_records(log, range(index.rounds, rounds), range(index.progress.notes, notes)):
@@ -49,14 +49,14 @@ class Conversion:
             index.take(record)
         return _finished(index) if (index.rounds, index.progress.notes) == (rounds, notes) else None
 
-    def _kept(self, log: Log, history: History, rounds: int, notes: int) -> FormerIndex | None:
+    def _kept(self, log: ReadableLog, history: History, rounds: int, notes: int) -> LegacyIndex | None:
         """What 0.3.0 had worked out, if that is sound and is of a beginning of this log."""
         with suppress(snapshot.Untrusted, sqlite3.DatabaseError):
             db = snapshot.load(self._derived)
             basis = f"{_LAST_SNAPSHOT} {history.sites[0].fingerprint!r} {history.sites[0].alarms!r}"
             if db.execute("SELECT basis FROM progress").fetchall() != [(basis,)]:
                 return None
-            index = FormerIndex(history, db)
+            index = LegacyIndex(history, db)
             progress = index.progress
             if index.rounds > rounds or progress.notes > notes:
                 return None
@@ -71,7 +71,7 @@ class Conversion:
         return None
 
 
-def _finished(index: FormerIndex) -> Findings:
+def _finished(index: LegacyIndex) -> Findings:
     has_no_readings = index.site.recording is None and "sensors.csv" in index.site.files.packed
     if has_no_readings and not index.progress.tracker.schedule.timed and _has_lengths_without_a_step(index):
         log.warning(
@@ -81,7 +81,7 @@ def _finished(index: FormerIndex) -> Findings:
     return findings_of(index)
 
 
-def _has_lengths_without_a_step(index: FormerIndex) -> bool:
+def _has_lengths_without_a_step(index: LegacyIndex) -> bool:
     acts = (decode_note(body) for (body,) in index.db.execute("SELECT body FROM acts"))
-    lasting = (act for act in acts if isinstance(act, Works) or (isinstance(act, Act) and act.lasts_ms))
+    lasting = (act for act in acts if isinstance(act, PlanWorks) or (isinstance(act, Act) and act.lasts_ms))
     return any(has_former_actions(act.stamp) for act in lasting)

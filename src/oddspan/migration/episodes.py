@@ -5,7 +5,7 @@ from typing import Final
 from msgspec import Struct, field
 
 from oddspan.alarms.events import Shelf
-from oddspan.migration.rules import Tracker
+from oddspan.migration.rules import LegacyTracker
 from oddspan.site.model import Site
 
 UNFOUNDED: Final = 0
@@ -50,24 +50,24 @@ CREATE TABLE charges (sensor INTEGER PRIMARY KEY, round INTEGER, parts INTEGER);
 """
 
 
-def holds(shelf: Shelf, tracker: Tracker, site: Site) -> bool:
+def holds(shelf: Shelf, tracker: LegacyTracker, site: Site) -> bool:
     """In the last round that the tracker has taken."""
     if shelf.until_ms is None:
         return tracker.rounds <= shelf.until_round
     return tracker.schedule.time_ms(tracker.rounds - 1, site) < shelf.until_ms
 
 
-def follow_shelves(shelves: dict[str, Shelf], tracker: Tracker, site: Site) -> list[str]:
+def follow_shelves(shelves: dict[str, Shelf], tracker: LegacyTracker, site: Site) -> list[str]:
     """Takes them into the tracker's last round. Returns the tags of those that have run out, in order."""
     if leap := tracker.schedule.leap:
         shelves.update({tag: shelf.after(leap) for tag, shelf in shelves.items()})
     return sorted(tag for tag, shelf in shelves.items() if not holds(shelf, tracker, site))
 
 
-class Progress(Struct):
+class LegacyProgress(Struct):
     """How far the log has been taken, and what must be remembered to go on."""
 
-    tracker: Tracker = field(default_factory=Tracker)
+    tracker: LegacyTracker = field(default_factory=LegacyTracker)
     round_digest: bytes = b""
     notes: int = 0
     note_digest: bytes = b""
@@ -76,7 +76,7 @@ class Progress(Struct):
     sequence: int = -1
     """The number that a delivery of the last record would have."""
     numbered: bool = False
-    """The log has a `Numbering`."""
+    """The log has a `DeliveryFloor`."""
     delivered: int | None = None
     inexact: int = 0
     """How many rounds were incomplete or refused."""

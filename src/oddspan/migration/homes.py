@@ -19,13 +19,14 @@ from typing import Final, Literal, NamedTuple, Self
 
 from msgspec import Struct, field
 
-from oddspan.log.decision import Outlier, Ranges
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import Ranges
 from oddspan.log.values import Value
-from oddspan.migration.judged import Judged, Span, count_by_channel, is_among, without
+from oddspan.migration.judged import Judged, ValueRange, count_by_channel, is_among, without
 from oddspan.migration.peers import peers_since
 from oddspan.migration.revised import Cause
 from oddspan.migration.versions import has_first_homes
-from oddspan.migration.warmth import LEAP, Warmth
+from oddspan.migration.warmth import LEAP, CommonModeDrift
 
 SLACK: Final = 1.5
 """So many thresholds from home count as back.
@@ -57,7 +58,7 @@ WORDS: Final[dict[Hiding, str]] = {
 }
 
 
-class Sighting(NamedTuple):
+class ListedSensor(NamedTuple):
     """A sensor as one round listed it."""
 
     place: float
@@ -71,8 +72,8 @@ class Home(Struct, omit_defaults=True):
     """Of a sensor that has an outlier alarm, or is on its way to one."""
 
     threshold: float
-    first: Sighting
-    last: Sighting
+    first: ListedSensor
+    last: ListedSensor
     """The last listing that was proved or, until there is one, the last of all."""
     revision: int = 0
     """Under which it was first listed, or last had a new zero or channel."""
@@ -86,8 +87,8 @@ class Home(Struct, omit_defaults=True):
     """The round of `last`."""
     adrift: bool = False
     """Nothing bore out the shift then, so its place may be off by any amount."""
-    span: Span | None = None
-    crowd: Span | None = None
+    span: ValueRange | None = None
+    crowd: ValueRange | None = None
     """Its channel's only crowd when it was first listed. That tells temperature too."""
     rezeroed: int = 0
     """How many of its peers have had a new zero since, or are new. More than k can have moved that crowd."""
@@ -97,7 +98,7 @@ class Home(Struct, omit_defaults=True):
     """Whether its channel had a new crowd then. Its own earlier value may have been read in that."""
     company: list[int] = field(default_factory=list)
     """If it became an outlier without moving, the sensors that read like it before."""
-    warmth: Warmth = field(default_factory=Warmth)
+    warmth: CommonModeDrift = field(default_factory=CommonModeDrift)
     proved: bool = False
     sudden: bool = False
     """Nobody went missing as it became an outlier, so no return explains that."""
@@ -127,7 +128,7 @@ class Home(Struct, omit_defaults=True):
     """Its last known value, without temperature's shift."""
     deserted: bool = False
     """It was first listed where a crowd had just lain, which may come back."""
-    vacated: Span | None = None
+    vacated: ValueRange | None = None
     """Where a crowd had lain beside it, as that was read, which leapt away as it was first listed."""
     apart: tuple[float, float] | None = None
     """Its last known value as it was read, and how far that lay from home."""
@@ -146,21 +147,21 @@ class Home(Struct, omit_defaults=True):
 
     @classmethod
     def at(cls, value: float, distance: float, missing: Ranges, threshold: int, revision: int) -> Self:
-        sighting = Sighting(value, distance, missing)
+        sighting = ListedSensor(value, distance, missing)
         return cls(threshold, sighting, sighting, revision, place=value)
 
     @property
     def accusation(self) -> Hiding:
         return "restored" if self.restored else "hides"
 
-    def own_crowd(self, sensor: int, round: Judged, lone: Span | None) -> Span | None:
+    def own_crowd(self, sensor: int, round: Judged, lone: ValueRange | None) -> ValueRange | None:
         """The only crowd, unless revisions of others may have moved it, made it, or taken its own away."""
         if lone is None or has_first_homes(round.decision):
             return lone
         peers = peers_since(self.revision, round.site, sensor)
         unstretched = lone.high - lone.low <= SLACK * round.threshold(sensor)
         if self.plain and unstretched and peers.stayed and peers.nearly_all_stayed:
-            return Span(median(lone), median(lone))  # Either edge may be of the few.
+            return ValueRange(median(lone), median(lone))  # Either edge may be of the few.
         # Crowds that only a far lower threshold told apart were one all along.
         one = self.parting is not None and LEAP * self.parting < round.threshold(sensor)
         several = self.plain is False and not one
@@ -170,9 +171,9 @@ class Home(Struct, omit_defaults=True):
     def find(
         self,
         before: float | None,
-        crowds: Sequence[Span],
-        lone: Span | None,
-        left: Span | None,
+        crowds: Sequence[ValueRange],
+        lone: ValueRange | None,
+        left: ValueRange | None,
         thinned: bool,
         put_back: bool,
     ) -> None:
@@ -202,24 +203,24 @@ class Home(Struct, omit_defaults=True):
         edge = median((before - reach, edge, before + reach))
         depth, self.crowded = DEPTH * threshold, crowd is not None
         if value < (median(crowd) if crowd and abs(value - edge) < LEAP * threshold else edge):
-            self.span = Span(edge, edge + min(max(crowd.high - edge, 0), depth) if crowd else edge)
+            self.span = ValueRange(edge, edge + min(max(crowd.high - edge, 0), depth) if crowd else edge)
         else:
-            self.span = Span(edge - min(max(edge - crowd.low, 0), depth) if crowd else edge, edge)
+            self.span = ValueRange(edge - min(max(edge - crowd.low, 0), depth) if crowd else edge, edge)
 
     def declare(self) -> None:
         """An operator says that its last known value is right."""
-        self.span, self.crowded = Span(self.place, self.place), False
+        self.span, self.crowded = ValueRange(self.place, self.place), False
         self.vouched, self.declared, self.away, self.starved = self.place, True, False, 0
         self.apart = self.overrun = None
 
     def admit(self, place: float) -> None:
         if self.span:
-            self.span = Span(min(self.span.low, place), max(self.span.high, place))
+            self.span = ValueRange(min(self.span.low, place), max(self.span.high, place))
 
-    def see_listed(self, outlier: Outlier, round: Judged, proved: bool) -> None:
+    def see_listed(self, outlier: StepOutlier, round: Judged, proved: bool) -> None:
         self.see_place(outlier.value, round.threshold(outlier.sensor))
         if proved or not self.proved:
-            self.last = Sighting(self.place, outlier.distance, round.missing)
+            self.last = ListedSensor(self.place, outlier.distance, round.missing)
             self.sighted, self.adrift = round.decision.round, self.warmth.told != round.decision.round
         self.vouched = None if proved else self.vouched
         self.proved |= proved
@@ -247,7 +248,9 @@ class Home(Struct, omit_defaults=True):
     def is_near(self, place: float, threshold: int) -> bool:
         return abs(self.place - place) <= SLACK * max(threshold, self.threshold)
 
-    def holds(self, value: int, crowds: Sequence[Span], lone: Span | None, threshold: int) -> bool:
+    def holds(
+        self, value: int, crowds: Sequence[ValueRange], lone: ValueRange | None, threshold: int
+    ) -> bool:
         """Whether that value is at home, unless the shift is doubted. `lone` is the round's only crowd."""
         if self.span is None:
             return lone is not None and lone.gap(value) <= threshold
@@ -259,7 +262,9 @@ class Home(Struct, omit_defaults=True):
             shifts.append(median((0, lone.low - self.crowd.low, lone.high - self.crowd.high)))
         return any(self.span.gap(value - each) <= SLACK * max(threshold, self.threshold) for each in shifts)
 
-    def follow_leaps(self, value: int, crowds: Sequence[Span], lone: Span | None, threshold: int) -> None:
+    def follow_leaps(
+        self, value: int, crowds: Sequence[ValueRange], lone: ValueRange | None, threshold: int
+    ) -> None:
         """A load that moves home moves the sensor too. So if only home has leapt, the sensor is not back."""
         leap, there = LEAP * threshold, self.holds(value, crowds, lone, threshold)
         gap = self.span.gap(value - self.warmth.shift) if self.span else lone.gap(value) if lone else None
@@ -288,7 +293,7 @@ class Home(Struct, omit_defaults=True):
         """Whether home may be damage that was never listed. One of the two rounds must show a new crowd."""
         return False not in (self.grown, grown) and True in (self.grown, grown)
 
-    def is_excused(self, known: Value, round: Judged, crowds: Sequence[Span], joined: bool) -> bool:
+    def is_excused(self, known: Value, round: Judged, crowds: Sequence[ValueRange], joined: bool) -> bool:
         """Whether it lies where it was listed, which was only for want of sensors that are now back.
 
         `joined` says that another sensor is shown to have come to it from elsewhere.
@@ -318,7 +323,7 @@ class Home(Struct, omit_defaults=True):
         within = abs(other.value - self.warmth.shift - place) <= distance - LEAP * threshold
         return within and not self.adrift and not is_among(other.sensor, missing)
 
-    def why_hidden(self, lone: Span | None, threshold: int) -> Hiding:
+    def why_hidden(self, lone: ValueRange | None, threshold: int) -> Hiding:
         if self.span and lone and not lone.gap(self.place + self.warmth.shift):
             return "aside"
         if abs(self.place - self.last.place) + LEAP * threshold <= self.last.distance:
@@ -348,7 +353,7 @@ class Home(Struct, omit_defaults=True):
         """
         added = moved if self.jump is None else min(self.jump, 0, key=lambda each: abs(moved - each))
         if self.span and abs(added - (self.jump or 0)) <= slack:
-            self.span = Span(self.span.low + added, self.span.high + added)
+            self.span = ValueRange(self.span.low + added, self.span.high + added)
         else:
             self.span = None
         self.first, self.last = (each._replace(place=each.place + added) for each in (self.first, self.last))
@@ -357,7 +362,7 @@ class Home(Struct, omit_defaults=True):
 
     def scale(self, scale: float) -> None:
         self.first, self.last = (
-            Sighting(place * scale, distance * scale, missing)
+            ListedSensor(place * scale, distance * scale, missing)
             for place, distance, missing in (self.first, self.last)
         )
         self.span, self.crowd = (each and each.scaled(scale) for each in (self.span, self.crowd))

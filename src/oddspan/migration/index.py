@@ -9,16 +9,16 @@ from typing import Any, Final
 
 import msgspec
 
-from oddspan.alarms.events import Deed, Shelf
-from oddspan.alarms.notes import Act, Action, Delivered, EndWorks, Pin, Stamp, Works
+from oddspan.alarms.events import Shelf, StoredAction
+from oddspan.alarms.notes import Act, Action, ActionStamp, Delivered, EndWorks, Pin, PlanWorks
 from oddspan.api.models import ChangeKind, WorksKind
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Ranges
-from oddspan.log.record import Entry, Note
+from oddspan.log.record import Note, RoundRecord
 from oddspan.log.revisions import revision_id
-from oddspan.migration.episodes import SCHEMA, UNFOUNDED, Progress, follow_shelves
-from oddspan.migration.notes import Numbering, decode_note
-from oddspan.migration.rules import GROUP, AlarmId, Rise
+from oddspan.migration.episodes import SCHEMA, UNFOUNDED, LegacyProgress, follow_shelves
+from oddspan.migration.notes import DeliveryFloor, decode_note
+from oddspan.migration.rules import GROUP, LegacyAlarmId, LegacyRise
 from oddspan.migration.versions import has_first_rules, has_former_actions, names_one_unshelved
 from oddspan.migration.works import works_name
 from oddspan.site.history import History
@@ -26,18 +26,20 @@ from oddspan.site.model import Site
 
 FIRST_DELIVERY_ROUNDS: Final = 2880
 SPACING: Final = 1000
-"""Between the delivery numbers of two records, once there is a `Numbering`. Unsaved deliveries go between."""
+"""Between the delivery numbers of two records after a `DeliveryFloor`. Unsaved deliveries go between."""
 
-_WORKS_CHANGES: Final[dict[type, WorksKind]] = {Works: "works_planned", EndWorks: "works_ended"}
+_WORKS_CHANGES: Final[dict[type, WorksKind]] = {PlanWorks: "works_planned", EndWorks: "works_ended"}
 
 
-class FormerIndex:
+class LegacyIndex:
     def __init__(self, history: History, snapshot: sqlite3.Connection | None) -> None:
         """It goes on from the snapshot, which 0.3.0 must have made."""
-        self.history, self.progress = history, Progress()
+        self.history, self.progress = history, LegacyProgress()
         if snapshot:
             self.db = snapshot
-            self.progress = msgspec.msgpack.decode(self._value("SELECT body FROM progress"), type=Progress)
+            self.progress = msgspec.msgpack.decode(
+                self._value("SELECT body FROM progress"), type=LegacyProgress
+            )
         else:
             self.db = sqlite3.connect(":memory:")
             self.db.executescript(f"PRAGMA temp_store = MEMORY; PRAGMA journal_mode = OFF; {SCHEMA}")
@@ -51,7 +53,7 @@ class FormerIndex:
     def rounds(self) -> int:
         return self.progress.tracker.rounds
 
-    def take(self, record: Entry | Note) -> None:
+    def take(self, record: RoundRecord | Note) -> None:
         progress = self.progress
         progress.sequence = self.next_sequence
         if isinstance(record, Note):
@@ -61,8 +63,10 @@ class FormerIndex:
             self._take_round(record.body)
             progress.round_digest = record.digest
 
-    def deed(self, note: int) -> Deed:
-        return msgspec.msgpack.decode(self._value("SELECT deed FROM acts WHERE note = ?", note), type=Deed)
+    def deed(self, note: int) -> StoredAction:
+        return msgspec.msgpack.decode(
+            self._value("SELECT deed FROM acts WHERE note = ?", note), type=StoredAction
+        )
 
     def _value(self, query: str, *bindings: object) -> Any:
         (value,) = self.db.execute(query, bindings).fetchone() or (None,)
@@ -115,7 +119,7 @@ class FormerIndex:
             query = "DELETE FROM charges WHERE sensor >= ? AND sensor < ?"
             self.db.execute(query, gap)
 
-    def _raise(self, rise: Rise, replacing: bool) -> None:
+    def _raise(self, rise: LegacyRise, replacing: bool) -> None:
         db, alarm, tag = self.db, str(rise.alarm), rise.alarm.tag
         # A shelf is always listed, by its latest alarm. The one before stays only if it awaits an operator.
         db.execute(
@@ -130,7 +134,7 @@ class FormerIndex:
         )
         self._record("raised", alarm, rise.alarm.raised)
 
-    def _escalate(self, rise: Rise, round: int) -> None:
+    def _escalate(self, rise: LegacyRise, round: int) -> None:
         self.db.execute(
             "UPDATE alarms SET severity = ?, escalation = ?, acknowledged = NULL WHERE id = ?",
             (rise.severity, self._value("SELECT max(number) + 1 FROM events"), str(rise.alarm)),
@@ -146,7 +150,7 @@ class FormerIndex:
             return
         if isinstance(content, Delivered):
             self.progress.delivered = max(content.sequence, self.progress.delivered or 0)
-        elif isinstance(content, Numbering):
+        elif isinstance(content, DeliveryFloor):
             self._number_from(content.floor)
         elif not self._value("SELECT 1 FROM acts WHERE nonce = ?", content.nonce):
             self._take_act(note, content)
@@ -165,7 +169,7 @@ class FormerIndex:
             first = self._value(query, self.rounds - FIRST_DELIVERY_ROUNDS)
             progress.delivered = (self.next_sequence if first is None else first) - SPACING
 
-    def change_clock(self, stamp: Stamp) -> None:
+    def change_clock(self, stamp: ActionStamp) -> None:
         if moved := self.progress.tracker.schedule.change_clock(stamp, self.site):
             self._file_bookings()
             for tag, shelf in self.progress.shelves.items():
@@ -179,7 +183,7 @@ class FormerIndex:
         self.db.execute("INSERT INTO acts VALUES (?, ?, ?, ?, ?)", row)
         if refusal:
             return
-        if isinstance(act, Works | EndWorks):
+        if isinstance(act, PlanWorks | EndWorks):
             self._take_works(note.number, act, deed)
         elif isinstance(act, Act):
             self._act_on_alarms(note.number, act, deed)
@@ -202,7 +206,7 @@ class FormerIndex:
         for sensor in retired[: max(len(pins) + 1 - site.alarms.watched_sensors, 0)]:
             del pins[sensor]
 
-    def _as_deed(self, note: Note, act: Action) -> Deed:
+    def _as_deed(self, note: Note, act: Action) -> StoredAction:
         round, schedule = note.rounds_before - 1, self.progress.tracker.schedule
         time_ms = shelf = None
         if isinstance(act, Act) and act.rounds:
@@ -216,7 +220,7 @@ class FormerIndex:
                 rounds = math.ceil((until_ms - round_ms) / schedule.step(self.site))
                 shelf = Shelf(note.number, round + rounds, until_ms)
         change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
-        return Deed(round, time_ms, act.operator, act.comment, change, shelf)
+        return StoredAction(round, time_ms, act.operator, act.comment, change, shelf)
 
     def _refusal(self, act: Action) -> str | None:
         if isinstance(act, Act) and act.reset:
@@ -279,7 +283,7 @@ class FormerIndex:
         now_ms = act.stamp.now_ms if act.stamp and not has_former_actions(act.stamp) else None
         return booking is None or (now_ms is not None and booking.end_ms <= now_ms)
 
-    def _act_on_alarms(self, note: int, act: Act, deed: Deed) -> None:
+    def _act_on_alarms(self, note: int, act: Act, deed: StoredAction) -> None:
         hidden = self.progress.tracker.hidden() if act.reset else {}
         named, moved = list[str](), list[str]()
         for name in act.alarms:
@@ -310,11 +314,11 @@ class FormerIndex:
         found: str | None = alarm and self._value(query, self._latest(alarm.tag), alarm.raised)
         return found
 
-    def _record_unfounded(self, name: str, note: int, act: Act, deed: Deed) -> None:
+    def _record_unfounded(self, name: str, note: int, act: Act, deed: StoredAction) -> None:
         """Or it does not rise at all. An action on it was confirmed all the same."""
         if alarm := _parsed(name):
             sensors = [] if alarm.sensor == GROUP else [(alarm.sensor, alarm.sensor + 1)]
-            rise = _encoded(Rise(alarm, sensors, None, UNFOUNDED, False, self.site.revision))
+            rise = _encoded(LegacyRise(alarm, sensors, None, UNFOUNDED, False, self.site.revision))
             place = self.progress.sequence, max(deed.round, 0), deed.time_ms
             self.db.execute(
                 "INSERT INTO events (sequence, round, time_ms, change, alarm, severity, act, escalation,"
@@ -322,9 +326,9 @@ class FormerIndex:
                 (*place, act.change, name, UNFOUNDED, note, rise, self.site.revision),
             )
 
-    def _take_works(self, note: int, act: Works | EndWorks, deed: Deed) -> None:
+    def _take_works(self, note: int, act: PlanWorks | EndWorks, deed: StoredAction) -> None:
         db, schedule = self.db, self.progress.tracker.schedule
-        if isinstance(act, Works):
+        if isinstance(act, PlanWorks):
             works_id = self._value("SELECT coalesce(max(id), 0) + 1 FROM works")
             booking = schedule.book(works_id, act, self.rounds, self.site)
             db.execute("INSERT INTO works VALUES (?, ?, NULL, ?3, ?3)", (works_id, note, _encoded(booking)))
@@ -366,7 +370,7 @@ class FormerIndex:
         time_ms: int | None = None,
     ) -> None:
         origin = msgspec.msgpack.decode(
-            self._value("SELECT origin FROM alarms WHERE id = ?", alarm), type=Rise
+            self._value("SELECT origin FROM alarms WHERE id = ?", alarm), type=LegacyRise
         )
         remarks, revision = _encoded(self.progress.tracker.remarks_on(origin.alarm)), self.site.revision
         self.db.execute(
@@ -376,10 +380,10 @@ class FormerIndex:
         )
 
 
-def _parsed(name: str) -> AlarmId | None:
+def _parsed(name: str) -> LegacyAlarmId | None:
     kind, *numbers = name.split("-")
     with suppress(ValueError, msgspec.ValidationError):
-        return msgspec.convert((kind, *[GROUP, *map(int, numbers)][-2:]), AlarmId)
+        return msgspec.convert((kind, *[GROUP, *map(int, numbers)][-2:]), LegacyAlarmId)
     return None
 
 

@@ -12,14 +12,15 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.api.views import values_in_roster
-from oddspan.log.decision import Band, Decision, Explanation, Outlier, Ranges, ranges
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import Band, Decision, Explanation, Ranges, ranges
 from oddspan.log.values import Value
 from oddspan.site.model import Site
 
 _VALUE: Final = attrgetter("value")
 
 
-class Span(NamedTuple):
+class ValueRange(NamedTuple):
     """The values from `low` to `high`, both included."""
 
     low: float
@@ -28,8 +29,8 @@ class Span(NamedTuple):
     def gap(self, value: float) -> float:
         return max(self.low - value, value - self.high, 0)
 
-    def scaled(self, scale: float) -> "Span":
-        return Span(self.low * scale, self.high * scale)
+    def scaled(self, scale: float) -> "ValueRange":
+        return ValueRange(self.low * scale, self.high * scale)
 
 
 class Return(NamedTuple):
@@ -54,7 +55,7 @@ class Judged:
         return self.decision.status in ("complete", "partial")
 
     @cached_property
-    def listed(self) -> dict[int, Outlier]:
+    def listed(self) -> dict[int, StepOutlier]:
         return {
             outlier.sensor: outlier for channel in self.decision.channels for outlier in channel.threshold
         }
@@ -112,7 +113,7 @@ class Judged:
     def bands(self, channel: int) -> Sequence[Band]:
         return self.explanation.histograms[channel] if self.explanation.histograms else []
 
-    def near(self, known: Value | Outlier) -> list[Value]:
+    def near(self, known: Value | StepOutlier) -> list[Value]:
         """The other saved readings within the threshold of this one, the nearest first."""
         peers, threshold = self._rising.get(self.channel(known.sensor), []), self.threshold(known.sensor)
         low, high = known.value - threshold, known.value + threshold
@@ -120,7 +121,7 @@ class Judged:
         others = (each for each in near if each.sensor != known.sensor)
         return sorted(others, key=lambda each: (abs(each.value - known.value), each.sensor))
 
-    def proves(self, outlier: Outlier) -> bool:
+    def proves(self, outlier: StepOutlier) -> bool:
         """Whether it is an outlier whatever is missing. `certain` covers only the unreached sensors."""
         channel = self.channel(outlier.sensor)
         if not outlier.certain or not self.missing_by_channel[channel]:
@@ -143,7 +144,7 @@ class Judged:
     def size(self, channel: int) -> int:
         return _sizes(self.site)[channel]
 
-    def crowds(self, channel: int, suspect: Container[int]) -> list[Span]:
+    def crowds(self, channel: int, suspect: Container[int]) -> list[ValueRange]:
         """Those of sound readings, in rising order.
 
         Six slack hangers must not vouch for each other, so suspects count only if no other crowd is left.
@@ -153,13 +154,13 @@ class Judged:
             return [*sound]
         return [*self.headcounts(channel, ())]
 
-    def headcounts(self, channel: int, without: Container[int]) -> dict[Span, int]:
+    def headcounts(self, channel: int, without: Container[int]) -> dict[ValueRange, int]:
         """Where more than k readings lie with no gap of a threshold between them, and at least how many."""
         settings = self.site.channels[channel]
         groups = self.groups(channel, without, settings.threshold_steps or 1)
         return {span: count for span, count in groups.items() if count > settings.k}
 
-    def groups(self, channel: int, without: Container[int], gap: float) -> dict[Span, int]:
+    def groups(self, channel: int, without: Container[int], gap: float) -> dict[ValueRange, int]:
         """Where any number of readings lie with no such gap between them, and at least how many."""
         settings, bands = self.site.channels[channel], self.bands(channel)
         values = self.values_by_channel[channel].values()
@@ -173,7 +174,7 @@ class Judged:
                 low, _, before = groups.pop()
                 count += before
             groups.append((low, band.high, count))
-        return {Span(low, high): count for low, high, count in groups}
+        return {ValueRange(low, high): count for low, high, count in groups}
 
 
 def is_among(sensor: int, sensors: Ranges) -> bool:

@@ -7,7 +7,7 @@ from oddspan.alarms.notes import Action, Delivered
 from oddspan.errors import DecodeError
 
 
-class Numbering(Struct, frozen=True, array_like=True, tag=3):
+class DeliveryFloor(Struct, frozen=True, array_like=True, tag=3):
     """Later deliveries are numbered above this: a station's clock, in microseconds since 1970.
 
     So their numbers go on rising in a new log, and in one that was restored from a backup.
@@ -16,7 +16,7 @@ class Numbering(Struct, frozen=True, array_like=True, tag=3):
     floor: int
 
 
-Content = Action | Delivered | Numbering
+Content = Action | Delivered | DeliveryFloor
 _DECODER: msgspec.msgpack.Decoder[Content] = msgspec.msgpack.Decoder(Content)
 
 

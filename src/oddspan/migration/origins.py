@@ -9,12 +9,13 @@ from typing import Final, NamedTuple
 
 from msgspec import Struct, field
 
-from oddspan.log.decision import Outlier, Ranges
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import Ranges
 from oddspan.migration.anchors import LOAD_ROUNDS, Anchor
-from oddspan.migration.census import Census, count_crowds
-from oddspan.migration.judged import Judged, Span, count_by_channel, is_among, without
+from oddspan.migration.census import ChannelCensus, count_crowds
+from oddspan.migration.judged import Judged, ValueRange, count_by_channel, is_among, without
 from oddspan.migration.outline import FEW, Outline
-from oddspan.migration.revised import Terms
+from oddspan.migration.revised import RevisedTerms
 from oddspan.migration.warmth import LEAP
 from oddspan.site.nearest import nearest
 
@@ -33,7 +34,7 @@ class View(NamedTuple):
     """A channel in one round."""
 
     outline: Outline
-    lone: Span | None
+    lone: ValueRange | None
     grown: Callable[[], bool | None]
     """Whether it has a new crowd, which may be damage that was never listed. None if that is not known."""
 
@@ -50,7 +51,7 @@ class Origins(Struct, omit_defaults=True):
     anchors: dict[int, Anchor] = field(default_factory=dict)
     plain: dict[str, bool] = field(default_factory=dict)
     """By channel, whether it has only one crowd. None is judged while a crowd could be missing."""
-    counts: dict[str, list[tuple[Span, int]]] = field(default_factory=dict)
+    counts: dict[str, list[tuple[ValueRange, int]]] = field(default_factory=dict)
     """For the others, while relays count them in full, each crowd of the last round and its readings."""
     missing: Ranges = field(default_factory=list)
     """From the last round that had a verdict."""
@@ -63,7 +64,7 @@ class Origins(Struct, omit_defaults=True):
     dead: Ranges = field(default_factory=list)
     presumed: dict[str, Ranges] = field(default_factory=dict)
     """By channel, the dead without which it was found plain. That holds until one of them returns."""
-    censuses: dict[str, Census] = field(default_factory=dict)
+    censuses: dict[str, ChannelCensus] = field(default_factory=dict)
     unsettled: dict[str, Outline | None] = field(default_factory=dict)
     """By channel, its last crowds before a revision that may have moved them, until a round shows any."""
 
@@ -185,12 +186,12 @@ class Origins(Struct, omit_defaults=True):
         place = anchor.place(now, round.k(sensor), round.threshold(sensor)) if anchor and now else None
         return bool(known and place is not None and abs(known.value - place) < LEAP * round.threshold(sensor))
 
-    def left(self, round: Judged, channel: int) -> Span | None:
+    def left(self, round: Judged, channel: int) -> ValueRange | None:
         """The crowd that the round's newly suspect sensors have left, if only one has lost any."""
         before = self.counts.get(round.site.channels[channel].name)
         if not before or not round.lacks_the_same(self.missing, channel):
             return None
-        now, losers = _full_counts(round, channel), list[Span]()
+        now, losers = _full_counts(round, channel), list[ValueRange]()
         for was, count in before:
             heirs = [crowd for crowd in now if crowd.low <= was.high and was.low <= crowd.high]
             if len(heirs) != 1:
@@ -198,17 +199,17 @@ class Origins(Struct, omit_defaults=True):
             losers += heirs * (now[heirs[0]] < count)
         return _narrow(losers[0], round, channel) if len(losers) == 1 else None
 
-    def is_sudden(self, first: Outlier, round: Judged) -> bool:
+    def is_sudden(self, first: StepOutlier, round: Judged) -> bool:
         """Whether it has come to lie far from the others with no change in who is missing."""
         far = first.distance >= LEAP * round.threshold(first.sensor)
         return far and round.lacks_the_same(self.missing, round.channel(first.sensor))
 
-    def is_deserted(self, first: Outlier, round: Judged) -> bool:
+    def is_deserted(self, first: StepOutlier, round: Judged) -> bool:
         """Whether a crowd lay at its value in the round before."""
         then = self._outline_at(round.decision.round - 1, first.sensor, round)
         return then is not None and any(not crowd.gap(first.value) for crowd in then.crowds)
 
-    def vacated(self, first: Outlier, round: Judged) -> Span | None:
+    def vacated(self, first: StepOutlier, round: Judged) -> ValueRange | None:
         """The crowd that lay within a leap of its value in the round before, if that has leapt away.
 
         It must have lain about there in three of four remembered rounds. Else a load may have put it there.
@@ -340,7 +341,7 @@ class Origins(Struct, omit_defaults=True):
             if census := self.censuses.get(channel.name):
                 census.recount(round, index, proved)
             elif round.bands(index):
-                census = self.censuses[channel.name] = Census.of(round, index, proved)
+                census = self.censuses[channel.name] = ChannelCensus.of(round, index, proved)
             if not census or not self.plain.get(channel.name):
                 continue
             if census.parted is not None or not round.decision.round % _RECOUNT_ROUNDS:
@@ -350,7 +351,7 @@ class Origins(Struct, omit_defaults=True):
             ):
                 census.place(round, index, lone)
 
-    def census(self, sensor: int, round: Judged) -> Census | None:
+    def census(self, sensor: int, round: Judged) -> ChannelCensus | None:
         return self.censuses.get(round.site.channels[round.channel(sensor)].name)
 
     def _follow_the_dead(self, round: Judged) -> None:
@@ -360,7 +361,7 @@ class Origins(Struct, omit_defaults=True):
         self.fitful = without(round.missing, absent) if self.turn else []
         self.turn = (self.turn + 1) % _DEAD_ROUNDS
 
-    def _lone_crowd(self, round: Judged, channel: int, crowds: list[Span]) -> Span | None:
+    def _lone_crowd(self, round: Judged, channel: int, crowds: list[ValueRange]) -> ValueRange | None:
         """The one in which all sound sensors of the channel belong, if the round shows such a crowd."""
         settings = round.site.channels[channel]
         if len(crowds) != 1 or not self.plain.get(settings.name) or not round.hears_most(channel):
@@ -368,7 +369,7 @@ class Origins(Struct, omit_defaults=True):
         census = self.censuses.get(settings.name)
         return None if census and census.parted is not None else _narrow(crowds[0], round, channel)
 
-    def revise(self, terms: Terms) -> None:
+    def revise(self, terms: RevisedTerms) -> None:
         self.recent, self.leapt_from = (
             {s: (seen, value * terms.scale(s)) for s, (seen, value) in each.items() if s not in terms.moved}
             for each in (self.recent, self.leapt_from)
@@ -405,10 +406,10 @@ def _has_passed(before: float, sensor: int, then: Outline, now: Outline, round: 
     """Whether all that read like that have left too, though none went missing, as when a lorry has passed."""
     reach, bands = LEAP * round.threshold(sensor), round.bands(round.channel(sensor))
     crowded = any(not crowd.gap(before) for crowd in then.crowds) and now.missing <= then.missing
-    return crowded and all(Span(band.low, band.high).gap(before) > reach / 2 for band in bands)
+    return crowded and all(ValueRange(band.low, band.high).gap(before) > reach / 2 for band in bands)
 
 
-def _narrow(crowd: Span, round: Judged, channel: int) -> Span | None:
+def _narrow(crowd: ValueRange, round: Judged, channel: int) -> ValueRange | None:
     return (
         crowd
         if crowd.high - crowd.low <= WIDEST * (round.site.channels[channel].threshold_steps or 1)
@@ -416,7 +417,7 @@ def _narrow(crowd: Span, round: Judged, channel: int) -> Span | None:
     )
 
 
-def _full_counts(round: Judged, channel: int) -> dict[Span, int]:
+def _full_counts(round: Judged, channel: int) -> dict[ValueRange, int]:
     return (
         {} if any(band.at_least for band in round.bands(channel)) else round.headcounts(channel, round.listed)
     )

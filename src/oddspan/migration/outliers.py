@@ -6,15 +6,16 @@ from typing import Final, NamedTuple, get_args
 
 from msgspec import Struct, field
 
-from oddspan.log.decision import Outlier, ranges
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import ranges
 from oddspan.log.values import Value
 from oddspan.migration.homes import DEPTH, MOST_HIDERS, SLACK, Hiding, Home
-from oddspan.migration.judged import Judged, Span, count_by_channel, is_among
+from oddspan.migration.judged import Judged, ValueRange, count_by_channel, is_among
 from oddspan.migration.origins import Origins, View, Views
 from oddspan.migration.peers import is_unchanged_since, peers_since
 from oddspan.migration.retired import Retired
-from oddspan.migration.revised import OWN_CAUSES, SETTLING_ROUNDS, Cause, Terms
-from oddspan.migration.severity import Course, outlier_severity
+from oddspan.migration.revised import OWN_CAUSES, SETTLING_ROUNDS, Cause, RevisedTerms
+from oddspan.migration.severity import LegacyCourse, outlier_severity
 from oddspan.migration.versions import has_first_homes
 from oddspan.migration.warmth import LEAP
 
@@ -24,7 +25,7 @@ _FLOOD: Final = 200
 """More alarms would wait too long for their values. Those that a new threshold would not raise need none."""
 
 
-class Reading(NamedTuple):
+class LegacyReading(NamedTuple):
     """What raised an alarm, in steps. A hidden sensor has a distance only if its round proves it."""
 
     sensor: int
@@ -47,12 +48,12 @@ class Remarks(NamedTuple):
 class Episodic(Struct, omit_defaults=True, tag_field="v"):
     """What the rules of every version keep of an active alarm, by sensor."""
 
-    courses: dict[int, Course] = field(default_factory=dict)
+    courses: dict[int, LegacyCourse] = field(default_factory=dict)
     remarks: dict[int, Remarks] = field(default_factory=dict)
     returns: dict[int, int] = field(default_factory=dict)
     """For a hidden alarm, the rounds running in which it has been an outlier again."""
 
-    def note_listing(self, outlier: Outlier, round: Judged, raised: bool, counts: bool) -> bool:
+    def note_listing(self, outlier: StepOutlier, round: Judged, raised: bool, counts: bool) -> bool:
         """Returns whether it is raised, as it also is if it was hidden and enough listings have counted."""
         sensor = outlier.sensor
         was = self.remarks.get(sensor, Remarks(0, 0, True))
@@ -75,7 +76,7 @@ class Episodic(Struct, omit_defaults=True, tag_field="v"):
         return self.remarks.pop(sensor)._replace(hiding=None, hiders=())
 
 
-class Outliers(Episodic, tag=4):
+class LegacyOutliers(Episodic, tag=4):
     homes: dict[int, Home] = field(default_factory=dict)
     """Of every sensor that has a timer."""
     origins: Origins = field(default_factory=Origins)
@@ -152,30 +153,30 @@ class Outliers(Episodic, tag=4):
         self.origins.remember(round, self.homes, view)
         return wrong
 
-    def follow(self, sensor: int, round: Judged) -> tuple[Reading, int] | None:
+    def follow(self, sensor: int, round: Judged) -> tuple[LegacyReading, int] | None:
         """For an active alarm. If that is raised in this round, or raised again: its reading and severity."""
         home, number, known = self.homes[sensor], round.decision.round, round.values.get(sensor)
         if sensor not in round.listed and round.decision.status != "refused":
             home.note_move(number, round.threshold(sensor))
         if outlier := round.listed.get(sensor):
-            proved, reading = round.proves(outlier), Reading(*outlier)
+            proved, reading = round.proves(outlier), LegacyReading(*outlier)
             if raised := sensor not in self.courses:
-                self.courses[sensor] = Course.starting(outlier.distance, outlier, number)
+                self.courses[sensor] = LegacyCourse.starting(outlier.distance, outlier, number)
             else:
                 raised = self._grow(outlier, round, proved)
                 home.see_listed(outlier, round, proved)
             raised = self.note_listing(outlier, round, raised, proved)
         elif sensor not in self.courses:
             value, size = known.value if known else int(home.place), int(home.last.distance)
-            raised, reading = True, Reading(sensor, value, known and known.distance, False)
-            self.courses[sensor] = Course.starting(size, Outlier(sensor, value, 0), number)
+            raised, reading = True, LegacyReading(sensor, value, known and known.distance, False)
+            self.courses[sensor] = LegacyCourse.starting(size, StepOutlier(sensor, value, 0), number)
             self.remarks[sensor] = Remarks(
                 value, round.site.revision, not home.proved, home.accusation, tuple(home.hiders)
             )
         elif known and home.is_astray() and not self._is_held(sensor, round):
             # Damage may grow on the way into a crowd, and within it.
-            raised = self._grow(Outlier(sensor, known.value, 0), round, False)
-            reading = Reading(*known, False)
+            raised = self._grow(StepOutlier(sensor, known.value, 0), round, False)
+            reading = LegacyReading(*known, False)
         else:
             return None
         severity = outlier_severity(self.courses[sensor].size, round.threshold(sensor))
@@ -197,7 +198,7 @@ class Outliers(Episodic, tag=4):
         unlisted = (s for s, home in self.homes.items() if home.unlisted)
         return sorted(unlisted, key=lambda s: (bool(self.homes[s].away), -self.homes[s].starved))
 
-    def has_leapt(self, outlier: Outlier, round: Judged) -> bool:
+    def has_leapt(self, outlier: StepOutlier, round: Judged) -> bool:
         before = self.origins.before(outlier.sensor, round)
         return before is not None and abs(outlier.value - before) >= LEAP * round.threshold(outlier.sensor)
 
@@ -217,7 +218,7 @@ class Outliers(Episodic, tag=4):
             size = min(course.size, int(LEAP * max(threshold, home.threshold)))
             self.courses[sensor] = self.courses[sensor]._replace(size=size)
 
-    def carry_over(self, terms: Terms) -> None:
+    def carry_over(self, terms: RevisedTerms) -> None:
         """Brings all to a revision's steps, and leaves out of the evidence what that has changed."""
         for sensor in self.courses:
             if not terms.keeps(sensor) and (home := self.homes.get(sensor)):
@@ -245,7 +246,7 @@ class Outliers(Episodic, tag=4):
                 if home.rezeroed > site.channels[site.channel_of[sensor]].k:
                     home.crowd = None
 
-    def revise(self, sensor: int, terms: Terms) -> Cause | None:
+    def revise(self, sensor: int, terms: RevisedTerms) -> Cause | None:
         """What could now end an active alarm, if this revision is the one to name for that."""
         home, cause = self.homes[sensor], next(iter(terms.reliefs(sensor)), None)
         if cause is None:
@@ -269,7 +270,7 @@ class Outliers(Episodic, tag=4):
         self.homes.pop(sensor, None)
         return super().drop(sensor)
 
-    def _find_home(self, first: Outlier, round: Judged, view: View, proved: bool) -> Home:
+    def _find_home(self, first: StepOutlier, round: Judged, view: View, proved: bool) -> Home:
         sensor, (now, lone, grown) = first.sensor, view
         torn = self.origins.is_torn(sensor, round, now)
         before = None if torn else self.origins.before_at_present_warmth(sensor, round, now)
@@ -463,7 +464,7 @@ class Outliers(Episodic, tag=4):
         """If nothing is left where its nearest readings were, a load has moved their whole crowd."""
         threshold, distance = round.threshold(known.sensor), home.last.distance
         gaps = (
-            Span(band.low, band.high).gap(known.value + side * distance)
+            ValueRange(band.low, band.high).gap(known.value + side * distance)
             for band in round.bands(round.channel(known.sensor))
             for side in (-1, 1)
         )
@@ -478,7 +479,7 @@ class Outliers(Episodic, tag=4):
         sensor, home = hider.sensor, self.homes.get(hider.sensor)
         if sensor in round.listed or sensor in self.courses or (home and home.hider):
             return {}
-        first = Outlier(sensor, hider.value, int(hidden.last.distance))
+        first = StepOutlier(sensor, hider.value, int(hidden.last.distance))
         home = home or self._find_home(first, round, view, hidden.proved)
         home.see_listed(first, round, True)
         home.hider, home.proved, home.unlisted = True, hidden.proved, 1
@@ -522,7 +523,7 @@ class Outliers(Episodic, tag=4):
             return False
         return home.away or None
 
-    def _grow(self, reading: Outlier, round: Judged, proved: bool) -> bool:
+    def _grow(self, reading: StepOutlier, round: Judged, proved: bool) -> bool:
         """Takes a reading into the course, and returns whether that raises the alarm again.
 
         A distance that missing sensors may have lengthened counts only as far as its own move explains it.

@@ -7,7 +7,7 @@ from statistics import median
 from typing import Final, NamedTuple, Self
 
 from oddspan.log.decision import Ranges
-from oddspan.migration.judged import Judged, Span, without
+from oddspan.migration.judged import Judged, ValueRange, without
 
 FEW: Final = 0.1
 """Up to this share of a channel may be missing without being taken for a crowd."""
@@ -16,19 +16,19 @@ _RAGGED: Final = 2
 
 
 class Outline(NamedTuple):
-    crowds: list[Span]
+    crowds: list[ValueRange]
     missing: int
     """How many of the channel's sensors had no reading."""
     gaps: Ranges
     """Who was missing, if they are enough to be a crowd."""
 
     @classmethod
-    def of(cls, round: Judged, channel: int, crowds: list[Span]) -> Self:
+    def of(cls, round: Judged, channel: int, crowds: list[ValueRange]) -> Self:
         missing = round.missing_by_channel[channel]
         return cls(crowds, missing, round.missing if missing > FEW * round.size(channel) else [])
 
     def shifted(self, shift: float) -> "Outline":
-        return self._replace(crowds=[Span(low + shift, high + shift) for low, high in self.crowds])
+        return self._replace(crowds=[ValueRange(low + shift, high + shift) for low, high in self.crowds])
 
     def scaled(self, scale: float) -> "Outline":
         return self._replace(crowds=[each.scaled(scale) for each in self.crowds])
@@ -55,7 +55,7 @@ class Outline(NamedTuple):
                 return None
             was, heir = min(zip(self.crowds, now.crowds, strict=True), key=lambda pair: pair[0].gap(place))
         else:
-            was, heir = (Span(each.crowds[0].low, each.crowds[-1].high) for each in (self, now))
+            was, heir = (ValueRange(each.crowds[0].low, each.crowds[-1].high) for each in (self, now))
             growth = (heir.high - heir.low) - (was.high - was.low)
             if abs(self.missing - now.missing) > k or abs(growth) > _RAGGED * threshold:
                 return None
@@ -88,5 +88,5 @@ class Outline(NamedTuple):
         )
 
 
-def _move(was: Span, now: Span, guess: float) -> float:
+def _move(was: ValueRange, now: ValueRange, guess: float) -> float:
     return median((guess, now.low - was.low, now.high - was.high))

@@ -8,11 +8,11 @@ from functools import lru_cache
 from typing import Final, NamedTuple
 
 from oddspan.migration.outline import FEW
-from oddspan.migration.revised import Terms
+from oddspan.migration.revised import RevisedTerms
 from oddspan.site.model import Site
 
 
-class Peers(NamedTuple):
+class ChannelChanges(NamedTuple):
     """Each says whether it holds for more than k sensors of a channel, which could be a crowd."""
 
     stayed: bool
@@ -27,12 +27,12 @@ class Peers(NamedTuple):
     """Too few have come, gone or been moved for the rest to be missing beside an only crowd."""
 
 
-_UNKNOWN: Final = Peers(False, True, True, True, True)
+_UNKNOWN: Final = ChannelChanges(False, True, True, True, True)
 
 
-def peers_since(revision: int, site: Site, sensor: int) -> Peers:
+def peers_since(revision: int, site: Site, sensor: int) -> ChannelChanges:
     if revision == site.revision:
-        return Peers(True, False, False, False, False, True)
+        return ChannelChanges(True, False, False, False, False, True)
     if revision > site.revision:
         return _UNKNOWN
     return _peers(revision, site, int(site.channel_of[sensor]))
@@ -44,12 +44,12 @@ def is_unchanged_since(revision: int, site: Site, sensor: int) -> bool:
 
 
 @lru_cache(16)
-def _terms(revision: int, site: Site) -> Terms:
-    return Terms(site.lineage()[revision], site)
+def _terms(revision: int, site: Site) -> RevisedTerms:
+    return RevisedTerms(site.lineage()[revision], site)
 
 
 @lru_cache(1024)
-def _peers(revision: int, site: Site, index: int) -> Peers:
+def _peers(revision: int, site: Site, index: int) -> ChannelChanges:
     channel = site.channels[index]
     heir = next((each for each in _terms(revision, site).successions if each.after is channel), None)
     if heir is None:
@@ -57,5 +57,5 @@ def _peers(revision: int, site: Site, index: int) -> Peers:
     displaced = sum(stop - start for start, stop in heir.displaced)
     stayed, went = heir.stayed + heir.rezeroed - heir.far, heir.changed - displaced
     counts = stayed * (stayed >= went), heir.rezeroed, heir.far, displaced - heir.rezeroed, went
-    peers = Peers(*(count > channel.k for count in counts))
+    peers = ChannelChanges(*(count > channel.k for count in counts))
     return peers._replace(nearly_all_stayed=heir.changed <= FEW * heir.stayed)

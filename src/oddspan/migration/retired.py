@@ -11,7 +11,7 @@ from oddspan.migration.judged import Judged
 from oddspan.migration.origins import Origins
 from oddspan.migration.outline import Outline
 from oddspan.migration.peers import peers_since
-from oddspan.migration.revised import Terms, known_scale, scale_between
+from oddspan.migration.revised import RevisedTerms, known_scale, scale_between
 from oddspan.migration.versions import has_first_homes
 from oddspan.site.model import Channel, Site
 
@@ -35,7 +35,7 @@ class Retired(Struct):
             retired._doubt(origins)
         return retired
 
-    def carry_over(self, terms: Terms, origins: Origins) -> None:
+    def carry_over(self, terms: RevisedTerms, origins: Origins) -> None:
         """After `origins`. Sensors that come and go move no crowd, and may be put back along with it."""
         if heir := next((each for each in terms.successions if each.before.name == self.channel.name), None):
             self._convert(heir.after)

@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.log.decision import Ranges, members
-from oddspan.migration.severity import Course
+from oddspan.migration.severity import LegacyCourse
 from oddspan.site.model import Channel, Site, ranges_of
 
 SETTLING_ROUNDS: Final = 10
@@ -43,7 +43,7 @@ _WORDS: Final[dict[Cause, str]] = {
 }
 
 
-class Ending(NamedTuple):
+class LegacyEnding(NamedTuple):
     """Why an alarm would end, if it ended now."""
 
     revision: int
@@ -55,7 +55,7 @@ class Ending(NamedTuple):
         return _WORDS[self.cause].format(self.revision)
 
 
-class Succession(NamedTuple):
+class RevisedChannel(NamedTuple):
     """A channel on both sides of a revision."""
 
     before: Channel
@@ -83,7 +83,7 @@ class Sensors:
         return not isinstance(sensor, int) or sensor >= len(self._mask) or bool(self._mask[sensor])
 
 
-class Terms:
+class RevisedTerms:
     """How the terms on which sensors are judged differ between two revisions."""
 
     def __init__(self, old: Site, new: Site) -> None:
@@ -153,7 +153,7 @@ class Terms:
                 yield before.name, after.name
 
     @cached_property
-    def successions(self) -> list[Succession]:
+    def successions(self) -> list[RevisedChannel]:
         """Of each channel whose values can be compared across it."""
         old, new = self.sites
         found = []
@@ -168,7 +168,9 @@ class Terms:
             count = int(displaced.sum())
             changed, stayed = len(were) - len(both) + count, len(are) - count
             rezeroed = int(displaced[both].sum()), int((jumps > (after.threshold_steps or 1)).sum())
-            found.append(Succession(before, after, scale, ranges_of(displaced), changed, stayed, *rezeroed))
+            found.append(
+                RevisedChannel(before, after, scale, ranges_of(displaced), changed, stayed, *rezeroed)
+            )
         return found
 
     @cached_property
@@ -191,7 +193,7 @@ class Terms:
         sensors = np.fromiter(members(self.moved.ranges), np.int64)
         return Counter(new.channels_of(sensors[new.in_use(sensors)]).tolist())
 
-    def carry(self, course: Course, sensor: int) -> Course:
+    def carry(self, course: LegacyCourse, sensor: int) -> LegacyCourse:
         """The sensor's course in the new steps."""
         if self.moves_value(sensor):
             course = course._replace(revised="value")

@@ -21,17 +21,17 @@ from typing import Final, Literal, NamedTuple
 from msgspec import Struct, field
 
 from oddspan.alarms.latch import Condition
-from oddspan.alarms.runs import Run, RunKind
+from oddspan.alarms.runs import ListRun, RunKind
 from oddspan.alarms.stretches import joined, overlay
 from oddspan.log.decision import Decision, Explanation, members, ranges
 from oddspan.mesh.battery import LOW_PARTS
 from oddspan.migration.former.outliers import FormerOutliers, FormerTerms
 from oddspan.migration.judged import Judged, Return, count_by_channel, is_among
-from oddspan.migration.outliers import Outliers, Reading, Remarks
-from oddspan.migration.revised import LETTER_ROUNDS, SETTLING_ROUNDS, Ending, Terms
+from oddspan.migration.outliers import LegacyOutliers, LegacyReading, Remarks
+from oddspan.migration.revised import LETTER_ROUNDS, SETTLING_ROUNDS, LegacyEnding, RevisedTerms
 from oddspan.migration.severity import absence_severity
 from oddspan.migration.versions import guesses_homes, has_first_homes, has_first_rules, has_former_rules
-from oddspan.migration.works import Schedule
+from oddspan.migration.works import LegacySchedule
 from oddspan.site.load import Site
 
 Kind = Literal["outlier", "unreached", "no_reading", "low_battery"]
@@ -45,7 +45,7 @@ ABSENCES_TO_FORGET: Final = 2
 _Evidence = list[tuple[int, int, Condition]]
 
 
-class AlarmId(NamedTuple):
+class LegacyAlarmId(NamedTuple):
     kind: Kind
     sensor: int
     """GROUP for an alarm that sensors share."""
@@ -60,54 +60,56 @@ class AlarmId(NamedTuple):
         return f"{self.kind}-{self.raised if self.sensor == GROUP else self.sensor}"
 
 
-class Timer(NamedTuple):
-    alarm: AlarmId | None
+class LegacyTimer(NamedTuple):
+    alarm: LegacyAlarmId | None
     rounds: int
     """The absences that would bring it back to zero or, with an alarm, the rounds towards clearing."""
 
 
-class Rise(NamedTuple):
+class LegacyRise(NamedTuple):
     """An alarm is raised or, if it is `escalated`, raised again."""
 
-    alarm: AlarmId
+    alarm: LegacyAlarmId
     sensors: list[Range]
-    reading: Reading | None
+    reading: LegacyReading | None
     severity: int
     escalated: bool = False
     revision: int = 0
     """The one whose channel and steps its `reading` has."""
 
 
-class Step(NamedTuple):
-    raised: list[Rise]
-    cleared: list[AlarmId]
-    ended: list[Run]
-    endings: dict[str, Ending]
+class LegacyStep(NamedTuple):
+    raised: list[LegacyRise]
+    cleared: list[LegacyAlarmId]
+    ended: list[ListRun]
+    endings: dict[str, LegacyEnding]
     """By id, for those of the cleared alarms that have ended through a revision."""
-    remarks: dict[AlarmId, Remarks]
+    remarks: dict[LegacyAlarmId, Remarks]
     """The last on each outlier alarm that has cleared."""
-    remarked: list[tuple[Literal["confirmed", "hidden"], AlarmId]]
+    remarked: list[tuple[Literal["confirmed", "hidden"], LegacyAlarmId]]
 
 
-class Tracker(Struct, omit_defaults=True):
+class LegacyTracker(Struct, omit_defaults=True):
     """Everything that must be remembered between rounds. Its encoding is the snapshot."""
 
     rounds: int = 0
     """The round after the last one that it has taken."""
-    timers: dict[Kind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
+    timers: dict[Kind, list[tuple[int, int, LegacyTimer]]] = field(default_factory=dict)
     runs: dict[RunKind, list[tuple[int, int, tuple[int, int]]]] = field(default_factory=dict)
     """The stretches whose runs have not ended, with the first and last round of each so far."""
-    outliers: Outliers | FormerOutliers = field(default_factory=FormerOutliers)
+    outliers: LegacyOutliers | FormerOutliers = field(default_factory=FormerOutliers)
     revision: int = 0
-    endings: dict[str, Ending] = field(default_factory=dict)
+    endings: dict[str, LegacyEnding] = field(default_factory=dict)
     """By id, for the active alarms that a revision has put in doubt."""
-    schedule: Schedule = field(default_factory=Schedule)
+    schedule: LegacySchedule = field(default_factory=LegacySchedule)
     waiting: list[Range] = field(default_factory=list)
     """The sensors that a revision has changed, and that have not been heard since."""
     waited: int = 0
     """The rounds since one of them was."""
 
-    def take(self, decision: Decision, site: Site, explain: Callable[[], Explanation] | None = None) -> Step:
+    def take(
+        self, decision: Decision, site: Site, explain: Callable[[], Explanation] | None = None
+    ) -> LegacyStep:
         """`site` is under the decision's revision. Rounds that are skipped count as unknown.
 
         `explain` is for a decision that was decoded without its explanation, which few rounds need.
@@ -117,7 +119,7 @@ class Tracker(Struct, omit_defaults=True):
         if not guesses_homes(decision):
             self._upgrade(unseen[0].previous or site if unseen else site)
         self.rounds = decision.round + 1
-        step, explain = Step([], [], [], {}, {}, []), explain or (lambda: decision.explanation)
+        step, explain = LegacyStep([], [], [], {}, {}, []), explain or (lambda: decision.explanation)
         judged = Judged(decision, site, explain, lambda: self._returns(decision))
         # Rounds may skip a revision, but what it changed is still put down to it.
         self._clear([alarm for each in unseen for alarm in self._revise(each, decision.round)], step)
@@ -145,7 +147,7 @@ class Tracker(Struct, omit_defaults=True):
                     self._follow_outlier(alarm, judged, step)
                 elif alarm.raised == decision.round:
                     severity = absence_severity(sum(stop - start for start, stop in sensors))
-                    step.raised.append(Rise(alarm, sensors, None, severity, False, site.revision))
+                    step.raised.append(LegacyRise(alarm, sensors, None, severity, False, site.revision))
         self._confirm_low_batteries(decision)
         for run_kind, said in evidence.items():
             # Any round that does not list a sensor as absent has heard it.
@@ -153,11 +155,11 @@ class Tracker(Struct, omit_defaults=True):
             step.ended.extend(self._follow_runs(run_kind, said, otherwise, decision.round))
         return step
 
-    def active(self) -> dict[AlarmId, list[Range]]:
+    def active(self) -> dict[LegacyAlarmId, list[Range]]:
         """Each active alarm, and the sensors that keep it so."""
         return _members(stretch for timers in self.timers.values() for stretch in timers)
 
-    def remarks_on(self, alarm: AlarmId) -> Remarks | None:
+    def remarks_on(self, alarm: LegacyAlarmId) -> Remarks | None:
         """For an active alarm."""
         return self.outliers.remarks.get(alarm.sensor)
 
@@ -178,9 +180,9 @@ class Tracker(Struct, omit_defaults=True):
 
     def has_moved_since(self, sensor: int, round: int) -> bool:
         """For a sensor whose alarm is hidden."""
-        return isinstance(self.outliers, Outliers) and self.outliers.has_moved_since(sensor, round)
+        return isinstance(self.outliers, LegacyOutliers) and self.outliers.has_moved_since(sensor, round)
 
-    def _upgrade(self, site: Site) -> Outliers:
+    def _upgrade(self, site: Site) -> LegacyOutliers:
         """There is no way back, so any later round comes under the present rules."""
         if isinstance(self.outliers, FormerOutliers):
             ended = ((alarm, self.endings.get(str(alarm))) for alarm in self.active())
@@ -188,15 +190,17 @@ class Tracker(Struct, omit_defaults=True):
             self.outliers = self.outliers.upgraded(site, self.rounds, causes)
         return self.outliers
 
-    def _revise(self, site: Site, round: int) -> list[AlarmId]:
+    def _revise(self, site: Site, round: int) -> list[LegacyAlarmId]:
         """Carries the alarms over to the site's revision, and returns those that have no sensor left."""
         assert site.previous
         before = self.active()
-        terms = (Terms if isinstance(self.outliers, Outliers) else FormerTerms)(site.previous, site)
+        terms = (RevisedTerms if isinstance(self.outliers, LegacyOutliers) else FormerTerms)(
+            site.previous, site
+        )
         self.revision = site.revision
         self.schedule.revise(site)
         self.outliers.carry_over(terms)
-        if isinstance(self.outliers, Outliers):
+        if isinstance(self.outliers, LegacyOutliers):
             self.waiting, self.waited = ranges((), [*self.waiting, *terms.moved.ranges]), 0
         roster = [(start, stop, True) for start, stop in site.roster]
         for kind, timers in self.timers.items():
@@ -204,15 +208,15 @@ class Tracker(Struct, omit_defaults=True):
         after = self.active()
         for alarm, sensors in before.items():
             if after.get(alarm) != sensors:
-                retired = Ending(site.revision, "some_retired" if alarm in after else "retired", round)
+                retired = LegacyEnding(site.revision, "some_retired" if alarm in after else "retired", round)
                 self.endings[str(alarm)] = retired
             elif alarm.kind == "outlier" and (cause := self.outliers.revise(alarm.sensor, terms)):
-                self.endings[str(alarm)] = Ending(site.revision, cause, round)
+                self.endings[str(alarm)] = LegacyEnding(site.revision, cause, round)
             elif alarm.kind == "low_battery" and terms.larger_batteries:
-                self.endings[str(alarm)] = Ending(site.revision, "capacity", round)
+                self.endings[str(alarm)] = LegacyEnding(site.revision, "capacity", round)
         return [alarm for alarm in before if alarm not in after]
 
-    def _clear(self, alarms: list[AlarmId], step: Step) -> None:
+    def _clear(self, alarms: list[LegacyAlarmId], step: LegacyStep) -> None:
         step.cleared.extend(alarms)
         for alarm in alarms:
             ending = self.endings.pop(str(alarm), None)
@@ -291,7 +295,7 @@ class Tracker(Struct, omit_defaults=True):
     def _sparse(self, round: Judged) -> list[int]:
         """Those without an alarm that may be listed only because others still await a revision's letters."""
         outliers, decision = self.outliers, round.decision
-        if not self.waiting or decision.status == "refused" or not isinstance(outliers, Outliers):
+        if not self.waiting or decision.status == "refused" or not isinstance(outliers, LegacyOutliers):
             return []
         cut = overlay(_said(self.waiting, []), _said(decision.unreached, []))
         still = ranges((), [(a, b) for a, b, waiting, unreached in cut if waiting and unreached])
@@ -307,12 +311,12 @@ class Tracker(Struct, omit_defaults=True):
             >= channels[channel].k - len(round.near(outlier))
         ]
 
-    def _follow_outlier(self, alarm: AlarmId, round: Judged, step: Step) -> None:
+    def _follow_outlier(self, alarm: LegacyAlarmId, round: Judged, step: LegacyStep) -> None:
         sensor, number, site = alarm.sensor, round.decision.round, round.site
         before, doubt = self.remarks_on(alarm), self.endings.get(str(alarm))
         if raised := self.outliers.follow(sensor, round):
             step.raised.append(
-                Rise(alarm, [(sensor, sensor + 1)], *raised, before is not None, site.revision)
+                LegacyRise(alarm, [(sensor, sensor + 1)], *raised, before is not None, site.revision)
             )
         outlier, hidden = round.listed.get(sensor), self.outliers.newly_hidden(sensor, site.alarms.off_rounds)
         if hidden:
@@ -329,7 +333,9 @@ class Tracker(Struct, omit_defaults=True):
             del self.endings[str(alarm)]
             self.outliers.confirm(sensor)
 
-    def _follow_runs(self, kind: RunKind, evidence: _Evidence, unlisted: Condition, round: int) -> list[Run]:
+    def _follow_runs(
+        self, kind: RunKind, evidence: _Evidence, unlisted: Condition, round: int
+    ) -> list[ListRun]:
         ended, going = [], []
         for start, stop, rounds, said in overlay(self.runs.get(kind, []), evidence):
             if said is Condition.PRESENT:
@@ -337,7 +343,7 @@ class Tracker(Struct, omit_defaults=True):
             elif rounds and (said or unlisted) is Condition.UNKNOWN:
                 going.append((start, stop, rounds))
             elif rounds:
-                ended.append(Run(kind, start, stop, *rounds))
+                ended.append(ListRun(kind, start, stop, *rounds))
         self.runs[kind] = joined(going)
         return ended
 
@@ -352,22 +358,30 @@ def _unseen(site: Site, revision: int) -> list[Site]:
 
 
 def _advance(
-    timer: Timer | None, condition: Condition, decision: Decision, kind: Kind, sensor: int, on: int, off: int
-) -> Timer | None:
+    timer: LegacyTimer | None,
+    condition: Condition,
+    decision: Decision,
+    kind: Kind,
+    sensor: int,
+    on: int,
+    off: int,
+) -> LegacyTimer | None:
     if condition is Condition.UNKNOWN:
         return timer
     alarm, count = timer or (None, 0)
     if condition is Condition.ABSENT:
         if alarm:
-            return Timer(alarm, count + 1) if count + 1 < off else None
-        return Timer(None, count - 1) if count > 1 and not has_first_rules(decision) else None
+            return LegacyTimer(alarm, count + 1) if count + 1 < off else None
+        return LegacyTimer(None, count - 1) if count > 1 and not has_first_rules(decision) else None
     if alarm is None and count + ABSENCES_TO_FORGET < on * ABSENCES_TO_FORGET:
-        return Timer(None, count + ABSENCES_TO_FORGET)
-    return Timer(alarm or AlarmId(kind, sensor if kind == "outlier" else GROUP, decision.round), 0)
+        return LegacyTimer(None, count + ABSENCES_TO_FORGET)
+    return LegacyTimer(
+        alarm or LegacyAlarmId(kind, sensor if kind == "outlier" else GROUP, decision.round), 0
+    )
 
 
-def _members(timers: Iterable[tuple[int, int, Timer]]) -> dict[AlarmId, list[Range]]:
-    members: dict[AlarmId, list[Range]] = {}
+def _members(timers: Iterable[tuple[int, int, LegacyTimer]]) -> dict[LegacyAlarmId, list[Range]]:
+    members: dict[LegacyAlarmId, list[Range]] = {}
     for start, stop, alarm in joined((start, stop, timer.alarm) for start, stop, timer in timers):
         members.setdefault(alarm, []).append((start, stop))
     return members

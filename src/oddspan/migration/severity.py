@@ -13,13 +13,13 @@ Temperature is what moves its neighbours or, while those are not watched, whatev
 
 from typing import Final, Literal, NamedTuple, Self
 
-from oddspan.log.decision import Outlier
+from oddspan.detect.exact import StepOutlier
 
 CREEP_ROUNDS: Final = 4
 """Without neighbours, the baseline follows the value by a threshold in so many rounds: faster than heat."""
 
 
-class Course(NamedTuple):
+class LegacyCourse(NamedTuple):
     """An active outlier since it was last raised, in steps."""
 
     size: int
@@ -34,23 +34,23 @@ class Course(NamedTuple):
     """What a revision may have moved since it was last seen. A moved value moves the distance too."""
 
     @classmethod
-    def starting(cls, size: int, outlier: Outlier, round: int) -> Self:
+    def starting(cls, size: int, outlier: StepOutlier, round: int) -> Self:
         return cls(size, outlier.value, round, outlier.value, outlier.distance)
 
-    def scaled(self, scale: float) -> "Course":
+    def scaled(self, scale: float) -> "LegacyCourse":
         steps = self.baseline * scale, self.seen, self.value * scale, self.distance * scale
-        return Course(round(self.size * scale), *steps, self.worse_rounds, self.revised)
+        return LegacyCourse(round(self.size * scale), *steps, self.worse_rounds, self.revised)
 
     def after(
         self,
-        outlier: Outlier,
+        outlier: StepOutlier,
         round: int,
         threshold: int,
         delay: int,
         drift: float | None,
         stir: float = 0,
         least: float = 0,
-    ) -> tuple["Course", bool]:
+    ) -> tuple["LegacyCourse", bool]:
         """Rules 2 and 3, and whether it is raised again. Growth below `least` does not count.
 
         `drift` is how far its neighbours have moved since it was last seen, if that is known. If it is not
@@ -63,8 +63,8 @@ class Course(NamedTuple):
         growth = max(outlier.distance - self.size, int(abs(outlier.value - baseline)))
         worse_rounds = self.worse_rounds + 1 if growth >= max(self.size, least) else 0
         if worse_rounds >= delay:
-            return Course.starting(self.size + growth, outlier, round), True
-        return Course(self.size, baseline, round, outlier.value, outlier.distance, worse_rounds), False
+            return LegacyCourse.starting(self.size + growth, outlier, round), True
+        return LegacyCourse(self.size, baseline, round, outlier.value, outlier.distance, worse_rounds), False
 
 
 def outlier_severity(size: int, threshold: int) -> int:

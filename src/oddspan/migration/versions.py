@@ -7,9 +7,10 @@ would move both.
 import math
 from typing import Final
 
-from oddspan.alarms.notes import Stamp
-from oddspan.log.decision import Decision, Outlier
-from oddspan.migration.severity import Course
+from oddspan.alarms.notes import ActionStamp
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import Decision
+from oddspan.migration.severity import LegacyCourse
 
 _LEAST_GROWTH: Final = 4
 """In thresholds."""
@@ -35,7 +36,7 @@ def has_first_homes(decision: Decision) -> bool:
     return decision.version < 5
 
 
-def has_former_actions(stamp: Stamp | None) -> bool:
+def has_former_actions(stamp: ActionStamp | None) -> bool:
     """Only the alarms that an action named had an event, and works ended only with a round.
 
     A pin went by the last round's roster. Now the station that takes it goes by the latest revision's.
@@ -54,8 +55,8 @@ def keeps_stated_ends(decision: Decision) -> bool:
 
 
 def former_course(
-    course: Course, outlier: Outlier, decision: Decision, threshold: int, delay: int
-) -> tuple[Course, bool]:
+    course: LegacyCourse, outlier: StepOutlier, decision: Decision, threshold: int, delay: int
+) -> tuple[LegacyCourse, bool]:
     least: float = _LEAST_GROWTH * threshold
     baseline = outlier.value if course.revised == "value" else course.baseline
     if course.revised and abs(outlier.value - baseline) < least:

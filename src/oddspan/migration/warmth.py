@@ -30,7 +30,7 @@ class Witness(Struct, array_like=True):
     trusted: bool = True
 
 
-class Warmth(Struct, omit_defaults=True):
+class CommonModeDrift(Struct, omit_defaults=True):
     shift: float = 0
     fresh: bool = False
     """The neighbours have told it in this round."""
@@ -117,7 +117,7 @@ class Warmth(Struct, omit_defaults=True):
         before, self.marked = self.marked, self.shift if self.fresh else None
         return None if before is None or self.marked is None else self.marked - before
 
-    def revised(self, scale: float, moved: Container[int], same_crowds: bool) -> "Warmth":
+    def revised(self, scale: float, moved: Container[int], same_crowds: bool) -> "CommonModeDrift":
         """`moved` are the sensors whose values the revision has changed."""
         witnesses = {
             sensor: Witness(each.offset * scale, each.move * scale, each.trusted)
@@ -125,6 +125,6 @@ class Warmth(Struct, omit_defaults=True):
             if sensor not in moved
         }
         outline = self.outline.scaled(scale) if self.outline and same_crowds else None
-        return Warmth(
+        return CommonModeDrift(
             self.shift * scale, witnesses=witnesses, outline=outline, revision=self.revision, told=self.told
         )

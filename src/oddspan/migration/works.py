@@ -10,14 +10,14 @@ from collections.abc import Callable
 from msgspec import Struct, field
 
 from oddspan.alarms.leaps import Leap
-from oddspan.alarms.notes import Stamp, Works
+from oddspan.alarms.notes import ActionStamp, PlanWorks
 from oddspan.alarms.works import Booking
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.migration.versions import keeps_stated_ends
 from oddspan.site.model import Site
 
 
-class Schedule(Struct, omit_defaults=True):
+class LegacySchedule(Struct, omit_defaults=True):
     bookings: dict[int, Booking] = field(default_factory=dict)
     """By id, the works that are not over."""
     over: dict[int, int] = field(default_factory=dict)
@@ -37,7 +37,7 @@ class Schedule(Struct, omit_defaults=True):
     former_rounds: int = 0
     """Up to the last that an earlier version saved."""
 
-    def change_clock(self, stamp: Stamp, site: Site) -> Callable[[int], int] | None:
+    def change_clock(self, stamp: ActionStamp, site: Site) -> Callable[[int], int] | None:
         """Earlier versions counted untimed rounds by the readings' interval, which is not how they are shown.
 
         The first action with a step ends that, and open works keep their rounds. Returns how times move.
@@ -56,7 +56,7 @@ class Schedule(Struct, omit_defaults=True):
         }
         return moved
 
-    def date(self, first_round_ms: int, stamp: Stamp | None, site: Site) -> None:
+    def date(self, first_round_ms: int, stamp: ActionStamp | None, site: Site) -> None:
         """Makes `time_ms` known, even if no round has a time of its own.
 
         Earlier versions saved no step, and took it from the readings' own times. The file may have changed
@@ -73,7 +73,7 @@ class Schedule(Struct, omit_defaults=True):
         elif self.step_ms is None and site.numbered:
             self.step_ms = 1000 * site.round_seconds
 
-    def book(self, works_id: int, works: Works, next_round: int, site: Site) -> Booking:
+    def book(self, works_id: int, works: PlanWorks, next_round: int, site: Site) -> Booking:
         self.date(works.first_round_ms, works.stamp, site)
         period = works.period(self.earliest_ms(next_round, site, works.stamp and works.stamp.now_ms))
         booking = Booking(*period, works.sensors, works.region, []).placed(site)

@@ -11,7 +11,7 @@ UNUSABLE: Final = "SSL_CERT_FILE or a proxy in the environment cannot be used"
 """What an OSError or a ValueError means when a client is made."""
 
 
-class Route(TypedDict):
+class HttpRoute(TypedDict):
     """Arguments of an httpx client."""
 
     trust_env: bool
@@ -19,10 +19,10 @@ class Route(TypedDict):
     verify: ssl.SSLContext | bool
 
 
-def route_to(url: httpx.URL) -> Route:
+def route_to(url: httpx.URL) -> HttpRoute:
     """Plain HTTP has no use for certificates."""
     verify = url.scheme == "https" and httpx.create_ssl_context()
-    return Route(trust_env=False, proxy=_proxy_for(url), verify=verify)
+    return HttpRoute(trust_env=False, proxy=_proxy_for(url), verify=verify)
 
 
 def _proxy_for(url: httpx.URL) -> httpx.Proxy | None:

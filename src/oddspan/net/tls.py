@@ -143,7 +143,7 @@ class Listener:
             self._take(accepted)
 
 
-class Receiver(Protocol):
+class StreamReceiver(Protocol):
     def connection_made(self) -> None: ...
 
     def data_received(self, data: bytes) -> None: ...
@@ -156,7 +156,12 @@ class Stream:
     """It takes over a connected socket. Raises OSError if that has ended already."""
 
     def __init__(
-        self, poller: Poller, plain: socket.socket, tls: ssl.SSLContext, within_s: float, receiver: Receiver
+        self,
+        poller: Poller,
+        plain: socket.socket,
+        tls: ssl.SSLContext,
+        within_s: float,
+        receiver: StreamReceiver,
     ) -> None:
         with plain:
             plain.setblocking(False)

@@ -17,7 +17,7 @@ from oddspan.port.messages import Notice, StationToGateway
 from oddspan.port.names import FIRST_CLOCK, Names, RoundName, Tick
 from oddspan.port.revisions import slim
 from oddspan.runtime.files import write_whole
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 
 log = logging.getLogger(__name__)
 
@@ -29,7 +29,7 @@ _SEAL_BYTES: Final = 32
 class Content(Struct, frozen=True):
     log: str = ""
     digests: tuple[bytes, ...] = ()
-    revisions: tuple[Revision, ...] = ()
+    revisions: tuple[SiteRevision, ...] = ()
     """From revision 1 on. A file that is as in the one before is left empty."""
     last_loss: int = 0
     """That of the last station whose log had them all."""

@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 from oddspan.mesh.wire import Answer, Ask, Finish
 from oddspan.port.fed import Fed, Receipt
 from oddspan.port.names import FIRST_CLOCK, Clock, Names, RoundName, Tick
-from oddspan.site.history import Revision
+from oddspan.site.history import SiteRevision
 from oddspan.telemetry.health import HostHealth
 
 REPORT_S: Final = 1.0
@@ -56,7 +56,7 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """Of all revisions up to that. A peer that leaves it empty vouches for them itself."""
     log: str = ""
     """The log whose rounds its clock counts. A peer that leaves it empty vouches for that too."""
-    revisions: list[Revision] = []
+    revisions: list[SiteRevision] = []
     """The first few of those that a station `wants`. A file that is as in the one before is left empty."""
     saved: Saved | None = None
     """As a leader last told it, for a station that is cut off from that."""
@@ -83,7 +83,7 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
 
 
 class Notice(Struct, frozen=True, array_like=True):
-    revision: Revision
+    revision: SiteRevision
     """A file that is as in the revision before is left empty."""
     due: Annotated[int, Meta(ge=0, le=2**40)]
     """It takes effect with this round, or with the first to begin once the peer has it."""

@@ -17,7 +17,7 @@ from msgspec import structs
 from oddspan.errors import DecodeError, UserError
 from oddspan.port.messages import GatewayToStation, Notice, StationToGateway
 from oddspan.site.files import SiteFiles
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.model import Site
 
 BATCH_BYTES: Final = 1 << 20
@@ -29,14 +29,14 @@ LENDING_S: Final = 5.0
 """After so long without a batch, a station asks whichever peer is next."""
 
 
-def slim(revisions: Sequence[Revision], number: int) -> Revision:
+def slim(revisions: Sequence[SiteRevision], number: int) -> SiteRevision:
     """Without the files that are as in the one before."""
     files, before = revisions[number].files, revisions[number - 1].files.packed if number else {}
     packed = {name: b"" if before.get(name) == data else data for name, data in files.packed.items()}
     return structs.replace(revisions[number], files=SiteFiles(files.folder_name, packed))
 
 
-def _batch(revisions: Sequence[Revision], first: int) -> Iterator[Revision]:
+def _batch(revisions: Sequence[SiteRevision], first: int) -> Iterator[SiteRevision]:
     """As many as fit in a message."""
     size = 0
     for number in range(first, min(first + BATCH_REVISIONS, len(revisions))):
@@ -47,7 +47,7 @@ def _batch(revisions: Sequence[Revision], first: int) -> Iterator[Revision]:
         yield revision
 
 
-def _taken(history: History, revision: Revision) -> History:
+def _taken(history: History, revision: SiteRevision) -> History:
     """With this one of a batch as its last, unless it has that already. Raises DecodeError."""
     number = revision.number
     before = history.revisions[number - 1].files.packed if number else {}
@@ -61,7 +61,7 @@ def _taken(history: History, revision: Revision) -> History:
         raise DecodeError(f"an unfit revision: {error}") from error
 
 
-def lent(history: History, reply: StationToGateway) -> list[Revision]:
+def lent(history: History, reply: StationToGateway) -> list[SiteRevision]:
     """What a peer with this history owes that station."""
     if reply.wants and history.has(*reply.wants):
         return list(_batch(history.revisions, reply.wants[0] + 1))
@@ -83,7 +83,7 @@ class _Peer:
     cut: bool = False
 
 
-class Dispatch:
+class RevisionPush:
     """A station's side."""
 
     def __init__(self, history: History) -> None:
@@ -151,7 +151,7 @@ class Dispatch:
         peer.busy = reply.more
 
 
-class Loan:
+class RevisionPull:
     """The revisions that a station without a pair has from its peers."""
 
     def __init__(self, logged: History) -> None:

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 from oddspan.api.intervals import seconds
 from oddspan.api.models import Alarm, Event, Period, Place, Round, Works
 from oddspan.report.listings import Listing, Listings
-from oddspan.report.losses import Roster
+from oddspan.report.losses import ReportRoster
 
 _GRAVER_KINDS: Final = {"limit": 2, "outlier": 1}
 """An engineer has set a limit as a danger, while an outlier is only unusual."""
@@ -177,7 +177,9 @@ def _gravity(case: Case) -> tuple[float | str, ...]:
     return *doubt, -kind, -case.thresholds, *heed, -case.since.round, case.since.alarm
 
 
-def wanting(rise: Event, listed: Alarm | None, last_heard: Round | None, roster: Roster) -> Group | None:
+def wanting(
+    rise: Event, listed: Alarm | None, last_heard: Round | None, roster: ReportRoster
+) -> Group | None:
     """The sensors that keep a shared alarm active. It is `listed` only if the period reaches the present."""
     if listed:
         sensors = listed.sensors

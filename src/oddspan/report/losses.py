@@ -27,14 +27,14 @@ _UNKNOWN: Final = None
 """The channel of a sensor that the layout lacks, as that is a sample, or as an earlier version kept none."""
 
 
-class Part(NamedTuple):
+class SensorGroup(NamedTuple):
     """Some sensors. `places` are those that are known."""
 
     sensors: int
     places: list[Place]
 
 
-class Roster:
+class ReportRoster:
     def __init__(self, revision: Revision, layout: Layout | None) -> None:
         own = layout or Layout([], [], [], [], [], [])
         places = map(Place, own.names, own.numbers, zip(own.x, own.y, own.z, strict=True))
@@ -92,7 +92,9 @@ class Losses:
 
     def __init__(self, revisions: Iterable[Revision], layout: Callable[[int], Layout | None]) -> None:
         by_number = {each.revision: each for each in revisions}
-        self.roster: Callable[[int], Roster] = lru_cache(1)(lambda n: Roster(by_number[n], layout(n)))
+        self.roster: Callable[[int], ReportRoster] = lru_cache(1)(
+            lambda n: ReportRoster(by_number[n], layout(n))
+        )
         self.criteria: dict[int, dict[str, Criteria]] = {}
         """By channel, of each revision that has had a round."""
         self.missed = Counter[str]()
@@ -137,13 +139,13 @@ class Losses:
     def lacks_a_part(self, round: int) -> bool:
         return round in self._blind
 
-    def part(self, rounds: range) -> Part:
+    def part(self, rounds: range) -> SensorGroup:
         """What these rounds lacked, each of which lacks a part."""
         lost: dict[str, Place | None] = {}
         for lasted, sensors in self._parts.items():
             if lasted.start < rounds.stop and rounds.start < lasted.stop:
                 lost |= sensors
-        return Part(len(lost), [place for place in lost.values() if place])
+        return SensorGroup(len(lost), [place for place in lost.values() if place])
 
     def _leave_part(self, names: set[str], round: int) -> None:
         for name in names:

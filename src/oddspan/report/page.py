@@ -19,7 +19,7 @@ from oddspan.report.losses import Losses
 from oddspan.report.pasts import pasts
 from oddspan.report.plot import Axis, Plot, Tick, plot
 from oddspan.report.sensitivity import sensitivities
-from oddspan.report.service import Pace, Period, Service
+from oddspan.report.service import Availability, Margins, RoundIntervals
 from oddspan.results import Results, When, moment
 from oddspan.site.alarming import cannot_alarm_under
 
@@ -32,7 +32,7 @@ _SLICES: Final = 120
 _LEAST_MARGIN_ROUNDS: Final = 20
 
 
-class Trend(NamedTuple):
+class TrendPlot(NamedTuple):
     names: list[str]
     ends: list[tuple[float, float] | None]
     """Each one's first and last value."""
@@ -58,7 +58,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     since_s = moment(start, time.min).timestamp() if start else None
     until_s = round(moment(end, time.max).timestamp()) if end else None
     present = status if status and status.reason != PLAYED_OUT and rounds.stop == whole.stop else None
-    period = Period(
+    period = Margins(
         since_s if rounds.start > 0 else None,
         until_s if present or rounds.stop < whole.stop else None,
         present,
@@ -70,18 +70,18 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         for side in (range(near.start, judged.start), range(judged.stop, near.stop))
     )
 
-    def intervals(own: list[RoundTime]) -> Pace:
+    def intervals(own: list[RoundTime]) -> RoundIntervals:
         (around_s, stated), at = (
             intervals_s([*before, *own, *after], overview, overview.intervals),
             len(before),
         )
         lead = (before[-1].time_s, float(around_s[0])) if before else None
         stated = (stated if before else [True, *stated])[: 1 + len(own)]
-        return Pace(around_s[at:][: len(own)], lead, after[0].time_s if after else None, stated)
+        return RoundIntervals(around_s[at:][: len(own)], lead, after[0].time_s if after else None, stated)
 
     revisions = results.revisions(judged)
     losses, listings = Losses(revisions, results.layout), Listings(revisions)
-    service = Service.of(map(listings.take, results.rounds(selected)), losses, intervals, period)
+    service = Availability.of(map(listings.take, results.rounds(selected)), losses, intervals, period)
     criteria = losses.criteria or {last.revision: losses.roster(last.revision).criteria}
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
@@ -156,7 +156,7 @@ def _trend(
     revisions: list[Revision],
     site: Overview,
     usual_s: float,
-) -> Trend | None:
+) -> TrendPlot | None:
     """From a little before its first alarm to a little after its last."""
     latest = case.rises[-1]
     first, stop = case.rises[0].round, case.cleared.round + 1 if case.cleared else rounds.stop
@@ -195,7 +195,7 @@ def _trend(
     times = axis.places_s.tolist()
     xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
     thresholds = [channel.threshold if channel else None for channel in channels]
-    return Trend(
+    return TrendPlot(
         names,
         [(own[0], own[-1]) if own else None for own in known],
         plot(xs, breaks, [[each.value if each else None for each in own] for own in series]),

@@ -12,7 +12,7 @@ from oddspan.report.plot import Axis, Plot, Tick, plot
 from oddspan.results import Results
 
 
-class Part(NamedTuple):
+class PastPlot(NamedTuple):
     title: str
     values: Plot
     times: list[Tick]
@@ -23,7 +23,7 @@ class Past(NamedTuple):
     sensor: str
     time: str
     channel: ChannelInfo
-    parts: list[Part]
+    parts: list[PastPlot]
     lacking: list[Lack]
 
 
@@ -61,10 +61,12 @@ def _past(rise: Event, histories: Sequence[FetchedHistory], revisions: Sequence[
     return Past(histories[0].sensor, rise.time, channel, parts, lacking) if parts or lacking else None
 
 
-def _part(title: str, points: list[PastValue], step: int) -> Part:
+def _part(title: str, points: list[PastValue], step: int) -> PastPlot:
     axis = Axis([seconds(each.time) for each in points], 1)
     times = axis.places_s.tolist()
     xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
     breaks = [at for at, each in enumerate(points) if at and each.round - points[at - 1].round > step]
     values = [each.value for each in points]
-    return Part(title, plot(xs, breaks, [values]), axis.ticks(times[0], times[-1]), (values[0], values[-1]))
+    return PastPlot(
+        title, plot(xs, breaks, [values]), axis.ticks(times[0], times[-1]), (values[0], values[-1])
+    )

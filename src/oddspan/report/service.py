@@ -24,7 +24,7 @@ from oddspan.site.alarming import Criteria
 Lack = Literal["standstill", "unknown", "refused", "incomplete", "blind", "part"]
 
 
-class Gap(NamedTuple):
+class ServiceGap(NamedTuple):
     """A time without an exact verdict on the whole structure. `rounds` is empty between two rounds."""
 
     start_s: float
@@ -42,7 +42,7 @@ class Slice(NamedTuple):
     coverage: float
 
 
-class Pace(NamedTuple):
+class RoundIntervals(NamedTuple):
     """The intervals of a period's rounds, and the rounds beside them."""
 
     own_s: NDArray[np.float64]
@@ -54,7 +54,7 @@ class Pace(NamedTuple):
     """Whether the log has the interval of the round before, and of each of the period's own."""
 
 
-class Period(NamedTuple):
+class Margins(NamedTuple):
     """How far the period reaches beyond its rounds, where the time there is known to have had none."""
 
     since_s: float | None = None
@@ -81,14 +81,14 @@ class _Tally(NamedTuple):
 
 
 @dataclass
-class Service:
+class Availability:
     axis: Axis
     start_s: float
     end_s: float
     first_interval_s: float
     last_interval_s: float
     statuses: Counter[str]
-    gaps: list[Gap]
+    gaps: list[ServiceGap]
     thinnest: _Tally | None
     _edges_s: NDArray[np.float64]
     _totals_s: NDArray[np.float64]
@@ -99,9 +99,9 @@ class Service:
         cls,
         rounds: Iterable[Round],
         losses: Losses,
-        intervals: Callable[[list[RoundTime]], Pace],
-        period: Period,
-    ) -> "Service":
+        intervals: Callable[[list[RoundTime]], RoundIntervals],
+        period: Margins,
+    ) -> "Availability":
         """`losses` is filled on the way."""
         tallies = []
         for each in rounds:
@@ -208,14 +208,14 @@ def _lack(tally: _Tally, losses: Losses) -> tuple[Lack, tuple[str, ...]] | None:
     return ("blind", blind) if blind else None
 
 
-def _start(period: Period, first_s: float, before: tuple[float, float] | None) -> float:
+def _start(period: Margins, first_s: float, before: tuple[float, float] | None) -> float:
     """The time for which the round before stands belongs to that round's period."""
     if period.since_s is None or before is None or first_s - before[0] <= STANDSTILL * before[1]:
         return first_s
     return max(period.since_s, sum(before))
 
 
-def _end(period: Period, last_s: float, interval_s: float, next_s: float | None) -> tuple[float, float]:
+def _end(period: Margins, last_s: float, interval_s: float, next_s: float | None) -> tuple[float, float]:
     """Until when the last round stands, and the end of the period."""
     due_s, until_s = last_s + interval_s, period.until_s
     if next_s is not None:
@@ -245,7 +245,7 @@ def _runs(
     lacks: list[tuple[Lack, tuple[str, ...]] | None],
     starts_s: NDArray[np.float64],
     ends_s: NDArray[np.float64],
-) -> Iterator[Gap]:
+) -> Iterator[ServiceGap]:
     """A standstill cuts a run of rounds in two, so that no time counts twice."""
     stretches = np.cumsum(np.append(False, starts_s[1:] > ends_s[:-1])).tolist()
     kinds = [lack[0] if lack else None for lack in lacks]
@@ -254,7 +254,7 @@ def _runs(
             run = list(group)
             reasons = dict.fromkeys(reason for at in run if (lack := lacks[at]) for reason in lack[1])
             rounds = range(tallies[run[0]].round, tallies[run[-1]].round + 1)
-            yield Gap(float(starts_s[run[0]]), float(ends_s[run[-1]]), rounds, what, list(reasons))
+            yield ServiceGap(float(starts_s[run[0]]), float(ends_s[run[-1]]), rounds, what, list(reasons))
 
 
 def _standstills(
@@ -263,8 +263,8 @@ def _standstills(
     start_s: float,
     end_s: float,
     known: list[bool],
-) -> Iterator[Gap]:
+) -> Iterator[ServiceGap]:
     edges_s = [start_s, *ends_s.tolist()], [*starts_s.tolist(), end_s]
     for from_s, to_s, is_known in zip(*edges_s, known, strict=True):
         if to_s > from_s:
-            yield Gap(from_s, to_s, range(0), "standstill" if is_known else "unknown", [])
+            yield ServiceGap(from_s, to_s, range(0), "standstill" if is_known else "unknown", [])

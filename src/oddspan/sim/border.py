@@ -58,7 +58,7 @@ class Crossing(Struct, array_like=True, tag="x", gc=False):
     """The sender has waited long for another neighbour."""
 
 
-class Neighbour:
+class NeighbourHost:
     def __init__(self) -> None:
         self.said = Crossing(0)
         self.told = Crossing(0)
@@ -86,9 +86,9 @@ class Border:
     """`host_of` places every other host's node that has a link to this host. `send` must not block."""
 
     def __init__(self, host_of: Mapping[int, int], send: Callable[[int, Crossing], None]) -> None:
-        self.neighbours = {host: Neighbour() for host in sorted(set(host_of.values()))}
+        self.neighbours = {host: NeighbourHost() for host in sorted(set(host_of.values()))}
         self.across = {node: self.neighbours[host] for node, host in host_of.items()}
-        self.restless: Counter[Neighbour] = Counter()
+        self.restless: Counter[NeighbourHost] = Counter()
         """How many nodes may act in any slot: scanners, and gateways that wait for a station."""
         self.frames: dict[int, list[Transmission]] = {}
         self.acks: dict[tuple[int, int], float] = {}
@@ -97,10 +97,10 @@ class Border:
         self._width = 0
         """The fewest hops between the borders with two different neighbours."""
 
-    def add(self, host: int) -> Neighbour:
+    def add(self, host: int) -> NeighbourHost:
         """A host that is a neighbour under some revision of the site."""
         if host not in self.neighbours:
-            self.neighbours[host] = neighbour = Neighbour()
+            self.neighbours[host] = neighbour = NeighbourHost()
             for half in self._changes:
                 self.watch([neighbour], half)
         return self.neighbours[host]
@@ -118,14 +118,14 @@ class Border:
                 neighbour.told = Crossing(half)
                 self._send(host, neighbour.told)
 
-    def sides(self, peers: Iterable[int]) -> tuple[Neighbour, ...]:
+    def sides(self, peers: Iterable[int]) -> tuple[NeighbourHost, ...]:
         """The neighbours that a node with these peers borders on."""
         across = self.across
         return tuple(dict.fromkeys([across[peer] for peer in peers if peer in across]))
 
     def sound(self, peers: Mapping[int, Sequence[int]]) -> dict[int, int]:
         """Returns the hops from each of this host's nodes to a border, if it has a way there."""
-        nearest: dict[int, Neighbour] = {}
+        nearest: dict[int, NeighbourHost] = {}
         depths = dict.fromkeys(self.across, -1)
         self._width, queue = NEVER, deque(self.across)
         while queue:
@@ -157,14 +157,14 @@ class Border:
         self.acks = {ack: error for ack, error in self.acks.items() if ack[0] >= before}
 
     @staticmethod
-    def watch(sides: Iterable[Neighbour], half: int) -> None:
+    def watch(sides: Iterable[NeighbourHost], half: int) -> None:
         """A node on the border with `sides` may act in this half."""
         for neighbour in sides:
             if half not in neighbour.halves:
                 neighbour.halves.add(half)
                 heappush(neighbour.heap, half)
 
-    def hearing(self, slot: int) -> list[Neighbour]:
+    def hearing(self, slot: int) -> list[NeighbourHost]:
         """The neighbours whose frames of this slot may be heard here."""
         return [neighbour for neighbour in self.neighbours.values() if 2 * slot + 1 in neighbour.halves]
 

@@ -9,7 +9,7 @@ cdef int FREQUENCIES
 cdef word_t _mix(word_t word) noexcept
 
 @cython.final
-cdef class Links:
+cdef class LossyLinks:
     cdef readonly dict peers, first_way
     cdef readonly int[::1] listeners
     cdef word_t _seed

@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh.radio import FREQUENCIES
-from oddspan.site.model import Event
+from oddspan.site.model import FaultEvent
 
 _MASK: Final = (1 << 64) - 1
 _SPAN: Final = float(1 << 64)
@@ -33,7 +33,7 @@ def _mix(word: int) -> int:
     return word ^ word >> 31
 
 
-class Links:
+class LossyLinks:
     """The links `a[i]` to `b[i]`, each given once. A node's `peers` are sorted.
 
     A *way* is one direction of a link. Ways are numbered by sender, then by listener.
@@ -79,7 +79,7 @@ class Links:
             return False
         return floor <= loss or _mix(~link + slot * _GOLDEN & _MASK) >= (floor - loss) / (1 - loss) * _SPAN
 
-    def apply(self, event: Event) -> None:
+    def apply(self, event: FaultEvent) -> None:
         """Take an event whose action ends in `_loss`."""
         a, b = max(event.a, event.b), min(event.a, event.b)
         ways: slice | list[int]

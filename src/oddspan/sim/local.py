@@ -12,12 +12,12 @@ from oddspan.log.decision import Decision
 from oddspan.mesh.settings import Protocol
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.medium import Medium
-from oddspan.sim.outputs import Part, RadioRow, merge, radio_rows, write_outputs
+from oddspan.sim.outputs import MeterTotals, RadioRow, merge, radio_rows, write_outputs
 from oddspan.sim.share import Share, Staging
 from oddspan.sim.trace import Rows, Trace
 from oddspan.sim.world import Boot
 from oddspan.site.history import History
-from oddspan.site.model import Event, Site
+from oddspan.site.model import FaultEvent, Site
 from oddspan.station.succession import Succession
 from oddspan.station.turns import Turns
 
@@ -29,7 +29,7 @@ class Played:
     history: History
     decisions: list[Decision]
     radio: list[RadioRow]
-    meters: Part
+    meters: MeterTotals
     """Of every sensor, in roster order. Also holds each round's airtime and trace."""
 
     @property
@@ -52,7 +52,7 @@ def play(
     first_round: int = 0,
     hosts: int = 1,
     cut_across: bool = False,
-    events: Iterable[Event] = (),
+    events: Iterable[FaultEvent] = (),
     boot: Boot | None = None,
     flash: Mapping[int, bytes] | None = None,
     purpose: Callable[[bytes], str] | None = None,
@@ -94,7 +94,7 @@ def play(
                 on_decision(decision)
     whole = merge(
         [
-            Part.of(
+            MeterTotals.of(
                 medium.world,
                 medium.closed,
                 rows.__getitem__ if trace else None,

@@ -21,13 +21,13 @@ from numpy.typing import NDArray
 from oddspan.mesh.radio import SAMPLE, SCAN, TELL, Firmware
 from oddspan.port.hostlink import Outage
 from oddspan.port.messages import NEVER
-from oddspan.sim.border import Border, Neighbour
-from oddspan.sim.links import Links
+from oddspan.sim.border import Border, NeighbourHost
+from oddspan.sim.links import LossyLinks
 from oddspan.sim.meter import Airtime, Meters
 from oddspan.sim.node import NO_STEP, WAKES, Node
 from oddspan.sim.radios import Radios
 from oddspan.sim.trace import Trace
-from oddspan.site.model import Event
+from oddspan.site.model import FaultEvent
 from oddspan.site.values import Readings, to_step
 
 
@@ -39,7 +39,7 @@ class World:
     """Addresses: the sensors, rising, then the gateways. Meters and readings are in this order."""
     gateways: Mapping[int, int]
     """The address of each gateway here, by its row."""
-    links: Links
+    links: LossyLinks
     round_slots: int
     rounds: int
     meters: Meters
@@ -50,7 +50,7 @@ class World:
     flash: Mapping[int, bytes]
     drift_ppm: Callable[[int], float]
     """By how much a sensor's clock runs fast."""
-    events: Sequence[Event] = ()
+    events: Sequence[FaultEvent] = ()
     values: Readings | None = None
     """In their channels' units, for calibrated sensors. A letter may outrun its revision."""
     temperatures: Readings | None = None
@@ -60,7 +60,7 @@ class World:
     """The `[readings]` by which its values were read."""
 
 
-class Change(NamedTuple):
+class WorldChange(NamedTuple):
     """A revision. The medium's nodes live on in the new world; those with flash there reboot from it."""
 
     round: int
@@ -89,13 +89,13 @@ class Medium:
         self.finished = False
         self.grant = 0
         """Every station message that arrives before this slot has been delivered."""
-        self.awaited: list[Neighbour] = []
+        self.awaited: list[NeighbourHost] = []
         """The neighbours that stopped the last `advance`."""
         self.told: list[Any] = []
         """Gateways' messages and Outages, oldest first, for the caller to take."""
         self.closed: list[Airtime] = []
         """The rounds that have ended, for the caller to take."""
-        self.changes: deque[Change] = deque()
+        self.changes: deque[WorldChange] = deque()
         """Those that are planned, in order."""
         self.border = border or Border({}, lambda host, crossing: None)
         self._trace = trace
@@ -149,7 +149,7 @@ class Medium:
         self._limit = limit
         next(self._slots, None)
 
-    def plan(self, change: Change) -> None:
+    def plan(self, change: WorldChange) -> None:
         """It applies when its round begins, or the next to begin after that."""
         round_slots = self.world.round_slots
         earliest = max(self.now, self._wires_from, self._turned + 1)
@@ -207,7 +207,7 @@ class Medium:
             if event.action.endswith(("_on", "_change")) and event.a in self._nodes:
                 self._radios.watch(self._nodes[event.a], 2 * event.slot)
 
-    def _revise(self, change: Change, slot: int) -> None:
+    def _revise(self, change: WorldChange, slot: int) -> None:
         world = change.world
         for node in self._nodes.values():
             if node.firmware and (node.number in world.flash or node.number in world.retired):
@@ -300,7 +300,7 @@ class Medium:
         border.close()
         self.finished = True
 
-    def _await(self, neighbours: Iterable[Neighbour], half: int) -> Iterator[None]:
+    def _await(self, neighbours: Iterable[NeighbourHost], half: int) -> Iterator[None]:
         """Finish this half here, and wait for the neighbours to."""
         while True:
             self._publish(half + 1)
@@ -367,7 +367,7 @@ class Medium:
         round_end = slot - slot % self.world.round_slots + self.world.round_slots
         self._radios.steady_until = min(round_end, self._events[0].slot if self._events else NEVER)
 
-    def _note(self, event: Event) -> Node | None:
+    def _note(self, event: FaultEvent) -> Node | None:
         """Set a link's loss or a node's switch. Returns the node, if it is here and its power may change."""
         if event.action.endswith("_loss"):
             self.world.links.apply(event)

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh import radio
-from oddspan.site.settings import Battery
+from oddspan.site.settings import BatterySettings
 from oddspan.telemetry.life import ChargeRecord
 
 PER_UC: Final = 100
@@ -47,7 +47,7 @@ class Meters:
         self,
         sample_uc: NDArray[np.float64],
         round_seconds: float,
-        battery: Battery,
+        battery: BatterySettings,
         warmup: int = 0,
     ) -> None:
         self.radio = np.zeros(len(sample_uc), np.int64)

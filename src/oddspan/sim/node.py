@@ -7,7 +7,7 @@ from typing import Any, Final
 
 from oddspan.mesh.radio import Firmware, Frame
 from oddspan.port.messages import NEVER
-from oddspan.sim.border import Neighbour
+from oddspan.sim.border import NeighbourHost
 
 INBOX_MESSAGES: Final = 256
 NO_STEP: Final = -1
@@ -34,7 +34,7 @@ class Node:
         self.scan_end = self.own_now = -1
         """The slot after its last scan, and the slot that its firmware takes this to be."""
         self.inbox: deque[tuple[int, object]] | None = deque(maxlen=INBOX_MESSAGES) if gateway else None
-        self.sides: Sequence[Neighbour] = ()
+        self.sides: Sequence[NeighbourHost] = ()
         self.depth = NEVER
         """Hops to the nearest node that borders on another host."""
         self.resume: Callable[[Any], tuple[Any, ...]] | None = None

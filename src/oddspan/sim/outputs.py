@@ -35,7 +35,7 @@ class RadioRow(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Part:
+class MeterTotals:
     """The meters of some sensors, or of all, and what was sent around them."""
 
     sensors: NDArray[np.int64]
@@ -60,7 +60,7 @@ class Part:
         rows: Callable[[int], Rows] | None,
         rings: NDArray[np.int64] | None = None,
         shift_rounds: int = 0,
-    ) -> "Part":
+    ) -> "MeterTotals":
         rounds, radio_uc, total_uc = world.meters.read()
         sensors, record = np.array(world.nodes[: len(radio_uc)], np.int64), world.meters.record
         loads = record.loads(sensors, np.zeros_like(sensors) if rings is None else rings)
@@ -80,7 +80,7 @@ class Part:
         )
 
     @classmethod
-    def load(cls, folder: Path) -> "Part":
+    def load(cls, folder: Path) -> "MeterTotals":
         def rows(round: int) -> Rows:
             with np.load(folder / _TRACE / f"{round}.npz") as saved:
                 return np.asarray(np.rec.fromarrays([saved[name] for name in COLUMNS], dtype=ROW))
@@ -110,7 +110,7 @@ def start_part(folder: Path, traced: bool) -> Trace | None:
     return Trace(save)
 
 
-def merge(parts: Sequence[Part]) -> Part:
+def merge(parts: Sequence[MeterTotals]) -> MeterTotals:
     sensors = np.concatenate([part.sensors for part in parts])
     order = np.argsort(sensors)
     airtime = [
@@ -130,7 +130,7 @@ def merge(parts: Sequence[Part]) -> Part:
         return joined[np.argsort(joined["slot"].astype(np.int64) << 32 | joined["node"], kind="stable")]
 
     loads = Loads._make(map(np.concatenate, zip(*(part.loads for part in parts), strict=True)))
-    return Part(
+    return MeterTotals(
         sensors[order],
         parts[0].rounds,
         np.concatenate([part.radio_uc for part in parts])[order],
@@ -156,7 +156,7 @@ def radio_rows(history: History, airtime: Iterable[Airtime], decisions: Iterable
     return rows
 
 
-def metered_rounds(history: History, whole: Part) -> NDArray[np.int64]:
+def metered_rounds(history: History, whole: MeterTotals) -> NDArray[np.int64]:
     """For each sensor: those of the metered rounds in which it was in the roster."""
     end = len(whole.airtime)
     starts = np.clip([each.scripted or 0 for each in history.revisions] + [end], end - whole.rounds, end)
@@ -167,7 +167,7 @@ def metered_rounds(history: History, whole: Part) -> NDArray[np.int64]:
     return rounds
 
 
-def write_outputs(history: History, out: Path, whole: Part, radio: Sequence[RadioRow]) -> None:
+def write_outputs(history: History, out: Path, whole: MeterTotals, radio: Sequence[RadioRow]) -> None:
     """Write radio.csv, meters.csv, and trace.parquet if there is a trace."""
     site = history.site
     with (out / "radio.csv").open("w", newline="") as file:

@@ -1,7 +1,7 @@
 cimport cython
 
 from oddspan.sim.arenas cimport Arenas
-from oddspan.sim.links cimport Links
+from oddspan.sim.links cimport LossyLinks
 from oddspan.sim.node cimport Node
 
 ctypedef long long number_t
@@ -19,7 +19,7 @@ cdef class Radios:
     cdef public number_t steady_until
     cdef dict _nodes
     cdef list _by_row
-    cdef Links _links
+    cdef LossyLinks _links
     cdef object _border, _meters, _trace, _purpose
     cdef number_t[::1] _next_cells
     cdef int[::1] _listener_rows

@@ -37,8 +37,8 @@ from oddspan.mesh.radio import (
 from oddspan.port.messages import NEVER
 from oddspan.sim import meter, trace
 from oddspan.sim.arenas import Arenas
-from oddspan.sim.border import Border, Neighbour, Transmission
-from oddspan.sim.links import Links
+from oddspan.sim.border import Border, NeighbourHost, Transmission
+from oddspan.sim.links import LossyLinks
 from oddspan.sim.node import ENDS, NO_STEP, SENDS, WAKES, Agenda, Node
 from oddspan.site.motion import Motions
 
@@ -63,7 +63,7 @@ class Radios:
     def __init__(
         self,
         nodes: dict[int, Node],
-        links: Links,
+        links: LossyLinks,
         border: Border,
         meters: meter.Meters,
         tracer: trace.Trace | None,
@@ -82,7 +82,7 @@ class Radios:
         self.arenas = Arenas(len(meters.radio))
         self.rewire(nodes, links, meters)
 
-    def rewire(self, nodes: dict[int, Node], links: Links, meters: meter.Meters) -> None:
+    def rewire(self, nodes: dict[int, Node], links: LossyLinks, meters: meter.Meters) -> None:
         self._nodes, self._links, self._meters = nodes, links, meters
         self._by_row = list(nodes.values())
         self._next_cells = array("q", [*map(_next_cell, self._by_row), NEVER])
@@ -321,7 +321,9 @@ class Radios:
         if node.kind == SCAN and node.tuned and node.sides:
             self._border.restless.subtract(node.sides)
 
-    def transmit(self, slot: int, senders: dict[Node, None]) -> tuple[list[Transmission], list[Neighbour]]:
+    def transmit(
+        self, slot: int, senders: dict[Node, None]
+    ) -> tuple[list[Transmission], list[NeighbourHost]]:
         """The first half of a slot. Returns its frames, and the hosts that may acknowledge one."""
         frames: list[Transmission] = []
         owing = []

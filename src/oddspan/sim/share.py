@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 from oddspan.errors import UserError
 from oddspan.mesh.settings import Protocol, Settings
 from oddspan.sim.installer import Installer
-from oddspan.sim.medium import Change, World
+from oddspan.sim.medium import World, WorldChange
 from oddspan.sim.world import Boot, build_world, hosts_around
 from oddspan.site.history import History
-from oddspan.site.model import Event, Site
+from oddspan.site.model import FaultEvent, Site
 from oddspan.station.setup import follows_revisions, settings_for
 
 
@@ -27,7 +27,7 @@ class Staging:
     seed: int = 0
     rounds: int | None = None
     warmup: int = 0
-    events: Sequence[Event] = ()
+    events: Sequence[FaultEvent] = ()
     boot: Boot | None = None
     """Stands in for the real firmware."""
 
@@ -71,18 +71,18 @@ class Share:
     def with_flash(self, flash: Mapping[int, bytes]) -> World:
         return replace(self.world, flash=flash)
 
-    def scripted(self, history: History) -> Iterator[tuple["Share", Change]]:
+    def scripted(self, history: History) -> Iterator[tuple["Share", WorldChange]]:
         """Each of the later revisions, in the round that its folder is named after."""
         share = self
         for revision, site in zip(history.revisions[1:], history.sites[1:], strict=True):
             share, change = share.revised(site, revision.scripted or 0)
             yield share, change
 
-    def revised(self, site: Site, number: int) -> tuple["Share", Change]:
+    def revised(self, site: Site, number: int) -> tuple["Share", WorldChange]:
         """Under a later revision, and what becomes of the medium when that round begins."""
         share = Share(site, self._staging, self)
         afresh = site.installed_after(self.site.revision)
         if share.installer.timing != self.installer.timing:
             afresh = frozenset(share.world.nodes) - share.world.retired
         world = share.with_flash(share.installer.commission(afresh))
-        return share, Change(number, world, share.around, share.installer.announce)
+        return share, WorldChange(number, world, share.around, share.installer.announce)

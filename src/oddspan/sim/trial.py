@@ -41,7 +41,7 @@ _DEARER: Final = 1.15
 
 
 @dataclass(frozen=True)
-class Trial:
+class MeshTrial:
     mesh: Site
     worst_uc: float
     """The worst-off sensor's projected charge a round, if relays take exactly even turns."""
@@ -56,7 +56,7 @@ class Trial:
     """The part of the sensors that exact verdicts account for."""
     listed: float
     """Readings in a verdict."""
-    brief: "Trial | None" = None
+    brief: "MeshTrial | None" = None
     """The same mesh with the shortest of lists, if a long one may be the cause of a warning."""
 
     @property
@@ -86,9 +86,9 @@ class Trial:
             yield f"exact verdicts covered only {self.coverage:.1%} of the sensors, with no fault; {said}"
 
 
-def trials_of(site: Site) -> list[Trial]:
+def trials_of(site: Site) -> list[MeshTrial]:
     """The worst battery first. There is none for a gateway whose sensors are wired, or that has none."""
-    trials, readings, wired = list[Trial](), 0, wired_gateways(site)
+    trials, readings, wired = list[MeshTrial](), 0, wired_gateways(site)
     for row in most_loaded(site):
         if row in wired:
             continue
@@ -106,7 +106,7 @@ def trials_of(site: Site) -> list[Trial]:
     return sorted(trials, key=lambda trial: -trial.unrelieved_uc)
 
 
-def _trial(mesh: Site) -> Trial:
+def _trial(mesh: Site) -> MeshTrial:
     warmup = ceil((mesh.rounds - CENSUS_ROUNDS) / _SETTLING_PART)
     result = play(mesh, warmup=warmup, first_round=CENSUS_ROUNDS)
     decisions, meters = result.decisions[warmup:], result.meters
@@ -121,7 +121,7 @@ def _trial(mesh: Site) -> Trial:
     raw_bytes = np.mean([each.raw_bytes for each in radio]) or mesh.raw_bytes(np.arange(mesh.sensors)).sum()
     # A battery that ran out in the trial leaves no load behind.
     emptied_uc = mesh.battery.capacity_uc / mesh.rounds if meters.empty else 0
-    return Trial(
+    return MeshTrial(
         mesh,
         float(projected_uc(loads, meters.basis, margin=0).max(initial=emptied_uc)),
         float(cautious_uc(burdened, meters.basis).max(initial=emptied_uc)),

@@ -8,10 +8,10 @@ from numpy.typing import NDArray
 
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
-from oddspan.sim.links import Links
+from oddspan.sim.links import LossyLinks
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Meters
-from oddspan.site.model import Event, Site
+from oddspan.site.model import FaultEvent, Site
 
 Boot = Callable[[int, bytes], Firmware]
 
@@ -26,7 +26,7 @@ def build_world(
     seed: int = 0,
     rounds: int | None = None,
     warmup: int = 0,
-    events: Iterable[Event] = (),
+    events: Iterable[FaultEvent] = (),
 ) -> World:
     """`events` are added to the site's own. Their slots, like the site's, are those of unstretched rounds."""
 
@@ -42,7 +42,7 @@ def build_world(
     return World(
         nodes=addresses.tolist(),
         gateways={int(node) - site.sensors: int(site.addresses([node])[0]) for node in nodes[len(sensors) :]},
-        links=Links(site.addresses(a), site.addresses(b), loss, seed, site.burst_slots or 0),
+        links=LossyLinks(site.addresses(a), site.addresses(b), loss, seed, site.burst_slots or 0),
         round_slots=settings.round_slots,
         rounds=min(rounds or site.rounds, site.rounds),
         meters=Meters(site.sample_uc(sensors), site.round_seconds, site.battery, warmup),
@@ -61,7 +61,7 @@ def build_world(
     )
 
 
-def _addressed(site: Site, event: Event) -> Event:
+def _addressed(site: Site, event: FaultEvent) -> FaultEvent:
     a, b = (node if node < 0 else int(site.addresses([node])[0]) for node in (event.a, event.b))
     return event._replace(a=a, b=b)
 

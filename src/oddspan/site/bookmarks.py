@@ -33,7 +33,7 @@ class Bookmark(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The size and checksum of the temperatures file that it was played with."""
 
 
-class Records:
+class RecordBookmarks:
     """The bookmark of every record of a site's file, for the sensors of the revision `roster`.
 
     Making one reads the whole file, and raises NoScratchError if there is no room for that.

@@ -16,7 +16,7 @@ from oddspan.site.formats.numerals import is_empty
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sheet import Rows
 from oddspan.site.formats.table import Table
-from oddspan.site.model import Action, Event, Site
+from oddspan.site.model import Action, FaultEvent, Site
 from oddspan.site.settings import FREQUENCIES, SLOTS_PER_SECOND
 
 ACTIONS: Final[tuple[Action, ...]] = get_args(Action)
@@ -43,11 +43,11 @@ def _refuse_unread_names(rows: Rows, site: Site) -> None:
 
 def read_events(
     path: Path, site: Site, find: Callable[[str], int], folder: Site | None = None
-) -> list[Event]:
+) -> list[FaultEvent]:
     """An event is left out if `find` gives -1 for one of its names. The file is in `folder`'s encoding."""
     table, _ = _table(path, folder or site)
     actions = Index(ACTIONS, "action", f"the list {', '.join(ACTIONS)}")
-    timed: list[tuple[Decimal, Event]] = []
+    timed: list[tuple[Decimal, FaultEvent]] = []
     for rows in table.batches(limits.MAX_EVENTS):
         rounds, seconds = rows.floats("round", "second")
         starts = rows.rounds(rounds) * site.round_slots
@@ -85,7 +85,7 @@ def read_events(
             ends = (int(a[index]), int(b[index])) if a[index] >= 0 else (int(b[index]), -1)
             loss = float(value[index]) if of_link[index] else 0.0
             band = _frequencies(int(bands[index]))
-            timed.append((moment, Event(slot, ACTIONS[action[index]], *ends, loss, band)))
+            timed.append((moment, FaultEvent(slot, ACTIONS[action[index]], *ends, loss, band)))
     return [event for _, event in sorted(timed, key=lambda pair: (pair[1].slot, pair[0]))]
 
 

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from oddspan.site import graph
 from oddspan.site.links import Links
-from oddspan.site.model import Event, Site
+from oddspan.site.model import FaultEvent, Site
 from oddspan.site.values import Readings
 
 _CROWD: Final = 50
@@ -54,7 +54,7 @@ class Excerpt(Site):
         return self._home
 
     @cached_property
-    def events(self) -> list[Event]:
+    def events(self) -> list[FaultEvent]:
         return []
 
     def number(self, name: str) -> int:

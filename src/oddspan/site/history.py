@@ -29,7 +29,7 @@ _BLOCK: Final = 2**20
 """Sensors that are counted at a time. A generated site can have 60 million."""
 
 
-class Revision(Struct, frozen=True, array_like=True):
+class SiteRevision(Struct, frozen=True, array_like=True):
     number: int
     files: SiteFiles
     changes: tuple[str, ...] = ()
@@ -49,15 +49,15 @@ class History:
 
     local: Site
     """This machine's folder, whose readings and events serve every revision."""
-    revisions: tuple[Revision, ...]
+    revisions: tuple[SiteRevision, ...]
     sites: tuple[Site, ...]
     digests: tuple[bytes, ...]
     """By revision, of all up to it. The first covers the fingerprint, as machines may draw other bridges."""
 
     @classmethod
-    def begin(cls, local: Site, first: Revision | None = None) -> Self:
+    def begin(cls, local: Site, first: SiteRevision | None = None) -> Self:
         """Without `first`, the folder is revision 0."""
-        first = first or Revision(0, local.files)
+        first = first or SiteRevision(0, local.files)
         unedited = first.files.packed == local.files.packed
         site = local if unedited else RevisedSite(first.files, None, local)
         return cls(local, (first,), (site,), (_digest(site.fingerprint.encode(), first),))
@@ -112,7 +112,7 @@ class History:
     def first(self, count: int) -> Self:
         return type(self)(self.local, self.revisions[:count], self.sites[:count], self.digests[:count])
 
-    def then(self, revision: Revision) -> Self:
+    def then(self, revision: SiteRevision) -> Self:
         assert revision.number == len(self.revisions)
         # A file that has not changed is held once.
         before = {data: data for data in self.revisions[-1].files.packed.values()}
@@ -126,7 +126,7 @@ class History:
             self.local, (*self.revisions, revision), (*self.sites, site), (*self.digests, digest)
         )
 
-    def draft(self, files: SiteFiles, comment: str = "", scripted: int | None = None) -> Revision:
+    def draft(self, files: SiteFiles, comment: str = "", scripted: int | None = None) -> SiteRevision:
         """The next revision, which may have no changes. Raises UserError if the files cannot be one."""
         site = RevisedSite(files, self.site, self.local, open_files(files, saved=False))
         self.require_round(site)
@@ -142,7 +142,7 @@ class History:
             if _adds_unread(site, self.site):
                 self._unknown_sensors(site)
         changes = tuple(differences(self.site, site))
-        return Revision(len(self.revisions), files, changes, comment, scripted, effect=site.effect)
+        return SiteRevision(len(self.revisions), files, changes, comment, scripted, effect=site.effect)
 
     def require_round(self, site: Site) -> None:
         if site.round_slots != self.site.round_slots:
@@ -176,7 +176,7 @@ class History:
         own = structs.asdict(settings_of(self._whole_folder()).readings)
         return {key for key, value in own.items() if value != getattr(self.site.reads_by, key)}
 
-    def _setter(self, key: str) -> Revision:
+    def _setter(self, key: str) -> SiteRevision:
         """The last revision that changed this key of `[readings]`."""
         values = [getattr(site.settings.readings, key) for site in self.sites]
         return self.revisions[
@@ -222,7 +222,7 @@ class History:
         last = max(-1 if each.scripted is None else each.scripted for each in self.revisions)
         return (number for number in self.local.script if number > last)
 
-    def next_scripted(self) -> Revision | None:
+    def next_scripted(self) -> SiteRevision | None:
         for number in self.unplayed():
             where = f"{SCRIPT}/{number}"
             try:
@@ -234,7 +234,7 @@ class History:
         return None
 
 
-def _digest(before: bytes, revision: Revision) -> bytes:
+def _digest(before: bytes, revision: SiteRevision) -> bytes:
     return hashlib.sha256(before + revision.files.digest).digest()[:16]
 
 

@@ -8,10 +8,10 @@ from oddspan.errors import UserError
 from oddspan.site.files import SiteFiles
 from oddspan.site.formats.text import require_one_encoding
 from oddspan.site.held import HeldFile
-from oddspan.site.model import Channel, Event, Site
+from oddspan.site.model import Channel, FaultEvent, Site
 from oddspan.site.settings import SiteSettings, read_settings, suggest
 
-__all__ = ["Channel", "Event", "Site", "load_site"]
+__all__ = ["Channel", "FaultEvent", "Site", "load_site"]
 
 RECORDED: Final = ("readings.csv", "readings.parquet", "temperatures.csv", "temperatures.parquet")
 TABLES: Final = ("sensors.csv", "gateways.csv", "links.csv", *RECORDED)

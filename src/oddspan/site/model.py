@@ -33,7 +33,7 @@ if TYPE_CHECKING:
     from oddspan.site.recording import Gauges, Recording
     from oddspan.site.temperatures import Thermometers
 
-__all__ = ["Action", "Channel", "Event", "Site"]
+__all__ = ["Action", "Channel", "FaultEvent", "Site"]
 
 SURVEY_FOREIGN: Final = 2000
 """A gateway is told of at least this many sensors beyond its own, so that it can adopt them."""
@@ -56,7 +56,7 @@ ValuesAre = Literal["raw", "zeroed", "compensated"]
 """What a channel's sensors subtract: nothing, a `zero`, or `zero + per_kelvin * temperature`."""
 
 
-class Event(NamedTuple):
+class FaultEvent(NamedTuple):
     slot: int
     """Counted from the start of round 0. The event applies before anything else in this slot."""
     action: Action
@@ -344,7 +344,7 @@ class Site(ABC):
 
     @cached_property
     @abstractmethod
-    def events(self) -> list[Event]:
+    def events(self) -> list[FaultEvent]:
         """In the order in which they apply."""
 
     @abstractmethod

@@ -18,7 +18,7 @@ SPANS: Final = 10
 
 
 @dataclass(frozen=True)
-class Reach:
+class Connectivity:
     """By sensor; of a long generated bridge, only for the first spans."""
 
     hops: NDArray[np.float64]
@@ -27,7 +27,7 @@ class Reach:
     """The loss of one link or one other sensor would cut it off from every gateway."""
 
 
-def reach_of(site: Site) -> Reach:
+def reach_of(site: Site) -> Connectivity:
     sensors, gateways = site.sensors, site.gateways
     if isinstance(site, BridgeSite) and gateways > SPANS:
         sensors, gateways = sensors // gateways * SPANS, SPANS
@@ -41,7 +41,9 @@ def reach_of(site: Site) -> Reach:
     a, b = np.append(a, b), np.append(b, a)
     graph = csr_array((np.ones(len(a)), (a, b)), (root + 1, root + 1))
     order, parent = depth_first_order(graph, root)
-    return Reach(dijkstra(graph, indices=[root])[0, :sensors] - 1, _one_path(a, b, order, parent, sensors))
+    return Connectivity(
+        dijkstra(graph, indices=[root])[0, :sensors] - 1, _one_path(a, b, order, parent, sensors)
+    )
 
 
 def require_linked_gateways(site: Site) -> None:

@@ -20,8 +20,8 @@ from numpy.typing import NDArray
 from oddspan.errors import UserError
 from oddspan.site.formats.cache import NoScratchError, cached
 from oddspan.site.formats.roster import Index, Roster, some
-from oddspan.site.formats.sources import CsvSource, Source
-from oddspan.site.formats.spool import ANEW, Contents, Spool, SpoolWriter
+from oddspan.site.formats.sources import CsvSource, ReadingsSource
+from oddspan.site.formats.spool import ANEW, Contents, ReadingsSpool, SpoolWriter
 from oddspan.site.formats.text import shown
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import USUAL_MARKERS, Channel, ReadingsSettings, SiteSettings
@@ -37,7 +37,7 @@ def ranges(settings: SiteSettings) -> dict[str, tuple[float, float]]:
     return {channel.name: channel.range for channel in settings.channels if channel.range}
 
 
-def open_source(path: Path, sensors: Index, stated: ReadingsSettings) -> Source:
+def open_source(path: Path, sensors: Index, stated: ReadingsSettings) -> ReadingsSource:
     if path.suffix.lower() == ".csv":
         return CsvSource(path, sensors, stated)
     from oddspan.site.formats.parquet import ParquetSource
@@ -116,8 +116,8 @@ class Copy:
             self.contents = writer(BytesIO()).count(source)
 
     @cached_property
-    def spool(self) -> Spool:
-        return Spool(self._made(), len(self.numbers))
+    def spool(self) -> ReadingsSpool:
+        return ReadingsSpool(self._made(), len(self.numbers))
 
     def serves(self, gauges: Gauges) -> bool:
         return self.numbers.keys() >= {*gauges.names, *(gauges.retired - self._others)}

@@ -25,7 +25,7 @@ from oddspan.site.formats.columns import sensor_and_unit
 from oddspan.site.formats.roster import Index
 from oddspan.site.links import Links
 from oddspan.site.load import open_files, settings_of
-from oddspan.site.model import SPARE_HOPS, Event, Site, ValuesAre, edges_of, within
+from oddspan.site.model import SPARE_HOPS, FaultEvent, Site, ValuesAre, edges_of, within
 from oddspan.site.numbering import Numbering, Turnover
 from oddspan.site.recording import Gauges
 from oddspan.site.settings import ReadingsSettings
@@ -427,7 +427,7 @@ class RevisedSite(Site):
         return np.asarray(self._pick(self._listed.raw_bytes, nodes, 0))
 
     @cached_property
-    def events(self) -> list[Event]:
+    def events(self) -> list[FaultEvent]:
         """A saved revision must be played. If the file does not fit it, the folder's events that do apply."""
         self._shelf.add(self)
         local = self._local
@@ -444,7 +444,7 @@ class RevisedSite(Site):
         ends = ((event, own(event.a), own(event.b)) for event in local.events)
         return [event._replace(a=a, b=b) for event, a, b in ends if a is not None and b is not None]
 
-    def read_events(self) -> list[Event]:
+    def read_events(self) -> list[FaultEvent]:
         path = self._local.events_file
         return read_events(path, self, self.find, self._local) if path else []
 

@@ -84,7 +84,7 @@ class Radio:
     drift_ppm: float = DRIFT_PPM
 
 
-class Battery(Struct, frozen=True):
+class BatterySettings(Struct, frozen=True):
     capacity_mah: float = 2000
     sleep_ua: float = 2
 
@@ -176,7 +176,7 @@ class SiteSettings:
     radio: Radio
     alarms: AlarmSettings
     bridge: Bridge | None
-    battery: Battery
+    battery: BatterySettings
     readings: ReadingsSettings
     feed: FeedSettings
     learning: Learning | None = None
@@ -363,10 +363,10 @@ def _limits(section: _Section, resolution: Fraction) -> Limits:
     return tuple(found)
 
 
-def _battery(path: Path, table: Any) -> Battery:
+def _battery(path: Path, table: Any) -> BatterySettings:
     least = {"capacity_mah": 0.001, "sleep_ua": 0}
     section = _Section(f"{path}: [battery]", table, " ".join(least))
-    return Battery(**{key: section.number(key, least[key], 10**6) or 0 for key in section.values})
+    return BatterySettings(**{key: section.number(key, least[key], 10**6) or 0 for key in section.values})
 
 
 def _alarms(path: Path, table: Any) -> AlarmSettings:

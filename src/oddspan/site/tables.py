@@ -20,7 +20,7 @@ from oddspan.site.formats.roster import Index, read_roster, some
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.table import Table
 from oddspan.site.links import Links, hop_bytes
-from oddspan.site.model import Event, Site
+from oddspan.site.model import FaultEvent, Site
 from oddspan.site.recording import Copy, Gauges, Recording
 from oddspan.site.settings import SiteSettings, how_to_set
 from oddspan.site.temperatures import NO_FILE, Thermometers
@@ -120,7 +120,7 @@ class TableSite(Site):
         return self._copy.contents if self._readings_path else Contents(0, [])
 
     @cached_property
-    def _read_events(self) -> tuple[list[Event], list[str]]:
+    def _read_events(self) -> tuple[list[FaultEvent], list[str]]:
         """With the names that were passed over."""
         if not self.events_file:
             return [], []
@@ -128,7 +128,7 @@ class TableSite(Site):
         return read_events(self.events_file, self, nodes.find), list(nodes.passed)
 
     @cached_property
-    def events(self) -> list[Event]:
+    def events(self) -> list[FaultEvent]:
         return self._read_events[0]
 
     @property

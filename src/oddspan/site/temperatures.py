@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from oddspan.errors import UserError
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.formats.roster import Index, some
-from oddspan.site.formats.sources import Source
+from oddspan.site.formats.sources import ReadingsSource
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.units import is_other_than_celsius
@@ -101,7 +101,7 @@ class Thermometers:
             )
         return [f"{self.path}: {notice}" for notice in notices]
 
-    def _source(self, gauges: Gauges) -> Source:
+    def _source(self, gauges: Gauges) -> ReadingsSource:
         sensors = Index(gauges.names, "sensor", "sensors.csv", lambda name: True)
         return open_source(self.path, sensors, gauges.settings.readings.of_temperatures)
 
@@ -148,7 +148,7 @@ def as_thermometers(gauges: Gauges) -> Gauges:
     return Gauges(settings, roster, retired)
 
 
-def require_celsius(source: Source) -> None:
+def require_celsius(source: ReadingsSource) -> None:
     next(source.batches(), None)  # A long file's units come with its rows.
     labels = [label for _, label in source.units()]
     for column in source.columns.values if source.columns.long else ():

@@ -21,7 +21,7 @@ from oddspan.site.formats.cells import Cells, Clash
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import role
 from oddspan.site.formats.dates import NOT_A_TIME
-from oddspan.site.formats.interval import NoGrid, Series
+from oddspan.site.formats.interval import NoGrid, SensorTimes
 from oddspan.site.formats.logger_file import FP2_LIMIT, LAYOUT, LoggerFile, field_names, read_logger_file
 from oddspan.site.formats.numerals import is_number
 from oddspan.site.formats.roster import TOTALS, Index, read_roster
@@ -216,7 +216,7 @@ class _Import:
             stamps.first[:] = times
             self._times = np.split(times, np.flatnonzero(np.diff(owners)) + 1)
             series = [
-                Series(np.unique(np.concatenate([self._times[file] for file in group])), len(names))
+                SensorTimes(np.unique(np.concatenate([self._times[file] for file in group])), len(names))
                 for group, names in groups.items()
             ]
             stated_us = round((settings.interval_seconds or 0) * SECOND_US)

@@ -66,7 +66,7 @@ DAY_S: Final = 86_400
 
 
 @dataclass(frozen=True)
-class Trial:
+class ThresholdTrial:
     k: int
     threshold_steps: int
     false_alarms: int | None
@@ -84,8 +84,8 @@ class Tuning:
     thresholds_steps: list[int]
     outliers: dict[int, list[float]]
     """For each k, the mean number of outliers in a round at each threshold."""
-    trials: list[Trial]
-    suggestion: Trial
+    trials: list[ThresholdTrial]
+    suggestion: ThresholdTrial
     odd: list[int]
     """The sensors that stand apart."""
 
@@ -226,7 +226,7 @@ class _Tuner:
                 outliers[each] = [_mean_outliers(distance, limit) for limit in thresholds]
         return Tuning(channel, thresholds, outliers, trials, suggested, self._sensors[odd].tolist())
 
-    def _trials(self, k: int, limits: list[int], delay: int, odd: NDArray[np.int64]) -> list[Trial]:
+    def _trials(self, k: int, limits: list[int], delay: int, odd: NDArray[np.int64]) -> list[ThresholdTrial]:
         distance = self._distance if k == self._k else distance_table(self._steps, k)
         floods = [_mean_outliers(distance, limit) > FLOOD for limit in limits]
         lowest = min(
@@ -240,7 +240,7 @@ class _Tuner:
         else:
             false = alarms(table[self._sound], limits, delay, self._site.alarms.off_rounds)
         return [
-            Trial(
+            ThresholdTrial(
                 k,
                 limit,
                 None if flood else int(wrong.sum()),

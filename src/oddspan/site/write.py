@@ -15,7 +15,7 @@ from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.site import BridgeSite
-from oddspan.site.bridge.span import KINDS, Span
+from oddspan.site.bridge.span import KINDS, BridgeSpan
 from oddspan.site.model import Site
 from oddspan.site.settings import USUAL_K, Bridge, parse_settings, usual_k
 from oddspan.site.values import Readings
@@ -53,7 +53,7 @@ def _settings(bridge: Bridge, by_member: bool) -> str:
     """Without `by_member` there is one channel of strain, in which a slack hanger can pass for the deck."""
     queries = {"strain": (USUAL_K, 10), "vibration": (USUAL_K, 5)}
     if by_member:
-        counts = np.bincount(Span(bridge.sensors_per_span).kind, minlength=len(KINDS)) * bridge.spans
+        counts = np.bincount(BridgeSpan(bridge.sensors_per_span).kind, minlength=len(KINDS)) * bridge.spans
         queries = {kind: (usual_k(count), 2) for kind, count in zip(KINDS, counts.tolist(), strict=True)}
         queries = {"hanger-strain": queries.pop("hanger-strain"), **queries}  # the cracks come first
     forms = _CHANNELS | {"strain": _CHANNELS["compensated" if bridge.baselines else "strain"]}

@@ -17,12 +17,12 @@ from oddspan.api.holdings import Holding
 from oddspan.api.models import Part, Status
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.notes import OPENING
-from oddspan.log.record import Entry, Note
+from oddspan.log.record import Note, RoundRecord
 from oddspan.mesh.wire import Fetched, Wants
 from oddspan.net.config import Address, Cluster
 from oddspan.net.keys import token_for
 from oddspan.site.files import SiteFiles
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.site.model import Site
 from oddspan.station.desk_thread import DeskThread
 from oddspan.station.lender import Lender
@@ -94,7 +94,7 @@ class StationBackend:
     def history(self) -> History:
         return self._pair.revisions.history()
 
-    async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Revision:
+    async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> SiteRevision:
         saved = await asyncio.to_thread(self._pair.revisions.propose, files, base, comment, operator)
         self._pair.wake()
         return await asyncio.wrap_future(saved)
@@ -155,7 +155,7 @@ class StationBackend:
             raise Unavailable("this station holds no log")
         return identity.start_time
 
-    def rounds(self, first: int, limit: int) -> Sequence[Entry]:
+    def rounds(self, first: int, limit: int) -> Sequence[RoundRecord]:
         return self._replica_node.reader.rounds(first, limit)
 
     def time_ms(self, round: int) -> int | None:

@@ -10,11 +10,11 @@ from dataclasses import replace
 from numpy.typing import ArrayLike
 
 from oddspan.detect import spans
-from oddspan.detect.limits import FULL_ROLL, USUAL_ROLL, Breach, Excess, Limits, breach_of
+from oddspan.detect.limits import FULL_ROLL, USUAL_ROLL, Excess, Limits, StepBreach, breach_of
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.detect.spans import Spans
 from oddspan.detect.summary import Summary
-from oddspan.station.coverage import Coverage, Roster
+from oddspan.station.coverage import Coverage, GatewayRosters
 
 
 def with_limits(query: Query, limits: Mapping[int, Limits], full_rolls: Container[int] = ()) -> Query:
@@ -30,7 +30,7 @@ class Beyond:
     def __init__(
         self,
         channels: Sequence[ChannelQuery],
-        roster: Roster,
+        roster: GatewayRosters,
         coverage: Coverage,
         answered: Sequence[tuple[Query, Summary]],
         unasked: Mapping[tuple[int, int], Spans],
@@ -78,7 +78,7 @@ class Beyond:
         """The query, with what it takes to settle the rest."""
         return with_limits(query, self._unsettled, self._unsettled)
 
-    def breaches(self, lane: int) -> tuple[Breach, ...]:
+    def breaches(self, lane: int) -> tuple[StepBreach, ...]:
         """What is proved so far."""
         pairs = zip(self._limits.get(lane, ()), self._excesses.get(lane, ()), strict=False)
         return tuple(

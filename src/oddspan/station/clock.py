@@ -45,7 +45,7 @@ SLACK_ROUNDS: Final = 1000
 """Nor so far beyond all that can have passed since the log was made. It allows for a wrong clock here."""
 
 
-class State(Enum):
+class ClockState(Enum):
     STOPPED = auto()
     WAITING = auto()
     """Some peers are ready to start, and others may be about to."""
@@ -56,7 +56,7 @@ class State(Enum):
     RUNNING = auto()
 
 
-class Event(Enum):
+class ClockEvent(Enum):
     PEER_READY = auto()
     PEER_RUNS = auto()
     OTHER_CLOCK = auto()
@@ -68,21 +68,24 @@ class Event(Enum):
 
 
 TRANSITIONS: Final = {
-    State.STOPPED: {Event.PEER_READY: State.WAITING, Event.PEER_RUNS: State.GATHERING},
-    State.WAITING: {
-        Event.WAIT_OVER: State.STARTING,
-        Event.PEER_RUNS: State.GATHERING,
-        Event.NONE_LEFT: State.STOPPED,
+    ClockState.STOPPED: {
+        ClockEvent.PEER_READY: ClockState.WAITING,
+        ClockEvent.PEER_RUNS: ClockState.GATHERING,
     },
-    State.STARTING: {
-        Event.PEER_RUNS: State.RUNNING,
-        Event.START_TAKEN: State.WAITING,
-        Event.OTHER_CLOCK: State.STOPPED,
-        Event.NONE_LEFT: State.STOPPED,
+    ClockState.WAITING: {
+        ClockEvent.WAIT_OVER: ClockState.STARTING,
+        ClockEvent.PEER_RUNS: ClockState.GATHERING,
+        ClockEvent.NONE_LEFT: ClockState.STOPPED,
+    },
+    ClockState.STARTING: {
+        ClockEvent.PEER_RUNS: ClockState.RUNNING,
+        ClockEvent.START_TAKEN: ClockState.WAITING,
+        ClockEvent.OTHER_CLOCK: ClockState.STOPPED,
+        ClockEvent.NONE_LEFT: ClockState.STOPPED,
     },
     # It outlasts its peers, or one that keeps reconnecting would begin it again for ever.
-    State.GATHERING: {Event.WAIT_OVER: State.RUNNING},
-    State.RUNNING: {Event.NONE_RUNS: State.STOPPED},
+    ClockState.GATHERING: {ClockEvent.WAIT_OVER: ClockState.RUNNING},
+    ClockState.RUNNING: {ClockEvent.NONE_RUNS: ClockState.STOPPED},
 }
 """Any other event leaves the state as it is."""
 
@@ -119,7 +122,7 @@ class _Muster:
 
 class Clock:
     def __init__(self, cluster: Cluster, round_slots: int, peers: Peers, conductor: Succession) -> None:
-        self.state = State.STOPPED
+        self.state = ClockState.STOPPED
         self.term: int | None = None
         self.up = set(range(len(peers.peer_of)))
         """The gateways that it expects. A new station expects all, or it would decide on the first peer."""
@@ -161,7 +164,7 @@ class Clock:
         self._known: dict[int, Names] = {}
         """For each recent tick, what a peer knew in it. What the station knows by now proves nothing."""
 
-    def _on(self, event: Event) -> bool:
+    def _on(self, event: ClockEvent) -> bool:
         """Returns whether that has changed the state."""
         before, self.state = self.state, TRANSITIONS[self.state].get(event, self.state)
         return self.state is not before
@@ -190,10 +193,10 @@ class Clock:
         self.next_tick = max(self.next_tick, tick)
         self.latest = max(self.latest, (tick - 1) * self.round_slots)
         if not self._live and self.start < tick * self.round_slots:
-            self._on(Event.START_TAKEN)
+            self._on(ClockEvent.START_TAKEN)
 
     def _keeps_hosts_clock(self) -> bool:
-        return not self._live and self.state is State.RUNNING and self._any_running_gateway()
+        return not self._live and self.state is ClockState.RUNNING and self._any_running_gateway()
 
     @property
     def _unbegun(self) -> int:
@@ -238,7 +241,7 @@ class Clock:
         if peer in self._peers.apart:
             self._review(peer)
         self._settle(era, now_s)
-        if self.state is State.WAITING:
+        if self.state is ClockState.WAITING:
             self._muster.greet(peer, now_s)
 
     def _has_gone_back(self, report: GatewayToStation) -> bool:
@@ -259,9 +262,9 @@ class Clock:
 
     def _count_peers(self) -> None:
         if not self._peers.running:
-            self._on(Event.NONE_RUNS)
+            self._on(ClockEvent.NONE_RUNS)
             if not self._peers.ready:
-                self._on(Event.NONE_LEFT)
+                self._on(ClockEvent.NONE_LEFT)
 
     def _fits(self, peer: int, report: GatewayToStation, lead_slots: int) -> bool:
         """Whether the peer runs on this clock. A host may join at most `lead_slots` ahead of the others."""
@@ -269,7 +272,7 @@ class Clock:
             return report.clock_id == self.id
         if self._is_held(peer):
             return False
-        joins = self.state is State.RUNNING and peer not in self._peers.running
+        joins = self.state is ClockState.RUNNING and peer not in self._peers.running
         return not (joins and report.slot > self.latest + lead_slots and self._any_running_gateway())
 
     def _settle(self, era: Era, now_s: float) -> None:
@@ -278,14 +281,14 @@ class Clock:
         if self._live and peers.apart and not peers.running:
             ids = Counter(arrivals[-1].report.clock_id for arrivals in peers.apart.values())
             self._change_to(ids.most_common(1)[0][0], era)
-            self._on(Event.OTHER_CLOCK)
+            self._on(ClockEvent.OTHER_CLOCK)
         for peer, arrivals in list(peers.apart.items()):
             # Any further ahead, a host's next Answer would end the others' round.
             if self._fits(peer, arrivals[-1].report, self.round_slots // 4):
                 for arrival in arrivals:
                     self._run(peer, arrival)
                 peers.due.add(peer)
-        if peers.ready and self._on(Event.PEER_READY):
+        if peers.ready and self._on(ClockEvent.PEER_READY):
             self._muster = _Muster(now_s)
             self._muster.present.update(peers.ready)
 
@@ -303,14 +306,14 @@ class Clock:
 
     def _run(self, peer: int, arrival: Arrival) -> None:
         (report, at_s), peers = arrival, self._peers
-        if self._on(Event.PEER_RUNS):
+        if self._on(ClockEvent.PEER_RUNS):
             self._muster = _Muster(at_s, self.slot if self._ticked else None)
             if not self._muster.misses_nothing(report):
                 self._witnessed = -(-report.slot // self.round_slots)
         peers.set_running(peer, report)
         self._ran_s, self._zero_s = at_s, min(self._zero_s, at_s - report.slot / SLOTS_PER_SECOND)
         self._review(peer)
-        if self.state is State.GATHERING:
+        if self.state is ClockState.GATHERING:
             self._gather(peer, report, at_s)
         else:
             self._feed([report])
@@ -373,7 +376,7 @@ class Clock:
     def _gateways_lost(self) -> bool:
         """Until then other peers keep no clock: nothing need hold them back while a gateway's peer lags."""
         timely = (self._timely(self._peers.peer_of[gateway]) for gateway in self._peers.used)
-        return self.state is not State.GATHERING and not any(timely)
+        return self.state is not ClockState.GATHERING and not any(timely)
 
     @property
     def in_the_dark(self) -> bool:
@@ -385,12 +388,12 @@ class Clock:
     # What comes of it
 
     def drain(self, era: Era, now_s: float) -> tuple[Words, list[Decision]]:
-        if self.state is State.GATHERING:
+        if self.state is ClockState.GATHERING:
             self._end_gathering(now_s)
         self._settle(era, now_s)
-        if self.state is State.WAITING:
+        if self.state is ClockState.WAITING:
             self._end_waiting(era, now_s)
-        running = self.state is State.RUNNING
+        running = self.state is ClockState.RUNNING
         if (
             self._live
             and running
@@ -399,7 +402,7 @@ class Clock:
             # Time passes between reports too. But only a report ends a round, as the gateways may be gone.
             last = (self.slot // self.round_slots + 1) * self.round_slots - 1
             self._conductor.tick(min(self.slot + int(passed_s * SLOTS_PER_SECOND), last))
-        judging = running or (self.state is not State.GATHERING and now_s >= self._return_s)
+        judging = running or (self.state is not ClockState.GATHERING and now_s >= self._return_s)
         words, decisions = self._judge() if judging else ([], [])
         if era.last_name and era.last_name.clock == self.id:
             self._conductor.forget(era.last_name.tick)
@@ -413,7 +416,7 @@ class Clock:
         until_s = max(muster.began_s + REGATHER_S, muster.arrived_s + LULL_S)
         if unheard and now_s < min(until_s, muster.began_s + REGATHER_S * stretch(self._cluster)):
             return
-        self._on(Event.WAIT_OVER)
+        self._on(ClockEvent.WAIT_OVER)
         # A station that is away may have judged the earlier rounds with the peers that are missing here.
         whole = muster.left is not None and not (absent and self._unsure)
         self._feed(muster.reports, 0 if whole else muster.round)
@@ -435,7 +438,7 @@ class Clock:
             self._zero_s, self.next_tick = now_s - start / SLOTS_PER_SECOND, start // self.round_slots
             self._decided = self.next_tick
             self._conductor.lead(self.term, self.next_tick)
-        self._on(Event.WAIT_OVER)
+        self._on(ClockEvent.WAIT_OVER)
         self.start, self._ticked = start, False
         peers.due.update(peers.ready)
         for peer, gateways in list(peers.gateways_of.items()):
@@ -470,7 +473,7 @@ class Clock:
 
     def slot_to_tell(self, now_s: float) -> int | None:
         """None while time stands still."""
-        if self.state is not State.STARTING and not self._peers.running:
+        if self.state is not ClockState.STARTING and not self._peers.running:
             return None
         slot = self.latest if self._peers.running else self.start
         # The last report may have waited through a pause of this station.

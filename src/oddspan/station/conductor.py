@@ -31,7 +31,7 @@ from oddspan.mesh.settings import Settings
 from oddspan.mesh.wire import FEW_GATEWAYS, Answer, Ask, Finish
 from oddspan.station.audience import Audience
 from oddspan.station.beyond import with_limits
-from oddspan.station.coverage import Roster
+from oddspan.station.coverage import GatewayRosters
 from oddspan.station.evidence import Evaluation, Evaluator, ParsedAnswer
 from oddspan.station.latecomers import Latecomers
 from oddspan.station.watcher import Watcher
@@ -126,7 +126,7 @@ class Conductor:
         self._capacity_uc = settings.capacity_uc
         judging_slots = min(JUDGING_SLOTS * (gateways - 1), MOST_JUDGING * settings.round_slots)
         self._judging_slots = 0 if lockstep else int(judging_slots)
-        self._roster = Roster(channel_of, home, gateways, len(channels))
+        self._roster = GatewayRosters(channel_of, home, gateways, len(channels))
         self._neighbours = neighbours or (lambda gateway: [gateway - 1, gateway + 1])
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
         self._planner = self._strategy.planner(self._channels)

@@ -11,7 +11,7 @@ from oddspan.api.times import readings_ms
 from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, dated, refused
 from oddspan.log.revisions import notes_of, seal_of
 from oddspan.port.messages import GatewayToStation, StationToGateway
-from oddspan.port.revisions import Dispatch, Loan
+from oddspan.port.revisions import RevisionPull, RevisionPush
 from oddspan.site.history import History
 from oddspan.station.peers import Era, Peers
 from oddspan.station.succession import Succession
@@ -28,8 +28,8 @@ class ConfigSync:
         self.conducts = self.stands_in = False
         """It stands in if it conducts without leading."""
         self._peers, self._conductor = peers, conductor
-        self._dispatch, self._loan = Dispatch(history), Loan(history)
-        self._relending: dict[int, Dispatch] = {}
+        self._dispatch, self._loan = RevisionPush(history), RevisionPull(history)
+        self._relending: dict[int, RevisionPush] = {}
         """For the peers that have missed the borrowed revisions or have restarted, until they have them."""
         self._greeted: set[int] = set()
         """The peers that have reported on their present connections."""
@@ -125,7 +125,7 @@ class ConfigSync:
             after=decision.after,
         )
 
-    def _dispatch_to(self, peer: int) -> Dispatch:
+    def _dispatch_to(self, peer: int) -> RevisionPush:
         return self._relending.get(peer, self._dispatch) if self._loan.is_open else self._dispatch
 
     def _borrow(self, peer: int, report: GatewayToStation, era: Era, now_s: float) -> None:
@@ -138,7 +138,7 @@ class ConfigSync:
         if not lacks or (report.running and not missed):
             self._relending.pop(peer, None)
         elif peer not in self._relending and (missed or peer not in self._greeted):
-            self._relending[peer] = Dispatch(self.logged.first(self.judged + 1))
+            self._relending[peer] = RevisionPush(self.logged.first(self.judged + 1))
         if peer in self._relending:
             self._relending[peer].extend(self.history.first(last + 1))
         else:

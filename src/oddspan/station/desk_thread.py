@@ -12,7 +12,7 @@ import msgspec
 
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting, Sightings
-from oddspan.log.status import Status
+from oddspan.log.status import ReplicaStatus
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.port.messages import GatewayToStation, StationToGateway, stage
@@ -92,7 +92,7 @@ class DeskThread(Worker):
         self._pair.replica_node.sight(sightings)
         self._pair.wake()
 
-    def _follow_log(self, status: Status) -> None:
+    def _follow_log(self, status: ReplicaStatus) -> None:
         identity, duty = status.identity, status.duty
         current = self._pair.busy_s < FRESH_S and not self._pair.revisions.behind
         if identity:

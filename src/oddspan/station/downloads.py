@@ -18,7 +18,7 @@ from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.log.ledger import placing_id
 from oddspan.log.record import Note, is_placeholder
-from oddspan.log.status import Status
+from oddspan.log.status import ReplicaStatus
 from oddspan.log.store import Reader, StoreError
 from oddspan.log.values import sensors_with_values
 from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Waiting
@@ -124,7 +124,7 @@ class Placer:
         self._offered_s: float | None = None
         self._proposed: tuple[str, int] | None = None
 
-    def follow(self, reader: Reader, status: Status) -> None:
+    def follow(self, reader: Reader, status: ReplicaStatus) -> None:
         notes = self._notes = self._notes or PlacingNotes(reader)
         before = self._end
         if self._followed != (status.rounds, status.notes):

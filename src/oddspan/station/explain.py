@@ -5,7 +5,7 @@ from typing import Final, get_args
 
 import numpy as np
 
-from oddspan.detect.bounds import Finding
+from oddspan.detect.bounds import ChannelBounds
 from oddspan.detect.picture import Picture
 from oddspan.log.decision import Band, Fate
 from oddspan.log.values import Value
@@ -43,7 +43,7 @@ def histogram(picture: Picture, channels: int) -> list[Band]:
     return [Band(*row) for row in zip(*(column.tolist() for column in columns), strict=True)]
 
 
-def kept_values(findings: Sequence[Finding]) -> list[Value]:
+def kept_values(findings: Sequence[ChannelBounds]) -> list[Value]:
     """The watched readings, and the furthest out of those that came by name. None is in a verdict's lists."""
     kept: dict[int, Value] = {}
     for finding in findings:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from oddspan.api.times import readings_ms
 from oddspan.log.election import BEAT_S
-from oddspan.log.messages import Beat, Message
+from oddspan.log.messages import Heartbeat, Message
 from oddspan.log.node import TICK_S, ReplicaNode
 from oddspan.log.store import Store
 from oddspan.net.config import Cluster
@@ -49,7 +49,7 @@ class ReplicaThread(Worker):
         self.caught_up = False
         """Since its start. Until then its disk may be an old one."""
         self._logged = ""
-        self._beats: dict[str, Beat | None] = {}
+        self._beats: dict[str, Heartbeat | None] = {}
 
     def _readings_ms(self, number: int, revision: int) -> int | None:
         """Revisions before the one that `up` saved at its start may be those of another download."""
@@ -59,7 +59,7 @@ class ReplicaThread(Worker):
     def _receive(self, peer: str, message: Message) -> None:
         """A beat that says nothing new waits for the next tick."""
         self.replica_node.receive(peer, message)
-        before, self._beats[peer] = self._beats.get(peer), message if isinstance(message, Beat) else None
+        before, self._beats[peer] = self._beats.get(peer), message if isinstance(message, Heartbeat) else None
         if message != before:
             self.wake()
 

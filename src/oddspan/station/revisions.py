@@ -15,7 +15,7 @@ from oddspan.log.revisions import notes_of, read_revisions
 from oddspan.log.store import StoreError
 from oddspan.net.config import Cluster
 from oddspan.site.files import SiteFiles
-from oddspan.site.history import AT_A_START, History, Revision
+from oddspan.site.history import AT_A_START, History, SiteRevision
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
 
@@ -40,7 +40,7 @@ class Revisions:
         self._node, self._cluster = node, cluster
         self._notes = 0
         self._lock = threading.Lock()
-        self._own: Future[Revision] | None = None
+        self._own: Future[SiteRevision] | None = None
         self._faulty_script = self._compared = self._matched = False
 
     def history(self) -> History:
@@ -55,7 +55,7 @@ class Revisions:
                 self._notes = notes
             return self.known
 
-    def propose(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Future[Revision]:
+    def propose(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Future[SiteRevision]:
         """Save these files as the revision after `base`. One whose future is cancelled may still be saved.
 
         Raises UserError if they are unfit or change nothing. Conflict comes at once or from the future.
@@ -91,7 +91,7 @@ class Revisions:
             self._compare(history)
         return history
 
-    def _next(self, history: History, horizon: int, folder_as: int | None) -> Revision | None:
+    def _next(self, history: History, horizon: int, folder_as: int | None) -> SiteRevision | None:
         local, identity = history.local, self._node.status.identity
         if not self.saved:
             if identity and (fault := identity.mismatch(local.fingerprint, identity.stations)):
@@ -120,8 +120,8 @@ class Revisions:
         if (cluster := self._cluster) and not (cluster.gateways or follows_revisions(cluster.protocol)):
             raise UserError(f"this cluster plays the protocol {cluster.protocol}, which follows no revisions")
 
-    def _save(self, revision: Revision) -> Future[Revision]:
-        outcome: Future[Revision] = Future()
+    def _save(self, revision: SiteRevision) -> Future[SiteRevision]:
+        outcome: Future[SiteRevision] = Future()
         notes = notes_of(revision)
 
         def submit(index: int) -> None:
@@ -145,6 +145,6 @@ class Revisions:
         return outcome
 
 
-def _conflict(winner: Revision) -> Conflict:
+def _conflict(winner: SiteRevision) -> Conflict:
     comment = f" ({winner.comment})" if winner.comment else ""
     return Conflict(f"someone else has saved revision {winner.number}{comment}; compare with that first")

@@ -15,7 +15,7 @@ from msgspec import structs
 from oddspan.alarms import watched
 from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Wanted
-from oddspan.detect.cost import Scene
+from oddspan.detect.cost import ChannelState
 from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
 from oddspan.detect.watch import Watch
 from oddspan.log.decision import Decision, Ranges
@@ -61,7 +61,7 @@ class Watcher:
     def attach(self, plan: Query) -> Query:
         return Query(tuple(map(_watching, plan.lanes, self._watches)))
 
-    def lacking(self, scenes: Sequence[Scene], absent: Ranges, fresh: bool) -> list[int]:
+    def lacking(self, scenes: Sequence[ChannelState], absent: Ranges, fresh: bool) -> list[int]:
         """The sensors whose values are due, and not in these scenes. `fresh` is in a leader's first round."""
         due = self._due
         if self.told and (fresh or not self._knew_pins):
@@ -73,7 +73,7 @@ class Watcher:
     def query_for(self, sensors: list[int]) -> Query:
         return Query(tuple(Lane(watch=tuple((each, 0) for each in own)) for own in self._by_lane(sensors)))
 
-    def review(self, decision: Decision, scenes: Sequence[Scene], plan: Query) -> None:
+    def review(self, decision: Decision, scenes: Sequence[ChannelState], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
         if self.told is None and decision.round >= self.tracker.rounds:
             channels = [decision.channels[lane] for lane in self._site.lanes]
@@ -121,7 +121,7 @@ def _watching(lane: Lane, watch: Watch) -> Lane:
     )
 
 
-def _with_guesses(sensors: list[int], scene: Scene, lane: Lane) -> Watch:
+def _with_guesses(sensors: list[int], scene: ChannelState, lane: Lane) -> Watch:
     """The lane's own, or the last reading. A lane without regulars has found no gain in those of names."""
     picture, unit = scene.finding.picture, (scene.bar + 1) // 2
 

@@ -9,7 +9,7 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.api.models import Absence, Absences
 from oddspan.api.trends import saved_entries
 from oddspan.log.decision import Decision, members
-from oddspan.web.service import Service
+from oddspan.web.service import WebService
 
 MOST_SENSORS: Final = 1000
 """Of each kind. Each is a look-up of its own."""
@@ -18,7 +18,7 @@ _AT_ONCE: Final = 50
 _RUNS: Final = 4
 
 
-async def absences_in(station: Service, round: int) -> Absences:
+async def absences_in(station: WebService, round: int) -> Absences:
     """`round` must be saved."""
     (entry,) = await asyncio.to_thread(saved_entries, station.backend, range(round, round + 1))
     decision = await asyncio.to_thread(Decision.decode, entry.body, False)

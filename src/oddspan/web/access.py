@@ -9,7 +9,7 @@ from starlette.requests import Request
 
 from oddspan.api.backend import Unavailable
 from oddspan.api.users import ROLES, Caller, Role, change_of
-from oddspan.web.service import Service
+from oddspan.web.service import WebService
 
 READING: Final = ("GET", "HEAD")
 SHARED: Final = "cluster token"
@@ -34,7 +34,7 @@ admitted = ContextVar[Admitted]("admitted")
 """Of the request that is being answered."""
 
 
-async def admit(station: Service, request: Request) -> Admitted:
+async def admit(station: WebService, request: Request) -> Admitted:
     """Raises HTTPException, or what `Users.current` does."""
     path, is_reading = request.scope["path"], request.method in READING
     needed: Role = "viewer" if is_reading else "operator"
@@ -50,13 +50,13 @@ async def admit(station: Service, request: Request) -> Admitted:
     return found
 
 
-async def is_still_admitted(station: Service) -> bool:
+async def is_still_admitted(station: WebService) -> bool:
     """For an answer that goes on for ever."""
     caller, token, _ = admitted.get()
     return caller.name is None or (await station.users.last_known()).holder(token) is not None
 
 
-async def _identify(station: Service, token: str, needed: Role) -> Admitted:
+async def _identify(station: WebService, token: str, needed: Role) -> Admitted:
     options, users = station.options, station.users
     only_views = needed == "viewer"
     if options.token is not None and hmac.compare_digest(token.encode(), options.token.encode()):
@@ -77,12 +77,12 @@ async def _identify(station: Service, token: str, needed: Role) -> Admitted:
     return Admitted(Caller(None, "viewer" if has_users else "administrator"))
 
 
-async def _has_users(station: Service) -> bool:
+async def _has_users(station: WebService) -> bool:
     """It stays true when the last is revoked."""
     return (await station.users.current()).changes > 0
 
 
-async def role_now(station: Service) -> Caller:
+async def role_now(station: WebService) -> Caller:
     """With what the caller may do beyond reading, which a request to read has not looked up."""
     caller = admitted.get().caller
     if caller == Caller(None, "viewer"):

@@ -11,11 +11,11 @@ from fastapi import Header, HTTPException
 from msgspec import structs
 from pydantic import BaseModel, ConfigDict, Field, field_validator, model_validator
 
-from oddspan.alarms.notes import Action, Pin, Stamp, as_asked, decode_note, encode_note
+from oddspan.alarms.notes import Action, ActionStamp, Pin, as_asked, decode_note, encode_note
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
 from oddspan.web.access import admitted
-from oddspan.web.service import Service
+from oddspan.web.service import WebService
 
 SAVE_TIMEOUT_S: Final = 10.0
 UNKNOWN: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "No such name"}}
@@ -53,7 +53,7 @@ def nonce_for(key: str | None) -> bytes:
 
 
 async def save_once(
-    station: Service, note: Action, check: Callable[[], Awaitable[None]] | None = None
+    station: WebService, note: Action, check: Callable[[], Awaitable[None]] | None = None
 ) -> None:
     """`check` may refuse a note that is not saved yet. The index may refuse one that is."""
     last_round = station.watch.timed_status().last_saved
@@ -70,21 +70,21 @@ async def save_once(
         raise HTTPException(422 if isinstance(note, Pin) else 409, f"nothing was changed, because {refusal}")
 
 
-def _stamp(station: Service, last_round: int | None) -> Stamp:
+def _stamp(station: WebService, last_round: int | None) -> ActionStamp:
     """Rounds without a time are `round_seconds` apart, even once a revision has dated those to come."""
     site = station.backend.site
     dated = site.start and (last_round is None or station.backend.time_ms(last_round) is not None)
     step_s = site.interval_s if dated else site.round_seconds
-    return Stamp(station.views.time_ms(0), station.now_ms(), 1000 * step_s, last_round)
+    return ActionStamp(station.views.time_ms(0), station.now_ms(), 1000 * step_s, last_round)
 
 
-def require_saving(station: Service) -> None:
+def require_saving(station: WebService) -> None:
     """No station can know what became of an earlier try, which a paused one may still hold."""
     if not station.watch.status.saving:
         raise Unavailable("the cluster is not saving; if this was sent before, it may still be saved")
 
 
-async def _save(station: Service, note: Action) -> tuple[bytes, str | None]:
+async def _save(station: WebService, note: Action) -> tuple[bytes, str | None]:
     """Returns what the index has of the first note that was saved with its nonce."""
     require_saving(station)
     try:
@@ -98,7 +98,7 @@ async def _save(station: Service, note: Action) -> tuple[bytes, str | None]:
     return saved
 
 
-async def _outcome(station: Service, note: Action) -> tuple[bytes, str | None] | None:
+async def _outcome(station: WebService, note: Action) -> tuple[bytes, str | None] | None:
     """None while it is being worked out, which for thousands of alarms takes longer than a question waits."""
     station.require_serving()
     with suppress(Unavailable):
@@ -106,7 +106,7 @@ async def _outcome(station: Service, note: Action) -> tuple[bytes, str | None] |
     return None
 
 
-def sensor_number(station: Service, name: str) -> int:
+def sensor_number(station: WebService, name: str) -> int:
     """For worker threads. A retired sensor is found too."""
     site = station.backend.history().site
     with suppress(KeyError):

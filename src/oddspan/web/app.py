@@ -33,14 +33,14 @@ from oddspan.web.guard import Guard, origins
 from oddspan.web.mistakes import in_words
 from oddspan.web.pages import InPieces
 from oddspan.web.parameters import require_known_parameters
-from oddspan.web.service import Service, answer, unavailable
+from oddspan.web.service import WebService, answer, unavailable
 from oddspan.web.stopping import Stopping
 
 STATIC = Path(__file__).with_name("static")
 
 
 def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> FastAPI:
-    service = Service(backend, options, alerting)
+    service = WebService(backend, options, alerting)
 
     @asynccontextmanager
     async def lifespan(_: FastAPI) -> AsyncIterator[None]:

@@ -20,7 +20,7 @@ from oddspan.api.backend import Unavailable
 from oddspan.log.store import StoreError
 from oddspan.net.outbound import is_loopback
 from oddspan.web.access import READING, admit, admitted
-from oddspan.web.service import Service, unavailable
+from oddspan.web.service import WebService, unavailable
 
 MAX_BODY_BYTES = 64 * 1024
 LARGER_BODIES = {
@@ -48,7 +48,7 @@ def origins(urls: Iterable[str]) -> list[str]:
 
 
 class Guard:
-    def __init__(self, app: ASGIApp, stations: list[str], station: Service) -> None:
+    def __init__(self, app: ASGIApp, stations: list[str], station: WebService) -> None:
         self._app = app
         self._stations = stations
         self._station = station

@@ -11,7 +11,7 @@ import msgspec
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from oddspan.alarms.events import Alarm
+from oddspan.alarms.events import StoredAlarm
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.rules import LATCHED
 from oddspan.alarms.views import AlarmViews
@@ -21,7 +21,7 @@ from oddspan.api.models import Batteries, Part, RoundStatus, RoundValues, RoundV
 from oddspan.log.store import StoreError
 from oddspan.site.alarming import criteria_of
 from oddspan.telemetry.life import YEAR_S
-from oddspan.web.service import Service
+from oddspan.web.service import WebService
 
 CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -52,7 +52,7 @@ class _Scrape:
         self.metrics.append(CounterMetricFamily(f"oddspan_{name}", meaning, value))
 
 
-async def exposition(station: Service) -> bytes:
+async def exposition(station: WebService) -> bytes:
     scrape, status, site = _Scrape(), station.alerting.stalls.status(), station.backend.site
     scrape.gauge("serving", "1 if this station has caught up", status.serving)
     scrape.gauge("saving", "1 if the cluster can save rounds, as this station sees it", status.saving)
@@ -110,7 +110,7 @@ async def exposition(station: Service) -> bytes:
 
 
 def _alarm_kinds(views: AlarmViews, index: AlarmIndex) -> Counter[tuple[str, ...]]:
-    def labels(alarm: Alarm) -> tuple[str, ...]:
+    def labels(alarm: StoredAlarm) -> tuple[str, ...]:
         rise = alarm.origin
         channel = (
             views.under(rise.revision).channel_name(rise.sensors[0][0]) if rise.alarm.kind in LATCHED else ""
@@ -120,7 +120,7 @@ def _alarm_kinds(views: AlarmViews, index: AlarmIndex) -> Counter[tuple[str, ...
     return Counter(map(labels, index.open_alarms()))
 
 
-async def _add_watched(scrape: _Scrape, station: Service) -> None:
+async def _add_watched(scrape: _Scrape, station: WebService) -> None:
     watched = {each.place.name for each in await station.ask(station.views.watched)}
     if not watched or (last := station.watch.status.last_saved) is None:
         return

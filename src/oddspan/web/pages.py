@@ -17,7 +17,7 @@ HELD_BYTES: Final = 128 * 2**20
 _SHORT_BYTES: Final = 256 * 1024
 
 
-class Page(Response):
+class JsonPage(Response):
     """A JSON array of the first of these items, and of as many more as there is room for."""
 
     media_type = "application/json"
@@ -50,7 +50,7 @@ def streamed(*bodies: Body) -> Response:
             async for piece in pieces_of(body):
                 yield piece
 
-    return StreamingResponse(pieces(), media_type=Page.media_type)
+    return StreamingResponse(pieces(), media_type=JsonPage.media_type)
 
 
 class InPieces:

@@ -14,7 +14,7 @@ from typing import Final
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.long import Body
 from oddspan.api.watch import StatusWatch
-from oddspan.log.record import Entry
+from oddspan.log.record import RoundRecord
 from oddspan.log.store import StoreError
 from oddspan.web.turns import in_turn
 
@@ -32,7 +32,7 @@ WRITE_BYTES: Final = 64 * 1024
 
 
 class RenderedRounds:
-    def __init__(self, backend: Backend, watch: StatusWatch, render: Callable[[Entry], Body]) -> None:
+    def __init__(self, backend: Backend, watch: StatusWatch, render: Callable[[RoundRecord], Body]) -> None:
         self._backend = backend
         self._watch = watch
         self._render = render

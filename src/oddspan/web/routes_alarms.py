@@ -7,7 +7,7 @@ from typing import Annotated, Final, Literal
 from fastapi import APIRouter, HTTPException, Query, Response
 from pydantic import Field
 
-from oddspan.alarms.episodes import Window
+from oddspan.alarms.episodes import TimeWindow
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act
 from oddspan.api.models import MOST_RESET, AlarmList, AlarmState, Change, Event, SensorHistory
@@ -16,7 +16,7 @@ from oddspan.api.times import unix_ms
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.routes_rounds import MAX_PAGE
-from oddspan.web.service import Service, Station, answer
+from oddspan.web.service import Station, WebService, answer
 
 router = APIRouter(prefix="/api")
 
@@ -105,7 +105,9 @@ async def events(
         await asyncio.to_thread(station.periods.find, station.watch.rounds, *span_ms)
 
     def page(index: AlarmIndex) -> list[Event]:
-        window = Window(station.periods.find(index.rounds, *span_ms), *span_ms) if since or until else None
+        window = (
+            TimeWindow(station.periods.find(index.rounds, *span_ms), *span_ms) if since or until else None
+        )
         number = None if sensor is None else sensor_number(station, sensor)
         found = index.events(after, min(limit, MAX_PAGE), before, window, number, alarm, open_in)
         return [station.views.event(each) for each in found]
@@ -146,7 +148,7 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
 
 
 async def _list(
-    station: Service,
+    station: WebService,
     state: AlarmState | None,
     offset: int,
     limit: int,
@@ -165,7 +167,9 @@ async def _list(
     return await station.ask(listing)
 
 
-async def _act(station: Service, request: Acknowledgement, lasts_ms: int | None, key: str | None) -> Response:
+async def _act(
+    station: WebService, request: Acknowledgement, lasts_ms: int | None, key: str | None
+) -> Response:
     alarms, signed = tuple(dict.fromkeys(request.alarms)), (request.operator, request.comment)
     act = Act(
         nonce_for(key),
@@ -181,7 +185,7 @@ async def _act(station: Service, request: Acknowledgement, lasts_ms: int | None,
     return await _list(station, None, 0, LISTED, to_reset=alarms if act.partial else ())
 
 
-async def _require_alarms(station: Service, alarms: tuple[str, ...]) -> None:
+async def _require_alarms(station: WebService, alarms: tuple[str, ...]) -> None:
     def first_unknown(index: AlarmIndex) -> str | None:
         return next((alarm for alarm in alarms if not index.has_alarm(alarm)), None)
 

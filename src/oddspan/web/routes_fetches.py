@@ -19,7 +19,7 @@ from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Request, histories_
 from oddspan.mesh.recorded import recent_rounds
 from oddspan.site.model import Site
 from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, require_saving, sensor_number
-from oddspan.web.service import Service, Station, answer
+from oddspan.web.service import Station, WebService, answer
 from oddspan.web.turns import in_turn
 
 router = APIRouter(prefix="/api")
@@ -39,7 +39,7 @@ class HistoryWish(Signed):
     round: int = Field(ge=0, le=2**40, strict=True, description="The last round that it is to hold")
 
 
-def _views(station: Service) -> FetchViews:
+def _views(station: WebService) -> FetchViews:
     """For worker threads."""
     rounds = station.watch.rounds
     return FetchViews(station.backend, station.views, station.backend.history().sites, rounds)
@@ -49,7 +49,7 @@ def _backwards(offset: int, limit: int) -> slice:
     return slice(-1 - offset, -1 - offset - min(limit, MOST_LISTED), -1)
 
 
-async def _snapshot(station: Service, round: int) -> Snapshot:
+async def _snapshot(station: WebService, round: int) -> Snapshot:
     def read() -> list[Snapshot]:
         views = _views(station)
         return [views.snapshot(each) for each in views.requests(snapshot_id(round))]
@@ -60,7 +60,7 @@ async def _snapshot(station: Service, round: int) -> Snapshot:
 
 
 async def _ask(
-    station: Service,
+    station: WebService,
     kind: str,
     wish: SnapshotWish | HistoryWish,
     make: Callable[[Decision, Site, int], Request],
@@ -94,7 +94,7 @@ async def _ask(
     return request
 
 
-async def _sensor(station: Service, name: str) -> int:
+async def _sensor(station: WebService, name: str) -> int:
     await station.know(name)
     return await asyncio.to_thread(sensor_number, station, name)
 
@@ -140,7 +140,7 @@ async def take_snapshot(station: Station, wish: SnapshotWish) -> Response:
     return await snapshot(station, wish.round, readings=False)
 
 
-async def _histories(station: Service, prefix: str, part: slice) -> list[FetchedHistory]:
+async def _histories(station: WebService, prefix: str, part: slice) -> list[FetchedHistory]:
     def read() -> list[FetchedHistory]:
         views = _views(station)
         return [views.history(each) for each in views.requests(prefix, part)]

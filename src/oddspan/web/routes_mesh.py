@@ -15,7 +15,7 @@ from oddspan.api.mesh import BatteryForecast, BatteryForecasts, MeshLink, MeshLi
 from oddspan.diagnostics.inspector import Inspector
 from oddspan.exports.tables import inert
 from oddspan.site.limits import MAX_NAME_CHARS
-from oddspan.web.service import Service, Station, answer
+from oddspan.web.service import Station, WebService, answer
 from oddspan.web.turns import in_turn
 
 router = APIRouter(prefix="/api")
@@ -50,7 +50,7 @@ async def _inquiry(
     raise HTTPException(404, f"the last round has no {kind} named {str(name)[:MAX_NAME_CHARS]!r}")
 
 
-async def _about(station: Service, kind: str = "", name: str | None = None) -> Inquiry:
+async def _about(station: WebService, kind: str = "", name: str | None = None) -> Inquiry:
     site, rounds = await station.ask(lambda index: (index.site, index.tracker.rounds))
     node = None if name is None else await asyncio.to_thread(site.number, name)
     if node is not None and not (site.in_use([node])[0] and (node < site.sensors) == (kind == "sensor")):

@@ -11,7 +11,7 @@ from oddspan.api.models import Preview, Problem, Revision
 from oddspan.site.files import FileName, SiteFiles
 from oddspan.site.history import History
 from oddspan.web.actions import UNKNOWN, Signed, require_saving
-from oddspan.web.service import Service, Station, answer
+from oddspan.web.service import Station, WebService, answer
 
 router = APIRouter(prefix="/api/revisions")
 
@@ -91,6 +91,6 @@ async def revise(station: Station, request: Proposal) -> Response:
     return answer((await station.revision_views([saved]))[0])
 
 
-async def _history(station: Service) -> History:
+async def _history(station: WebService) -> History:
     station.require_serving()
     return await asyncio.to_thread(station.backend.history)

@@ -15,9 +15,9 @@ from oddspan.api.long import Body, Long
 from oddspan.api.models import PendingRound, Problem, RangedRound, Round, RoundView, Status, Tally
 from oddspan.api.periods import NEVER_MS
 from oddspan.web.access import is_still_admitted
-from oddspan.web.pages import Page, streamed
+from oddspan.web.pages import JsonPage, streamed
 from oddspan.web.rendered import PAGE_BYTES, RenderedRounds, size_of
-from oddspan.web.service import Service, Station, answer
+from oddspan.web.service import Station, WebService, answer
 
 router = APIRouter(prefix="/api")
 
@@ -47,7 +47,7 @@ async def rounds(
 ) -> Response:
     """Saved rounds, in order. A page may be short; only an empty one means that there are no more."""
     await station.catch_up(after + 2)
-    return Page(await _rounds(station, ranges).page(after + 1, min(limit, MAX_PAGE)))
+    return JsonPage(await _rounds(station, ranges).page(after + 1, min(limit, MAX_PAGE)))
 
 
 @router.get("/late", response_model=list[Round] | list[RangedRound])
@@ -72,7 +72,7 @@ async def late(
             notes = station.backend.late(first, min(_LATE_AT_ONCE, numbers.stop - first))
             yield from (station.views.late(number, note, ranges) for number, note in enumerate(notes, first))
 
-    return Page(await asyncio.to_thread(_one_page, render()))
+    return JsonPage(await asyncio.to_thread(_one_page, render()))
 
 
 @router.get("/period", response_model=list[tuple[int, int]])
@@ -109,7 +109,7 @@ async def timeline(
     station.require_serving()
     stop = station.watch.rounds if before is None else min(before, station.watch.rounds)
     first = max(0, stop - min(limit, MAX_PAGE))
-    return Page(await station.tallies.page(first, stop - first))
+    return JsonPage(await station.tallies.page(first, stop - first))
 
 
 @router.get("/stream", response_class=EventStream)
@@ -158,10 +158,10 @@ async def pending(station: Station, limit: Limit = MAX_PAGE, ranges: AsRanges = 
             views = by(decision.withheld.seal) if decision.withheld else None
             yield (views or station.views).pending(decision.opened() if views else decision, ranges)
 
-    return Page(await asyncio.to_thread(_one_page, render()))
+    return JsonPage(await asyncio.to_thread(_one_page, render()))
 
 
-def _rounds(station: Service, ranges: bool) -> RenderedRounds:
+def _rounds(station: WebService, ranges: bool) -> RenderedRounds:
     return station.ranged_rounds if ranges else station.rounds
 
 
@@ -175,13 +175,13 @@ def _one_page(bodies: Iterator[Body]) -> list[Body]:
     return page
 
 
-async def require_saved(station: Service, number: int) -> None:
+async def require_saved(station: WebService, number: int) -> None:
     await station.catch_up(number + 1)
     if not 0 <= number < station.watch.rounds:
         raise HTTPException(404, f"round {number} is not saved")
 
 
-async def _one(station: Service, feed: RenderedRounds, number: int) -> Response:
+async def _one(station: WebService, feed: RenderedRounds, number: int) -> Response:
     await require_saved(station, number)
     (body,) = await feed.page(number, 1)
     return streamed(body) if isinstance(body, Long) else answer(body)

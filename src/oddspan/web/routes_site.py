@@ -15,7 +15,7 @@ from oddspan.log.store import StoreError
 from oddspan.web.absences import absences_in
 from oddspan.web.metrics import CONTENT_TYPE, exposition
 from oddspan.web.routes_rounds import NOT_SAVED, require_saved
-from oddspan.web.service import Service, Station, answer
+from oddspan.web.service import Station, WebService, answer
 
 router = APIRouter()
 
@@ -73,7 +73,7 @@ async def metrics(station: Station) -> Response:
     return Response(await exposition(station), media_type=CONTENT_TYPE)
 
 
-async def _under(station: Service, revision: int | None) -> AlarmViews:
+async def _under(station: WebService, revision: int | None) -> AlarmViews:
     if revision is None:
         # A station whose store cannot be read still serves the page that says so.
         with suppress(StoreError):

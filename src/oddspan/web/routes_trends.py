@@ -12,7 +12,7 @@ from oddspan.api.times import unix_ms
 from oddspan.api.trends import POINTS
 from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
-from oddspan.web.pages import Page
+from oddspan.web.pages import JsonPage
 from oddspan.web.routes_rounds import MAX_PAGE, After, Limit
 from oddspan.web.service import Station, answer
 from oddspan.web.turns import in_turn
@@ -32,7 +32,7 @@ class Pinning(Signed):
 async def values(station: Station, after: After = -1, limit: Limit = 100) -> Response:
     """Every exact value that is saved, round by round. Only an empty page means that there are no more."""
     await station.catch_up(after + 2)
-    return Page(await station.values.page(after + 1, min(limit, MAX_PAGE)))
+    return JsonPage(await station.values.page(after + 1, min(limit, MAX_PAGE)))
 
 
 @router.get("/sensor/values", response_model=list[SensorValue], responses=UNKNOWN)

@@ -19,7 +19,7 @@ from oddspan.api.models import Problem
 from oddspan.api.users import Account, Accounts, Caller, NewUser, Role, User, digest_of, token_of
 from oddspan.web.access import SHARED, admitted, role_now
 from oddspan.web.actions import SAVE_TIMEOUT_S, UNKNOWN, Key, require_saving
-from oddspan.web.service import Service, Station, answer
+from oddspan.web.service import Station, WebService, answer
 
 router = APIRouter(prefix="/api")
 
@@ -112,7 +112,7 @@ async def revoke_user(station: Station, request: Named) -> Response:
     raise HTTPException(404, f"no user is called {request.name!r}")
 
 
-async def _change(station: Service, edit: Callable[[Accounts], tuple[Account, ...] | None]) -> Accounts:
+async def _change(station: WebService, edit: Callable[[Accounts], tuple[Account, ...] | None]) -> Accounts:
     await station.catch_up()
     require_saving(station)
     try:
@@ -134,6 +134,6 @@ def _signer() -> str:
     return admitted.get().caller.name or f"({SHARED})"
 
 
-def _now(station: Service) -> str:
+def _now(station: WebService) -> str:
     now = datetime.fromtimestamp(time.time() - station.backend.clock_error_s(), UTC)
     return f"{now:%Y-%m-%dT%H:%M:%SZ}"

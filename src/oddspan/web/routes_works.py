@@ -72,8 +72,8 @@ async def plan_works(station: Station, request: Planning, idempotency_key: Key =
     station.require_serving()
     await station.know(*request.sensors)
 
-    def as_note() -> notes.Works:
-        return notes.Works(
+    def as_note() -> notes.PlanWorks:
+        return notes.PlanWorks(
             nonce=nonce_for(idempotency_key),
             sensors=ranges(_meant(station, name) for name in request.sensors),
             region=Region(**dict(request.region)) if request.region else None,

@@ -34,7 +34,7 @@ _BACKLOG: Final = 4096
 """When a station dies, all its clients arrive at the next one together."""
 
 
-class _Connection(H11Protocol):
+class _HttpConnection(H11Protocol):
     """Uvicorn itself waits for ever, unless a connection is idle after an answer."""
 
     _timer: asyncio.TimerHandle | None = None
@@ -103,7 +103,7 @@ class _Server(uvicorn.Server):
 
     async def _admit(self, client: socket.socket) -> None:
         await asyncio.get_running_loop().connect_accepted_socket(
-            lambda: _Connection(self.config, self.server_state, self.lifespan.state),
+            lambda: _HttpConnection(self.config, self.server_state, self.lifespan.state),
             client,
             ssl=self._tls,
             ssl_shutdown_timeout=UNREAD_S if self._tls else None,

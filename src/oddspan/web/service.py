@@ -26,7 +26,7 @@ from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
 from oddspan.diagnostics.atlas import ChartCache
 from oddspan.runtime.process import together
-from oddspan.site.history import History, Revision
+from oddspan.site.history import History, SiteRevision
 from oddspan.telemetry.health import HostHealth
 from oddspan.web.previews import Previews
 from oddspan.web.rendered import RenderedRounds
@@ -46,7 +46,7 @@ _only_reading = ContextVar("only_reading", default=False)
 """However many clients read, actions and new rounds go first."""
 
 
-class Service:
+class WebService:
     def __init__(self, backend: Backend, options: WebOptions, alerting: Alerting) -> None:
         self.backend = backend
         self.options = options
@@ -133,7 +133,7 @@ class Service:
             raise HTTPException(404, f"revision {revision} is not saved")
         return history
 
-    async def revision_views(self, saved: Sequence[Revision]) -> list[models.Revision]:
+    async def revision_views(self, saved: Sequence[SiteRevision]) -> list[models.Revision]:
         ended: Sequence[list[str] | None] = [None] * len(saved)
         with suppress(Unavailable):  # Revisions are served even while alarms are not.
             ended = await self.ask(lambda index: [index.ended_by(each.number) for each in saved])
@@ -172,13 +172,13 @@ class Service:
             await self.watch.changed.wait()
 
 
-async def _service(request: Request) -> Service:
+async def _service(request: Request) -> WebService:
     _only_reading.set(request.method == "GET")
-    service: Service = request.app.state.service
+    service: WebService = request.app.state.service
     return service
 
 
-Station = Annotated[Service, Depends(_service)]
+Station = Annotated[WebService, Depends(_service)]
 
 
 def answer(content: object, status: int = 200, headers: Mapping[str, str] | None = None) -> Response:

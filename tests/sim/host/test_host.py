@@ -23,7 +23,7 @@ from oddspan.sim.host.announcing import announced
 from oddspan.sim.host.host import LockstepHost
 from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.local import play
-from oddspan.sim.outputs import Part, merge
+from oddspan.sim.outputs import MeterTotals, merge
 from oddspan.station.desk import Desk
 from oddspan.telemetry.health import projected_uc
 
@@ -127,7 +127,7 @@ def test_four_hosts_in_lockstep_give_the_verdicts_meters_and_trace_of_one_proces
             return desk
 
     desk, alone = asyncio.run(main()), play(site, seed=5, trace=True)
-    whole = merge([Part.load(cluster.folder(host_name(index))) for index in range(4)])
+    whole = merge([MeterTotals.load(cluster.folder(host_name(index))) for index in range(4)])
     assert desk.decisions == alone.decisions
     assert (whole.airtime, whole.total_uc.tolist()) == (alone.meters.airtime, alone.meters.total_uc.tolist())
     assert all(whole.trace(round).tolist() == alone.meters.trace(round).tolist() for round in range(7))
@@ -146,7 +146,7 @@ def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, clust
             await serve(cluster, site, 0)
             return desk.health[0]
 
-    health, meters = asyncio.run(main()), Part.load(cluster.folder(host_name(0)))
+    health, meters = asyncio.run(main()), MeterTotals.load(cluster.folder(host_name(0)))
     *others_uc, rebooted_uc = sorted(meters.total_uc / meters.rounds)
     assert max(projected_uc(health.worst, [health])) < 1.1 * others_uc[-1] < rebooted_uc / 5
 

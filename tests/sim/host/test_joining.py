@@ -15,9 +15,9 @@ from oddspan.api.times import unix_ms
 from oddspan.log.decision import Decision
 from oddspan.log.values import Value, encode_values
 from oddspan.port.downloads import Stated
-from oddspan.sim.host.download import Download
+from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.joining import Checksums, Joining
-from oddspan.site.bookmarks import Records
+from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.station.downloads import Placer, PlacingNotes
 
@@ -248,10 +248,10 @@ def test_no_record_is_skipped_or_repeated_in_loggers_lives(tmp_path):
 
 
 def after_with(rule):
-    """`Records.next_after`, but that `rule` answers where it would ask."""
-    right = Records.next_after
+    """`RecordBookmarks.next_after`, but that `rule` answers where it would ask."""
+    right = RecordBookmarks.next_after
     return patch.object(
-        Records,
+        RecordBookmarks,
         "next_after",
         lambda file, mark: rule(file, mark) if right(file, mark) is None else right(file, mark),
     )
@@ -262,7 +262,7 @@ def one_alike(file, mark, holds):
     return alike[0] + 1 if len(alike) == 1 and holds(alike[0]) else None
 
 
-def place_alone(download, history, ends, seek=Download.seek):
+def place_alone(download, history, ends, seek=FilePlacement.seek):
     seek(download, history, [structs.replace(end, vacant=True) for end in ends])
     if not download.placing and (offer := download._waiting.offer):
         seek(download, history, [structs.replace(ends[0], placing=offer.sealed(), bookmark=b"")])
@@ -272,7 +272,7 @@ def mark_as_latest(placer, decision, marked=Placer.marked):
     return structs.replace(marked(placer, decision), placing=99)
 
 
-def mark_the_round_before(download, history, rounds, report=Download.report):
+def mark_the_round_before(download, history, rounds, report=FilePlacement.report):
     said = report(download, history, {number - 1: revision for number, revision in rounds.items()})
     return (
         structs.replace(said, bookmarks={n + 1: each for n, each in said.bookmarks.items()})
@@ -282,11 +282,15 @@ def mark_the_round_before(download, history, rounds, report=Download.report):
 
 
 PLANTED = {
-    "a lone station places a file": patch.object(Download, "seek", place_alone),
+    "a lone station places a file": patch.object(FilePlacement, "seek", place_alone),
     "a verdict fits any placing": patch.object(Placer, "marked", mark_as_latest),
-    "a round has the bookmark of the one before": patch.object(Download, "report", mark_the_round_before),
-    "a bookmark has no zone": patch.object(Records, "zone", lambda file, record: ""),
-    "length is proof": patch.object(Records, "begins_with", lambda file, count, _: count <= len(file)),
+    "a round has the bookmark of the one before": patch.object(
+        FilePlacement, "report", mark_the_round_before
+    ),
+    "a bookmark has no zone": patch.object(RecordBookmarks, "zone", lambda file, record: ""),
+    "length is proof": patch.object(
+        RecordBookmarks, "begins_with", lambda file, count, _: count <= len(file)
+    ),
     "the checksum may recur": after_with(
         lambda file, mark: file.like(mark)[1] + 1 if file.like(mark)[1:] else None
     ),

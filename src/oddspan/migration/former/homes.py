@@ -7,7 +7,8 @@ from typing import Final, Self
 
 from msgspec import Struct, field
 
-from oddspan.log.decision import Band, Outlier
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import Band
 from oddspan.log.values import Value
 from oddspan.migration.homes import Hiding
 
@@ -17,11 +18,11 @@ MOST_HIDERS: Final = 20
 """These stay, whatever becomes of the present rules' constants."""
 
 
-class Home(Struct):
+class FormerHome(Struct):
     low: float
     high: float
     """Its value is back if it lies between these, once `shift` is taken off."""
-    listed: Outlier
+    listed: StepOutlier
     """As it last was an outlier."""
     since: float
     """The first such round under its present terms."""
@@ -48,7 +49,7 @@ class Home(Struct):
     """Its value before it leapt, if that was saved. Only the present rules use it."""
 
     @classmethod
-    def of(cls, outlier: Outlier, before: int | None, bands: Sequence[Band], threshold: int) -> Self:
+    def of(cls, outlier: StepOutlier, before: int | None, bands: Sequence[Band], threshold: int) -> Self:
         """`before` is its value in the round before it became an outlier."""
         value, gap = outlier.value, outlier.distance
         leap = None if before is None else before - value
@@ -63,14 +64,14 @@ class Home(Struct):
         limits = (value + reach, math.inf) if upwards else (-math.inf, value - reach)
         return cls(*limits, outlier, math.inf, origin=origin)
 
-    def shared_with(self, hider: Value) -> "Home":
+    def shared_with(self, hider: Value) -> "FormerHome":
         """A sensor that has come to hide this one has failed alike, and must come back as far."""
         listed = self.listed._replace(sensor=hider.sensor, value=hider.value)
-        return Home(
+        return FormerHome(
             self.low + self.shift, self.high + self.shift, listed, 0, unlisted=1, away=True, hiding="hides"
         )
 
-    def see_listed(self, outlier: Outlier, round: int) -> None:
+    def see_listed(self, outlier: StepOutlier, round: int) -> None:
         self.listed, self.since, self.relieved = outlier, min(self.since, round), False
         self.was_away |= bool(self.away)
         self.unlisted, self.away, self.hiding, self.hiders = 0, None, None, {}
@@ -125,7 +126,7 @@ class Home(Struct):
         self.since, self.marked, self.offsets, self.hiders = math.inf, None, {}, {}
 
 
-def _crowd_side(outlier: Outlier, bands: Sequence[Band], threshold: int) -> int:
+def _crowd_side(outlier: StepOutlier, bands: Sequence[Band], threshold: int) -> int:
     """Its k-th nearest reading lies above it (1) or below (-1). In doubt, on the side that has more."""
 
     def readings(start: float, stop: float) -> int:

@@ -4,23 +4,24 @@ from collections.abc import Collection, Container, Mapping
 
 from msgspec import field, structs
 
-from oddspan.log.decision import Decision, Explanation, Outlier
+from oddspan.detect.exact import StepOutlier
+from oddspan.log.decision import Decision, Explanation
 from oddspan.log.values import Value, values_of
 from oddspan.migration import homes
-from oddspan.migration.former.homes import LEAP, Home
-from oddspan.migration.judged import Judged, Span
+from oddspan.migration.former.homes import LEAP, FormerHome
+from oddspan.migration.judged import Judged, ValueRange
 from oddspan.migration.origins import Origins
-from oddspan.migration.outliers import Episodic, Outliers, Reading, Remarks
+from oddspan.migration.outliers import Episodic, LegacyOutliers, LegacyReading, Remarks
 from oddspan.migration.retired import Retired
-from oddspan.migration.revised import OWN_CAUSES, Cause, Terms
-from oddspan.migration.severity import Course, outlier_severity
+from oddspan.migration.revised import OWN_CAUSES, Cause, RevisedTerms
+from oddspan.migration.severity import LegacyCourse, outlier_severity
 from oddspan.migration.versions import former_course, has_former_rules
-from oddspan.migration.warmth import Warmth, Witness
+from oddspan.migration.warmth import CommonModeDrift, Witness
 from oddspan.site.model import Site
 from oddspan.site.nearest import nearest
 
 
-class FormerTerms(Terms):
+class FormerTerms(RevisedTerms):
     """A new name made another channel, and a new unit changed nothing."""
 
     def scale(self, sensor: int) -> float:
@@ -37,7 +38,7 @@ class FormerTerms(Terms):
 
 
 class FormerOutliers(Episodic, tag=3):
-    homes: dict[int, Home] = field(default_factory=dict)
+    homes: dict[int, FormerHome] = field(default_factory=dict)
     """Without one, the verdict alone clears the alarm."""
     origins: dict[int, int] = field(default_factory=dict)
     """For a sensor on its way to an alarm, its value in the round before it was first listed."""
@@ -90,17 +91,17 @@ class FormerOutliers(Episodic, tag=3):
         self._note_leaps(hiders, previous, round)
         return dict.fromkeys(hiders, True) | wrong
 
-    def follow(self, sensor: int, round: Judged) -> tuple[Reading, int] | None:
+    def follow(self, sensor: int, round: Judged) -> tuple[LegacyReading, int] | None:
         raised = self._follow(sensor, round)
-        return raised and (Reading(*raised[0]), raised[1])
+        return raised and (LegacyReading(*raised[0]), raised[1])
 
-    def _follow(self, sensor: int, round: Judged) -> tuple[Outlier, int] | None:
+    def _follow(self, sensor: int, round: Judged) -> tuple[StepOutlier, int] | None:
         before, outlier = self.courses.get(sensor), round.listed.get(sensor)
         if outlier is None:
             return self._follow_hidden(sensor, round) if before else self._raise_hider(sensor, round)
         threshold, delay = round.threshold(sensor), round.site.alarms.on_rounds
         if before is None:
-            course, raised = Course.starting(outlier.distance, outlier, round.decision.round), True
+            course, raised = LegacyCourse.starting(outlier.distance, outlier, round.decision.round), True
         elif has_former_rules(round.decision):
             course, raised = former_course(before, outlier, round.decision, threshold, delay)
         else:
@@ -124,7 +125,7 @@ class FormerOutliers(Episodic, tag=3):
             (s for s in self.homes if self.homes[s].unlisted), key=lambda s: bool(self.homes[s].away)
         )
 
-    def carry_over(self, terms: Terms) -> None:
+    def carry_over(self, terms: RevisedTerms) -> None:
         self.origins, self.leapt_from, self.previous = {}, {}, None
         site = terms.sites[0]
         for sensor, course in self.courses.items():
@@ -133,12 +134,12 @@ class FormerOutliers(Episodic, tag=3):
                 home = homes.Home.at(course.value, course.distance, [], threshold, site.revision)
                 home.proved, home.grown = not self.remarks[sensor].uncertain, None
                 self.retired[sensor] = Retired.of(sensor, site, home, self.evidence)
-        self.evidence.revise(present := Terms(*terms.sites))
+        self.evidence.revise(present := RevisedTerms(*terms.sites))
         for each in self.retired.values():
             each.carry_over(present, self.evidence)
         self.changed.update(sensor for sensor in self.courses if sensor in present.moved)
 
-    def revise(self, sensor: int, terms: Terms) -> Cause | None:
+    def revise(self, sensor: int, terms: RevisedTerms) -> Cause | None:
         if not (changes := terms.changes(sensor)):
             return None
         self.courses[sensor] = terms.carry(self.courses[sensor], sensor)
@@ -160,9 +161,9 @@ class FormerOutliers(Episodic, tag=3):
         self.changed.discard(sensor)
         return super().drop(sensor)
 
-    def upgraded(self, site: Site, round: int, causes: Mapping[int, Cause]) -> Outliers:
+    def upgraded(self, site: Site, round: int, causes: Mapping[int, Cause]) -> LegacyOutliers:
         """A home that was guessed becomes unknown. `site` is under the last round's revision."""
-        present = Outliers(
+        present = LegacyOutliers(
             self.courses, self.remarks, self.returns, origins=self.evidence, retired=self.retired
         )
         present.valued, present.first_homes = bool(self.previous and self.previous.values), True
@@ -182,8 +183,8 @@ class FormerOutliers(Episodic, tag=3):
             if anchor := self.evidence.anchors.get(sensor):
                 anchor.torn |= anchor.left is not None
             if was:
-                home.span = None if was.origin is None else Span(was.origin, was.origin)
-                home.warmth = Warmth(
+                home.span = None if was.origin is None else ValueRange(was.origin, was.origin)
+                home.warmth = CommonModeDrift(
                     shift, witnesses={s: Witness(at, shift) for s, at in was.offsets.items()}
                 )
                 home.unlisted, home.away, home.hiding = was.unlisted, was.away or None, was.hiding
@@ -195,13 +196,13 @@ class FormerOutliers(Episodic, tag=3):
             present.homes[sensor] = home
         return present
 
-    def _grown(self, reading: Outlier, round: Judged) -> tuple[Course, bool]:
+    def _grown(self, reading: StepOutlier, round: Judged) -> tuple[LegacyCourse, bool]:
         sensor, delay = reading.sensor, round.site.alarms.on_rounds
         drift = self.homes[sensor].take_drift() if sensor in self.homes else None
         course = _rebased(self.courses[sensor], reading)
         return course.after(reading, round.decision.round, round.threshold(sensor), delay, drift)
 
-    def _follow_hidden(self, sensor: int, round: Judged) -> tuple[Outlier, int] | None:
+    def _follow_hidden(self, sensor: int, round: Judged) -> tuple[StepOutlier, int] | None:
         """Damage may grow on the way into a crowd, and within it."""
         home, threshold = self.homes.get(sensor), round.threshold(sensor)
         if home is None or not home.away or sensor not in round.values:
@@ -226,24 +227,24 @@ class FormerOutliers(Episodic, tag=3):
             if abs(round.values[sensor].value - before[sensor].value) >= LEAP * round.threshold(sensor):
                 self.leapt_from.setdefault(sensor, before[sensor].value)
 
-    def _find_home(self, outlier: Outlier, round: Judged) -> None:
+    def _find_home(self, outlier: StepOutlier, round: Judged) -> None:
         sensor, histograms = outlier.sensor, round.explanation.histograms
         bands = histograms[round.channel(sensor)] if histograms else []
-        home = Home.of(outlier, self.origins.pop(sensor, None), bands, round.threshold(sensor))
+        home = FormerHome.of(outlier, self.origins.pop(sensor, None), bands, round.threshold(sensor))
         home.see_listed(outlier, round.decision.round)
         self.homes[sensor] = home
 
-    def _hiders(self) -> Mapping[int, Home]:
+    def _hiders(self) -> Mapping[int, FormerHome]:
         """Each sensor that has come to hide an outlier, and that outlier's home."""
         return {hider: home for home in self.homes.values() if home.away for hider in home.failed_alike}
 
-    def _raise_hider(self, sensor: int, round: Judged) -> tuple[Outlier, int]:
+    def _raise_hider(self, sensor: int, round: Judged) -> tuple[StepOutlier, int]:
         hidden, threshold = self._hiders()[sensor], round.threshold(sensor)
         known, uncertain = hidden.hiders[sensor], self.remarks[hidden.listed.sensor].uncertain
         home = self.homes[sensor] = hidden.shared_with(known)
         home.origin = self.leapt_from.pop(sensor, None)
         home.see_company(known.value, round.values_by_channel[round.channel(sensor)], threshold)
-        self.courses[sensor] = Course.starting(home.listed.distance, home.listed, round.decision.round)
+        self.courses[sensor] = LegacyCourse.starting(home.listed.distance, home.listed, round.decision.round)
         self.remarks[sensor] = Remarks(
             known.value, round.site.revision, uncertain, "hides", tuple(home.hiders)
         )
@@ -252,7 +253,7 @@ class FormerOutliers(Episodic, tag=3):
         )
 
 
-def _rebased(course: Course, outlier: Outlier) -> Course:
+def _rebased(course: LegacyCourse, outlier: StepOutlier) -> LegacyCourse:
     if course.revised is None:
         return course
     moved = outlier.value - course.value
@@ -261,7 +262,7 @@ def _rebased(course: Course, outlier: Outlier) -> Course:
     return course._replace(size=course.size + added, baseline=baseline)
 
 
-def _brings_company(round: Judged, home: Home) -> bool:
+def _brings_company(round: Judged, home: FormerHome) -> bool:
     """Whether readings are back for want of which it may have been an outlier.
 
     A returning crowd's values are not saved, so an absence that lasted all along is enough.
@@ -277,7 +278,7 @@ def _brings_company(round: Judged, home: Home) -> bool:
     )
 
 
-def _as_reading(known: Value, threshold: int, remarks: Remarks) -> Outlier:
+def _as_reading(known: Value, threshold: int, remarks: Remarks) -> StepOutlier:
     """Of a sensor that is no outlier, so the threshold bounds a distance that the round does not give."""
     distance = threshold if known.distance is None else known.distance
-    return Outlier(known.sensor, known.value, distance, not remarks.uncertain)
+    return StepOutlier(known.sensor, known.value, distance, not remarks.uncertain)

@@ -8,8 +8,8 @@ import msgspec
 from msgspec import structs
 
 from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Waiting
-from oddspan.sim.host.joining import Checksums, Joining, Place, file_of
-from oddspan.site.bookmarks import Records
+from oddspan.sim.host.joining import Checksums, Joining, ResumePoint, file_of
+from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.load import RECORDED
 from oddspan.site.model import Site
@@ -17,7 +17,7 @@ from oddspan.site.model import Site
 log = logging.getLogger(__name__)
 
 
-class Download:
+class FilePlacement:
     """`seek` and `follow` read the file, so they take long, and raise NoScratchError."""
 
     def __init__(self, local: Site, stated: Stated) -> None:
@@ -26,7 +26,7 @@ class Download:
         self._paths = [path for name, path in local.paths.items() if name in RECORDED]
         self._on_disk = self._stat()
         self._waiting, self._note = Waiting(), ""
-        self._records: dict[int, Records] = {}
+        self._records: dict[int, RecordBookmarks] = {}
         """By revision, from that under which it was found to fit."""
         self._found: Placing | None = None
         """As a station told it."""
@@ -87,7 +87,7 @@ class Download:
     def _offer(self, joining: Joining) -> Waiting:
         place, stated = joining.unasked(), self._stated
         if place is None and stated.first_round is not None and stated != joining.used:
-            place = Place(
+            place = ResumePoint(
                 stated.first_round, f"the readings file begins in round {stated.first_round}, as stated"
             )
         if place:

@@ -18,9 +18,9 @@ from oddspan.port.hostlink import Heard, HostToStation, Outage, Plays, StationTo
 from oddspan.port.messages import NEVER
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.pages import gather_pages
-from oddspan.sim.medium import Change, Medium
+from oddspan.sim.medium import Medium, WorldChange
 from oddspan.sim.meter import PER_UC, Airtime
-from oddspan.sim.outputs import Part, start_part
+from oddspan.sim.outputs import MeterTotals, start_part
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -74,7 +74,7 @@ class Host(ABC):
             gauge.take_over(self._gauge)
         self._gauge = gauge
 
-    def _followed(self, share: Share, change: Change) -> Change:
+    def _followed(self, share: Share, change: WorldChange) -> WorldChange:
         """The change, which this host then follows too."""
 
         def announce() -> None:
@@ -230,7 +230,7 @@ class LockstepHost(Host):
                 await asyncio.sleep(0)
             if not self._medium.finished:
                 await self._change()
-        Part.of(self._medium.world, airtime, None, *self._share.turns).save(self._folder)
+        MeterTotals.of(self._medium.world, airtime, None, *self._share.turns).save(self._folder)
         # Closing a socket on which a peer still writes could lose what was last sent on it.
         while self._medium.grant <= self._end or any(
             neighbour.said.promise < NEVER for neighbour in self._border.neighbours.values()

@@ -11,12 +11,12 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
 from oddspan.sim.host.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
-from oddspan.site.bookmarks import Bookmark, Records
+from oddspan.site.bookmarks import Bookmark, RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
 
-class Place(NamedTuple):
+class ResumePoint(NamedTuple):
     first_round: int
     note: str = ""
     """For the operator."""
@@ -26,16 +26,16 @@ class Checksums:
     """Reads a process's file once for each way of reading it. Raises NoScratchError."""
 
     def __init__(self) -> None:
-        self._known: dict[tuple[str, bytes], Records] = {}
+        self._known: dict[tuple[str, bytes], RecordBookmarks] = {}
 
-    def of(self, history: History, roster: int) -> Records:
+    def of(self, history: History, roster: int) -> RecordBookmarks:
         key = ascii(history.site.reads_by), history.digests[roster]
         if key not in self._known:
-            self._known[key] = Records(history.site, history.sites[roster])
+            self._known[key] = RecordBookmarks(history.site, history.sites[roster])
         return self._known[key]
 
 
-def file_of(site: Site, records: Records, first_round: int, before: File | None = None) -> File:
+def file_of(site: Site, records: RecordBookmarks, first_round: int, before: File | None = None) -> File:
     """As that revision reads it. `before` is the same file when it was shorter, or under an earlier one."""
     dating = structs.replace(site.file_dating, first_round=first_round)
     datings = before.datings if before else ()
@@ -55,7 +55,7 @@ class Joining:
         self.dated = history.site.file_dating.start is not None
 
     @property
-    def records(self) -> Records:
+    def records(self) -> RecordBookmarks:
         """For the sensors that the bookmark covers."""
         return self._checksums.of(self._history, self._mark.roster if self._mark else self._roster)
 
@@ -82,7 +82,7 @@ class Joining:
         """Whether the file begins with the values that were played of the last one, whatever their times."""
         return self._mark is not None and self.records.begins_with(self._mark.count, self._mark.running)
 
-    def unasked(self) -> Place | None:
+    def unasked(self) -> ResumePoint | None:
         """None if only the operator can say."""
         if self._mark:
             record = self.records.next_after(self._mark)
@@ -93,22 +93,24 @@ class Joining:
             if contradicts(unmarked, self._history, first_round := former_place(unmarked)):
                 return None
             note = "the log has no bookmark yet, and nothing in it contradicts the readings file, whose first"
-            return Place(
+            return ResumePoint(
                 first_round, f"{note} {max(self._end.rounds - first_round, 0):,} records are passed over"
             )
-        return Place(self.going_on_with(0).first_round if self._end.rounds else 0)
+        return ResumePoint(self.going_on_with(0).first_round if self._end.rounds else 0)
 
-    def going_on_with(self, record: int) -> Place:
+    def going_on_with(self, record: int) -> ResumePoint:
         rounds = self._end.rounds
         if record:
-            return Place(rounds - record, f"the readings file's first {record:,} records are passed over")
+            return ResumePoint(
+                rounds - record, f"the readings file's first {record:,} records are passed over"
+            )
         first_round, note = max(rounds, self._end.unbegun), "the readings are played from their first record"
         if self._mark and self.dated and (step_ms := self.records.time_ms(0) - self._mark.time_ms) > 0:
             missing = max(int(step_ms // self.records.interval_ms) - 1, 0)
             first_round = min(first_round, rounds + missing)
             if missing and self._mark.zone is not None:
                 note += f"; there is a gap from {_shown(self._mark.time_ms)} to {self._time_of(0)}"
-        return Place(first_round, note)
+        return ResumePoint(first_round, note)
 
     def require_temperatures(self, first_round: int) -> None:
         """Raises UserError if a new or grown file has come without its own. Records are played only once."""

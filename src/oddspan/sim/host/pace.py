@@ -16,7 +16,7 @@ from typing import Final
 
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.port.messages import NEVER
-from oddspan.sim.border import Neighbour
+from oddspan.sim.border import NeighbourHost
 from oddspan.sim.medium import Medium
 
 PATIENCE_ROUNDS: Final = 0.4
@@ -51,10 +51,10 @@ class Pace:
         self._free = float(medium.now)
         self._held_s = 0.0
         self._grant = 0
-        self._waited_s: dict[Neighbour, float] = {}
+        self._waited_s: dict[NeighbourHost, float] = {}
         """In this round, and `_stuck_s` since the neighbour was last heard."""
-        self._stuck_s: dict[Neighbour, float] = {}
-        self._warned: set[Neighbour] = set()
+        self._stuck_s: dict[NeighbourHost, float] = {}
+        self._warned: set[NeighbourHost] = set()
 
     @property
     def target(self) -> int:
@@ -69,14 +69,14 @@ class Pace:
         """Another host's wall clock has reached this slot. Clocks follow the one furthest on."""
         self._heard = max(self._heard, pace)
 
-    def hear_neighbour(self, neighbour: Neighbour) -> None:
+    def hear_neighbour(self, neighbour: NeighbourHost) -> None:
         self._stuck_s.pop(neighbour, None)
         if neighbour.said.held and not neighbour.silent:
             self._waited_s.pop(neighbour, None)
         if neighbour.silent and self._waited_s.get(neighbour, 0) < self._slow_patience_s:
             neighbour.silent = neighbour.horizon // 2 < self._medium.now - self._round_slots // 4
 
-    def warn(self, neighbour: Neighbour) -> bool:
+    def warn(self, neighbour: NeighbourHost) -> bool:
         """Whether to tell it now that another neighbour holds this host up. That is done once a round."""
         others_s = (waited_s for other, waited_s in self._waited_s.items() if other is not neighbour)
         due = neighbour not in self._warned and max(others_s, default=0) >= self._patience_s / 2

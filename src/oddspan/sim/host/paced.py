@@ -43,14 +43,14 @@ from oddspan.port.revisions import lent
 from oddspan.runtime.trouble import Trouble
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
-from oddspan.sim.host.download import Download
+from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.host import Host
 from oddspan.sim.host.marks import Marks
 from oddspan.sim.host.pace import Pace, most_lag_slots
-from oddspan.sim.medium import Change, Medium
+from oddspan.sim.medium import Medium, WorldChange
 from oddspan.sim.share import Share
 from oddspan.site.formats.cache import NoScratchError
-from oddspan.site.history import Revision
+from oddspan.site.history import SiteRevision
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
 
@@ -96,7 +96,7 @@ class PacedHost(Host):
         self._stale = False
         """Its nodes must be made anew, as when they hold letters of a revision that the log lacks."""
         self._marks = Marks()
-        self._download = Download(site, Stated(cluster.first_round, cluster.answer))
+        self._download = FilePlacement(site, Stated(cluster.first_round, cluster.answer))
         self._no_scratch = Trouble("there is room for scratch files again, and the revision is played")
         self._scratch_retry_s = -math.inf
         self._border = Border({}, self._cross)
@@ -129,7 +129,7 @@ class PacedHost(Host):
         self._recommissioned = current is not None and flash is None
         self._world = share.with_flash(flash or share.installer.commission())
         self._marks.held = list(usable.marks) if usable and flash else []
-        self._around, self._latest, self._changes = dict(share.around), share, list[Change]()
+        self._around, self._latest, self._changes = dict(share.around), share, list[WorldChange]()
         self._saved_slot = current.slot if current else 0
         if checkpoint:
             checkpoint.restore(self._world)
@@ -163,7 +163,7 @@ class PacedHost(Host):
             neighbour = self._border.add(host)
             neighbour.said, neighbour.last_frame_from = before.said, before.last_frame_from
 
-    def _prepare(self, number: int) -> list[Change]:
+    def _prepare(self, number: int) -> list[WorldChange]:
         """For the revisions that it has not planned yet. Of those that are due together, only the last."""
         changes, sites, latest = [], self._follower.history.sites, self._latest
         if len(sites) > 1 and not follows_revisions(self._cluster.protocol):
@@ -493,7 +493,7 @@ class PacedHost(Host):
             if word[2].round == present or word in new:
                 self._medium.deliver(*word)
 
-    def _repeat(self, station: str, revisions: list[Revision]) -> None:
+    def _repeat(self, station: str, revisions: list[SiteRevision]) -> None:
         """Tell one station where it stands."""
         told, waiting = [*self._client.repeated], self._reported.waiting
         report = HostToStation(self._medium.now, told=told, revisions=revisions, waiting=waiting)

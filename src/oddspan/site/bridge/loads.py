@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.site.bridge.span import HANGER, LENGTH_M, TOWER_X_M, TOWER_Z_M, Span
+from oddspan.site.bridge.span import HANGER, LENGTH_M, TOWER_X_M, TOWER_Z_M, BridgeSpan
 
 # By member: deck, hanger, cable, tower. Strains are in microstrain.
 DEAD_STRAIN: Final = np.array([110.0, 610.0, 920.0, -330.0])
@@ -50,7 +50,7 @@ class Crack(NamedTuple):
     relief: float
 
 
-def draw_cracks(layout: Span, spans: int, seed: int) -> list[Crack]:
+def draw_cracks(layout: BridgeSpan, spans: int, seed: int) -> list[Crack]:
     rng, count = np.random.default_rng([seed, 0, _CRACKS]), len(CRACK_ROUNDS)
     gauges = rng.choice(np.flatnonzero((layout.member == HANGER) & ~layout.vibration), count, replace=False)
     relief = rng.permutation(np.linspace(*CRACK_RELIEF, count))
@@ -59,7 +59,9 @@ def draw_cracks(layout: Span, spans: int, seed: int) -> list[Crack]:
 
 
 class SpanLoads:
-    def __init__(self, layout: Span, seed: int, span: int, round_seconds: float, cracks: list[Crack]) -> None:
+    def __init__(
+        self, layout: BridgeSpan, seed: int, span: int, round_seconds: float, cracks: list[Crack]
+    ) -> None:
         self._layout, self._key, self._round_seconds = layout, [seed, span], round_seconds
         self._cracks = [crack for crack in cracks if crack.span == span]
         rng, member = np.random.default_rng([seed, span, _GAUGES]), layout.member

@@ -16,11 +16,11 @@ from numpy.typing import ArrayLike, NDArray
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.bridge.loads import SpanLoads, draw_cracks
-from oddspan.site.bridge.span import KINDS, LENGTH_M, LOSS, Span
+from oddspan.site.bridge.span import KINDS, LENGTH_M, LOSS, BridgeSpan
 from oddspan.site.events import event_notices, read_events
 from oddspan.site.graph import slice_ranks
 from oddspan.site.links import Links, hop_bytes
-from oddspan.site.model import Event, Site, ValuesAre
+from oddspan.site.model import FaultEvent, Site, ValuesAre
 from oddspan.site.settings import SiteSettings
 from oddspan.site.values import Readings
 
@@ -100,7 +100,7 @@ class BridgeSite(Site):
         self._loss = LOSS if settings.radio.loss is None else settings.radio.loss
         if self._loss == 1:
             raise UserError(f"{where}: with [bridge], [radio] loss must be below 1")
-        self._layout = Span(self._bridge.sensors_per_span)
+        self._layout = BridgeSpan(self._bridge.sensors_per_span)
         self._size = self._layout.sensors
         self._channel: NDArray[np.int32] = np.array(list(map(listed.index, names)), np.int32)[
             self._layout.kind
@@ -131,7 +131,7 @@ class BridgeSite(Site):
         return _homes(self._size, self.gateways)
 
     @cached_property
-    def events(self) -> list[Event]:
+    def events(self) -> list[FaultEvent]:
         return read_events(self.events_file, self, self.find) if self.events_file else []
 
     def find(self, name: str) -> int:

@@ -52,7 +52,7 @@ def cable_z_m(x: NDArray[np.float64]) -> NDArray[np.float64]:
     return DECK_Z_M + (TOWER_Z_M - DECK_Z_M) * rise
 
 
-class Span:
+class BridgeSpan:
     """The layout. Sensors are numbered from 0 by rising x, and the gateway follows them."""
 
     def __init__(self, sensors: int) -> None:

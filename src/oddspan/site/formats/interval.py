@@ -32,7 +32,7 @@ BURST_US: Final = 300 * SECOND_US
 """A longer burst may as well be a spell of recording between outages."""
 
 
-class Series(NamedTuple):
+class SensorTimes(NamedTuple):
     times: Times
     """Rising."""
     sensors: float
@@ -46,7 +46,7 @@ class NoGrid(ValueError):
 class _Gaps:
     """The shortest of every so many gaps `in_a_row` between a sensor's records."""
 
-    def __init__(self, series: Sequence[Series], in_a_row: int = 1) -> None:
+    def __init__(self, series: Sequence[SensorTimes], in_a_row: int = 1) -> None:
         self.most = max(len(each.times) for each in series) - 1
         series = [each for each in series if len(each.times) >= max(min(in_a_row, self.most + 1), 2)]
         gaps = (np.diff(each.times) for each in series)
@@ -81,10 +81,10 @@ class _Gaps:
         return (self.sizes >= (1 - share) * gap) & (self.sizes <= (1 + share) * gap)
 
 
-def infer_interval(series: Sequence[Series], round_us: int) -> int:
+def infer_interval(series: Sequence[SensorTimes], round_us: int) -> int:
     """Raises NoGrid. Faster records get rounds of `round_us`, which is 0 in an import."""
     if all(len(each.times) < 2 for each in series):
-        series = [Series(_all_times(series), 1)]
+        series = [SensorTimes(_all_times(series), 1)]
         if len(series[0].times) < 2:
             return round_us or SECOND_US
     # A burst, or a record that comes twice, is one record if such groups come regularly.
@@ -122,7 +122,7 @@ def infer_interval(series: Sequence[Series], round_us: int) -> int:
     raise NoGrid(f"the records fill no one grid of rounds; for a round every {seconds(slow_us)}, {cure}")
 
 
-def _cycle(series: Sequence[Series], interval_us: int) -> int:
+def _cycle(series: Sequence[SensorTimes], interval_us: int) -> int:
     """The time after which a few unlike gaps repeat, or 0. Records are not missed so regularly."""
     sensors = sum(each.sensors for each in series)
     for length in range(2, PACE_GAPS + 1):
@@ -140,11 +140,11 @@ def _repeats(gaps: Times, length: int, slack_us: float) -> bool:
     return bool(np.mean(varies & (np.abs(gaps[length:] - gaps[:-length]) <= slack_us)) > 1 - ODD_SHARE)
 
 
-def _all_times(series: Sequence[Series]) -> Times:
+def _all_times(series: Sequence[SensorTimes]) -> Times:
     return np.unique(np.concatenate([each.times for each in series]))
 
 
-def _grouped(series: Series, close_us: float) -> Series:
+def _grouped(series: SensorTimes, close_us: float) -> SensorTimes:
     """Of records that lie by themselves within `close_us`, only the first."""
     times = series.times
     starts = np.append(True, np.diff(times) >= close_us)
@@ -153,13 +153,13 @@ def _grouped(series: Series, close_us: float) -> Series:
     return series if kept.all() else series._replace(times=times[kept])
 
 
-def _are_regular(series: Sequence[Series]) -> bool:
+def _are_regular(series: Sequence[SensorTimes]) -> bool:
     gaps = _Gaps(series)
     alike = gaps.near(gaps.quantile(0.5), ODD_SHARE)
     return gaps.most > 1 and bool(np.average(alike, weights=gaps.sensors) > 0.5)
 
 
-def _filled(series: Sequence[Series], interval_us: int, outages: int) -> float:
+def _filled(series: Sequence[SensorTimes], interval_us: int, outages: int) -> float:
     """The share of their rounds in which the sensors have a record, apart from so many outages each."""
     filled = rounds = 0.0
     for times, sensors in series:
@@ -170,7 +170,7 @@ def _filled(series: Sequence[Series], interval_us: int, outages: int) -> float:
     return filled / rounds if rounds else 1
 
 
-def _between_spells(series: Sequence[Series], pause_us: int) -> int:
+def _between_spells(series: Sequence[SensorTimes], pause_us: int) -> int:
     """From the start of one spell of records to the next, where such pauses part them."""
     starts = (np.append(True, np.diff(each.times) > (1 - JITTER) * pause_us) for each in series)
     gaps = _Gaps([each._replace(times=each.times[own]) for each, own in zip(series, starts, strict=True)])

@@ -16,7 +16,7 @@ from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.formats.columns import role
 from oddspan.site.formats.roster import Index
-from oddspan.site.formats.sources import Batch, Source
+from oddspan.site.formats.sources import Batch, ReadingsSource
 from oddspan.site.formats.text import headed
 from oddspan.site.settings import ReadingsSettings
 
@@ -34,7 +34,7 @@ def _reading(path: Path) -> Iterator[None]:
         raise UserError(f"{path} cannot be read as Parquet: {str(error).splitlines()[0]}") from None
 
 
-class ParquetSource(Source):
+class ParquetSource(ReadingsSource):
     needless = ("header_row", "first_row", "decimal_mark", "uneven_rows")
 
     def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:

@@ -103,7 +103,7 @@ class Written:
         return np.fromiter(map(self._recent.__getitem__, cells), np.int64, len(cells))
 
 
-class Source(ABC):
+class ReadingsSource(ABC):
     first_row = 1
     needless: tuple[str, ...] = ()
     """The settings that mean nothing for this kind of file."""
@@ -163,7 +163,7 @@ class Source(ABC):
     def batches(self) -> Iterator[Batch]: ...
 
 
-class CsvSource(Source):
+class CsvSource(ReadingsSource):
     def __init__(self, path: Path, sensors: Index, stated: ReadingsSettings) -> None:
         if (kind := logger_format(path)) and not (kind == "TOA5" and holds_temperatures(path)):
             cure = "move it out of the site, and give it to `oddspan import-toa5`"

@@ -25,7 +25,7 @@ from oddspan.site.formats.numerals import SET_MARK
 from oddspan.site.formats.roster import Passed, Roster, some
 from oddspan.site.formats.sealed import BLOCK_BYTES, SealedFile
 from oddspan.site.formats.slow import slow_sensors, unstated
-from oddspan.site.formats.sources import Batch, Source
+from oddspan.site.formats.sources import Batch, ReadingsSource
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
@@ -61,7 +61,7 @@ class Contents(Struct):
     """Whether the interval is the records' own pace, as neither the site nor the file states one."""
 
 
-class Spool:
+class ReadingsSpool:
     def __init__(self, file: SealedFile, sensors: int) -> None:
         size = int.from_bytes(file.read_at(file.size - 8, 8))
         self.contents = msgpack.decode(file.read_at(file.size - 8 - size, size), type=Contents)
@@ -111,7 +111,12 @@ class SpoolWriter:
     """`within` are the rounds of an earlier spool, which this one must keep to."""
 
     def __init__(
-        self, source: Source, roster: Roster, settings: SiteSettings, file: IO[bytes], within: Contents | None
+        self,
+        source: ReadingsSource,
+        roster: Roster,
+        settings: SiteSettings,
+        file: IO[bytes],
+        within: Contents | None,
     ) -> None:
         self._within, self._beyond, self._settings = within, 0, settings
         self._source, self._roster, self._channels, self._file = source, roster, settings.channels, file
@@ -137,7 +142,7 @@ class SpoolWriter:
         """Of each sensor's readings."""
         self._round_heard = np.zeros(limits.MAX_ROUNDS, bool)
 
-    def _records(self, reopen: Callable[[], Source] | None = None) -> Iterator[NDArray[np.void]]:
+    def _records(self, reopen: Callable[[], ReadingsSource] | None = None) -> Iterator[NDArray[np.void]]:
         timed = self._timed
         for batch, nearness in (
             timed.batches(reopen) if timed else ((b, None) for b in self._source.batches())
@@ -160,7 +165,7 @@ class SpoolWriter:
         self._file.seek(self._rounds * self._sensors * self._cells.dtype.itemsize)
         self._file.write(encoded + len(encoded).to_bytes(8))
 
-    def count(self, reopen: Callable[[], Source]) -> Contents:
+    def count(self, reopen: Callable[[], ReadingsSource]) -> Contents:
         """In place of `write`, with no room on any disk. It cannot see that two readings clash."""
         for _ in self._records(reopen):
             pass

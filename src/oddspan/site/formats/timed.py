@@ -18,8 +18,8 @@ from oddspan.site.formats.autumn import RepeatedHour, near_repeated_hour
 from oddspan.site.formats.cache import Scratch
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.dates import NOT_A_TIME
-from oddspan.site.formats.interval import NoGrid, Series
-from oddspan.site.formats.sources import Batch, Source
+from oddspan.site.formats.interval import NoGrid, SensorTimes
+from oddspan.site.formats.sources import Batch, ReadingsSource
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timeline import Timeline, lay_out
 from oddspan.site.formats.times import (
@@ -39,7 +39,7 @@ SERIES_TIMES: Final = 2_000_000
 """The grid is fitted to a sample of so many sensors' records, and if it can be, to this many in all."""
 
 
-def _stamped(source: Source) -> Iterator[Batch]:
+def _stamped(source: ReadingsSource) -> Iterator[Batch]:
     for batch in source.batches():
         if source.columns.by_rows:
             batch = batch._replace(
@@ -63,7 +63,7 @@ class TimedReadings:
 
     def __init__(
         self,
-        source: Source,
+        source: ReadingsSource,
         sensors: int,
         settings: ReadingsSettings,
         round_seconds: float,
@@ -77,7 +77,9 @@ class TimedReadings:
         """Of each sensor's stamps. Sensors on one logger have the same."""
         self.notices: list[str] = []
 
-    def batches(self, reopen: Callable[[], Source] | None) -> Iterator[tuple[Batch, NDArray[np.uint32]]]:
+    def batches(
+        self, reopen: Callable[[], ReadingsSource] | None
+    ) -> Iterator[tuple[Batch, NDArray[np.uint32]]]:
         """Each with its rounds, and with its rows' nearness to them.
 
         That takes several passes. With `reopen` each reads the file again, and so needs no scratch file.
@@ -106,7 +108,7 @@ class TimedReadings:
             self._hour = RepeatedHour(self.stamps, self._hour_stamps, series)
             self._hour.settle(self.stamps)
             self.timeline = self._grid or self._laid_out(
-                self._series() or [Series(np.unique(self.stamps.first), 1)]
+                self._series() or [SensorTimes(np.unique(self.stamps.first), 1)]
             )
             self._require_told(self.timeline)
             for batch, times in self._replay():
@@ -130,7 +132,7 @@ class TimedReadings:
             cell = shown(self.written(self._hour_stamps[bad.index]))
             raise self._source.error(self._hour_rows[bad.index], f"time {cell} {bad.cause}") from None
 
-    def _laid_out(self, series: list[Series]) -> Timeline:
+    def _laid_out(self, series: list[SensorTimes]) -> Timeline:
         stated_us = self._stated_us()
         timeline, notices = lay_out(self.stamps, series, stated_us, self._round_us)
         self.inferred = not stated_us
@@ -202,7 +204,7 @@ class TimedReadings:
             times[near], told = np.split(told, [np.count_nonzero(near)])
             yield batch, times
 
-    def _series(self) -> list[Series]:
+    def _series(self) -> list[SensorTimes]:
         """The times of sensors that differ in when they record, the most frequent first.
 
         Of many, a sample is taken evenly over the readings, and each stands for those that lie around it.
@@ -225,7 +227,8 @@ class TimedReadings:
             found.append((sensors, times[rows]))
         sensors, times = map(np.concatenate, zip(*found, strict=True))
         return [
-            Series(np.unique(times[sensors == each]), float(n)) for each, n in zip(chosen, alike, strict=True)
+            SensorTimes(np.unique(times[sensors == each]), float(n))
+            for each, n in zip(chosen, alike, strict=True)
         ]
 
     def _stated_us(self) -> int:

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.site import limits
-from oddspan.site.formats.interval import JITTER, Series, infer_interval
+from oddspan.site.formats.interval import JITTER, SensorTimes, infer_interval
 from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime, seconds
 from oddspan.site.settings import how_to_set
 
@@ -43,7 +43,7 @@ class Timeline:
 
 
 def lay_out(
-    stamps: Stamps, records: Sequence[Series], stated_us: int, round_us: int
+    stamps: Stamps, records: Sequence[SensorTimes], stated_us: int, round_us: int
 ) -> tuple[Timeline, list[str]]:
     """The grid, and what the user should be told of it. Raises BadStamp, or NoGrid as `infer_interval`."""
     times = np.unique(stamps.first)
