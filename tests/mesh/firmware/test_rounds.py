@@ -86,7 +86,7 @@ def test_the_mesh_serves_rounds_of_other_lengths(tmp_path, round_seconds):
 
 
 @pytest.mark.parametrize(
-    "round_seconds", [46, 60, 90, pytest.param(120, marks=known_issue("some families fall out of step"))]
+    "round_seconds", [46, 60, 90, 120]
 )
 def test_the_worst_clocks_are_kept_in_long_rounds(tmp_path, round_seconds):
     site = long_strip(tmp_path, 40, round_seconds=round_seconds)

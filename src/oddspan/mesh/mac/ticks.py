@@ -1,7 +1,8 @@
 """Handing the time down in a long round: along the trunk, and then through the clusters, parents first."""
 
+from oddspan.mesh.mac.hopping import frequency
 from oddspan.mesh.mac.link import Link
-from oddspan.mesh.radio import Steps
+from oddspan.mesh.radio import SEND, Steps
 from oddspan.mesh.routes import Route
 
 
@@ -9,7 +10,7 @@ def keep_time(link: Link, route: Route) -> Steps[None]:
     """A family's turn comes as long before the wave's end as its confirmation after the round's start."""
     timetable, role, seat = link.timetable, route.role, route.seat
     for start in timetable.ticks:
-        end = min(start + timetable.trunk_end, timetable.round_slots - 1)
+        end = min(start + timetable.trunk_end, timetable.round_slots - 2)
         turns = {end - family.confirmation(0): link.node for family in route.families}
         if role and role.children:
             turns[start + role.lead] = link.node
@@ -20,5 +21,14 @@ def keep_time(link: Link, route: Route) -> Steps[None]:
         for slot, sender in sorted(each for each in turns.items() if each[0] <= end):
             if sender == link.node:
                 yield from link.broadcast(slot, b"")
-            elif (frame := (yield from link.listen(sender, (slot,)))) and frame[1] == sender:
+                yield from link.listen(sender, (slot + 1,))
+            elif slot >= link.now and (yield from _hear(link, sender, slot)):
                 yield from link.take_time()
+
+
+def _hear(link: Link, sender: int, slot: int) -> Steps[bool]:
+    """One that misses a tick asks for an acknowledgement, as its clock may not outlast a second miss."""
+    if (frame := (yield from link.listen(sender, (slot,)))) and frame[1] == sender:
+        return True
+    at, link.now = link.base + slot + 1, slot + 2
+    return bool((yield SEND, at, frequency(sender, at), sender, b"", True))
