@@ -84,7 +84,10 @@ def regraft(
     for node, route in list(graft(graph, shifts.tries, routes, absent, traffic).items()):
         if route != before[node]:
             _issue(ledger, node, before[node], route, start)
-    ledger.unmended.discard(graph.addresses[graph.root])
+    ledger.unmended.discard(root := graph.addresses[graph.root])
+    # A trunk listens for calls only once its own sweeps of the fallback are over.
+    sweeps = (route.sweeps for node, route in routes.items() if node != root)
+    routes[root] = replace(routes[root], sweeps=max(sweeps, default=routes[root].sweeps))
     ledger.unmended &= routes.keys()
     ledger.heirs |= {node for node, route in orphans.items() if route.cluster}
 
