@@ -30,7 +30,7 @@ _MOST_PARCELS: Final = 6
 _FEW_LETTERS: Final = 60
 """So many go beside a round's routes."""
 _LETTERS_FIRST_ROUNDS: Final = 24
-"""In a cramped downlink none do. A schedule that has no start yet waits for them, but only for so long."""
+"""In a cramped downlink none do. A schedule that has no start yet waits for more, but only for so long."""
 _BLOCKED_HOPS: Final = 6
 """The toll on a link for each report that it took no parcel."""
 _BLOCKED_MEMORY: Final = 0.99
@@ -67,7 +67,7 @@ class Upkeep:
         self._rush = 0, charge.shifts.tries
         """Until which round rushed parcels find their ways by these tries."""
         self._up_to_date = link.round
-        """The last round in which nobody needed a letter."""
+        """The last round in which all letters could go beside the routes."""
         self._busy: dict[int, int] = {}
         """The sensors that it has lately sent long parcels through, and when."""
         under_way = LATEST_ROUNDS if is_cramped(link.timetable) else _URGENT_ROUNDS + 2
@@ -202,9 +202,9 @@ class Upkeep:
         # All routes in a parcel have one start, so strays and the rest take turns.
         routes, start = self._due(Topic.RECEIPT, ledger.owed) - absences.strays, shifts.latest.start
         start = UNDECIDED if shifts.undeposited else start
-        if not post.behind:
+        if len(post.behind) <= (0 if is_cramped(link.timetable) else _FEW_LETTERS):
             self._up_to_date = link.round
-        elif is_cramped(link.timetable) and link.round <= self._up_to_date + _LETTERS_FIRST_ROUNDS:
+        elif link.round <= self._up_to_date + _LETTERS_FIRST_ROUNDS:
             routes = set() if start == UNDECIDED else routes
         if (due := strays.due(shifts) - self._sent[Topic.RECEIPT].keys()) and (link.round % 2 or not routes):
             routes, start = due, link.round
