@@ -35,7 +35,7 @@ def test_links_that_follow_distance_are_covered_for_under_a_fifth_of_raw(tmp_pat
     assert coverage(site, result.decisions[30:]) >= 0.99 and share_of_raw(result.radio[30:]) < 0.2
 
 
-@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=known_issue("a search cannot keep up with it"))])
+@pytest.mark.parametrize("seed", [0, 1])
 def test_a_dead_zone_across_the_deck_costs_only_the_sensors_that_it_cuts_off(tmp_path, seed):
     """It moves in from the bridge's end, and stops short of the gateway."""
     site = bridge(tmp_path, 2000, 22)
@@ -64,7 +64,6 @@ def test_the_mesh_covers_nine_sensors_in_ten_between_a_storms_worst_bursts(tmp_p
     assert coverage(site, [*decisions[8:11], *decisions[15:18], *decisions[21:]]) >= 0.9
 
 
-@known_issue("the passes that such readings need do not fit a round")
 def test_evenly_spread_readings_are_decided_in_a_deep_mesh(tmp_path):
     readings = np.tile(np.random.default_rng(0).permutation(3000) * 10.0, (6, 1))
     channels = {"strain": {"k": 5, "threshold": 31, "top": 10}}
@@ -72,7 +71,6 @@ def test_evenly_spread_readings_are_decided_in_a_deep_mesh(tmp_path):
     assert played(site).decisions[-1].status == "complete"
 
 
-@known_issue("fades and a wrong survey together leave too few ways")
 def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path):
     site = random_site(tmp_path, "strip", 700, rounds=16, degree=14, burst_slots=500)
     links, rng = site.links(np.arange(site.sensors)), np.random.default_rng(0)
@@ -96,13 +94,11 @@ def test_a_star_stays_under_a_fifth_of_raw(tmp_path):
     assert share_of_raw(played(random_site(tmp_path, "star", 200, rounds=8)).radio[4:]) < 0.2
 
 
-@known_issue("the absent gateway's sensors are sought, and then forwarded along chains")
 def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
     site = random_site(tmp_path, "strip", 800, gateways=2, rounds=20, degree=14)
     assert share_of_raw(played(site, *power(site, [800], 5, 7, "off")).radio[10:]) < 0.2
 
 
-@known_issue("on poor links, searches for guests disturb the neighbour's own tree")
 def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(tmp_path):
     site = random_site(tmp_path, "strip", 1200, gateways=3, rounds=14, degree=16, seed=2)
     decisions = played(site, *wrong_survey(site), *power(site, [1201], 10, 3, "off")).decisions

@@ -1,7 +1,10 @@
-"""Healthy meshes of every shape and size, in rounds of every length. Each run goes on into a grown tree."""
+"""Healthy meshes of every shape and size, in rounds of every length. Each run goes on into a new schedule."""
+
+from collections import Counter
 
 import pytest
 
+from harness.patches import booted
 from harness.scenes import played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 
@@ -39,13 +42,16 @@ def test_a_short_round_serves_a_mesh_that_fits_it(tmp_path, round_seconds, shape
 def test_a_dead_relay_is_routed_round_in_rounds_of_any_length(
     tmp_path, round_seconds, sensors, rounds_to_mend
 ):
-    """A short round has no time to wait for a rescue, so its offers follow the verdict."""
+    """A short round has no seat for some sensors, which then go by the fallback."""
     site = random_site(
         tmp_path, "disc", sensors, rounds=12, degree=5 if sensors < 20 else 8, round_seconds=round_seconds
     )
     routes = routes_of(site)
-    relay = max(routes.keys() - {sensors}, key=lambda node: len(subtree(routes, node)))
-    assert routes[relay].children
+    with booted() as firmware:
+        played(site, rounds=1)
+    unseated = Counter(firmware[node].held.fallback.ways[0].node for node in firmware.keys() - routes.keys())
+    relay = max(routes.keys() - {sensors}, key=lambda node: (len(subtree(routes, node)), unseated[node]))
+    assert routes[relay].children or unseated[relay]
     decisions = played(site, *power(site, [relay], 3, 0, "off")).decisions
     assert all(unreached(decision) == {relay} for decision in decisions[3 + rounds_to_mend :])
 

@@ -66,7 +66,7 @@ def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_gu
     assert unreached(decisions[-1]) == span(site, 2) - {site.sensors + 2}
 
 
-@pytest.mark.parametrize("away", [3, *(pytest.param(away, marks=GUESTS_STAY) for away in (5, 14))])
+@pytest.mark.parametrize("away", [3, 5, pytest.param(14, marks=GUESTS_STAY)])
 def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_of_its_sensors(site, wire, away):
     wire.cut = range(AWAY_FROM, AWAY_FROM + away)
     death = wire.cut.stop + 3

@@ -49,7 +49,6 @@ def test_a_chain_of_40_hops_gets_a_tree_that_can_be_repaired(tmp_path):
     assert unreached(played(chain, event(chain, 4, 29.9, "sensor_off", relay)).decisions[-1]) == {relay}
 
 
-@known_issue("a sensor that has just joined makes no offer, so a row of orphans takes three rounds")
 def test_a_row_of_orphans_is_back_in_the_round_after_their_parents_death(tmp_path):
     """Only the first of sensor 0's children hears anyone else."""
     row = range(3, 9)

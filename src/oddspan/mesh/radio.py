@@ -74,9 +74,8 @@ AWAIT_ACK_UC: Final = 20
 SEND_ACK_UC: Final = 16
 IDLE_LISTEN_UC: Final = 22
 SCAN_UC: Final = 70
-SLEEP_UC_PER_SECOND: Final = settings.BatterySettings().sleep_ua
 BATTERY_UC: Final = settings.BatterySettings().capacity_uc
-"""These two are the defaults. A site may set its own."""
+"""The default. A site may set its own."""
 
 
 class Calibrated(Protocol):
@@ -101,9 +100,7 @@ Listen = tuple[Literal[2, 8], int, Sequence[int]] | tuple[Literal[2], int, Seque
 Scan = tuple[Literal[3], int, int, int]
 Tell = tuple[Literal[4], int, object]
 Wait = tuple[Literal[5], int, int]
-Pause = tuple[Literal[-1], int]
-"""Only between a job and `Jobs`. It never reaches the radio."""
-Step = Sample | Send | Listen | Scan | Tell | Wait | tuple[Literal[6, 7, 9, 10]] | Pause
+Step = Sample | Send | Listen | Scan | Tell | Wait | tuple[Literal[6, 7, 9, 10]]
 """Plain tuples, as making an object for each step would slow the simulator."""
 Steps = Generator[Step, Any, T]
 

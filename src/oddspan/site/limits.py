@@ -27,10 +27,10 @@ MAX_SPANS: Final = MAX_GATEWAYS
 MIN_SPAN_SENSORS: Final = 100
 MAX_SPAN_SENSORS: Final = 60_000
 
-HOP_SLOTS: Final = 110
-"""What each hop adds to a round with a rescue and a second query. A shorter round gets a notice."""
+HOP_SLOTS: Final = 80
+"""What each hop adds to a round with two passes after the standing one. A shorter round gets a notice."""
 ROOMY_HOPS: Final = 54
-"""A deeper mesh gets a notice however long its round, as the timeline leaves its parents no time to poll."""
+"""A deeper mesh gets a notice however long its round, as only a round's first 45 s are used."""
 MAX_WATCHED: Final = 400
 """A longer watch list would crowd a relay's memory, and take several frames in each round."""
 MAX_NEIGHBOURS: Final = 6

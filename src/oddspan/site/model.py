@@ -38,7 +38,7 @@ __all__ = ["Action", "Channel", "FaultEvent", "Site"]
 SURVEY_FOREIGN: Final = 2000
 """A gateway is told of at least this many sensors beyond its own, so that it can adopt them."""
 SPARE_HOPS: Final = 6
-"""A new tree has time to grow so far beyond the depth that a mesh was timed for."""
+"""A revision may make a mesh so much deeper than it was timed for. Its hops then get shorter."""
 RETRIED_HOPS: Final = 3
 """Beyond a roomy mesh's depth, timing allows for a path whose hops each count as so many."""
 

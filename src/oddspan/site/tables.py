@@ -259,7 +259,7 @@ class TableSite(Site):
             notices.append(f"{depth}, so lost frames can delay verdicts and cost coverage. Add a gateway")
         elif hops * limits.HOP_SLOTS > self.round_slots and not self.wired:
             notices.append(
-                f"{depth}, so a round seldom has time to both rescue missing sensors and ask a second query. "
+                f"{depth}, so a round seldom has time to both seek missing sensors and ask a second query. "
                 "Add a gateway, or make the rounds longer"
             )
         for channel, count in zip(self.channels, self.channel_sizes.values(), strict=True):

@@ -14,7 +14,7 @@ SENSORS, ROUNDS, REVISED = 80, 40, 6
 
 
 def test_a_letter_carries_the_very_slope_and_costs_nothing_more_without_one():
-    plain, sloped = (Letter(Calibration(1, 0, 512.3, 0.1, per_kelvin=each), {}) for each in (0, -3.071))
+    plain, sloped = (Letter(Calibration(1, 0, 512.3, 0.1, per_kelvin=each)) for each in (0, -3.071))
     assert Letter.decode(sloped.encode()) == sloped
     assert len(plain.encode()) <= 6 < len(sloped.encode()) <= 10
 

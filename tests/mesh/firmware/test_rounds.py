@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from harness.known import known_issue
 from harness.scenes import event, played, power, unreached
 from harness.sites import edit_site, random_site, write_site
 from oddspan.detect.plan import Planner
@@ -85,9 +84,7 @@ def test_the_mesh_serves_rounds_of_other_lengths(tmp_path, round_seconds):
     assert {decision.status for decision in played(site).decisions} == {"complete"}
 
 
-@pytest.mark.parametrize(
-    "round_seconds", [46, 60, 90, 120]
-)
+@pytest.mark.parametrize("round_seconds", [46, 60, 90, 120])
 def test_the_worst_clocks_are_kept_in_long_rounds(tmp_path, round_seconds):
     site = long_strip(tmp_path, 40, round_seconds=round_seconds)
     with patch.object(random.Random, "uniform", lambda rng, *ends: rng.choice(ends)):

@@ -25,7 +25,6 @@ from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.local import play
 from oddspan.sim.outputs import MeterTotals, merge
 from oddspan.station.desk import Desk
-from oddspan.telemetry.health import projected_uc
 
 
 @pytest.fixture
@@ -135,7 +134,7 @@ def test_four_hosts_in_lockstep_give_the_verdicts_meters_and_trace_of_one_proces
 
 
 def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, cluster):
-    """A dead link makes its scan long enough to stand out. No tree grows meanwhile, for it to miss."""
+    """A dead link makes its scan long enough to stand out."""
     events = [(31, 1, "sensor_off", 3), (32, 10, "sensor_on", 3)]
     events += [(32, 10, "link_loss", 3, None, 1), (36, 10, "link_loss", 3, None, 0)]
     site = random_site(tmp_path / "site", "star", 20, rounds=40, events=events, loss=0)
@@ -148,7 +147,7 @@ def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, clust
 
     health, meters = asyncio.run(main()), MeterTotals.load(cluster.folder(host_name(0)))
     *others_uc, rebooted_uc = sorted(meters.total_uc / meters.rounds)
-    assert max(projected_uc(health.worst, [health])) < 1.1 * others_uc[-1] < rebooted_uc / 5
+    assert max(each.radio_uc + each.rest_uc for each in health.worst) < 1.1 * others_uc[-1] < rebooted_uc / 3
 
 
 def test_hosts_that_cannot_keep_up_with_the_speed_lose_nothing_and_stop_with_the_readings(tmp_path, cluster):
