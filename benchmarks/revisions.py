@@ -18,9 +18,9 @@ from harness.scenes import check, unreached
 from harness.sites import edit_site
 from oddspan.mesh.gateway.post import Post
 from oddspan.sim.local import play
+from oddspan.site.bridge.write import write_tables
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_tables
 
 ROUND, SETTLING = 30, 20
 

@@ -42,9 +42,10 @@ from oddspan.log.record import Identity
 from oddspan.log.store import initialise
 from oddspan.net.config import Cluster, Hosts, Station, load_cluster
 from oddspan.net.keys import make_keys
+from oddspan.site.bridge.write import write_generated
+from oddspan.site.formats.writing import write_csv
 from oddspan.site.load import load_site
 from oddspan.site.settings import SLOTS_PER_SECOND, Bridge
-from oddspan.site.write import write_csv, write_generated
 
 NAMES = "abc"
 MONTH_S = 30 * 86400

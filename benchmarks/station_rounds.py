@@ -17,9 +17,9 @@ from benchmarks.model_gateway import ModelGateway
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
 from oddspan.mesh.wire import Ask
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import SLOTS_PER_SECOND, Bridge
-from oddspan.site.write import write_generated
 from oddspan.station.setup import conductor_for, settings_for
 
 

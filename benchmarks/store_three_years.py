@@ -22,9 +22,9 @@ from oddspan.log.replica import State
 from oddspan.log.store import FILE, Reader, Store, Write, initialise
 from oddspan.log.tools import backup, verify
 from oddspan.sim.local import play
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 
 
 def build(folder, rounds, bodies):

@@ -21,9 +21,9 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
+from oddspan.site.formats.writing import write_csv
 from oddspan.site.load import load_site
 from oddspan.site.settings import FREQUENCIES
-from oddspan.site.write import write_csv
 
 BURST_S = 60
 """The rows of one burst are stamped within this many seconds."""

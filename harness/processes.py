@@ -13,7 +13,7 @@ from pathlib import Path
 import httpx
 import numpy as np
 
-from oddspan.client import verdict
+from oddspan.arrays import verdict
 from oddspan.launch.cluster import LOOPBACK
 
 ODDSPAN = [sys.executable, "-m", "oddspan"]

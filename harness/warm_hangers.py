@@ -3,8 +3,8 @@
 import numpy as np
 
 from harness.sites import random_site
+from oddspan.site.formats.writing import write_csv
 from oddspan.site.load import load_site
-from oddspan.site.write import write_csv
 
 
 class Hangers:

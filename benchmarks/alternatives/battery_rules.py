@@ -14,9 +14,9 @@ import numpy as np
 from benchmarks.tables import print_table
 from harness.scenes import event, played
 from oddspan.sim.meter import Meters
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 from oddspan.telemetry.life import ONE_OFF_ROUNDS, ChargeRecord
 
 SENSORS, REBOOTS, ROUNDS = 1500, 40, 160

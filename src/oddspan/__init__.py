@@ -7,7 +7,8 @@ from oddspan.errors import UserError
 
 if TYPE_CHECKING:
     from oddspan.api.models import Alarm, Event, Revision, Round, SensorValue
-    from oddspan.client import ArrayVerdict, follow, verdict
+    from oddspan.arrays import ArrayVerdict, verdict
+    from oddspan.client import follow
     from oddspan.remote import Remote
     from oddspan.results import Results, run
 
@@ -30,8 +31,7 @@ __all__ = [
 def __getattr__(name: str) -> object:
     # Every process imports this package, and most never need the client.
     if name in __all__:
-        modules = map(
-            import_module, ("oddspan.api.models", "oddspan.client", "oddspan.results", "oddspan.remote")
-        )
+        homes = "api.models", "arrays", "client", "results", "remote"
+        modules = (import_module(f"oddspan.{home}") for home in homes)
         return next(getattr(module, name) for module in modules if hasattr(module, name))
     raise AttributeError(f"module 'oddspan' has no attribute {name!r}")

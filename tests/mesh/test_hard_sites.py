@@ -8,9 +8,9 @@ from harness.scenes import event, played, power, routes_of, unreached, wrong_sur
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
 from oddspan.sim.local import play
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 
 STORM = {3: 0.25, 5: 0.7, 8: 0.25, 11: 0.5, 13: 0.7, 15: 0.25, 18: 0.7, 21: 0.25}
 """Every link's loss, from these rounds on."""

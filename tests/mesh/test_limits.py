@@ -13,9 +13,9 @@ from oddspan.mesh.install import Kit
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SEND
 from oddspan.sim.local import play
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 
 THREE_YEARS_UC = 2283
 """A round's charge at which a battery lasts that long."""

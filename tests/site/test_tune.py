@@ -9,12 +9,12 @@ from oddspan.cli import sites, tuning
 from oddspan.detect.exact import StepOutlier, distances
 from oddspan.errors import UserError
 from oddspan.log.decision import ChannelVerdict, Decision, ranges
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.distances import distance_table, least_rise
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.timers import alarms, heights
 from oddspan.site.tune import sample_rounds, tune
-from oddspan.site.write import write_generated
 
 
 def tuned(folder, readings, **query):

@@ -4,10 +4,10 @@ import tracemalloc
 
 import numpy as np
 
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.wired import WiredSensors
-from oddspan.site.write import write_generated
 
 
 def test_one_gateway_of_a_large_site_follows_its_gauges_and_a_guest_s_in_little_memory(tmp_path):

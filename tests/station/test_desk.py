@@ -11,9 +11,9 @@ from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.transport import HOSTS_PER_S, beats_of
 from oddspan.port.hostlink import HostToStation, Outage
 from oddspan.sim.host.paced import next_turn_s
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 from oddspan.station.clock import GATHER_S, REGATHER_S
 from oddspan.station.conductor import REFUSAL_CALL
 from oddspan.telemetry.health import Gauge

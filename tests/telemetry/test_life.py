@@ -6,9 +6,9 @@ import pytest
 from harness.patches import watched
 from harness.scenes import played, unreached
 from oddspan.sim.meter import Meters
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 from oddspan.telemetry import health
 from oddspan.telemetry.health import Gauge
 from oddspan.telemetry.life import WHOLE_ROUNDS, Basis, ChargeRecord, cautious_uc, hopeful_uc, projected_uc

@@ -37,8 +37,8 @@ def new(
     """Write the Tessaly Strait Crossing as a site to start from."""
     from rich.console import Console
 
+    from oddspan.site.bridge.write import write_generated, write_tables
     from oddspan.site.settings import Bridge
-    from oddspan.site.write import write_generated, write_tables
 
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise UserError(f"{folder} exists already; name a new or empty folder")

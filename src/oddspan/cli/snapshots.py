@@ -37,7 +37,7 @@ def snapshot(
     from oddspan.cli.target import target
     from oddspan.exports.snapshot_table import as_csv
     from oddspan.remote import Remote
-    from oddspan.site.write import written_whole
+    from oddspan.runtime.files import written_whole
 
     if out.suffix.lower() != ".csv":
         raise UserError(f"a snapshot is written as CSV, so {out} must end in .csv")

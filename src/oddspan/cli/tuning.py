@@ -223,8 +223,8 @@ def tune(
     from rich.console import Console
 
     from oddspan.site import tune as tuning
+    from oddspan.site.advised import write_advice
     from oddspan.site.load import load_site
-    from oddspan.site.write import write_advice
 
     with Console(stderr=True).status("Measuring distances"):
         site = load_site(folder)

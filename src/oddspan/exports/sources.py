@@ -14,7 +14,7 @@ from oddspan.api.periods import stretches_in
 from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
 from oddspan.exports.tables import write_lines
-from oddspan.site.write import written_whole
+from oddspan.runtime.files import written_whole
 
 RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms", "revisions")}
 RUN_FILES.update(site="site.json", layouts="layouts.jsonl", histograms="histograms.jsonl")

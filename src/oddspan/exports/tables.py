@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Final, Literal
 from oddspan.api.models import Alarm, Change, Event, Revision, Round, RoundValues, Verdict
 from oddspan.detect.limits import LIMIT_NAMES
 from oddspan.errors import UserError
-from oddspan.site.write import written_whole
+from oddspan.runtime.files import written_whole
 
 if TYPE_CHECKING:
     import polars as pl

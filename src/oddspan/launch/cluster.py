@@ -27,9 +27,8 @@ from oddspan.log.record import Identity
 from oddspan.log.store import initialise
 from oddspan.net.config import Address, Cluster, Hosts, Station, load_cluster
 from oddspan.net.keys import make_keys, token_for
-from oddspan.runtime.files import write_whole
+from oddspan.runtime.files import write_whole, written_whole
 from oddspan.site.model import Site
-from oddspan.site.write import written_whole
 
 LOOPBACK: Final = "127.0.0.1"
 STATIONS: Final = ("a", "b", "c")

@@ -13,12 +13,12 @@ from oddspan.detect.exact import kth_gaps
 from oddspan.site import limits
 from oddspan.site.formats.roster import find_per_kelvin
 from oddspan.site.formats.table import Table
+from oddspan.site.formats.writing import write_csv
 from oddspan.site.lines import Floats, Lines, fit_lines, medians
 from oddspan.site.model import Channel, Site
 from oddspan.site.settings import usual_k
 from oddspan.site.tune import edge_depth
 from oddspan.site.values import baselines
-from oddspan.site.write import write_csv
 
 Sensors = NDArray[np.int64]
 

@@ -9,7 +9,8 @@ from oddspan.site.files import SiteFiles
 from oddspan.site.formats.text import require_one_encoding
 from oddspan.site.held import HeldFile
 from oddspan.site.model import Channel, FaultEvent, Site
-from oddspan.site.settings import SiteSettings, read_settings, suggest
+from oddspan.site.settings import SiteSettings, suggest
+from oddspan.site.settings_file import read_settings
 
 __all__ = ["Channel", "FaultEvent", "Site", "load_site"]
 

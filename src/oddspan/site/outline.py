@@ -10,10 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
+from oddspan.runtime.files import written_whole
 from oddspan.site import limits
 from oddspan.site.formats.logger_file import FP2_LIMIT
+from oddspan.site.formats.writing import write_csv
 from oddspan.site.settings import usual_k
-from oddspan.site.write import write_csv, written_whole
 
 USUAL_EXPONENT: Final = -3
 DIGITS: Final = 5

@@ -29,10 +29,11 @@ from oddspan.site.formats.text import shown
 from oddspan.site.formats.timeline import SET_BACK, Timeline, lay_out, why_twice
 from oddspan.site.formats.times import SECOND_US, BadStamp, Times, as_datetime, seconds
 from oddspan.site.formats.units import require_one_unit
+from oddspan.site.formats.writing import write_csv
 from oddspan.site.load import find_files
 from oddspan.site.outline import write_outline
-from oddspan.site.settings import ReadingsSettings, read_settings, readings_settings
-from oddspan.site.write import write_csv
+from oddspan.site.settings import ReadingsSettings
+from oddspan.site.settings_file import read_settings, readings_settings
 
 MAX_CELLS: Final = 100_000_000
 """Rounds times sensors. An import is held in memory."""

@@ -15,9 +15,9 @@ from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.schedule import finish
 from oddspan.mesh.timetable import Timetable
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 
 
 @pytest.fixture

@@ -7,8 +7,8 @@ from harness.sites import edit_site, random_site, with_cells
 from oddspan.log.decision import members
 from oddspan.mesh.post.letters import Calibration, Letter
 from oddspan.sim.local import play
+from oddspan.site.formats.writing import write_csv
 from oddspan.site.load import load_site
-from oddspan.site.write import write_csv
 
 SENSORS, ROUNDS, REVISED = 80, 40, 6
 

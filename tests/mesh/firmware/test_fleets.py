@@ -12,9 +12,9 @@ from oddspan.detect.plan import Planner
 from oddspan.mesh.gateway.deposits import opened
 from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.wire import Answer, Custody, Deposit, Finish
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 from oddspan.station.deputies import Deputies
 from tests.mesh.firmware.test_repairs import no_new_schedule
 from tests.mesh.firmware.test_rounds import SENSORS, cut, installed, long_strip

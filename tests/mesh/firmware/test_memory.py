@@ -24,9 +24,9 @@ from oddspan.mesh.radio import SEND
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.timetable import Timetable
 from oddspan.sim.local import play
+from oddspan.site.bridge.write import write_generated, write_tables
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated, write_tables
 
 LIMIT_BYTES = STATE_BYTES - HISTORY_BYTES
 

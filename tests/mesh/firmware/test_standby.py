@@ -11,9 +11,9 @@ from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.wire import Answer
 from oddspan.port.hostlink import Outage
 from oddspan.sim.local import play
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 from oddspan.station.turns import Turns
 from tests.mesh.test_new_gateways import grid, twinned
 

@@ -10,7 +10,8 @@ from oddspan.cli.sites import new
 from oddspan.detect.exact import verdict
 from oddspan.detect.query import ChannelQuery
 from oddspan.errors import UserError
-from oddspan.site import limits, write
+from oddspan.site import limits
+from oddspan.site.bridge import write
 from oddspan.site.links import hop_bytes
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge

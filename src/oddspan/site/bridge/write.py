@@ -1,27 +1,21 @@
 """Writing sites: the built-in bridge as a few settings, or as tables to edit."""
 
-import csv
-import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
-from tempfile import TemporaryDirectory
-from typing import TYPE_CHECKING, Any, Final
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.errors import UserError
+from oddspan.runtime.files import written_whole
 from oddspan.site import limits
 from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.bridge.span import KINDS, BridgeSpan
-from oddspan.site.model import Site
-from oddspan.site.settings import USUAL_K, Bridge, parse_settings, usual_k
+from oddspan.site.formats.writing import write_csv
+from oddspan.site.settings import USUAL_K, Bridge, usual_k
+from oddspan.site.settings_file import parse_settings
 from oddspan.site.values import Readings
-
-if TYPE_CHECKING:
-    from oddspan.site.tune import Advice
 
 SPREADSHEET_COLUMNS: Final = 16_384
 CSV_READINGS: Final = 2_000_000
@@ -79,60 +73,6 @@ def write_generated(folder: Path, bridge: Bridge, by_member: bool = False) -> No
     parse_settings(text, folder / "site.toml")
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "site.toml").write_text(text, encoding="utf-8")
-
-
-@contextmanager
-def written_whole(path: Path) -> Iterator[Path]:
-    """A scratch path beside `path`, which takes its place only if the block ends well."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with TemporaryDirectory(prefix=".writing-", dir=path.parent) as scratch:
-        yield (draft := Path(scratch, path.name))
-        if draft.is_file():
-            with draft.open("rb") as file:
-                os.fsync(file.fileno())
-        os.replace(draft, path)
-
-
-def write_csv(
-    path: Path, header: Sequence[str], rows: Iterable[Iterable[object]], marked: bool = False
-) -> None:
-    """A `marked` file begins with a byte-order mark, so that no `encoding` in site.toml applies to it."""
-    encoding = "utf-8-sig" if marked else "utf-8"
-    with written_whole(path) as scratch, scratch.open("w", encoding=encoding, newline="") as file:
-        writer = csv.writer(file, lineterminator="\n")
-        writer.writerow(header)
-        writer.writerows(rows)
-
-
-def write_advice(site: Site, advice: "Advice", path: Path) -> None:
-    """The site's site.toml with these settings. Its comments, its limits and its other settings stay."""
-    import tomlkit
-
-    def own_key(table: Any, key: str) -> str:
-        return next((each for each in table if each.lower() == key), key)
-
-    document = tomlkit.parse(site.files.content("site.toml").decode("utf-8-sig"))
-    for channel, tuning, fixed in zip(site.channels, advice.tunings, advice.limits, strict=True):
-        added = _beside(channel.limits, fixed)
-        values: dict[str, str] = {name: channel.in_units(steps) for name, steps in added}
-        if best := tuning and tuning.suggestion:
-            values = {"k": str(best.k), "threshold": channel.in_units(best.threshold_steps)} | values
-        table: Any = document[own_key(document, "channels")]
-        for key, value in values.items():
-            table[channel.name][own_key(table[channel.name], key)] = tomlkit.value(value)
-    if advice.on_rounds != site.alarms.on_rounds:
-        alarms = document.setdefault(own_key(document, "alarms"), {})
-        alarms[own_key(alarms, "on_rounds")] = advice.on_rounds
-    with written_whole(path) as scratch:
-        scratch.write_bytes(tomlkit.dumps(document).encode())
-
-
-def _beside(own: Limits, suggested: Limits) -> Iterator[Limit]:
-    """Those that the channel lacks, and that keep its limits in order."""
-    rank = LIMIT_NAMES.index
-    for each in suggested:
-        if all((rank(each.name) - rank(name)) * (each.steps - steps) > 0 for name, steps in own):
-            yield each
 
 
 def write_tables(folder: Path, bridge: Bridge, by_member: bool = False) -> None:
