@@ -231,9 +231,7 @@ class StationSource:
             works: list[Works] = []
             while page := self._page(client, "works", list[Works], offset=len(works)):
                 works += page
-            # An earlier version has no such route.
-            lacking = client.get(f"{self._url}/api/intervals").status_code == httpx.codes.NOT_FOUND
-            intervals = None if lacking else self._page(client, "intervals", Intervals)
+            intervals = self._page(client, "intervals", Intervals)
             site = self._page(client, "site", SiteInfo)
             return msgspec.json.encode(Overview.of(site, batteries, works, intervals))
 

@@ -3,15 +3,8 @@ from datetime import UTC, datetime
 import pytest
 
 from harness.feeds import Bench, Logger, wired_site
-from harness.processes import Processes
 
 START_S = datetime(2027, 3, 25, 8, tzinfo=UTC).timestamp()
-
-
-@pytest.fixture
-def processes(tmp_path):
-    with Processes(tmp_path) as processes:
-        yield processes
 
 
 @pytest.fixture

@@ -86,7 +86,7 @@ class Tracker(Struct, omit_defaults=True):
         assert decision.round >= self.rounds
         self.rounds, step = decision.round + 1, Step([], {}, [])
         # Rounds may skip a revision, but what it changed is still put down to it.
-        for revised in _unseen(site, self.revision):
+        for revised in site.revisions_after(self.revision):
             self._revise(revised, step)
         if decision.status != "refused":
             self._follow_latched(decision, site, heed, step)
@@ -280,15 +280,6 @@ class Tracker(Struct, omit_defaults=True):
 
 def _larger_batteries(revision: int) -> str:
     return f"no longer low since revision {revision} raised the batteries' capacity"
-
-
-def _unseen(site: Site, revision: int) -> list[Site]:
-    """The site under each revision after that one, in order."""
-    sites = []
-    while site.previous and site.revision > revision:
-        sites.append(site)
-        site = site.previous
-    return sites[::-1]
 
 
 def _advance(

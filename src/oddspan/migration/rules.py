@@ -115,7 +115,7 @@ class LegacyTracker(Struct, omit_defaults=True):
         `explain` is for a decision that was decoded without its explanation, which few rounds need.
         """
         assert decision.round >= self.rounds
-        unseen = _unseen(site, self.revision)
+        unseen = site.revisions_after(self.revision)
         if not guesses_homes(decision):
             self._upgrade(unseen[0].previous or site if unseen else site)
         self.rounds = decision.round + 1
@@ -346,15 +346,6 @@ class LegacyTracker(Struct, omit_defaults=True):
                 ended.append(ListRun(kind, start, stop, *rounds))
         self.runs[kind] = joined(going)
         return ended
-
-
-def _unseen(site: Site, revision: int) -> list[Site]:
-    """The site under each revision after that one, in order."""
-    sites = []
-    while site.previous and site.revision > revision:
-        sites.append(site)
-        site = site.previous
-    return sites[::-1]
 
 
 def _advance(

@@ -217,6 +217,14 @@ class Site(ABC):
             sites.append(sites[-1].previous)
         return sites[::-1]
 
+    def revisions_after(self, revision: int) -> list["Site"]:
+        """The site under each revision after that one, in order."""
+        site, sites = self, []
+        while site.previous and site.revision > revision:
+            sites.append(site)
+            site = site.previous
+        return sites[::-1]
+
     @cached_property
     def resurveyed(self) -> bool:
         """False if every gateway's survey is sure to be that of the revision before."""

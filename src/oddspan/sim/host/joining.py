@@ -9,8 +9,8 @@ import numpy as np
 from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
-from oddspan.sim.host.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.model import Site
