@@ -6,7 +6,7 @@ The dashboard gave 0.6 years for a sensor that had rebooted once and then drew 3
 simulated reboots, the scan for the clock cost up to 470,000 µC, over one to four rounds. A plain mean remembers that
 for thousands of rounds.
 
-`python -m benchmarks.alternatives.battery_rules SEED` plays 160 rounds of 1,500 sensors, once quiet and once with 40
+`python -m benchmarks.alternatives.battery_rules SEED` (at commit e8101b7) plays 160 rounds of 1,500 sensors, once quiet and once with 40
 sensors that each reboot once. The table gives the shortest projected life over that of the dearest sensor that did
 not reboot, for seeds 2, 3 and 4. Above 1 is false comfort.
 

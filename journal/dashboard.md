@@ -5,7 +5,7 @@ Measured in Chromium 156 without a GPU, on a 32-core Xeon with a load average of
 ## Drawing
 
 The elevation has to stay smooth at 60,000 sensors, and a dead host can turn 30,000 of them blue in one round. Four
-ways to draw 60,000 dots are in `benchmarks/alternatives/dashboard_dots.py`. Each figure is a median of nine, until
+ways to draw 60,000 dots are in `benchmarks/alternatives/dashboard_dots.py` (at commit e8101b7). Each figure is a median of nine, until
 the second frame after the call, so 33 ms is the floor.
 
 | way | first run | second run |

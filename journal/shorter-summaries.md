@@ -17,7 +17,7 @@ On `hot`, the outliers at the edges came twice: as watched readings, and again i
 
 ## Codes for a survey
 
-`python -m benchmarks.alternatives.summary_codes`, in bytes for the strain of half of the mesh. All but the first two are entropies, with no cost for lost state.
+`python -m benchmarks.alternatives.summary_codes` (at commit e8101b7), in bytes for the strain of half of the mesh. All but the first two are entropies, with no cost for lost state.
 
 | | `hot` | `drift` | `traffic` | `steady` |
 |---|---|---|---|---|

@@ -7,7 +7,7 @@ about 85 µC a frame.
 
 ## Options
 
-`python -m benchmarks.alternatives.watch_lists SITE --rounds 308`, on the `steady` and `drift` reference sites, with
+`python -m benchmarks.alternatives.watch_lists SITE --rounds 308` (at commit e8101b7), on the `steady` and `drift` reference sites, with
 100 watched sensors. The figure is the radio charge of the gateway's six neighbours together, in µC a round. It is
 steadier than the worst-off sensor's life, which in so short a run depends on who had which shift.
 
@@ -86,7 +86,7 @@ about a byte on each link above its aggregator, and nothing if the plan names it
 | `steady` | +4.1% | 12.3% to 12.4% | 176 | 1,060 B; at most 1,300 |
 | `drift` | +5.0% | 13.6% to 13.7% | 151 | 1,010 B; at most 1,320 |
 
-These are from `python -m benchmarks.alternatives.watch_lists SITE --rounds 308 --designs none chosen`.
+These are from `python -m benchmarks.alternatives.watch_lists SITE --rounds 308 --designs none chosen` (at commit e8101b7).
 
 Over 1,460 rounds of `oddspan run`, with `watched_sensors` at 0 and at 100:
 
