@@ -18,7 +18,7 @@ They take the whole record of the median sensor. It costs nothing.
 
 ## Test
 
-`test_an_added_sensor_is_taken_for_one_that_there_is`.
+`test_an_added_sensor_begins_with_the_usual_charge_of_the_others`.
 
 ## Attempts that failed
 

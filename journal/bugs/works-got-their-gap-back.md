@@ -11,7 +11,7 @@ A true gap, and then a step back of the same length, give the same log.
 So they are never late. They can lapse until that start, and are over at once if the step is as long as they are. That includes works still to come,
 if a wrong clock had leapt into them. A leap past their end had that effect already.
 
-**Test.** `test_works_that_began_in_such_a_gap_silence_no_later_round_than_they_would_have`, in `tests/alarms/test_leaps.py`. The test before it, and
+**Test.** `test_works_that_began_in_a_gap_which_a_step_back_undoes_silence_no_further_round`, in `tests/alarms/test_leaps.py`. The test before it, and
 `test_works_whose_start_a_wrong_clock_had_passed_keep_it_and_end_early_by_the_error`, had expected the later end.
 
 **Attempts that failed.** To take off all the time since their start still left them late, by as long as they lapsed. To move their start back too would

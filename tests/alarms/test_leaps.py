@@ -84,7 +84,7 @@ def test_shelves_and_works_last_as_long_as_was_asked(cluster, stretches):
     assert works(cluster)[0] == "over"
 
 
-def test_their_ends_are_shown_as_moved_and_their_events_stay(cluster):
+def test_a_step_back_moves_the_shown_ends_of_shelves_and_works_and_changes_no_event(cluster):
     silence(cluster)
     events = answered(f"{cluster.urls[0]}/api/events")
     play(cluster, 90 - DAY, 2)
@@ -103,7 +103,7 @@ def test_a_standstill_counts_on_either_side_of_a_step_back(cluster, stretches):
     assert changes(cluster) == [(number - 10, change) for number, change in ON_TIME]
 
 
-def test_a_long_standstill_after_a_step_back_counts_too(cluster):
+def test_a_long_standstill_after_a_step_back_counts_towards_shelves_and_works(cluster):
     silence(cluster)
     play(cluster, -30, 2)
     play(cluster, 330, 30)
@@ -123,7 +123,7 @@ def test_a_leap_that_may_be_a_standstill_counts_though_another_undoes_it(cluster
     assert changes(cluster) == [(number - 10, change) for number, change in ON_TIME]
 
 
-def test_clocks_that_go_a_day_back_and_forward_again_end_them_with_the_leap_forward(cluster):
+def test_clocks_that_go_a_day_back_end_shelves_and_works_when_they_leap_forward_again(cluster):
     silence(cluster)
     play(cluster, -DAY, 5)
     play(cluster, 241, 35)
@@ -131,7 +131,7 @@ def test_clocks_that_go_a_day_back_and_forward_again_end_them_with_the_leap_forw
     assert works(cluster) == ("over", 570 - DAY)
 
 
-def test_clocks_that_go_ahead_and_back_again_end_them_early_by_their_error(cluster):
+def test_clocks_that_go_ahead_and_back_again_end_shelves_and_works_early_by_their_error(cluster):
     """They were 250 s ahead, which is eight rounds and a third."""
     silence(cluster)
     for stretch in (90, 2), (400, 2), (210, 36):
@@ -169,7 +169,7 @@ def test_an_action_before_the_first_round_with_a_date_moves_no_shelf(tmp_path):
         assert changes(cluster) == []
 
 
-def test_a_leap_past_their_ends_ends_them_for_good(cluster):
+def test_a_leap_past_the_ends_of_shelves_and_works_ends_them_for_good(cluster):
     silence(cluster)
     play(cluster, DAY, 1)
     play(cluster, 120, 20)
@@ -198,7 +198,7 @@ def test_works_whose_start_a_wrong_clock_had_passed_keep_it_and_end_early_by_the
 
 
 @pytest.mark.parametrize("ahead", [1, 10])
-def test_such_works_are_in_force_from_that_very_start(cluster, ahead):
+def test_works_whose_start_a_wrong_clock_had_passed_are_in_force_from_that_very_start(cluster, ahead):
     """Their state is that of the next round."""
     plan(cluster, start="2027-03-03T08:30Z", seconds=2 * DAY)
     play(cluster, DAY + 60, ahead)
@@ -226,7 +226,7 @@ def test_a_step_back_as_long_as_the_gap_that_works_began_in_gives_no_time_back(c
 
 @pytest.mark.parametrize("again", [0, 60, 600], ids=["once", "and a little more", "and much more"])
 @pytest.mark.parametrize("length", [600, 900, 3000])
-def test_works_that_began_in_such_a_gap_silence_no_later_round_than_they_would_have(cluster, length, again):
+def test_works_that_began_in_a_gap_which_a_step_back_undoes_silence_no_further_round(cluster, length, again):
     plan(cluster, start=(START + timedelta(seconds=390)).isoformat(), seconds=length)
     play(cluster, 790, 2)
     play(cluster, 150, 2)

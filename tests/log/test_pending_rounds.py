@@ -84,7 +84,7 @@ def test_a_round_that_was_cut_short_is_pending_only_until_a_gateway_is_back():
     assert statuses(stations) == ["complete", "incomplete"]
 
 
-def test_a_single_verdict_is_awaited_too():
+def test_the_leader_awaits_even_a_single_exact_verdict_of_a_station_that_is_cut_off():
     stations = idle()
     stations.isolate("c")
     stations.run(30)

@@ -54,7 +54,7 @@ def test_a_listener_hears_until_the_clocks_differ_by_over_1_1_ms(drift_ppm, last
     assert part.radio_uc[0] == pytest.approx(22 + 0.26 * 22 + 16 + 22)
 
 
-def test_a_gateway_is_exact():
+def test_a_gateways_clock_never_drifts():
     nodes = [Script(listen(150)), Script(send(150))]
     run(world_of(nodes, STAR[:1], gateways=1, drift_ppm={1: SLOT_IN_100}))
     assert nodes[1].results == [True]

@@ -60,7 +60,7 @@ def test_a_cluster_whose_protocol_follows_no_revisions_saves_none(site):
         revisions.propose(files_of(site, toml={"= 40": "= 50"}), 0, "")
 
 
-def test_hosts_of_such_a_protocol_play_on_if_the_log_holds_a_revision(tmp_path):
+def test_hosts_whose_protocol_follows_no_revisions_play_on_if_the_log_holds_one(tmp_path):
     fixed = {
         "sensors": 10,
         "hosts": 1,

@@ -80,7 +80,7 @@ def test_the_share_of_raw_leaves_out_a_restart_and_outlasts_a_revision():
     assert report.air_bytes_total / report.raw_bytes_total == pytest.approx(0.12)
 
 
-def test_an_added_sensor_is_taken_for_one_that_there_is():
+def test_an_added_sensor_begins_with_the_usual_charge_of_the_others():
     """Each of the others has had one dear round, and no two the same."""
     record = ChargeRecord(40)
     for dear in np.eye(40):

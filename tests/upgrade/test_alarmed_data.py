@@ -28,7 +28,7 @@ def served(tmp_path):
 
 
 @pytest.mark.parametrize("copy", ["data/b", "backup"])
-def test_all_that_it_saved_is_read_with_no_station_running(served, tmp_path, copy):
+def test_all_that_aa77a72_saved_is_read_with_no_station_running(served, tmp_path, copy):
     backup(tmp_path / "data/b", tmp_path / "backup")
     results = oddspan.Results(tmp_path / copy)
     for name, old in served.items():
@@ -36,7 +36,7 @@ def test_all_that_it_saved_is_read_with_no_station_running(served, tmp_path, cop
     assert "Slack hanger" in report(results)
 
 
-def test_the_results_of_its_run_are_read_and_reported(served, tmp_path):
+def test_the_results_of_a_run_of_aa77a72_are_read_and_reported(served, tmp_path):
     results = oddspan.Results(tmp_path / "results")
     for name in served:
         written = (tmp_path / "results" / f"{name.removeprefix('round_')}.jsonl").read_bytes().splitlines()

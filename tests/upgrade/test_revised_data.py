@@ -25,7 +25,7 @@ def served(tmp_path):
 
 
 @pytest.mark.parametrize("copy", ["data/b", "backup"])
-def test_all_that_it_saved_is_read_with_no_station_running(served, tmp_path, copy):
+def test_all_that_5b05740_saved_is_read_with_no_station_running(served, tmp_path, copy):
     backup(tmp_path / "data/b", tmp_path / "backup")
     results = oddspan.Results(tmp_path / copy)
     read = {name: json.loads(msgspec.json.encode(list(getattr(results, name)()))) for name in served}

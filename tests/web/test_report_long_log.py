@@ -76,7 +76,7 @@ def test_a_backup_gives_the_same_report_without_reading_its_early_rounds_or_clos
 
 
 @pytest.mark.parametrize("fault", ["damaged", "of another log"])
-def test_a_report_passes_over_a_derived_file_that_is(tmp_path, fault):
+def test_a_report_passes_over_a_derived_file_that_is_damaged_or_of_another_log(tmp_path, fault):
     site = small_site(tmp_path)
     folder = write_store(tmp_path / "a", site, 7)
     if fault == "damaged":

@@ -54,7 +54,7 @@ def test_any_samples_come_through_exactly(own):
 
 
 @pytest.mark.parametrize("reach", [1000, 10**6, HIGHEST])
-def test_it_keeps_two_hours_of_readings_and_a_week_of_medians_in_its_room(reach):
+def test_a_recorder_keeps_two_hours_of_readings_and_a_week_of_medians_in_its_room(reach):
     readings = np.random.default_rng(0).integers(-reach, reach, WEEK + 5 * HOUR + 17).tolist()
     readings[-3:], readings[WEEK : WEEK + 50] = [reach, None, -reach], [None] * 50
     recorder, end = recorded(readings), len(readings)

@@ -84,7 +84,7 @@ def test_between_commas_three_decimals_on_both_sides_of_a_hundred_are_no_thousan
     assert values(load("round,007,V4\n0,99.125,100.250\n1,98.500,101.000\n")) == [99.125, 98.5]
 
 
-def test_an_import_doubts_thousands_too(tmp_path):
+def test_an_import_refuses_a_comma_that_may_mark_thousands(tmp_path):
     rows = [f"2027-03-02 08:0{n}:00;{n};{cell}" for n, cell in enumerate(["998", "1,002", "999"])]
     (tmp_path / "a.dat").write_text(
         "\n".join(["TOA5;Pier;CR6;1", "TIMESTAMP;RECORD;S1", "TS;RN;µε", *rows, ""])

@@ -63,7 +63,7 @@ def test_a_marker_is_known_in_32_bits(site_with, clean):
     assert_array_equal(column(site), [1, nan])
 
 
-def test_a_quoted_marker_is_one_too(load):
+def test_a_marker_that_the_settings_give_as_text_is_no_reading(load):
     assert_array_equal(column(load("round,007\n0,1\n1,-9.999E+03\n", missing=["-9.999E+03"])), [1, nan])
 
 
