@@ -29,6 +29,10 @@ wrong: about 550 left, and many were repeats, as long parcels take several round
 A summons goes down one level of a cluster in a round, since the deepest families meet first. That costs little, as the replies must be spread anyway: all of them are about
 20 KB, and a relay's pool is 7.3 KB.
 
+At first only that pool set the pace, so 500 sensors answered within four rounds. The promise check then saw rounds at 24% of raw. Every mesh now gets at least the 11 rounds
+that 6,000 sensors get. On three bridges of 500, the dearest round fell from 20.8%, 19.9% and 19.7% to 16.5%, 16.6% and 17.7%. A small mesh's snapshot takes up to seven rounds longer,
+so `test_a_snapshot_comes_up_a_trunk_and_costs_no_round_a_reading` now allows 15 rounds, not 12. The manual promises 19.
+
 On `traffic` and `hot`, five and four sensors that had delivered every reading were still lacking after 18 rounds. They had answered no summons, and up to five parcels in a row
 failed to reach them. The last came after 33 and 30 rounds. So the command stops waiting after 19 rounds if at most one sensor in 200 is left, names those, and the cluster
 goes on. A summons that helpers repeat might reach them sooner. That was not built.

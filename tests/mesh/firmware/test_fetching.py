@@ -11,6 +11,8 @@ from oddspan.alarms.fetches import BUDGETS
 from oddspan.log.fetches import HISTORY
 from oddspan.log.values import values_of
 from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
+from oddspan.site.write import write_generated
 
 QUIET = {"strain": {"k": 3, "threshold": 500}}
 
@@ -38,13 +40,21 @@ def cut_off(site, sensor, first, stop):
 
 
 def test_a_snapshot_comes_up_a_trunk_and_costs_no_round_a_reading(tmp_path):
-    readings = calm(600, 20)
+    readings = calm(600, 23)
     readings[6, 40] = np.nan
     scene = Scene(site_of(tmp_path, readings)).play({7: snapshot_of(6)})
     (snapshot,) = scene.snapshots()
     assert (snapshot.state, snapshot.values, reasons(snapshot)) == ("done", 599, {"S40": "no_reading"})
     assert len(values_of(scene.decisions[6])) < 200
     assert {each.status for each in scene.decisions[6:]} == {"complete"}
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_snapshot_keeps_a_small_bridge_under_a_fifth_of_raw(tmp_path, seed):
+    write_generated(tmp_path / "site", Bridge(spans=1, sensors_per_span=500, rounds=44, seed=seed))
+    scene = Scene(load_site(tmp_path / "site")).play({24: snapshot_of(23)})
+    assert scene.snapshots()[0].state == "done"
+    assert max(row.air_bytes / row.raw_bytes for row in scene.played.radio[24:]) < 0.2
 
 
 @known_issue("its replies share the standing pass")

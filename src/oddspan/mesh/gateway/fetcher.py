@@ -18,6 +18,8 @@ from oddspan.mesh.wire import Fetched, Finish
 
 _ROUND_REPLIES: Final = 800
 """To a summons. They take 2.5 KB, which is a third of a relay's pool."""
+_REPLYING_ROUNDS: Final = 7
+"""At the least. All replies together are a like share of raw in any mesh, and too much for a few rounds."""
 _SPREADING_ROUNDS: Final = 4
 """A summons goes down one level of a cluster in each round."""
 _SUMMONS_PART: Final = 8
@@ -82,7 +84,8 @@ class Fetcher:
             is_wide = count * _SUMMONS_PART > len(own) and (span := Span.of(code)) == Span(span.first)
             if is_wide and self._summonses[code] < _MOST_SUMMONSES:
                 self._summonses[code] += 1
-                self._summoned, self._last = code, number + _SPREADING_ROUNDS + len(own) // _ROUND_REPLIES
+                rounds = _SPREADING_ROUNDS + max(_REPLYING_ROUNDS, len(own) // _ROUND_REPLIES)
+                self._summoned, self._last = code, number + rounds
                 self.summons = summons_for(span.first, self._last)
                 return
 
