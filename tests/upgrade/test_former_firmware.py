@@ -14,7 +14,7 @@ def checkpoint(folder):
     return msgspec.msgpack.decode((folder / "data/host-0/checkpoint").read_bytes()[32:], type=Checkpoint)
 
 
-def test_its_nodes_are_installed_afresh_lose_no_reading_and_keep_their_batteries(tmp_path):
+def test_nodes_that_ran_grown_trees_are_installed_afresh_and_keep_their_readings_and_batteries(tmp_path):
     site = load_site(unpack("91df9bd.tar.xz", tmp_path) / "site")
     old = checkpoint(tmp_path)
     assert old.flash_version < FLASH_VERSION

@@ -18,7 +18,7 @@ MOST_UNWATCHED: Final = 400
 """Readings that came by name, for all channels together, at about 4 bytes each."""
 
 
-def histogram(picture: Picture, channels: int) -> list[Band]:
+def bands(picture: Picture, channels: int) -> list[Band]:
     """Neighbouring pieces are pooled. A band takes the fate of the piece that got most attention."""
     if not len(picture.low):
         return []

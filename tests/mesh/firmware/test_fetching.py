@@ -10,9 +10,9 @@ from harness.sites import edit_site, random_site, with_cells
 from oddspan.alarms.fetches import BUDGETS
 from oddspan.log.fetches import HISTORY
 from oddspan.log.values import values_of
+from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
-from oddspan.site.write import write_generated
 
 QUIET = {"strain": {"k": 3, "threshold": 500}}
 
