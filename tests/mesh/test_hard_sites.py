@@ -54,7 +54,7 @@ def test_a_dead_zone_across_the_deck_costs_only_the_sensors_that_it_cuts_off(tmp
     assert {decision.status for decision in decisions} == {"complete", "partial"}
 
 
-@known_issue("at heavy loss, rescues fail faster than they mend")
+@known_issue("at heavy loss the trunk keeps breaking, and the fallback cannot carry all that it drops")
 def test_the_mesh_covers_nine_sensors_in_ten_between_a_storms_worst_bursts(tmp_path):
     site = bridge(tmp_path, 2000, 24)
     neighbours = sorted(routes_of(site)[site.sensors].children)[2:]
@@ -80,7 +80,7 @@ def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path):
     assert coverage(site, played(site, *events).decisions[8:]) >= 0.99
 
 
-@known_issue("on poor links a search costs up to a tenth of raw")
+@known_issue("the installed schedule follows a wrong survey until the first measured one starts")
 def test_no_round_passes_a_fifth_of_raw_on_a_wrong_survey_while_relays_reboot(tmp_path):
     site = bridge(tmp_path, 2000, 19)
     events = wrong_survey(site)
@@ -106,7 +106,6 @@ def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sens
     assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
 
 
-@known_issue("the further pass leaves less time for rescues")
 def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp_path):
     channels = {"a": {"k": 3, "top": 5}, "b": {"k": 3, "top": 5, "resolution": 2}}
     random_site(tmp_path, "strip", 1000, rounds=24, degree=16, channels=channels)

@@ -88,7 +88,6 @@ def scattered_reboots(folder, rounds):
     return site, nodes, reboots
 
 
-@known_issue("with the trains and repairs that follow, a reboot costs about 17,000 µC")
 def test_a_reboot_costs_under_10_000_uc_in_all(tmp_path):
     site, nodes, reboots = scattered_reboots(tmp_path, 34)
     meters = played(site, *(each for pair in reboots for each in pair), warmup=0).meters

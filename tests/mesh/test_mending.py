@@ -15,7 +15,6 @@ def test_whichever_sensor_of_the_spine_dies_costs_only_its_own_reading(tmp_path)
         assert unreached(played(site, event(site, 3, 0, "sensor_off", relay)).decisions[3]) == {relay}
 
 
-@known_issue("the dead gateway's sensors are forwarded along chains")
 def test_the_sensors_that_cover_for_a_dead_gateway_last_three_years(tmp_path):
     """With both gateways, the worst-off sensor spends a fifth of what three years allow."""
     site = random_site(tmp_path, "strip", 800, gateways=2, rounds=200, degree=14)

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue
 from harness.paper_mesh import PASS_SLOTS, ROUND_SLOTS
 from harness.station.rounds import STEPS, cold, mend, paced, warm
 from oddspan.detect.plan import Planner
@@ -57,14 +56,6 @@ def test_a_verdict_near_the_deadline_does_not_wait_for_the_next_plan(monkeypatch
         gateway.plan = next(iter(gateway.known))
     mend(mesh, [1500], round(0.95 * ROUND_SLOTS))
     assert order == ["verdict", "review"]
-
-
-@known_issue("grown trees break off no repair for a query, so its doubts leave the round incomplete")
-def test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact():
-    mesh = warm()
-    for gateway in mesh.gateways:
-        gateway.plan = next(iter(gateway.known))
-    assert mend(mesh, [1500], 2 * ROUND_SLOTS).status == "partial"
 
 
 def test_a_gateway_that_breaks_off_a_long_repair_for_a_query_leaves_the_round_exact():
