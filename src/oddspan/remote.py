@@ -35,6 +35,8 @@ class Remote(StationSource):
 
     def __init__(self, url: str, token: str | None = None) -> None:
         super().__init__(url, token, PATIENCE_S)
+        self._site: SiteInfo | None = None
+        """As before its last snapshot. It names the other stations, in case this one dies at once."""
 
     def preview(self, files: SiteFiles) -> Preview:
         return self._post("revisions/preview", Preview, folder=files.folder_name, files=files.packed)
@@ -96,6 +98,7 @@ class Remote(StationSource):
         """Asks for every reading of a recent round, by default the newest. It returns before they come."""
         round = self._newest() if round is None else round
         with self._reading() as client:  # A viewer may read one that is there.
+            self._site = self._page(client, "site", SiteInfo)
             if client.get(f"{self._url}/api/snapshots/{round}?readings=false").is_success:
                 return self.snapshot(round, readings=False)
         return self._post("snapshots", Snapshot, round=round, near=near, operator=operator, comment=comment)
@@ -108,7 +111,7 @@ class Remote(StationSource):
     def await_snapshot(self, round: int, progress: Callable[[Snapshot], object] = bool) -> Snapshot:
         """Returns it once it is no longer `fetching`, or rounds have stopped. It outlasts its station."""
         with self._reading() as client:
-            site = self._page(client, "site", SiteInfo)
+            site = self._site or self._page(client, "site", SiteInfo)
         stations = deque([self, *(Remote(url, self._token) for url in site.stations.values())])
         saved, saved_s, round_s = None, time.monotonic(), site.round_seconds
         while True:
