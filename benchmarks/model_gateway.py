@@ -12,7 +12,7 @@ import numpy as np
 from benchmarks.scale import MONTH_S
 from oddspan.detect.cells import CellCounts
 from oddspan.detect.query import NAMES, Query
-from oddspan.detect.summary import LaneSummary, Tally, encode_summary, summarize_lane
+from oddspan.detect.summary import LaneSummary, ZoneTally, encode_summary, summarize_lane
 from oddspan.mesh.timetable import CENSUS_PERIOD, CENSUS_ROUNDS
 from oddspan.mesh.wire import Answer, Ask, roll_of
 from oddspan.site.settings import SLOTS_PER_SECOND
@@ -54,7 +54,7 @@ def summary_of(lane, sensors, values):
         edges = np.flatnonzero(np.diff(cells, prepend=-1, append=-1))
         counts = CellCounts(len(edges))
         deque(map(counts.add, cells[edges[:-1]].tolist(), np.diff(edges).tolist()), 0)
-        summary.tallies[kind] = Tally(
+        summary.tallies[kind] = ZoneTally(
             counts, 0, names if kind == NAMES and len(names) == len(cells) else None
         )
     return summary

@@ -12,8 +12,8 @@ from oddspan.detect import exact
 from oddspan.detect.bits import Reader, Writer
 from oddspan.detect.bounds import lower_bounds, upper_bounds
 from oddspan.detect.cost import Mesh
+from oddspan.detect.histogram import ChannelHistogram
 from oddspan.detect.method import assess
-from oddspan.detect.picture import Picture
 from oddspan.detect.plan import blind
 from oddspan.detect.query import COUNT, HIGHEST, KINDS, LOWEST, NAMES, ChannelQuery, Lane, Query, Zone
 from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
@@ -129,25 +129,25 @@ def test_lists_of_numbers_survive_their_codes():
         assert source.rice(size) == source.numbers(size) == values.tolist()
 
 
-def test_any_queries_give_a_true_picture_and_true_bounds():
+def test_any_queries_give_a_true_histogram_and_true_bounds():
     rng = np.random.default_rng(1)
     for _ in range(400):
-        readings, picture = random_readings(rng), Picture.blank()
+        readings, histogram = random_readings(rng), ChannelHistogram.blank()
         values = np.array([value for _, _, value in readings])
         k = int(rng.integers(1, min(8, len(values))))
         distance = exact.distances(values, k)
         for _ in range(3):
             query = Query((random_lane(rng, rng.random() < 0.4),))
-            picture = picture.overlay(query.lanes[0], over_the_air(query, readings)[0])
-            piece = np.searchsorted(picture.high, values)
-            held = np.bincount(piece, minlength=len(picture.low))
-            assert (picture.low[piece] <= values).all()
-            assert np.where(picture.more, held >= picture.count, held == picture.count).all()
-            assert (lower_bounds(picture, k)[piece] <= distance).all()
-            assert (upper_bounds(picture, k)[piece] >= distance).all()
-            assert picture.named.items() <= {sensor: value for sensor, _, value in readings}.items()
-            for (sensor, _, _), horizon in zip(readings, picture.horizon()[piece], strict=True):
-                assert sensor > horizon or sensor in picture.named
+            histogram = histogram.overlay(query.lanes[0], over_the_air(query, readings)[0])
+            piece = np.searchsorted(histogram.high, values)
+            held = np.bincount(piece, minlength=len(histogram.low))
+            assert (histogram.low[piece] <= values).all()
+            assert np.where(histogram.more, held >= histogram.count, held == histogram.count).all()
+            assert (lower_bounds(histogram, k)[piece] <= distance).all()
+            assert (upper_bounds(histogram, k)[piece] >= distance).all()
+            assert histogram.named.items() <= {sensor: value for sensor, _, value in readings}.items()
+            for (sensor, _, _), horizon in zip(readings, histogram.horizon()[piece], strict=True):
+                assert sensor > horizon or sensor in histogram.named
 
 
 def test_a_summary_counts_each_reading_in_its_own_cell():

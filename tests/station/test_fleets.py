@@ -26,7 +26,7 @@ def test_no_refinement_asks_for_a_histogram_that_is_known_already():
     first = blind(query)
     known = scene_after(first)
     for lane in refinements(known):
-        assert len(scene_after(first, lane).finding.picture.low) > len(known.finding.picture.low)
+        assert len(scene_after(first, lane).finding.histogram.low) > len(known.finding.histogram.low)
     assert refinements(known)
 
 

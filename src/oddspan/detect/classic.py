@@ -21,12 +21,14 @@ def next_query(scenes: Sequence[ChannelState], passes_left: int) -> Query:
     """Pull the buckets in doubt, with those that may hold their neighbours."""
     lanes = []
     for scene in scenes:
-        finding, picture = scene.finding, scene.finding.picture
+        finding, histogram = scene.finding, scene.finding.histogram
         doubt = finding.doubt
-        reach = spans.between((picture.low - finding.upper)[doubt], (picture.high + finding.upper)[doubt])
-        wanted = doubt | (spans.touches(reach, picture.low, picture.high) & (~picture.exact | picture.more))
-        region = picture.spans(wanted)
-        region = spans.join(region, ~spans.touches(picture.spans(~wanted), *spans.gaps(region).T))
+        reach = spans.between((histogram.low - finding.upper)[doubt], (histogram.high + finding.upper)[doubt])
+        wanted = doubt | (
+            spans.touches(reach, histogram.low, histogram.high) & (~histogram.exact | histogram.more)
+        )
+        region = histogram.spans(wanted)
+        region = spans.join(region, ~spans.touches(histogram.spans(~wanted), *spans.gaps(region).T))
         lanes.append(limited(scene, Lane(spans.zones((region, NAMES, 1)))) if doubt.any() else Lane())
     return Query(tuple(lanes))
 

@@ -18,10 +18,17 @@ from oddspan.detect.bounds import ChannelBounds, judge
 from oddspan.detect.cells import CellCounts
 from oddspan.detect.density import radii_of, sparse
 from oddspan.detect.exact import Ints
-from oddspan.detect.picture import Picture
+from oddspan.detect.histogram import ChannelHistogram
 from oddspan.detect.query import ChannelQuery, Lane, Query
 from oddspan.detect.spans import Spans
-from oddspan.detect.summary import LaneSummary, Tally, decode_summary, encode_summary, merge, summarize_lane
+from oddspan.detect.summary import (
+    LaneSummary,
+    ZoneTally,
+    decode_summary,
+    encode_summary,
+    merge,
+    summarize_lane,
+)
 
 BYTE_UC: Final = 0.66
 """To receive one payload byte and send it on."""
@@ -82,30 +89,33 @@ class ChannelState:
 
     @cached_property
     def counts(self) -> Ints:
-        return self.finding.picture.estimate(self.readings)
+        return self.finding.histogram.estimate(self.readings)
 
     @cached_property
     def sample(self) -> Ints:
         """Like all the readings, as far as sparse places go."""
-        picture = self.finding.picture
+        histogram = self.finding.histogram
         # Thinning must leave a crowded piece safe, however many thresholds wide it is.
-        thresholds = 1 + (picture.high - picture.low) // (self.query.threshold or 2**32)
-        enough = (self.query.k + 1) * np.where(picture.exact, 3, 12 * thresholds)
-        most = enough.clip(min=_SAMPLE_READINGS // max(1, int(picture.more.sum())))
-        counts = np.where(picture.more, np.minimum(self.counts, most), self.counts)
-        return picture.scatter(counts, np.random.default_rng(0))
+        thresholds = 1 + (histogram.high - histogram.low) // (self.query.threshold or 2**32)
+        enough = (self.query.k + 1) * np.where(histogram.exact, 3, 12 * thresholds)
+        most = enough.clip(min=_SAMPLE_READINGS // max(1, int(histogram.more.sum())))
+        counts = np.where(histogram.more, np.minimum(self.counts, most), self.counts)
+        return histogram.scatter(counts, np.random.default_rng(0))
 
     @cached_property
     def branch(self) -> list[tuple[int, int]]:
         """Like the busiest branch's sensors and readings."""
         rng = np.random.default_rng(1)
-        picture = self.finding.picture
-        known = picture.exact & spans.touches(picture.naming, picture.low, picture.high)
-        values = picture.scatter(rng.binomial(np.where(known, 0, self.counts), self.mesh.share), rng)
+        histogram = self.finding.histogram
+        known = histogram.exact & spans.touches(histogram.naming, histogram.low, histogram.high)
+        values = histogram.scatter(rng.binomial(np.where(known, 0, self.counts), self.mesh.share), rng)
         sensors = rng.integers(0, self.mesh.sensors, len(values))
         # A branch is mostly a stretch of the roster.
-        named = nsmallest(round(len(picture.named) * self.mesh.share), picture.named)
-        return [*zip(sensors.tolist(), values.tolist(), strict=True), *((s, picture.named[s]) for s in named)]
+        named = nsmallest(round(len(histogram.named) * self.mesh.share), histogram.named)
+        return [
+            *zip(sensors.tolist(), values.tolist(), strict=True),
+            *((s, histogram.named[s]) for s in named),
+        ]
 
     @cached_property
     def _distances(self) -> Ints:
@@ -145,8 +155,8 @@ class ChannelState:
 
     def likely_within(self, region: Spans) -> float:
         """How many of all the readings lie there, if each piece's are spread evenly."""
-        picture, totals = self.finding.picture, np.cumsum(self.counts)
-        edges = np.column_stack([picture.low, picture.high + 1]).ravel()
+        histogram, totals = self.finding.histogram, np.cumsum(self.counts)
+        edges = np.column_stack([histogram.low, histogram.high + 1]).ravel()
         below = np.column_stack([totals - self.counts, totals]).ravel()
         return float(np.diff(np.interp(region + np.array([0, 1]), edges, below)).sum()) if len(edges) else 0
 
@@ -160,12 +170,14 @@ class ChannelState:
         """The cost of a lane's bytes down and up."""
         return (len(Query((lane,)).encode()) + len(self.sent(lane))) * MEAN_BYTE_UC
 
-    def rehearse(self, lane: Lane, known: Picture) -> "ChannelState":
+    def rehearse(self, lane: Lane, known: ChannelHistogram) -> "ChannelState":
         """The likely scene once `lane` is answered on top of `known`."""
         query = Query((lane,))
         (link,) = decode_summary(query, self.sent(lane))
         none = CellCounts(0)
-        losses = {kind: Tally(none, shift, names and []) for kind, (_, shift, names) in link.tallies.items()}
+        losses = {
+            kind: ZoneTally(none, shift, names and []) for kind, (_, shift, names) in link.tallies.items()
+        }
         whole = summarize_lane(lane, list(enumerate(self.sample.tolist())))
         (summary,) = merge(query, [[whole], [LaneSummary(losses, [], {})]])
         finding = judge(self.query, known.overlay(lane, summary), len(self.sample))

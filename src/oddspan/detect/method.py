@@ -10,7 +10,7 @@ from oddspan.detect import classic, refine
 from oddspan.detect.bounds import judge
 from oddspan.detect.cost import ChannelState, Mesh
 from oddspan.detect.exact import Ints
-from oddspan.detect.picture import Picture
+from oddspan.detect.histogram import ChannelHistogram
 from oddspan.detect.plan import Planner
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.detect.spans import Spans
@@ -39,15 +39,15 @@ def assess(
     """Judge each channel, given how many of its sensors are covered and how many unreached.
 
     `unasked` gives, by query and channel, where covered readings may lie that the query's summary lacks.
-    `order` is as in `Picture`.
+    `order` is as in `ChannelHistogram`.
     """
     scenes = []
     for row, channel in enumerate(channels):
-        picture = Picture.blank(order)
+        histogram = ChannelHistogram.blank(order)
         for place, (query, summary) in enumerate(answered):
-            before, picture = picture, picture.overlay(query.lanes[row], summary[row])
+            before, histogram = histogram, histogram.overlay(query.lanes[row], summary[row])
             if unasked and (place, row) in unasked:
-                picture = picture.except_within(unasked[place, row], before)
-        finding = judge(channel, picture, readings[row], unreached[row])
+                histogram = histogram.except_within(unasked[place, row], before)
+        finding = judge(channel, histogram, readings[row], unreached[row])
         scenes.append(ChannelState(channel, finding, readings[row], mesh))
     return scenes

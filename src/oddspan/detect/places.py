@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.picture import edges
+from oddspan.detect.histogram import edges
 from oddspan.detect.query import Lane, Scale
 from oddspan.detect.spans import Spans
 from oddspan.detect.summary import LaneSummary, counts_by_shift

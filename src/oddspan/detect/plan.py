@@ -25,8 +25,8 @@ import numpy as np
 
 from oddspan.detect import spans
 from oddspan.detect.cost import CUT_MARGIN, MEAN_BYTE_UC, PASS_UC, ChannelState, Mesh, Price, cheapest
+from oddspan.detect.histogram import ChannelHistogram
 from oddspan.detect.outlook import TREND_ROUNDS, Drift, Outlook, safety_for
-from oddspan.detect.picture import Picture
 from oddspan.detect.query import COUNT, HIGHEST, LOWEST, MAX_CELLS, NAMES, VALUES, ChannelQuery, Lane, Query
 from oddspan.detect.refine import RELAY_READINGS, finishing_uc
 from oddspan.detect.regulars import MOST_REGULARS, Regulars
@@ -191,7 +191,7 @@ class Drafter:
 
     def _price(self, lane: Lane, risk: float) -> Price:
         trials = self.trials
-        outcomes = [scene.rehearse(lane, Picture.blank()) for scene in trials]
+        outcomes = [scene.rehearse(lane, ChannelHistogram.blank()) for scene in trials]
         later = [finishing_uc(after) for after in outcomes if not after.finding.decided]
         # One round in doubt among several may be chance, which the risk has counted.
         another = max(risk, len(later) / len(trials) * (len(later) >= min(2, len(trials))))
@@ -282,7 +282,7 @@ class Planner:
             track.add(scene)
         self._rest -= 1
         self._seen += 1
-        missed = scenes[0].finding.picture.queries > 1 + self._expects_pull
+        missed = scenes[0].finding.histogram.queries > 1 + self._expects_pull
         missed |= not all(scene.finding.decided for scene in scenes)
         jumped = any(track.jumps[-1] and not track.restless for track in self._tracks)
         self._failed |= missed or jumped
@@ -306,7 +306,7 @@ class Planner:
     def _review(self, failed: bool = False) -> None:
         mesh = self._tracks[0].history[-1].mesh
         most = min(MOST_REGULARS, mesh.spare_plan_bytes // _REGULAR_BYTES)
-        named = [len(track.history[-1].finding.picture.named) for track in self._tracks]
+        named = [len(track.history[-1].finding.histogram.named) for track in self._tracks]
         drafters = [
             Drafter(*track.split(), most * own // max(1, sum(named)))
             for track, own in zip(self._tracks, named, strict=True)

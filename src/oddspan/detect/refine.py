@@ -45,7 +45,7 @@ def next_query(scenes: Sequence[ChannelState], passes_left: int) -> Query:
     for row in open_rows:
         lanes[row] = pull(scenes[row], guess=passes_left > 1)
     costs = {row: scenes[row].pass_uc(lanes[row]) for row in open_rows if scenes[row].mesh.share}
-    pass_uc = LATE_PASS * scenes[0].mesh.pass_uc * max(1, scenes[0].finding.picture.queries)
+    pass_uc = LATE_PASS * scenes[0].mesh.pass_uc * max(1, scenes[0].finding.histogram.queries)
     if passes_left > 1 and sum(costs.values()) > pass_uc:
         options = [
             [_price(scenes[row], lane) for lane in (lanes[row], *refinements(scenes[row]))]
@@ -64,7 +64,7 @@ def next_query(scenes: Sequence[ChannelState], passes_left: int) -> Query:
 
 
 def _price(scene: ChannelState, lane: Lane) -> Price:
-    after = scene.rehearse(lane, scene.finding.picture)
+    after = scene.rehearse(lane, scene.finding.histogram)
     if after.finding.decided:
         return Price(lane, scene.pass_uc(lane), 0, 0)
     return Price(lane, scene.pass_uc(lane), finishing_uc(after), 1)
@@ -91,12 +91,12 @@ def pull(scene: ChannelState, guess: bool = True) -> Lane:
 
 
 def refinements(scene: ChannelState) -> list[Lane]:
-    picture = scene.finding.picture
+    histogram = scene.finding.histogram
     doubt, rings = _wanted(scene, max(scene.finding.cut, scene.likely_cut))
-    vague = (doubt & ~picture.exact) | rings
+    vague = (doubt & ~histogram.exact) | rings
     if not vague.any():
         return []
-    region = _bridged(scene, picture.spans(vague), _VALUE_BITS)
+    region = _bridged(scene, histogram.spans(vague), _VALUE_BITS)
     values = limited(scene, Lane(spans.zones((region, VALUES, 1))))
     # A histogram with no more cells than are known is cheap, tells nothing, and would be asked for again.
     cells = max(SPLIT_CELLS, 2 * len(region))
@@ -109,41 +109,45 @@ def refinements(scene: ChannelState) -> list[Lane]:
 
 def limited(scene: ChannelState, lane: Lane) -> Lane:
     """Give a follow-up its limits. They grow if a round drags on, so that every round can end."""
-    growth = 2 * max(0, scene.finding.picture.queries - 3) if scene.mesh.share else 11
+    growth = 2 * max(0, scene.finding.histogram.queries - 3) if scene.mesh.share else 11
     most, cap = min(RELAY_READINGS << growth, MAX_CELLS), min(scene.query.k + 1, MAX_CELLS)
     return replace(lane, cap=cap, cells=most, names=most)
 
 
 def _wanted(scene: ChannelState, cut: int) -> tuple[Mask, Mask]:
     """The pieces in doubt if the n-th greatest distance is `cut` or more, and those that their rings need."""
-    finding, picture, threshold = scene.finding, scene.finding.picture, scene.query.threshold
+    finding, histogram, threshold = scene.finding, scene.finding.histogram, scene.query.threshold
     ranked = finding.top_doubt & (finding.upper >= cut)
     doubt = finding.threshold_doubt | ranked
     least = np.where(ranked, cut, threshold or 0)
     if threshold is not None:
         least = np.where(finding.threshold_doubt, least.clip(max=threshold), least)
-    vague = doubt & ~(picture.exact & (finding.lower == finding.upper))
-    low, high = picture.low[vague], picture.high[vague]
+    vague = doubt & ~(histogram.exact & (finding.lower == finding.upper))
+    low, high = histogram.low[vague], histogram.high[vague]
     near, far = np.maximum(finding.lower, least)[vague], finding.upper[vague]
     ring = spans.between(np.append(low - far, low + near), np.append(high - near, high + far))
     within = spans.between(low - far, high + far)
     uncounted = (
-        picture.more & (picture.count <= scene.query.k) & spans.touches(within, picture.low, picture.high)
+        histogram.more
+        & (histogram.count <= scene.query.k)
+        & spans.touches(within, histogram.low, histogram.high)
     )
-    return doubt, uncounted | (~picture.exact & spans.touches(ring, picture.low, picture.high))
+    return doubt, uncounted | (~histogram.exact & spans.touches(ring, histogram.low, histogram.high))
 
 
 def _pull(scene: ChannelState, doubt: Mask, rings: Mask) -> Lane:
-    picture, tied = scene.finding.picture, _tied(scene, doubt)
+    histogram, tied = scene.finding.histogram, _tied(scene, doubt)
     name_bits = scene.mesh.sensors.bit_length()
-    names = _bridged(scene, picture.spans(doubt & ~tied), name_bits, picture.spans(tied))
-    values = _bridged(scene, spans.union(names, picture.spans(rings | (tied & ~picture.exact))), _VALUE_BITS)
+    names = _bridged(scene, histogram.spans(doubt & ~tied), name_bits, histogram.spans(tied))
+    values = _bridged(
+        scene, spans.union(names, histogram.spans(rings | (tied & ~histogram.exact))), _VALUE_BITS
+    )
     lane = Lane(spans.zones((names, NAMES, 1), (values, VALUES, 1)))
     if lane.zones:
         lane = limited(scene, lane)
     if tied.any():
-        among = picture.spans(tied)
-        empty = ~spans.touches(picture.spans(~tied), *spans.gaps(among).T)
+        among = histogram.spans(tied)
+        empty = ~spans.touches(histogram.spans(~tied), *spans.gaps(among).T)
         lane = replace(
             lane, first=scene.query.top or 0, among=tuple(map(tuple, spans.join(among, empty).tolist()))
         )
@@ -152,20 +156,20 @@ def _pull(scene: ChannelState, doubt: Mask, rings: Mask) -> Lane:
 
 def _tied(scene: ChannelState, doubt: Mask) -> Mask:
     """Pieces whose readings at best tie with the n-th, if they are many. Only the first n can be listed."""
-    finding, picture, query = scene.finding, scene.finding.picture, scene.query
-    if picture.order is not None:  # The relays' first n are not the roster's.
+    finding, histogram, query = scene.finding, scene.finding.histogram, scene.query
+    if histogram.order is not None:  # The relays' first n are not the roster's.
         return np.zeros_like(doubt)
     tied: Mask = ~finding.threshold_doubt & (finding.lower == finding.cut) & (finding.upper == finding.cut)
     if query.threshold != 0:
         # A narrow, crowded piece most likely holds only such ties, at distance 0.
-        tied |= scene.counts > 2 * (query.k + 1) * (picture.high - picture.low + 1)
+        tied |= scene.counts > 2 * (query.k + 1) * (histogram.high - histogram.low + 1)
     return tied & doubt & bool(query.top and scene.counts[tied & doubt].sum() > _MANY_TIES * query.top)
 
 
 def _bridged(scene: ChannelState, region: Spans, bits: int, barred: Spans | None = None) -> Spans:
     """Close the gaps whose readings, at so many bits each, cost the busiest relay less than two edges."""
-    picture, between = scene.finding.picture, spans.gaps(region)
+    histogram, between = scene.finding.histogram, spans.gaps(region)
     totals = np.append(0, np.cumsum(scene.counts))
-    first, stop = spans.overlap(np.column_stack([picture.low, picture.high]), *between.T)
+    first, stop = spans.overlap(np.column_stack([histogram.low, histogram.high]), *between.T)
     close = (totals[stop] - totals[first]) * (scene.mesh.share or 1) * bits <= 2 * _EDGE_BITS
     return spans.join(region, close if barred is None else close & ~spans.touches(barred, *between.T))

@@ -27,8 +27,8 @@ class Regulars:
         self._share, self._most = outlook.history[-1].mesh.share, most
         if self._share <= _LEAST_USE:
             return
-        pictures = [scene.finding.picture for scene in reversed(outlook.history)]
-        known = [picture.named | picture.watched for picture in pictures]
+        histograms = [scene.finding.histogram for scene in reversed(outlook.history)]
+        known = [histogram.named | histogram.watched for histogram in histograms]
         ages = [age + LEAD_ROUNDS / 2 for age in range(len(known))]
         values = (np.fromiter(each.values(), np.int64) for each in known)
         self._values = np.concatenate(list(map(outlook.drift.carried, values, ages)))
@@ -43,9 +43,9 @@ class Regulars:
         self._guesses = (means + unit // 2) // unit * unit
         self._guesses[np.abs(self._guesses) >= 2**31] = 0
         sought = np.zeros_like(seen)
-        for picture, age in zip(pictures, ages, strict=True):
+        for histogram, age in zip(histograms, ages, strict=True):
             then = outlook.drift.carried(means, -age)
-            sought += spans.touches(picture.naming, then, then)
+            sought += spans.touches(histogram.naming, then, then)
         self._chances = np.maximum(seen, sought) + 1
         """About how many rounds would have shown each one."""
 

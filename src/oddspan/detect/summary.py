@@ -33,7 +33,7 @@ _VALUE: Final = itemgetter(1)
 _OUTSIDE: Final = "a summary counts readings outside its query"
 
 
-class Tally(NamedTuple):
+class ZoneTally(NamedTuple):
     """The readings in a lane's zones of one kind."""
 
     counts: CellCounts
@@ -44,7 +44,7 @@ class Tally(NamedTuple):
 
 
 class LaneSummary(NamedTuple):
-    tallies: dict[int, Tally]
+    tallies: dict[int, ZoneTally]
     """By kind."""
     first: list[tuple[int, int]]
     """Sensor and reading, in roster order."""
@@ -75,7 +75,7 @@ def summarize_lane(lane: Lane, readings: list[tuple[int, int]]) -> LaneSummary:
     )
 
 
-def _tally(lane: Lane, readings: list[tuple[int, int]]) -> dict[int, Tally]:
+def _tally(lane: Lane, readings: list[tuple[int, int]]) -> dict[int, ZoneTally]:
     lows, zones = lane.lookup
     found: list[list[tuple[int, int]]] = [[], [], []]
     names = []
@@ -100,7 +100,7 @@ def _tally(lane: Lane, readings: list[tuple[int, int]]) -> dict[int, Tally]:
         counts = CellCounts(len(found[kind]))
         for cell, count in found[kind]:
             counts.add(cell, count)
-        tallies[kind] = Tally(counts, 0, names if kind == NAMES else None)
+        tallies[kind] = ZoneTally(counts, 0, names if kind == NAMES else None)
     return tallies
 
 
@@ -146,7 +146,7 @@ def _merge_lane(lane: Lane, parts: list[LaneSummary]) -> LaneSummary:
     return LaneSummary(tallies, first, watched, tuple(excesses))
 
 
-def counts_by_shift(tallies: list[Tally]) -> dict[int, CellCounts]:
+def counts_by_shift(tallies: list[ZoneTally]) -> dict[int, CellCounts]:
     """The sums of those that are on the same scale."""
     groups: dict[int, list[CellCounts]] = {}
     for tally in tallies:
@@ -154,13 +154,13 @@ def counts_by_shift(tallies: list[Tally]) -> dict[int, CellCounts]:
     return {shift: total_of(group) for shift, group in groups.items()}
 
 
-def _add(lane: Lane, kind: int, tallies: list[Tally]) -> Tally:
+def _add(lane: Lane, kind: int, tallies: list[ZoneTally]) -> ZoneTally:
     by_shift = counts_by_shift(tallies)
     shift = max(by_shift)
     total = total_of([_widen(lane, kind, counts, finer, shift) for finer, counts in by_shift.items()])
     if None in [tally.names for tally in tallies]:
-        return Tally(total, shift)
-    return Tally(total, shift, [name for tally in tallies for name in tally.names or ()])
+        return ZoneTally(total, shift)
+    return ZoneTally(total, shift, [name for tally in tallies for name in tally.names or ()])
 
 
 def _widen(lane: Lane, kind: int, counts: CellCounts, shift: int, wider: int) -> CellCounts:
@@ -233,7 +233,7 @@ def decode_summary(query: Query, data: bytes) -> Summary:
                 counts = CellCounts(len(cells))
                 for cell in cells:
                     counts.add(cell, 1)
-                tallies[kind] = Tally(counts, 0, names)
+                tallies[kind] = ZoneTally(counts, 0, names)
                 continue
             shift = 0 if kind == COUNT else source.number()
             if shift > MAX_SHIFT:
@@ -241,9 +241,9 @@ def decode_summary(query: Query, data: bytes) -> Summary:
             scale = lane.scale(kind, shift)
             if source.flag():
                 most = scale.size if kind == COUNT else max(lane.cells * WIRED_FACTOR, len(scale.zones))
-                tallies[kind] = Tally(_read_crowded(source, scale, most), shift)
+                tallies[kind] = ZoneTally(_read_crowded(source, scale, most), shift)
             else:
-                tallies[kind] = Tally(_read_gaps(source, scale), shift)
+                tallies[kind] = ZoneTally(_read_gaps(source, scale), shift)
         first = _read_first(source, lane) if lane.first else []
         watched = {sensor: value for sensor, value in listed.items() if sensor in lane.watched}
         excesses = read_excesses(source, lane.limits) if lane.limits else ()

@@ -1,4 +1,4 @@
-"""What is kept of a round's pictures, beside its lists: a small histogram, and some exact readings."""
+"""What is kept of a round's histograms, beside its lists: a small histogram, and some exact readings."""
 
 from collections.abc import Sequence
 from typing import Final, get_args
@@ -6,7 +6,7 @@ from typing import Final, get_args
 import numpy as np
 
 from oddspan.detect.bounds import ChannelBounds
-from oddspan.detect.picture import Picture
+from oddspan.detect.histogram import ChannelHistogram
 from oddspan.log.decision import Band, Fate
 from oddspan.log.values import Value
 
@@ -18,26 +18,29 @@ MOST_UNWATCHED: Final = 400
 """Readings that came by name, for all channels together, at about 4 bytes each."""
 
 
-def bands(picture: Picture, channels: int) -> list[Band]:
+def bands(histogram: ChannelHistogram, channels: int) -> list[Band]:
     """Neighbouring pieces are pooled. A band takes the fate of the piece that got most attention."""
-    if not len(picture.low):
+    if not len(histogram.low):
         return []
     most = min(max(BANDS // channels, _FEWEST_BANDS), _MOST_BANDS)
-    fate = np.where(picture.exact, 2, picture.age > 0)
+    fate = np.where(histogram.exact, 2, histogram.age > 0)
     turns = np.diff(fate) != 0
     if turns.sum() > most // 2:
         turns[:] = False
     # Bands are at least as wide as the usual bucket, so that exact values pool to the same scale.
-    widths = (picture.high - picture.low + 1)[~picture.exact]
+    widths = (histogram.high - histogram.low + 1)[~histogram.exact]
     width = int(np.median(widths)) if len(widths) else 1
-    while np.count_nonzero(breaks := turns | (np.diff((picture.low - picture.low[0]) // width) != 0)) >= most:
+    while (
+        np.count_nonzero(breaks := turns | (np.diff((histogram.low - histogram.low[0]) // width) != 0))
+        >= most
+    ):
         width += width // 2 + 1
     starts = np.append(0, np.flatnonzero(breaks) + 1)
     columns = (
-        picture.low[starts],
-        np.maximum.reduceat(picture.high, starts),
-        np.add.reduceat(picture.count, starts),
-        np.logical_or.reduceat(picture.more, starts),
+        histogram.low[starts],
+        np.maximum.reduceat(histogram.high, starts),
+        np.add.reduceat(histogram.count, starts),
+        np.logical_or.reduceat(histogram.more, starts),
         np.array(get_args(Fate))[np.maximum.reduceat(fate, starts)],
     )
     return [Band(*row) for row in zip(*(column.tolist() for column in columns), strict=True)]
@@ -47,12 +50,14 @@ def kept_values(findings: Sequence[ChannelBounds]) -> list[Value]:
     """The watched readings, and the furthest out of those that came by name. None is in a verdict's lists."""
     kept: dict[int, Value] = {}
     for finding in findings:
-        picture, verdict = finding.picture, finding.verdict
-        readings = picture.named | picture.watched
+        histogram, verdict = finding.histogram, finding.verdict
+        readings = histogram.named | histogram.watched
         for entry in *verdict.threshold, *verdict.top:
             readings.pop(entry.sensor, None)
         values = list(map(Value, readings, readings.values(), finding.distances(list(readings.values()))))
-        values.sort(key=lambda each: (each.sensor not in picture.watched, -(each.distance or 0), each.sensor))
-        most = len(readings.keys() & picture.watched) + MOST_UNWATCHED // len(findings)
+        values.sort(
+            key=lambda each: (each.sensor not in histogram.watched, -(each.distance or 0), each.sensor)
+        )
+        most = len(readings.keys() & histogram.watched) + MOST_UNWATCHED // len(findings)
         kept.update((each.sensor, each) for each in values[:most])
     return list(kept.values())

@@ -67,7 +67,7 @@ class Watcher:
         if self.told and (fresh or not self._knew_pins):
             due = self.told.pinned.union(due.intersection(self.told.sensors))
         for scene in scenes:
-            due = due.difference(scene.finding.picture.watched, scene.finding.picture.named)
+            due = due.difference(scene.finding.histogram.watched, scene.finding.histogram.named)
         return [s for s in self._in_use(due) if not any(start <= s < stop for start, stop in absent)]
 
     def query_for(self, sensors: list[int]) -> Query:
@@ -123,7 +123,7 @@ def _watching(lane: Lane, watch: Watch) -> Lane:
 
 def _with_guesses(sensors: list[int], scene: ChannelState, lane: Lane) -> Watch:
     """The lane's own, or the last reading. A lane without regulars has found no gain in those of names."""
-    picture, unit = scene.finding.picture, (scene.bar + 1) // 2
+    histogram, unit = scene.finding.histogram, (scene.bar + 1) // 2
 
     def guess(reading: int) -> int:
         rounded = round(reading / unit) * unit
@@ -132,5 +132,5 @@ def _with_guesses(sensors: list[int], scene: ChannelState, lane: Lane) -> Watch:
         )
         return 0 if needless or abs(rounded) > HIGHEST else rounded
 
-    known = picture.named | picture.watched | dict(lane.regulars)
+    known = histogram.named | histogram.watched | dict(lane.regulars)
     return tuple((sensor, guess(known.get(sensor, 0))) for sensor in sensors)

@@ -2,7 +2,7 @@
 
 Every covered reading lies in a piece, and a piece one step wide is an exact value. Each query's summary
 replaces what was known within its zones. A piece that a zone cuts through keeps its other parts with an
-unknown count, so a picture is true for any list of queries, even one planned under another coverage.
+unknown count, so a histogram is true for any list of queries, even one planned under another coverage.
 """
 
 from collections.abc import Sequence
@@ -26,7 +26,7 @@ EVERYONE: Final = 2**40
 
 
 @dataclass(frozen=True)
-class Picture:
+class ChannelHistogram:
     low: Ints
     high: Ints
     count: Ints
@@ -45,9 +45,9 @@ class Picture:
     """Each sensor's place in the roster, unless that is its number. Relays know only the numbers."""
 
     @staticmethod
-    def blank(order: Ints | None = None) -> "Picture":
+    def blank(order: Ints | None = None) -> "ChannelHistogram":
         none = np.zeros(1, np.int64)
-        return Picture(none + LOWEST, none + HIGHEST, none, np.ones(1, bool), none, order=order)
+        return ChannelHistogram(none + LOWEST, none + HIGHEST, none, np.ones(1, bool), none, order=order)
 
     @property
     def exact(self) -> Mask:
@@ -69,7 +69,7 @@ class Picture:
             horizon[inside] = np.maximum(horizon[inside], sensor)
         return horizon
 
-    def overlay(self, lane: Lane, summary: LaneSummary) -> "Picture":
+    def overlay(self, lane: Lane, summary: LaneSummary) -> "ChannelHistogram":
         parts = [self._beyond(spans.of((zone.low, zone.high) for zone in lane.zones))]
         named, horizons = dict(self.named), list(self.horizons)
         for kind, (counts, shift, names) in summary.tallies.items():
@@ -88,9 +88,11 @@ class Picture:
             if self.order is None or last == EVERYONE:
                 horizons.append((spans.of(lane.among), last))
         watched = self.watched | summary.watched
-        return Picture(*_in_order(parts), named, tuple(horizons), self.queries + 1, watched, self.order)
+        return ChannelHistogram(
+            *_in_order(parts), named, tuple(horizons), self.queries + 1, watched, self.order
+        )
 
-    def except_within(self, region: Spans, before: "Picture") -> "Picture":
+    def except_within(self, region: Spans, before: "ChannelHistogram") -> "ChannelHistogram":
         """Undo the overlay on `before` in this region, where the summary may have lacked some readings."""
         kept = spans.touches(region, before.low, before.high)
         region, old = before.spans(kept), (before.low, before.high, before.count, before.more, before.age)
