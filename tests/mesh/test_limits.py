@@ -42,7 +42,7 @@ def test_the_worst_off_sensor_lasts_six_years_over_two_shifts(tmp_path):
     assert (meters.total_uc / meters.rounds).max() < THREE_YEARS_UC / 2
 
 
-@known_issue("growing each tree takes the bridge to 12% of raw")
+@known_issue("the installed schedule is wary, and the census's reports come on top: 11% of raw")
 def test_the_bridges_first_rounds_stay_under_a_tenth_of_raw(tmp_path):
     write_generated(tmp_path / "site", Bridge(spans=1, rounds=14, seed=3))
     radio = played(load_site(tmp_path / "site")).radio[6:]

@@ -7,7 +7,7 @@ from oddspan.telemetry.life import projected_uc
 from tests.mesh.test_limits import THREE_YEARS_UC
 
 
-@known_issue("some cuts of the spine are not wholly mended within the round")
+@known_issue("the fallback cannot always carry all of a dead aggregator's cluster")
 def test_whichever_sensor_of_the_spine_dies_costs_only_its_own_reading(tmp_path):
     site = random_site(tmp_path, "strip", 700, rounds=4, degree=14, seed=1)
     routes = routes_of(site)

@@ -16,7 +16,7 @@ from oddspan.site.settings import Bridge
 from oddspan.station.turns import Turns
 
 AWAY_FROM = 3
-GUESTS_STAY = known_issue("guests go home only with a later tree")
+GUESTS_STAY = known_issue("a hand-back is dated four rounds ahead")
 
 
 @pytest.fixture(scope="module")
@@ -160,7 +160,6 @@ def test_no_round_of_a_hand_back_loses_one_sensor_in_a_hundred(tmp_path, seed, a
     assert len(lost[-1]) <= site.sensors // 100
 
 
-@GUESTS_STAY
 def test_the_hand_back_on_a_bridge_is_over_within_twelve_rounds(tmp_path, wire):
     return_of_a_gateway(tmp_path, 641, 12)
     assert not wire.guests[max(wire.guests)]

@@ -15,6 +15,7 @@ MESH_ONLY = {"protocol": "detector", "shape": "strip", "sensors": 50, "scale": 2
 MESH_ONLY |= {"degree": 8, "hosts": 1, "mesh_faults": 1, "process_faults": 0}
 HARD_PRESSED = MESH_ONLY | {"sensors": 80, "scale": 40, "byte_cost": 100, "restless": True, "loss": 0.15}
 HARD_PRESSED |= {"round_seconds": 20, "mesh_faults": 3, "stormy_rounds": 24}
+HANDED_OVER = HARD_PRESSED | {"gateways": 3, "revisions": 2, "revision_kinds": ["add_gateway"]}
 MISCOUNT = "counts do not match|miscounted|wrong|outside"
 CLUSTER_ONLY = {"sensors": 6, "hosts": 1, "stations": "abc", "mesh_faults": 0, "process_faults": 3}
 
@@ -69,7 +70,7 @@ def test_a_seed_repeats_its_run():
         (planted.mixed_files, HARD_PRESSED, MISCOUNT),
         (planted.dropped_subtree, HARD_PRESSED, MISCOUNT),
         (planted.dropped_subtree, MESH_ONLY, MISCOUNT + "|no power"),
-        (planted.counted_by_both_gateways, HARD_PRESSED | {"gateways": 3}, MISCOUNT + "|do not add up"),
+        (planted.counted_by_both_gateways, HANDED_OVER, MISCOUNT + "|do not add up|does not fit"),
         (planted.silence_means_unchanged, MESH_ONLY, "miscounted|wrong|no power|outside|without a reading"),
         (planted.double_count, HARD_PRESSED, MISCOUNT),
         (planted.stale_contributors, HARD_PRESSED, MISCOUNT + "|no power"),
