@@ -1,6 +1,7 @@
 """A gateway of the generated bridge without radios, whose sensors each reboot about once a month.
 
-It summarizes its span's real readings. Its times are those of a mesh of 6,000 with such reboots.
+It summarizes its span's real readings. Its times and deposits are those of a mesh of 6,000
+with such reboots.
 """
 
 from bisect import bisect_left
@@ -14,7 +15,7 @@ from oddspan.detect.cells import CellCounts
 from oddspan.detect.query import NAMES, Query
 from oddspan.detect.summary import LaneSummary, ZoneTally, encode_summary, summarize_lane
 from oddspan.mesh.timetable import CENSUS_PERIOD, CENSUS_ROUNDS
-from oddspan.mesh.wire import Answer, Ask, roll_of
+from oddspan.mesh.wire import Answer, Ask, Custody, Deposit, roll_of
 from oddspan.site.settings import SLOTS_PER_SECOND
 
 FIRST_SLOTS, SLOW_SLOTS, SLOW_SHARE = (780, 800), (800, 900), 0.1
@@ -27,6 +28,9 @@ TRUNK_SHARE = 22 / 6000
 MISSED_ROUNDS = 2
 REPORTING_ROUNDS = 5760
 """A sensor reports its charge about once in two days."""
+ROUTES, LINKS = bytes(22_000), bytes(410_000)
+DEPOSIT_TURNS = 32
+"""Whole deposits take turns over so many rounds. Routes are deposited again after each reboot."""
 
 
 def summary_of(lane, sensors, values):
@@ -66,6 +70,7 @@ class ModelGateway:
         self._sensors = site.members(row)
         self._readings, self._channels = site.readings(self._sensors), site.channels_of(self._sensors)
         self._round, self._rebooted, self._roll = -1, {}, roll_of(self._sensors)
+        self._deposited = self._base = -1
 
     def begin(self, number):
         """The Answers that it gives unasked. Each names the slot in which it is due."""
@@ -76,6 +81,7 @@ class ModelGateway:
         self._free_slot = rng.randint(*SLOW_SLOTS if rng.random() < SLOW_SHARE else FIRST_SLOTS)
         self._call_slot = FALLBACK_END if number else TRUNK_END
         self._end = CENSUS_SLOT if number % CENSUS_PERIOD < CENSUS_ROUNDS else self._site.round_slots
+        self._deposit = self._next_deposit(number)
         self._rebooted = {place: at for place, at in self._rebooted.items() if number < at + MISSED_ROUNDS}
         exposed_slots, cut_off, broken = self._site.round_slots if number else self._free_slot, [], False
         if rng.random() < size * exposed_slots / (MONTH_S * SLOTS_PER_SECOND):
@@ -92,6 +98,14 @@ class ModelGateway:
         self._free_slot = FALLBACK_END + PASS_SLOTS * broken
         return [first, self._answer([self._plan])]
 
+    def _next_deposit(self, number):
+        if whole := self._base < 0 < number and not (number + self._row) % DEPOSIT_TURNS:
+            self._base = number
+        elif self._base < 0 or number - 1 not in self._rebooted.values():
+            return None
+        self._deposited = number
+        return Deposit(self._row, [self._row], 0, number, ROUTES, LINKS if whole else b"", self._base)
+
     def hear(self, word, slot):
         """The Answers to a station's word, which came in this slot of the round.
 
@@ -100,6 +114,7 @@ class ModelGateway:
         if word.round != self._round:
             return []
         if not isinstance(word, Ask):
+            self._base = -1 if word.mandate and word.mandate.lacking else self._base
             self._plan = word.plan if slot + PASS_SLOTS // 2 < self._end else self._plan
             return []
         self._free_slot, self._unrepaired = max(self._unrepaired or self._free_slot, slot), None
@@ -117,6 +132,7 @@ class ModelGateway:
             summary = [summary_of(lane, sensors[own], values[own]) for lane, own in lanes]
             self._known[data] = encode_summary(Query.decode(data), summary)
         start = max(self._free_slot, self._call_slot)
+        deposit, self._deposit = self._deposit, None
         return Answer(
             self._row,
             self._round,
@@ -132,5 +148,6 @@ class ModelGateway:
             last=start + PASS_SLOTS > self._end,
             mending=mending,
             charges=self._charges,
+            custody=Custody(self._deposited, deposit),
             roll=(self._roll - (roll_of(self._sensors[self._missing]) if self._missing else 0)) % 2**64,
         )

@@ -7,6 +7,7 @@ python -m benchmarks.replica_processes FOLDER [--trials 20] [--busy 0] [--silenc
 
 import argparse
 import asyncio
+import gc
 import logging
 import multiprocessing
 import multiprocessing.connection
@@ -14,6 +15,7 @@ import os
 import random
 import signal
 import statistics
+import sys
 import time
 from contextlib import suppress
 from functools import partial
@@ -31,6 +33,7 @@ from oddspan.log.store import Store, initialise
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.station.process import COLLECT_OBJECTS, SWITCH_S
 
 NAMES = ("a", "b", "c")
 IDENTITY = Identity("benchmark", 1_800_000_000, "site", NAMES)
@@ -75,6 +78,8 @@ async def _station(cluster, name, pipe, silence_s, batch, backlog):
 
 
 def _main(*arguments):
+    sys.setswitchinterval(SWITCH_S)
+    gc.set_threshold(COLLECT_OBJECTS)
     asyncio.run(_station(*arguments))
 
 

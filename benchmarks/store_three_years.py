@@ -17,6 +17,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from benchmarks.replica_processes import IDENTITY, Processes
+from benchmarks.scale import usage
 from oddspan.log import pages
 from oddspan.log.replica import State
 from oddspan.log.store import FILE, Reader, Store, Write, initialise
@@ -78,9 +79,13 @@ def catch_up(folder):
         print(f"from launching the processes to saving: {up_s:.1f} s", flush=True)
         stations.wait(lambda: "c" in stations.statuses)
         start_s, rounds, term = time.monotonic(), stations.rounds, stations.statuses["a"].term
-        took_s = up_s + stations.wait(lambda: stations.statuses["c"].serving)
+        left_mb = (1 - stations.statuses["c"].rounds / rounds) * (folder / "a" / FILE).stat().st_size / 1e6
+        cpu_s = usage(pid := stations.processes["c"].pid)[0]
+        took_s = stations.wait(lambda: stations.statuses["c"].serving)
         print(
-            f"an empty station caught up in {took_s:.0f} s; meanwhile {stations.rounds - rounds:,} rounds"
+            f"an empty station caught up in {took_s:.0f} s, at {left_mb / took_s:.0f} MB/s"
+            f" and {left_mb / (usage(pid)[0] - cpu_s):.0f} MB for each of its CPU-seconds;"
+            f" meanwhile {stations.rounds - rounds:,} rounds"
             f" saved, at most {stations.longest_gap_s(start_s):.2f} s apart,"
             f" in terms {term} to {stations.statuses['a'].term}",
             flush=True,

@@ -1,9 +1,16 @@
 """The stations name a deputy for an absent gateway, and hand the deposits on."""
 
+import tracemalloc
+from unittest.mock import patch
+
 import pytest
 
+from harness.processes import until
 from harness.sites import random_site
 from oddspan.mesh.wire import Answer, Custody, Deposit, Finish
+from oddspan.site.bridge.write import write_generated
+from oddspan.site.load import load_site
+from oddspan.site.settings import Bridge
 from oddspan.station.deputies import Deputies
 
 
@@ -59,3 +66,71 @@ def test_a_station_that_has_restarted_asks_for_a_whole_deposit(site):
 
 def test_a_gateway_that_deposits_nothing_gets_no_mandate(site):
     assert mandates(Deputies(), site, 1, {0: None}) == {0: None}
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    write_generated(folder := tmp_path_factory.mktemp("fleet"), Bridge(500, 100))
+    return load_site(folder)
+
+
+def links_of(row, number=0):
+    return (row + number).to_bytes(2) * 50_000
+
+
+def deposit_all(deputies, fleet, number):
+    """The next Answers take the place of those that brought the deposits, and all writes have ended."""
+    whole = {row: Custody(number, deposit(row, number, links=links_of(row, number))) for row in range(500)}
+    mandates(deputies, fleet, number, whole)
+    mandates(deputies, fleet, number + 1, dict.fromkeys(range(500), Custody(number)))
+    until(deputies._spill._writer.submit(int).done)
+
+
+def test_a_fleets_deposits_leave_memory_and_come_back_whole(fleet):
+    deputies = Deputies()
+    tracemalloc.start()
+    try:
+        deposit_all(deputies, fleet, 0)
+        assert tracemalloc.get_traced_memory()[0] < 500 * len(links_of(0)) / 5
+    finally:
+        tracemalloc.stop()
+    assert all(deputies.holding(row).deposit.links == links_of(row) for row in range(500))
+    said = mandates(deputies, fleet, 2, dict.fromkeys(range(499), Custody(0)))
+    assert said[498].deposits[499].links == links_of(499)
+
+
+def test_new_deposits_take_the_room_of_those_that_they_replace(fleet):
+    deputies, pages = Deputies(), []
+    for number in 0, 2, 4, 6:
+        deposit_all(deputies, fleet, number)
+        pages += deputies._spill._db.execute("PRAGMA page_count").fetchone()
+    assert pages[-1] < 1.1 * pages[0]
+    assert all(deputies.holding(row).deposit.links == links_of(row, 6) for row in range(500))
+
+
+def test_deposits_stay_in_memory_while_the_scratch_file_has_no_room(fleet, caplog):
+    deputies = Deputies()
+    deputies._spill._db.execute("PRAGMA max_page_count = 1000")
+    deposit_all(deputies, fleet, 0)
+    assert all(deputies.holding(row).deposit.links == links_of(row) for row in range(500))
+    assert caplog.text.count("deposits stay in memory") == 1
+
+
+def test_a_deposit_that_the_scratch_file_has_damaged_is_asked_for_again(fleet):
+    deposit_all(deputies := Deputies(), fleet, 0)
+    deputies._spill._db.execute("UPDATE kept SET data = zeroblob(9)")
+    assert deputies.holding(400).deposit is None
+    said = mandates(deputies, fleet, 2, dict.fromkeys(range(500), Custody(0)))
+    assert [row for row, mandate in said.items() if mandate.lacking] == [400]
+
+
+def test_a_wide_outage_reads_the_links_of_only_the_meshes_that_a_deputy_can_reach(fleet):
+    with patch.object(fleet, "links", wraps=fleet.links) as links:
+        said = mandates(Deputies(), fleet, 0, dict.fromkeys(range(10), Custody(0)))
+    assert (said[9].wards, links.call_count) == ([10, 11, 12], 3)
+
+
+def test_scattered_outages_get_their_deputies_a_hundred_in_each_round(fleet):
+    deputies, even = Deputies(), dict.fromkeys(range(0, 500, 2), Custody(0))
+    rounds = (mandates(deputies, fleet, number, even).values() for number in range(3))
+    assert [sum(len(each.wards) for each in said) for said in rounds] == [100, 200, 250]

@@ -80,6 +80,11 @@ def test_one_gateway_in_a_hundred_that_falls_silent_holds_the_verdict_for_under_
     assert (decision.status, decision.decided_slot > ROUND_SLOTS / 2) == ("partial", waits)
 
 
+def test_a_larger_fleet_stops_waiting_sooner_as_its_verdict_takes_longer_to_save():
+    few, many = (paced(large(count), lambda gateway, ask: gateway.row > 0)[0] for count in (100, 1000))
+    assert many.decided_slot < few.decided_slot
+
+
 def test_a_straggler_that_is_slow_again_is_waited_for():
     mesh = large()
     slow = partial(setattr, mesh.gateways[2], "slot", 2000)

@@ -457,7 +457,7 @@ class Clock:
         """It says nothing on ticks of a live clock that passed unheard. The log refuses those, if need be."""
         if self._live:
             self._conductor.lead(self.term, self.latest // self.round_slots - KEPT_ROUNDS)
-        (words, decisions), named = self._conductor.drain(), []
+        (words, decisions), named = self._conductor.drain(bare=True), []
         for decision in decisions:
             tick = decision.round
             self._decided, self.next_tick = tick + 1, max(self.next_tick, tick + 1)

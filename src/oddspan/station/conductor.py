@@ -60,6 +60,9 @@ JUDGING_SLOTS: Final = 0.4
 """For each gateway: what a station with one slow core needs to merge, judge, save and serve the Answers."""
 MOST_JUDGING: Final = 0.2
 """The part of a round beyond which no more is set aside for that."""
+SAVING_SLOTS: Final = 0.01
+"""For each gateway: what is left of that work once the wait for a few has ended. Such waits end so much
+sooner."""
 REPAIR_PART: Final = 1000
 """Beyond FEW_GATEWAYS, a paced verdict waits for all repairs only while they could add one in so many of the
 site's sensors."""
@@ -361,13 +364,17 @@ class Conductor:
 
     def _held_until(self, gateway: int, straggling: bool) -> int:
         if gateway in self._round.branching:
-            return self._end - round((1 - BRANCHES_CALL) * self._round_slots)
+            return self._in_time_for(BRANCHES_CALL)
         if gateway not in self._round.late:
             return self.last_call
         slots, took = self._round_slots, 0 if gateway in self._heard else self._took(gateway)
         if straggling and 0 < took <= (STRAGGLERS_CALL - 2 * GRACE) * slots:
-            return self._end - round((1 - STRAGGLERS_CALL) * slots)
+            return self._in_time_for(STRAGGLERS_CALL)
         return self._due - round((1 - SILENT_CALL) * slots) if 0 < took <= slots // 2 else self.refusal_call
+
+    def _in_time_for(self, part: float) -> int:
+        """When to stop waiting, if the verdict is to be saved by this part of the round."""
+        return self._end - round((1 - part) * self._round_slots) - int(SAVING_SLOTS * self._roster.gateways)
 
     def _sound(self) -> dict[int, ParsedAnswer]:
         return {g: report for g, report in sorted(self._heard.items()) if report.summaries is not None}

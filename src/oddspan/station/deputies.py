@@ -1,13 +1,13 @@
 """Which gateway serves the mesh of an absent one, and the deposits that let it.
 
-A station holds all this in memory, and learns it from the Answers alone. A gateway deposits again whatever
+A station saves none of this, and learns it from the Answers alone. A gateway deposits again whatever
 the leader lacks. No verdict depends on it: two gateways that serve one mesh cost readings, and count none
 twice.
 """
 
 from collections import Counter
 from collections.abc import Set
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import structs
@@ -16,35 +16,48 @@ from oddspan.api.holdings import Holding
 from oddspan.mesh.wire import Answer, Custody, Deposit, Finish, Mandate
 from oddspan.site.model import Site
 from oddspan.station.conductor import Word
+from oddspan.station.spill import Spilled, SpillFile
 
 _SILENT_ROUNDS: Final = 3
 """A gateway that is still connected is absent once it has not answered in so many."""
 _MOST_WARDS: Final = 3
 """Of one deputy. A trunk through more meshes would not fit the round."""
+_MOST_RANKED: Final = 100
+"""Newly absent gateways in one round. Ranking one's candidates takes 30 ms, so any others wait their turn."""
+_RESIDENT_GATEWAYS: Final = 50
+"""The deposits of any further ones are kept in a scratch file, as each takes half a megabyte."""
 
 
 def _candidates(site: Site, row: int) -> list[int]:
     """The gateways around, the best first: by their own links into this mesh, then by their sensors'."""
     links = site.links(site.members(row))
     ends = np.concatenate(links.where(links.loss < 1)[:2])
-    ties = Counter(site.home_of(ends).tolist())
+    homes = site.home_of(ends)
+    ties = Counter(homes[homes != row].tolist())
     direct = Counter((ends[ends >= site.sensors] - site.sensors).tolist())
-    return sorted(ties.keys() - {row, -1}, key=lambda each: (-direct[each], -ties[each], each))
+    return sorted(ties.keys() - {-1}, key=lambda each: (-direct[each], -ties[each], each))
+
+
+class _Deposited(NamedTuple):
+    deposit: Deposit
+    """Without its links."""
+    links: Spilled
 
 
 class Deputies:
     def __init__(self) -> None:
-        self._deposits: dict[int, Deposit] = {}
+        self._spill = SpillFile()
+        self._deposits: dict[int, _Deposited] = {}
         """By mesh."""
-        self._latest: dict[int, Deposit] = {}
+        self._latest: dict[int, _Deposited] = {}
         self._answered: dict[int, tuple[int, Custody]] = {}
         """These two are by gateway."""
         self._first: int | None = None
         """The round in which it began to listen."""
         self._site: Site | None = None
         self._candidates: dict[int, list[int]] = {}
-        self._named: tuple[int, dict[int, int]] = -1, {}
-        """A round, and each ward's deputy in it."""
+        self._named: tuple[int, dict[int, list[int]]] = -1, {}
+        """A round, and each deputy's wards in it."""
 
     def note(self, answer: Answer) -> None:
         if not (custody := answer.custody):
@@ -53,19 +66,34 @@ class Deputies:
         self._first = answer.round if self._first is None else self._first
         self._answered[row] = answer.round, custody
         deposit, last = custody.deposit, self._latest.get(row)
-        if not deposit or not (deposit.links or (last and last.base == deposit.base)):
+        if deposit and deposit.links:
+            links = Spilled(deposit.links)
+            if row >= _RESIDENT_GATEWAYS:
+                self._spill.move(links)
+        elif deposit and last and last.deposit.base == deposit.base:
+            links = last.links
+        else:
             return
-        deposit = structs.replace(deposit, gateway=row, links=deposit.links or self._latest[row].links)
-        self._latest[row] = deposit
+        new = self._latest[row] = _Deposited(structs.replace(deposit, gateway=row, links=b""), links)
         for mesh in deposit.meshes:
-            held = self._deposits.get(mesh, deposit)
+            held = self._deposits.get(mesh, new).deposit
             # One that is back knows nothing of its deputy's work until it has taken that one's deposit.
             if held.gateway == row or held.since < deposit.since:
-                self._deposits[mesh] = deposit
+                self._deposits[mesh] = new
+
+    def _whole(self, mesh: int) -> Deposit | None:
+        """If its links cannot be read, its gateway is asked for them again."""
+        if not (held := self._deposits.get(mesh)):
+            return None
+        if links := self._spill.read(held.links):
+            return structs.replace(held.deposit, links=links)
+        if self._latest.get(held.deposit.gateway) is held:
+            self._latest.pop(held.deposit.gateway, None)
+        return None
 
     def holding(self, mesh: int) -> Holding:
-        """For any thread."""
-        deposit, own = self._deposits.get(mesh), self._answered.get(mesh)
+        """For any thread that may wait for the disk."""
+        deposit, own = self._whole(mesh), self._answered.get(mesh)
         current = deposit is not None and self._answered[deposit.gateway][1].deposited == deposit.round
         return Holding(deposit, own[0] if own else -1, current)
 
@@ -80,14 +108,14 @@ class Deputies:
             for row, slot, word in words
         ]
 
-    def _mandate(self, row: int, deputies: dict[int, int]) -> Mandate:
-        held, custody = self._deposits, self._answered[row][1]
-        wards = sorted(ward for ward, deputy in deputies.items() if deputy == row)
-        news = [mesh for mesh in (row, *wards) if mesh in held and held[mesh].gateway != row]
-        lacking = row not in self._latest or self._latest[row].round != custody.deposited
-        return Mandate(wards, {mesh: held[mesh] for mesh in (*news, *custody.wants) if mesh in held}, lacking)
+    def _mandate(self, row: int, wards_of: dict[int, list[int]]) -> Mandate:
+        held, custody, wards = self._deposits, self._answered[row][1], wards_of.get(row, [])
+        news = [mesh for mesh in (row, *wards) if mesh in held and held[mesh].deposit.gateway != row]
+        deposits = {mesh: whole for mesh in (*news, *custody.wants) if (whole := self._whole(mesh))}
+        latest = self._latest.get(row)
+        return Mandate(wards, deposits, not latest or latest.deposit.round != custody.deposited)
 
-    def _name(self, number: int, site: Site, up: Set[int]) -> dict[int, int]:
+    def _name(self, number: int, site: Site, up: Set[int]) -> dict[int, list[int]]:
         """A ward stays with whoever has served it last. One beyond another ward goes with that one."""
         if site is not self._site:
             self._site, self._candidates = site, {}
@@ -98,16 +126,21 @@ class Deputies:
         last = {row: self._answered[row][0] if row in self._answered else unseen for row in rows}
         absent = [row for row in rows if number - last[row] >= (_SILENT_ROUNDS if row in up else 1)]
         serving = {row: row for row in self._answered.keys() & last.keys() - set(absent)}
-        load = Counter[int]()
+        load, most_ranked = Counter[int](), len(self._candidates) + _MOST_RANKED
         for _ in range(_MOST_WARDS):
             reached = dict(serving)
             for row in (each for each in absent if each not in serving):
                 if row not in self._candidates:
+                    beyond_reach = reached.keys().isdisjoint(site.neighbour_gateways(row))
+                    if beyond_reach or len(self._candidates) == most_ranked:
+                        continue
                     self._candidates[row] = _candidates(site, row)
                 able = [reached[each] for each in self._candidates[row] if each in reached]
                 if able := [each for each in able if load[each] < _MOST_WARDS]:
-                    holder = self._deposits[row].gateway if row in self._deposits else None
+                    holder = self._deposits[row].deposit.gateway if row in self._deposits else None
                     serving[row] = holder if holder in able else able[0]
                     load[serving[row]] += 1
-        self._named = number, {row: deputy for row, deputy in serving.items() if row != deputy}
+        self._named = number, {}
+        for row in filter(serving.__contains__, absent):
+            self._named[1].setdefault(serving[row], []).append(row)
         return self._named[1]

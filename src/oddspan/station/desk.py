@@ -265,7 +265,7 @@ class Desk:
         return verdicts, partial(self._replies, words, reply)
 
     def _replies(self, words: Words, common: StationToGateway) -> Replies:
-        replies = self._addressed(words, common)
+        replies = self._addressed(self._conductor.instruct(words), common)
         for peer, reply in replies:
             self._fill(peer, reply)
         return replies

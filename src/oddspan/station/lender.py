@@ -5,7 +5,7 @@ borrows them when a client asks. They serve only for showing, and never go to a 
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from itertools import count
 from typing import Final
@@ -14,6 +14,7 @@ from msgspec import structs
 
 from oddspan.api.holdings import Borrowing, Holding, Lending
 from oddspan.net.transport import Endpoint
+from oddspan.runtime.tasks import background
 
 PATIENCE_S: Final = 1.0
 
@@ -27,14 +28,17 @@ class Lender:
         self._peers, self._ids = peers, count()
         self._borrowed: dict[int, Holding] = {}
         self._replies: dict[int, asyncio.Queue[None]] = {}
+        self._lending: set[asyncio.Task[None]] = set()
 
     async def holdings(self, meshes: Sequence[int]) -> dict[int, Holding]:
         """Whatever the stations that answer in time have, and in any case its own."""
-        wanted, endpoint = [mesh for mesh in meshes if not self.own(mesh).current], self.endpoint
+        own = await self._read(meshes)
+        wanted, endpoint = [mesh for mesh in meshes if not own[mesh].current], self.endpoint
         if wanted and endpoint:
             peers, number = list(filter(endpoint.is_up, self._peers)), next(self._ids)
             replies = self._replies[number] = asyncio.Queue()
-            endpoint.send_all(peers, Borrowing(number, {mesh: self._best(mesh).age for mesh in wanted}))
+            ages = {mesh: self._best(mesh, own[mesh]).age for mesh in wanted}
+            endpoint.send_all(peers, Borrowing(number, ages))
             try:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(PATIENCE_S):
@@ -42,7 +46,11 @@ class Lender:
                             await replies.get()
             finally:
                 del self._replies[number]
-        return {mesh: self._best(mesh) for mesh in meshes}
+            own = await self._read(meshes)
+        return {mesh: self._best(mesh, own[mesh]) for mesh in meshes}
+
+    async def _read(self, meshes: Iterable[int]) -> dict[int, Holding]:
+        return await asyncio.to_thread(lambda: {mesh: self.own(mesh) for mesh in meshes})
 
     def receive(self, peer: str, message: Borrowing | Lending) -> None:
         if isinstance(message, Lending):
@@ -51,14 +59,18 @@ class Lender:
             if replies := self._replies.get(message.id):
                 replies.put_nowait(None)
         elif self.endpoint:
-            held = {mesh: self._best(mesh) for mesh in message.ages}
-            for mesh, each in held.items():
-                if each.age <= message.ages[mesh]:
-                    held[mesh] = structs.replace(each, deposit=None)
-            self.endpoint.send(peer, Lending(message.id, held))
+            self._lending.add(task := background(self._lend(self.endpoint, peer, message)))
+            task.add_done_callback(self._lending.discard)
 
-    def _best(self, mesh: int) -> Holding:
-        if (own := self.own(mesh)).current:
+    async def _lend(self, endpoint: Endpoint, peer: str, request: Borrowing) -> None:
+        held = {mesh: self._best(mesh, own) for mesh, own in (await self._read(request.ages)).items()}
+        for mesh, each in held.items():
+            if each.age <= request.ages[mesh]:
+                held[mesh] = structs.replace(each, deposit=None)
+        endpoint.send(peer, Lending(request.id, held))
+
+    def _best(self, mesh: int, own: Holding) -> Holding:
+        if own.current:
             self._borrowed.pop(mesh, None)
         return _later(own, self._borrowed.get(mesh, own))
 

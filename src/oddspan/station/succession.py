@@ -130,14 +130,19 @@ class Succession:
     def last_call(self) -> int:
         return self._conductor.last_call
 
-    def drain(self) -> tuple[list[Word], list[Decision]]:
+    def instruct(self, words: list[Word]) -> list[Word]:
+        """Adds to each Finish whose meshes to serve, and which histories to fetch. It can take seconds."""
+        return self.courier.instruct(self.deputies.instruct(words, self._site, self._up))
+
+    def drain(self, bare: bool = False) -> tuple[list[Word], list[Decision]]:
+        """If `bare`, the caller must `instruct` the words, and may first send the verdicts on their way."""
         words, decisions = list[Word](), list[Decision]()
         while True:
             later = (first for revision, first in self._firsts().items() if revision > self._site.revision)
             if self._conductor.watcher:
                 self._conductor.watcher.told = self.wanted
             said, decided = self._conductor.drain(until=min(later, default=None))
-            words += self.courier.instruct(self.deputies.instruct(said, self._site, self._up))
+            words += said if bare else self.instruct(said)
             for decision in map(self._published, decided):
                 self.courier.follow(decision, self._site)
                 decisions.append(decision)
