@@ -264,14 +264,15 @@ class _Tuner:
     def limits(self, delay: int, suggestion: _Suggestion | None) -> Limits:
         steps = self._known_sound(self._steps)
         if suggestion and self._sound is None:
-            steps = np.delete(steps, suggestion.odd, axis=1)
+            steps = steps.take(np.delete(np.arange(steps.shape[1]), suggestion.odd), axis=1)
         some = steps[:: len(steps) // GLANCE_ROUNDS + 1]
         if self._days < LIMIT_DAYS or np.isnan(some).all():
             return ()
         centre, resolution, found = round(float(np.nanmedian(some))), self._channel.resolution, {}
         least = LIMIT_THRESHOLDS * (suggestion.threshold if suggestion else self._grain)
+        off = steps - centre
         for sign, narrow, wide in (-1, "low", "low_low"), (1, "high", "high_high"):
-            off = sign * (steps - centre)
+            off *= -1  # Towards `sign`. A copy of a week's table would take half a second.
             lasting = max(LIMIT_ROOM * heights(off, delay).max(), least)
             for name, reach in (narrow, lasting), (wide, LIMIT_ROOM * max(float(np.nanmax(off)), lasting)):
                 grain = max(10.0 ** math.floor(math.log10(reach * resolution / 4)) / resolution, 1)

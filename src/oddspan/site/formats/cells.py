@@ -4,7 +4,7 @@ The file is sparse: a cell that was never written has nearness 0, and is no read
 """
 
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain, pairwise
+from itertools import chain
 from typing import IO, Final
 
 import numpy as np
@@ -55,26 +55,36 @@ class Cells:
         """A record that, once `rounded`, is stored already counts once. Raises Clash."""
         cells = np.zeros(len(places), self.dtype)
         cells["nearness"], cells["value"] = nearness, values
-        order = np.argsort(places, kind="stable")
-        if not np.diff(places[order]).all():
-            order = np.lexsort((~cells["nearness"], places))
-            again = np.flatnonzero(np.diff(places[order]) == 0) + 1
-            self._compare(cells[order[again - 1]], cells[order[again]], order[again], rounded)
-            order = np.delete(order, again)
-        places, cells = places[order], cells.take(order)
-        borders = np.flatnonzero(np.diff(places // BLOCK_CELLS, prepend=-1, append=-1))
-        for low, high in pairwise(borders.tolist()):
+        order = np.arange(len(places))
+        if not (places[1:] > places[:-1]).all():
+            order = self._nearest(places, cells, rounded)
+            places, cells = places[order], cells.take(order)
+        high = 0
+        while (low := high) < len(places):
+            high = int(places.searchsorted((places[low] // BLOCK_CELLS + 1) * BLOCK_CELLS))
             start, new = int(places[low]), cells[low:high]
             offsets = places[low:high] - start
-            block = self._read(start, int(offsets[-1]) + 1).copy()
+            block = self._read(start, int(offsets[-1]) + 1)
             if (taken := block["nearness"][offsets] > 0).any():
                 old = block[offsets]
                 self._compare(old[taken], new[taken], order[low:high][taken], rounded)
                 new = np.where(new["nearness"] > old["nearness"], new, old)
             block.put(offsets, new)
             self._file.seek(start * self.dtype.itemsize)
-            self._file.write(block.tobytes())
+            self._file.write(block.view(np.uint8).data)
             self._file.flush()
+
+    def _nearest(
+        self, places: NDArray[np.int64], cells: NDArray[np.void], rounded: Rounding
+    ) -> NDArray[np.int64]:
+        """By rising place, the index of its nearest record."""
+        order = np.argsort(places, kind="stable")
+        if np.diff(places[order]).all():
+            return order
+        order = np.lexsort((~cells["nearness"], places))
+        again = np.flatnonzero(np.diff(places[order]) == 0) + 1
+        self._compare(cells[order[again - 1]], cells[order[again]], order[again], rounded)
+        return np.delete(order, again)
 
     def _compare(
         self, old: NDArray[np.void], new: NDArray[np.void], indices: NDArray[np.int64], rounded: Rounding
@@ -89,7 +99,7 @@ class Cells:
     def _read(self, start: int, count: int) -> NDArray[np.void]:
         size = count * self.dtype.itemsize
         data = _read_at(self._file, start * self.dtype.itemsize, size)
-        return np.frombuffer(data.ljust(size, b"\0"), self.dtype)
+        return np.frombuffer(bytearray(data.ljust(size, b"\0")), self.dtype)
 
 
 def by_region(batches: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:

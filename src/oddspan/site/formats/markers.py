@@ -42,7 +42,7 @@ class Markers:
 
     def see(self, values: NDArray[np.float64], sensors: NDArray[np.int64], rows: NDArray[np.uint32]) -> None:
         """Takes values that are `blanked`, and within their range."""
-        large = np.abs(values) >= (1 - AROUND) * min(map(abs, USUAL_MARKERS))
+        large = np.flatnonzero(np.abs(values) >= (1 - AROUND) * min(map(abs, USUAL_MARKERS)))
         values, sensors, rows = values[large].round(3), sensors[large], rows[large]
         channels, least, most = (
             self._channel_of[sensors],
@@ -55,7 +55,8 @@ class Markers:
             gaps = np.abs(values - marker)
             (near,) = np.nonzero(gaps <= max(NEAR, abs(marker) / 1000))
             for channel in np.unique(channels[near]).tolist():
-                self._counts[marker, channel].update(values[near[channels[near] == channel]].tolist())
+                found, counts = np.unique(values[near[channels[near] == channel]], return_counts=True)
+                self._counts[marker, channel].update(dict(zip(found.tolist(), counts.tolist(), strict=True)))
             for index in near[gaps[near] == 0].tolist():
                 self._first_rows.setdefault((marker, int(sensors[index])), int(rows[index]))
             (around,) = np.nonzero(gaps <= AROUND * abs(marker))

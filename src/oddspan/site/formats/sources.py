@@ -47,7 +47,14 @@ class Batch(NamedTuple):
         stated = ~np.isnan(self.values) & (
             self.sensors >= 0 if among is None else among & (self.sensors >= 0)
         )
-        return np.nonzero(stated)[0], np.broadcast_to(self.sensors, stated.shape)[stated], self.values[stated]
+        rows, sensors = np.broadcast_arrays(np.arange(len(stated))[:, None], self.sensors, stated)[:2]
+        kept = selecting(stated.ravel())
+        return rows.ravel()[kept], sensors.ravel()[kept], self.values.ravel()[kept]
+
+
+def selecting(mask: NDArray[np.bool_]) -> NDArray[np.bool_] | slice:
+    """An index that copies nothing in the usual case, in which all are wanted."""
+    return slice(None) if mask.all() else mask
 
 
 def _joined(date: str, time: str, *milliseconds: str) -> str:

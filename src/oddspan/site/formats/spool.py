@@ -25,7 +25,7 @@ from oddspan.site.formats.numerals import SET_MARK
 from oddspan.site.formats.roster import Passed, Roster, some
 from oddspan.site.formats.sealed import BLOCK_BYTES, SealedFile
 from oddspan.site.formats.slow import slow_sensors, unstated
-from oddspan.site.formats.sources import Batch, ReadingsSource
+from oddspan.site.formats.sources import Batch, ReadingsSource, selecting
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
@@ -270,9 +270,9 @@ class SpoolWriter:
             first = f"{names[sensors[bad.argmax()]]} in row {batch.rows[rows[bad.argmax()]]}"
             self._first_out_of_range = self._first_out_of_range or first
             self._out_of_range += int(np.count_nonzero(bad))
-        self._counts += np.bincount(sensors[~bad], minlength=self._sensors)
-        self._round_heard[batch.rounds[rows[~bad]]] = True
-        finite = np.isfinite(values)
+        good, finite = selecting(~bad), selecting(np.isfinite(values))
+        self._counts += np.bincount(sensors[good], minlength=self._sensors)
+        self._round_heard[batch.rounds[rows[good]]] = True
         rows, sensors, values = rows[finite], sensors[finite], values[finite]
         records = np.zeros(len(rows), _RECORD)
         records["place"], records["value"] = batch.rounds[rows] * self._sensors + sensors, values
@@ -283,20 +283,21 @@ class SpoolWriter:
 
     def _store(self, records: NDArray[np.void]) -> None:
         names, zeros = self._roster.names, self._roster.zero
-        rounds, sensors = np.divmod(records["place"], self._sensors)
+
+        def rounded(values: NDArray[np.float64], at: NDArray[np.int64]) -> NDArray[np.float64]:
+            sensors = records["place"][at] % self._sensors
+            return np.asarray(np.rint((values - zeros[sensors]) / self._resolution[sensors]))
+
         try:
-            self._cells.put(
-                records["place"].copy(),
-                records["nearness"],
-                records["value"],
-                lambda values, at: np.rint((values - zeros[sensors[at]]) / self._resolution[sensors[at]]),
-            )
+            self._cells.put(records["place"].copy(), records["nearness"], records["value"], rounded)
         except Clash as clash:
-            record, when = records[clash.index], f"round {rounds[clash.index]}, with another value"
+            record = records[clash.index]
+            number, sensor = divmod(int(record["place"]), self._sensors)
+            when = f"round {number}, with another value"
             if self._timed:
                 stamp = self._timed.written(int(record["stamp"]))
                 when = f"{shown(stamp)}, with another value; {why_twice(stamp)}"
                 if self._source.notices:
                     when += f"; if milliseconds have a column, {how_to_set('time_column')} to all three"
-            cause = f"duplicate reading of {names[sensors[clash.index]]!r} for {when}"
+            cause = f"duplicate reading of {names[sensor]!r} for {when}"
             raise self._source.error(int(record["row"]), cause) from None
