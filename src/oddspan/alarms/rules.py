@@ -215,9 +215,6 @@ class Tracker(Struct, omit_defaults=True):
         cut = overlay(self.listed("unreached"), out)
         return sum(stop - start for start, stop, since, excuse in cut if excuse and since is not None)
 
-    def open_runs(self, sensor: int) -> list[ListRun]:
-        return self.runs.open_runs(sensor)
-
     def _shared(self) -> dict[AlarmId, Ranges]:
         return _members(stretch for timers in self.timers.values() for stretch in timers)
 
