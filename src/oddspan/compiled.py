@@ -24,6 +24,7 @@ def folder() -> Path:
     """Of the build that matches the present sources, whether or not it has been made."""
     digest = hashlib.sha256(sysconfig.get_config_var("EXT_SUFFIX").encode())
     for source in sources():
+        digest.update(bytes(source.relative_to(_PACKAGE)))
         digest.update(source.read_bytes() + source.with_suffix(".pxd").read_bytes())
     return _PACKAGE / "_compiled" / digest.hexdigest()[:16]
 
