@@ -140,6 +140,7 @@ def test_the_events_of_a_period_are_fetched_without_those_before_it(tmp_path, mo
     with closing(Cluster(small_site(tmp_path), tmp_path, 1)) as cluster:
         busy_log(cluster, 1, 600)
         cluster.start(0)
+        answered(f"{cluster.urls[0]}/api/alarms")
         results = Results(cluster.urls[0])
         whole = list(results.events())
         monkeypatch.setattr(

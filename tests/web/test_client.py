@@ -21,7 +21,7 @@ import oddspan
 from harness.sites import random_site
 from harness.web.alarms import post
 from harness.web.fake import Log, served
-from harness.web.helpers import get, small_site
+from harness.web.helpers import answered, get, small_site
 from oddspan import client
 from oddspan.cli.main import app
 from oddspan.errors import UserError
@@ -210,7 +210,8 @@ def test_export_selects_by_date_and_has_events(cluster, tmp_path):
         return pl.read_csv(tmp_path / "out.csv")
 
     cluster.save(outliers=[0], times=1860)  # Round 1860 is at midnight.
-    post(cluster.urls[0], "acknowledge", "outlier-0-3", operator="=Zoë", comment="seen")
+    answered(f"{cluster.urls[0]}/api/alarms")
+    post(cluster.urls[0], "acknowledge", "outlier-0-3", operator="=Zoë", comment="seen").raise_for_status()
     assert exported("--table=rounds", "--from=2027-03-03")["round"].to_list() == [1860, 1861, 1862]
     assert exported("--table=rounds", "--to=2027-03-02", "--first=1858")["round"].to_list() == [1858, 1859]
     hour = "--from=2027-03-02T09:30:10+01:00", "--to=2027-03-02 08:31"
