@@ -5,7 +5,6 @@ from itertools import permutations
 
 import pytest
 
-from harness.known import known_issue
 from harness.promises.outages import REJOIN_ROUNDS
 from harness.soak.processes import simulated_time
 from harness.soak.scenario import Scenario
@@ -165,12 +164,9 @@ def test_a_host_that_is_a_few_rounds_late_for_a_start_keeps_the_clock(watch, cap
     assert caplog.text.count("rebooting every node") == reboots
 
 
-RELEASED = known_issue("a host that is ahead within the others' round ends that round before they answer")
-
-
 @pytest.mark.parametrize(
     ("stations", "leader_dies"),
-    [("", False), pytest.param("c", False, marks=RELEASED), ("c", True)],
+    [("", False), ("c", False), ("c", True)],
     ids=["alone", "c", "c leads next"],
 )
 def test_a_cut_off_host_that_outruns_the_others_costs_them_no_readings(watch, stations, leader_dies):

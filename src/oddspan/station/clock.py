@@ -240,7 +240,8 @@ class Clock:
             self._run(peer, Arrival(report, now_s))
         if peer in self._peers.apart:
             self._review(peer)
-        self._settle(era, now_s)
+        # One that is ahead may run on to the round's end, so it joins early only as the others answer.
+        self._settle(era, now_s, self.round_slots // 4 if report.told and peer in self._peers.running else 0)
         if self.state is ClockState.WAITING:
             self._muster.greet(peer, now_s)
 
@@ -275,7 +276,7 @@ class Clock:
         joins = self.state is ClockState.RUNNING and peer not in self._peers.running
         return not (joins and report.slot > self.latest + lead_slots and self._any_running_gateway())
 
-    def _settle(self, era: Era, now_s: float) -> None:
+    def _settle(self, era: Era, now_s: float, lead_slots: int = 0) -> None:
         peers = self._peers
         self._count_peers()
         if self._live and peers.apart and not peers.running:
@@ -283,8 +284,7 @@ class Clock:
             self._change_to(ids.most_common(1)[0][0], era)
             self._on(ClockEvent.OTHER_CLOCK)
         for peer, arrivals in list(peers.apart.items()):
-            # Any further ahead, a host's next Answer would end the others' round.
-            if self._fits(peer, arrivals[-1].report, self.round_slots // 4):
+            if self._fits(peer, arrivals[-1].report, lead_slots):
                 for arrival in arrivals:
                     self._run(peer, arrival)
                 peers.due.add(peer)
