@@ -19,8 +19,10 @@ from tempfile import TemporaryDirectory
 from benchmarks.replica_processes import IDENTITY, Processes
 from benchmarks.scale import usage
 from oddspan.log import pages
+from oddspan.log.database import FILE
+from oddspan.log.reader import StoreReader
 from oddspan.log.replica import State
-from oddspan.log.store import FILE, Reader, Store, Write, initialise
+from oddspan.log.store import Store, Write, initialise
 from oddspan.log.tools import backup, verify
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_generated
@@ -56,7 +58,7 @@ def reads(folder, rounds):
     for limit in 1, 100, 1000:
         forget_cache(folder)
         starts = [random.randrange(rounds - limit) for _ in range(200)]
-        times_ms = [1000 * timed_s(Reader(folder).rounds, first, limit) for first in starts]
+        times_ms = [1000 * timed_s(StoreReader(folder).rounds, first, limit) for first in starts]
         print(
             f"{limit} rounds, not cached: median {statistics.median(times_ms):.1f} ms,"
             f" worst {max(times_ms):.1f} ms"

@@ -27,9 +27,10 @@ from harness.web.helpers import bridge
 from oddspan.api.backend import WebOptions
 from oddspan.detect.exact import StepOutlier
 from oddspan.log.decision import ChannelVerdict, ranges, refused, time_of
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State
-from oddspan.log.store import Reader, Store, Write
+from oddspan.log.store import Store, Write
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from oddspan.station.services import run_services
@@ -114,7 +115,7 @@ class StoredLog(Log):
 
 async def measure(site, folder, label):
     began = time.perf_counter()
-    reader, log = Reader(folder), StoredLog(site, store := Store(folder))
+    reader, log = StoreReader(folder), StoredLog(site, store := Store(folder))
     log.note_start()
     backend = FakeBackend(log)
     backend.rounds, backend.notes = reader.rounds, reader.notes
@@ -175,7 +176,7 @@ def main():
     options = parser.parse_args()
     folder, derived = options.folder, options.folder / "derived.sqlite"
     site = load_site(folder / "bridge") if (folder / "bridge").exists() else bridge(folder, 1)
-    if not Reader(folder).path.exists():
+    if not StoreReader(folder).path.exists():
         fill(site, folder, options.rounds, options.uneven)
     gc.freeze()  # as a station does
     if not options.keep:
@@ -183,7 +184,7 @@ def main():
         derived.unlink()
         asyncio.run(measure(site, folder, "without derived.sqlite"))
     asyncio.run(measure(site, folder, "restart"))
-    rounds = Reader(folder).head()[1].saved.rounds
+    rounds = StoreReader(folder).head()[1].saved.rounds
     print(f"{rounds:,} rounds; derived.sqlite has {derived.stat().st_size / rounds:.0f} bytes a round")
 
 

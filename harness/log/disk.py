@@ -4,11 +4,13 @@ from dataclasses import dataclass, field, replace
 from itertools import islice
 from pathlib import Path
 
+from oddspan.log.database import BrokenStoreError, DamagedRecordError, StoreError
 from oddspan.log.disks import Disks
 from oddspan.log.late import is_late
+from oddspan.log.reader import Span
 from oddspan.log.record import LogHead, chain_of
 from oddspan.log.replica import State
-from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError, initialise
+from oddspan.log.store import Store, initialise
 
 
 class PowerCut(BaseException):
@@ -83,7 +85,7 @@ class FakeDisk:
 
 
 class FakeStore:
-    """`Store` and `Reader`, over a FakeDisk."""
+    """`Store` and `StoreReader`, over a FakeDisk."""
 
     path = Path("fake/log.sqlite")
 

@@ -5,8 +5,8 @@ from contextlib import closing
 
 import msgspec
 
+from oddspan.log.database import FILE
 from oddspan.log.record import digest_of
-from oddspan.log.store import FILE
 
 
 def keep_apart(folder, decision):

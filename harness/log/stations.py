@@ -14,13 +14,13 @@ from itertools import count, permutations
 import msgspec
 
 from harness.log.disk import FakeDisk, Image, PowerCut
+from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
 from oddspan.log.late import is_late, verdict_digest, verdict_of
 from oddspan.log.messages import Message
 from oddspan.log.node import TICK_S, ReplicaNode
 from oddspan.log.numbering import NOBODY_DECIDED
 from oddspan.log.record import Identity
-from oddspan.log.store import StoreError
 from oddspan.station.dating import ClockCalendar
 
 START_TIME = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)

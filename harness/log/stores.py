@@ -10,9 +10,10 @@ from harness.log.disk import RealDisk
 from harness.log.stations import Stations
 from harness.log.workload import Rounds
 from oddspan.log import tools
+from oddspan.log.database import FILE
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State
-from oddspan.log.store import FILE, Store, Write, initialise
+from oddspan.log.store import Store, Write, initialise
 
 IDENTITY = Identity("log", 1_800_000_000, "site", ("a", "b", "c"))
 

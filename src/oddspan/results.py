@@ -31,7 +31,8 @@ from oddspan.errors import UserError
 from oddspan.exports import tables
 from oddspan.exports.sources import RUN_FILES, ResultSource, RoundsOnlySource, run_source
 from oddspan.exports.stored import StoreSource
-from oddspan.log import store
+from oddspan.log import database
+from oddspan.log.reader import StoreReader
 from oddspan.log.revisions import revision_id
 from oddspan.net.config import load_cluster
 from oddspan.site.load import load_site
@@ -249,9 +250,9 @@ def _open(source: Where, token: str | None, site: Where | None) -> ResultSource:
     folder = Path(source)
     if (folder / RUN_FILES["rounds"]).exists():
         return run_source(folder)
-    if not (folder / store.FILE).exists():
+    if not (folder / database.FILE).exists():
         raise UserError(
-            f"{folder} has neither a run's {RUN_FILES['rounds']} nor a station's or backup's {store.FILE}"
+            f"{folder} has neither a run's {RUN_FILES['rounds']} nor a station's or backup's {database.FILE}"
         )
     cluster_file = folder.absolute().parent / "cluster.toml"
     if site is None and cluster_file.exists() and not _names_its_sensors(folder):
@@ -261,8 +262,8 @@ def _open(source: Where, token: str | None, site: Where | None) -> ResultSource:
 
 def _names_its_sensors(folder: Path) -> bool:
     """Then it opens whatever has become of the site's folder."""
-    with suppress(store.StoreError):
-        return store.Reader(folder).has_note(revision_id(0))
+    with suppress(database.StoreError):
+        return StoreReader(folder).has_note(revision_id(0))
     return False
 
 

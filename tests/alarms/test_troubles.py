@@ -16,7 +16,7 @@ from oddspan.alerting import indexer
 from oddspan.alerting.stalls import Stalls
 from oddspan.api.backend import WebOptions
 from oddspan.api.watch import StatusWatch
-from oddspan.log.store import DamagedRecordError
+from oddspan.log.database import DamagedRecordError
 from oddspan.runtime.process import run_process
 from oddspan.station.services import run_services
 from oddspan.web.rendered import RenderedRounds

@@ -15,7 +15,8 @@ from harness.sites import edit_site, random_site
 from oddspan.gateway import Port
 from oddspan.log.decision import withholds
 from oddspan.log.disks import Replacement
-from oddspan.log.store import Reader, Store, Write
+from oddspan.log.reader import StoreReader
+from oddspan.log.store import Store, Write
 from oddspan.log.tools import backup
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Endpoint, Handler
@@ -117,7 +118,7 @@ def test_a_lone_station_shows_its_verdicts_under_a_borrowed_revision_also_after_
     until(lambda: processes.status(url).get("pending"))
 
     def withheld():
-        drafts = Reader(Path(cluster["c"]["data"])).drafts()
+        drafts = StoreReader(Path(cluster["c"]["data"])).drafts()
         numbers = {each.name.tick for each in drafts if withholds(each.body)}
         rounds = processes.http.get(f"{url}/api/pending").raise_for_status().json()
         return [(each["status"], each["revision"]) for each in rounds if each["round"] in numbers][5:]

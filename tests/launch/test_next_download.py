@@ -18,8 +18,8 @@ from oddspan.launch.cluster import earlier_cluster
 from oddspan.launch.download import answer_for
 from oddspan.launch.ports import Ports
 from oddspan.launch.up import UpOptions, serving
+from oddspan.log.reader import StoreReader
 from oddspan.log.revisions import read_history
-from oddspan.log.store import Reader
 from oddspan.net.config import load_cluster
 from oddspan.port.downloads import Stated
 from oddspan.site.history import History
@@ -236,7 +236,7 @@ def test_a_host_that_was_stopped_through_a_restore_plays_the_lost_records_again(
     cluster = Deployment(tmp_path, processes, site, "ab")
     processes.rounds(cluster.url(), at_least=1)
     assert oddspan("backup", cluster.folder("a"), tmp_path / "backup").returncode == 0
-    kept = Reader(tmp_path / "backup").head()[1].saved.rounds
+    kept = StoreReader(tmp_path / "backup").head()[1].saved.rounds
     processes.rounds(cluster.url(), at_least=kept + 4)
     cluster.stop(HOST)
     cluster.lose("a", "b")
@@ -305,7 +305,7 @@ def test_a_start_time_that_comes_back_undoes_no_other_revision(site, up_to):
         (site.folder / "site.toml").write_text(toml.replace("k = 3", f"k = {k}"))
         elapsed(site, part, part[0])
         rounds = up_to(part[-1], answer=0 if k == 2 else None)
-    history = read_history(Reader(site.folder.parent / "data" / "a"), load_site(site.folder))
+    history = read_history(StoreReader(site.folder.parent / "data" / "a"), load_site(site.folder))
     assert [each.channels[0].k for each in history.sites] == [3, 2, 2]
     assert judged(site, rounds)[-1] == date_of(rounds[-1]) == records[-1]
 
@@ -538,7 +538,7 @@ def test_a_log_of_each_release_goes_on_with_its_file_and_asks_about_one_that_lac
 
     def start():
         site = load_site(folder, lenient=True)
-        history = read_history(Reader(data / "b"), site) or History.begin(site)
+        history = read_history(StoreReader(data / "b"), site) or History.begin(site)
         return answer_for(history, data, earlier_cluster(data), None, told.append)
 
     assert start() == Stated() and "no bookmark yet" in told[0]

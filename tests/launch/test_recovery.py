@@ -13,8 +13,8 @@ from harness.deployment import HOST, Deployment
 from harness.log.stores import execute
 from harness.processes import ODDSPAN, assert_exact, assert_refused, oddspan, until
 from harness.sites import edit_site, random_site
+from oddspan.log.database import FILE
 from oddspan.log.salvage import LOST
-from oddspan.log.store import FILE
 from oddspan.site.load import load_site
 
 

@@ -8,19 +8,12 @@ import pytest
 from msgspec import structs
 
 from harness.log.stores import IDENTITY, all_sound, fill, no_file_may_grow, real_stations
+from oddspan.log.database import FILE, BrokenStoreError, DisplacedStoreError, StoreError
 from oddspan.log.decision import Decision
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import LogHead
 from oddspan.log.replica import State
-from oddspan.log.store import (
-    FILE,
-    BrokenStoreError,
-    DisplacedStoreError,
-    Reader,
-    Store,
-    StoreError,
-    Write,
-    initialise,
-)
+from oddspan.log.store import Store, Write, initialise
 from oddspan.log.tools import backup, verify
 
 
@@ -87,7 +80,7 @@ def test_a_store_that_holds_less_than_it_confirmed_says_that_it_lost_data(tmp_pa
         with pytest.raises(DisplacedStoreError, match="cut short"):
             add_round(store, state)
         store.open()
-        assert store.exchanged and Reader(tmp_path).head()[1].lost
+        assert store.exchanged and StoreReader(tmp_path).head()[1].lost
 
 
 def test_a_stores_readers_serve_nothing_of_a_file_that_has_taken_its_place(tmp_path):

@@ -9,8 +9,8 @@ from harness.log.disk import RealDisk
 from harness.log.outages import Gateway, simulate
 from harness.log.stations import Stations, settles, statuses
 from oddspan.log import queue
+from oddspan.log.database import FILE, BrokenStoreError
 from oddspan.log.decision import HEAD_BYTES
-from oddspan.log.store import FILE, BrokenStoreError
 
 HELD_BYTES = 200
 

@@ -17,11 +17,13 @@ from harness.log.stations import Machine, Stations
 from harness.log.stores import IDENTITY, execute, fill, no_file_may_grow
 from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
+from oddspan.log.database import FILE, DisplacedStoreError, connect
 from oddspan.log.disks import Disks
 from oddspan.log.draft import draft_of
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import LogHead, is_placeholder, placeholder
 from oddspan.log.replica import State
-from oddspan.log.store import FILE, DisplacedStoreError, Reader, Store, Write, connect, initialise
+from oddspan.log.store import Store, Write, initialise
 from oddspan.log.tools import backup, verify
 
 cluster = replacements.cluster
@@ -133,7 +135,7 @@ def rebuild(stations, tmp_path):
     lose(stations, tmp_path, *stations.names)
     stations.run(1)  # Their last beats are gone.
     (tmp_path / "copy").rename(tmp_path / "a")
-    del stations.rounds[Reader(tmp_path / "a").head()[1].saved.rounds :]
+    del stations.rounds[StoreReader(tmp_path / "a").head()[1].saved.rounds :]
     stations.heal()
     stations.run(5)
     stations.kill("a")
@@ -261,16 +263,16 @@ def test_stations_agree_on_a_round_that_was_given_up_and_is_in_a_restored_backup
     stations, rounds = cluster("ab")
     backup(tmp_path / "a", tmp_path / "copy")
     give_up(stations, tmp_path, "rounds", 5)
-    stations.rounds = Reader(tmp_path / "b").rounds(0, 999)
+    stations.rounds = StoreReader(tmp_path / "b").rounds(0, 999)
     stations.heal()
     stations.run(4, rounds)
     stations.kill("b")
     shutil.rmtree(tmp_path / "b")
     (tmp_path / "copy").rename(tmp_path / "b")
-    stations.rounds[5:6] = Reader(tmp_path / "b").rounds(5, 1)
+    stations.rounds[5:6] = StoreReader(tmp_path / "b").rounds(5, 1)
     stations.heal()
     stations.run(6, rounds)
-    assert len({is_placeholder(Reader(tmp_path / name).rounds(5, 1)[0]) for name in "ab"}) == 1
+    assert len({is_placeholder(StoreReader(tmp_path / name).rounds(5, 1)[0]) for name in "ab"}) == 1
 
 
 @pytest.mark.parametrize("names", ["ab", "abc"])
@@ -278,7 +280,7 @@ def test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up(clust
     stations, rounds = cluster(names)
     stations.run(10, rounds)
     backup(tmp_path / "a", tmp_path / "copy")
-    before = [list(Reader(tmp_path / "copy").records(chain, 0, 999)) for chain in ("round", "note")]
+    before = [list(StoreReader(tmp_path / "copy").records(chain, 0, 999)) for chain in ("round", "note")]
     lose(stations, tmp_path, *names[1:])
     stations.run(0.1)
     for rows in "rounds WHERE number = 3 OR number BETWEEN 18 AND 99", "notes WHERE number IN (1, 2)":
@@ -287,10 +289,10 @@ def test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up(clust
         stations.start(name)
         stations.run(5)
     replace(stations, tmp_path, "b", accept_loss=True)
-    given_up = Reader(tmp_path / "b")
+    given_up = StoreReader(tmp_path / "b")
     stations.rounds, stations.notes = given_up.rounds(0, 999), given_up.notes(0, 999)
     assert goes_on(stations, rounds)
-    assert all(len(Reader(tmp_path / name).gaps()) == 3 for name in names)
+    assert all(len(StoreReader(tmp_path / name).gaps()) == 3 for name in names)
 
     stations.kill("b")
     shutil.rmtree(tmp_path / "b")
@@ -298,7 +300,7 @@ def test_a_backup_that_is_restored_later_brings_back_all_that_was_given_up(clust
     stations.rounds[: len(before[0])], stations.notes[: len(before[1])] = before
     assert goes_on(stations, rounds)
     for name in names:
-        reader = Reader(tmp_path / name)
+        reader = StoreReader(tmp_path / name)
         assert [reader.rounds(0, len(before[0])), reader.notes(0, len(before[1]))] == before
         assert (verify(tmp_path / name).faults, reader.gaps()) == ([], ())
         assert name == "b" or stations.machines[name].replica_node._store.rewritten
@@ -308,7 +310,7 @@ def test_a_backup_that_ends_among_placeholders_does_not_stop_the_pair(cluster, t
     stations, rounds = cluster("abc")
     stations.run(5, rounds)
     backup(tmp_path / "a", tmp_path / "copy")
-    end = Reader(tmp_path / "copy").head()[1].saved.rounds
+    end = StoreReader(tmp_path / "copy").head()[1].saved.rounds
     stations.run(5, rounds)
     lose(stations, tmp_path, "b", "c")
     stations.run(0.1)
@@ -316,7 +318,7 @@ def test_a_backup_that_ends_among_placeholders_does_not_stop_the_pair(cluster, t
     stations.start("c")
     stations.run(5)
     replace(stations, tmp_path, "b", accept_loss=True)
-    given_up = Reader(tmp_path / "b")
+    given_up = StoreReader(tmp_path / "b")
     stations.rounds, stations.notes = given_up.rounds(0, 999), given_up.notes(0, 999)
     assert goes_on(stations, rounds)
 
@@ -337,7 +339,7 @@ def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, mon
     stations, rounds = cluster("abc")
     stations.run(10, rounds)
     (shutil.copytree if snapshot else backup)(tmp_path / "a", tmp_path / "copy")
-    copy = Reader(tmp_path / "copy")
+    copy = StoreReader(tmp_path / "copy")
     ends = {chain: copy.head()[1].saved.length(chain) for chain in chains}
     originals = {each.body for chain, end in ends.items() for each in copy.records(chain, end - 2, 2)}
     if snapshot == "damaged":
@@ -354,7 +356,7 @@ def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, mon
     stations.start("c")
     stations.run(5)
     replace(stations, tmp_path, "b", accept_loss=True)
-    given_up = Reader(tmp_path / "b")
+    given_up = StoreReader(tmp_path / "b")
     stations.rounds, stations.notes = given_up.rounds(0, 999), given_up.notes(0, 999)
     assert goes_on(stations, rounds)
 
@@ -367,10 +369,10 @@ def test_a_backup_that_ends_among_placeholders_catches_up(cluster, tmp_path, mon
     note = stations.submit("a", "without c")
     stations.run(5)
     assert note.done()
-    a, b = Reader(tmp_path / "a"), Reader(tmp_path / "b")
+    a, b = StoreReader(tmp_path / "a"), StoreReader(tmp_path / "b")
     assert (b.rounds(0, 999), b.notes(0, 999), b.gaps()) == (a.rounds(0, 999), a.notes(0, 999), a.gaps())
     assert verify(tmp_path / "b").faults == verify(tmp_path / "a").faults
-    with closing(connect(Reader(tmp_path / name).path, "ro")) as db:
+    with closing(connect(StoreReader(tmp_path / name).path, "ro")) as db:
         assert {body for (body,) in db.execute("SELECT body FROM damaged")} >= originals
 
 
@@ -413,4 +415,4 @@ def test_a_store_that_was_opened_on_a_full_disk_can_be_read(tmp_path):
     initialise(tmp_path, IDENTITY)
     with closing(Store(tmp_path)) as store:
         store.peek()
-        assert Reader(tmp_path).head()[0] == IDENTITY
+        assert StoreReader(tmp_path).head()[0] == IDENTITY

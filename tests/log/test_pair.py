@@ -11,12 +11,12 @@ from harness.log.disk import Image
 from harness.log.stations import Stations, idle, settles, statuses
 from harness.log.workload import SENSORS, Rounds, exact
 from oddspan.errors import UserError
+from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision, refused
 from oddspan.log.late import is_late
 from oddspan.log.messages import CHUNK_RECORDS, MESSAGE_BYTES, Chunk, Message
 from oddspan.log.numbering import NOBODY_DECIDED
 from oddspan.log.record import MAX_NOTE_BYTES, Identity, LogHead
-from oddspan.log.store import StoreError
 from oddspan.net.transport import SILENT_BEATS
 
 

@@ -14,7 +14,7 @@ from oddspan.log.election import Election
 from oddspan.log.late import verdict_of
 from oddspan.log.node import ReplicaNode
 from oddspan.log.patience import GRACE_S, LEAST_WAIT_S
-from oddspan.log.store import Reader
+from oddspan.log.reader import StoreReader
 from oddspan.station.dating import ClockCalendar
 
 
@@ -421,7 +421,7 @@ def test_a_verdict_on_a_saved_round_is_saved_as_late_if_it_differs_and_verify_co
     commands.backup(tmp_path / "b", tmp_path / "backup")
     commands.verify(tmp_path / "backup")
     assert "Late verdicts among the notes: 1." in capsys.readouterr().out
-    assert [verdict_of(note) for note in Reader(tmp_path / "backup").late(0, 9)] == [exact(number)]
+    assert [verdict_of(note) for note in StoreReader(tmp_path / "backup").late(0, 9)] == [exact(number)]
 
 
 def test_what_an_earlier_release_held_as_pending_or_kept_apart_is_saved_once(tmp_path):

@@ -12,7 +12,8 @@ import pytest
 
 from harness.log.stores import execute, fill
 from oddspan.errors import UserError
-from oddspan.log.store import FILE, Reader, connect
+from oddspan.log.database import FILE, connect
+from oddspan.log.reader import StoreReader
 from oddspan.log.tools import verify
 
 # No permission binds root, so root becomes nobody once all is imported.
@@ -67,7 +68,7 @@ def test_a_store_that_may_not_be_read_is_not_called_damaged(folder):
 def test_a_station_that_starts_during_such_a_check_is_not_taken_for_damage(tmp_path, monkeypatch):
     fill(tmp_path, 300)
     monkeypatch.setattr(os, "access", lambda path, mode: False)
-    records = Reader.records
+    records = StoreReader.records
 
     def overtaken(reader, *arguments):
         for record in records(reader, *arguments):
@@ -78,7 +79,7 @@ def test_a_station_that_starts_during_such_a_check_is_not_taken_for_damage(tmp_p
                 execute(tmp_path, "UPDATE rounds SET number = -1 - number")
                 execute(tmp_path, "UPDATE rounds SET number = -1 - number")
 
-    monkeypatch.setattr(Reader, "records", overtaken)
+    monkeypatch.setattr(StoreReader, "records", overtaken)
     with pytest.raises(UserError, match="not checked: a station began to write"):
         verify(tmp_path)
     assert verify(tmp_path).faults == []

@@ -16,10 +16,11 @@ from harness.sites import edit_site, random_site
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision
 from oddspan.log.node import ReplicaNode
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import LogHead, is_placeholder, placeholder
 from oddspan.log.revisions import notes_of
 from oddspan.log.salvage import LOST, Salvage
-from oddspan.log.store import Reader, Store
+from oddspan.log.store import Store
 from oddspan.log.tools import backup, prepare_replacement, verify
 from oddspan.site.history import History
 
@@ -46,7 +47,7 @@ def test_only_what_no_survivor_can_read_is_lost_and_only_once_that_is_accepted(
     stations, rounds = cluster(names)
     lose(stations, tmp_path, *names[1:])
     stations.run(0.1)
-    reader, lost = Reader(tmp_path / "a"), {}
+    reader, lost = StoreReader(tmp_path / "a"), {}
     before = {"rounds": reader.rounds(0, 999), "notes": reader.notes(0, 999)}
     for table, rows in damage.items():
         lost[table] = {row[0] for row in execute(tmp_path / "a", f"SELECT number FROM {table} WHERE {rows}")}
@@ -60,14 +61,14 @@ def test_only_what_no_survivor_can_read_is_lost_and_only_once_that_is_accepted(
 
     # The check of every step knows no loss, so it begins again with the log as it is now.
     stations.rounds, stations.notes = (
-        Reader(tmp_path / "b").rounds(0, 999),
-        Reader(tmp_path / "b").notes(0, 999),
+        StoreReader(tmp_path / "b").rounds(0, 999),
+        StoreReader(tmp_path / "b").notes(0, 999),
     )
     assert goes_on(stations, rounds)
     for name in names:
         assert verify(tmp_path / name).faults == []
         for table, records in before.items():
-            now = getattr(Reader(tmp_path / name), table)(0, len(records))
+            now = getattr(StoreReader(tmp_path / name), table)(0, len(records))
             changed = [new for new, old in zip(now, records, strict=True) if new != old]
             assert {each.number for each in changed} == lost.get(table, set())
             assert all(map(is_placeholder, changed))
@@ -159,7 +160,7 @@ def test_a_backup_in_the_new_folder_supplies_what_the_survivor_cannot_read(clust
     (tmp_path / "copy").rename(tmp_path / "b")
     assert replace(stations, tmp_path, "b") == []
     assert goes_on(stations, rounds)
-    assert Reader(tmp_path / "a").rounds(5, 1) == stations.rounds[5:6]
+    assert StoreReader(tmp_path / "a").rounds(5, 1) == stations.rounds[5:6]
 
 
 def test_a_station_that_cannot_copy_past_damage_says_so(cluster, tmp_path):

@@ -13,9 +13,11 @@ from harness.log.stores import IDENTITY, all_sound, execute, fill, no_file_may_g
 from harness.log.workload import queued
 from oddspan.errors import UserError
 from oddspan.log import tools
+from oddspan.log.database import FILE, DamagedRecordError, StoreError
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import LogHead, digest_of
 from oddspan.log.replica import State
-from oddspan.log.store import FILE, DamagedRecordError, Reader, Store, StoreError, Write, initialise
+from oddspan.log.store import Store, Write, initialise
 
 
 @pytest.fixture
@@ -52,7 +54,7 @@ def test_a_station_stops_on_tables_that_it_does_not_know_and_moves_nothing(runni
 
 def test_what_is_written_is_read_back_in_pages(tmp_path):
     entries = [record for record in fill(tmp_path, 30) if record.body != b"note"]
-    reader = Reader(tmp_path)
+    reader = StoreReader(tmp_path)
     assert reader.rounds(0, 1000) == entries
     assert reader.rounds(28, 5) == entries[28:]
     assert (
@@ -147,7 +149,7 @@ def test_a_damaged_round_is_not_served_and_verify_names_it(tmp_path, damage):
     fill(tmp_path, 20)
     execute(tmp_path, f"{damage} WHERE number IN (7, 19)")
     complaints = []
-    reader = Reader(tmp_path, complaints.append)
+    reader = StoreReader(tmp_path, complaints.append)
     with pytest.raises(DamagedRecordError):
         reader.rounds(0, 20)
     assert complaints == [("round", 0, 8)]

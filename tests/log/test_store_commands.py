@@ -16,10 +16,11 @@ from harness.sites import random_site
 from oddspan.cli import store as commands
 from oddspan.errors import UserError
 from oddspan.launch.ports import Ports
+from oddspan.log.database import FILE
 from oddspan.log.messages import Heartbeat, Message
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import ReplicaReport, Role, State
-from oddspan.log.store import FILE, Reader
 from oddspan.log.tools import backup, prepare_replacement, unproved, verify
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.keys import make_keys
@@ -57,7 +58,7 @@ def test_verify_prints_the_last_digest_or_exits_with_1(tmp_path, capsys):
 )
 def test_verify_finds_a_round_that_was_rewritten_with_a_digest_of_its_own(tmp_path, number, fault):
     fill(tmp_path, 5)
-    forged = LogHead(number, Reader(tmp_path).rounds(number, 1)[0].previous).next_round(b"forged")
+    forged = LogHead(number, StoreReader(tmp_path).rounds(number, 1)[0].previous).next_round(b"forged")
     execute(
         tmp_path,
         "UPDATE rounds SET body = ?, digest = ? WHERE number = ?",
@@ -135,7 +136,7 @@ def test_a_survivor_that_has_restarted_since_is_named_and_no_loss_need_be_accept
     stations.run(1, rounds)
     assert unproved({name: stations.machines[name].replica_node._beat(0) for name in "bc"}) == ["b"]
     assert replace(stations, tmp_path, "a") == []
-    assert Reader(tmp_path / "a").head()[1].lost, "a second loss must still stop the cluster"
+    assert StoreReader(tmp_path / "a").head()[1].lost, "a second loss must still stop the cluster"
     stations.start("a")
     assert all_sound(stations, rounds, tmp_path)
 
@@ -217,7 +218,7 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
         else:
             asyncio.run(replace_beside_survivors(cluster))
             assert "No saved round is lost" in capsys.readouterr().out
-            assert Reader(tmp_path / "data" / "a").head()[0] == identity
+            assert StoreReader(tmp_path / "data" / "a").head()[0] == identity
 
 
 def test_no_station_is_replaced_while_another_cannot_read_its_store(tmp_path):

@@ -12,11 +12,13 @@ from harness.log.stations import Stations
 from harness.log.stores import IDENTITY, fill
 from harness.log.workload import exact, queued
 from oddspan.log import tools, transfer
+from oddspan.log.database import FILE, StoreError
 from oddspan.log.decision import refused
 from oddspan.log.draft import draft_of
 from oddspan.log.numbering import NOBODY_DECIDED
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import LogHead
-from oddspan.log.store import FILE, Reader, Store, StoreError, Write
+from oddspan.log.store import Store, Write
 
 SECTOR = 4096
 SAVED, NOTES, PENDING = 100, 250, 45
@@ -131,7 +133,7 @@ def root_of(stopped, name):
 
 def test_a_file_that_is_set_aside_hands_over_the_pending_rounds_that_can_be_read(stopped, tmp_path):
     assert pending_kept(stopped, tmp_path / "index", root_of(stopped, "notes_by_id")) == PENDING
-    first, *_ = Reader(shutil.copytree(stopped.closed / "a", tmp_path / "copy")).drafts()
+    first, *_ = StoreReader(shutil.copytree(stopped.closed / "a", tmp_path / "copy")).drafts()
     page = sector_of(stopped.closed / "a" / FILE, first) // 4
     assert 0 < pending_kept(stopped, tmp_path / "pending", 4 * page) < PENDING
 

@@ -7,9 +7,9 @@ import pytest
 from msgspec import structs
 
 from harness.sites import edit_site, random_site, with_cells
+from oddspan.log.database import StoreError
 from oddspan.log.election import Lease
 from oddspan.log.status import ReplicaStatus
-from oddspan.log.store import StoreError
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Station
 from oddspan.port import revisions

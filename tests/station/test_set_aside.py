@@ -7,10 +7,12 @@ import pytest
 from harness.log.workload import exact
 from harness.processes import until
 from harness.sites import random_site
+from oddspan.log.database import BrokenStoreError
 from oddspan.log.messages import Heartbeat
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import ReplicaReport, Role, State
-from oddspan.log.store import BrokenStoreError, Reader, Store, initialise
+from oddspan.log.store import Store, initialise
 from oddspan.net.config import Cluster, Station
 from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
@@ -47,4 +49,4 @@ def test_a_stations_pending_rounds_are_stored_again_first_if_it_copies_the_same_
         )
         with pytest.raises(LogExchanged):
             thread._step()
-    assert [draft.name.tick for draft in Reader(folder).drafts()] == kept
+    assert [draft.name.tick for draft in StoreReader(folder).drafts()] == kept

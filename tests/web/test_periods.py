@@ -16,7 +16,7 @@ from oddspan.api.periods import Periods, stretches_in
 from oddspan.client import StationSource
 from oddspan.errors import UserError
 from oddspan.exports.sources import write_run
-from oddspan.log.store import DamagedRecordError
+from oddspan.log.database import DamagedRecordError
 from oddspan.report.page import report
 from oddspan.web import service
 

@@ -15,9 +15,10 @@ from harness.web.helpers import small_site
 from oddspan.alarms import snapshot
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.exports.stored import StoreSource
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State
-from oddspan.log.store import Reader, Store, Write
+from oddspan.log.store import Store, Write
 from oddspan.report.page import report
 
 ROUNDS = 4200
@@ -64,8 +65,10 @@ def test_a_backup_gives_the_same_report_without_reading_its_early_rounds_or_clos
     backup = tmp_path / "backup"
     assert command("backup", folder, backup).returncode == 0
     with (
-        patch.object(Reader, "rounds", autospec=True, side_effect=Reader.rounds) as rounds,
-        patch.object(Reader, "unchecked_times", autospec=True, side_effect=Reader.unchecked_times) as times,
+        patch.object(StoreReader, "rounds", autospec=True, side_effect=StoreReader.rounds) as rounds,
+        patch.object(
+            StoreReader, "unchecked_times", autospec=True, side_effect=StoreReader.unchecked_times
+        ) as times,
     ):
         quick = page(backup, site)
     assert sum(call.args[2] for call in rounds.call_args_list) < 1000

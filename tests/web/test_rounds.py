@@ -13,8 +13,8 @@ from harness.web.fake import decide, served
 from harness.web.helpers import bridge, eventually, get, http, small_site, stream
 from oddspan.api import models, rosters
 from oddspan.client import follow
+from oddspan.log.database import StoreError
 from oddspan.log.decision import Band, Explanation, Pass, refused
-from oddspan.log.store import StoreError
 from oddspan.telemetry.health import Gauge
 from oddspan.web import rendered
 from oddspan.web.turns import in_turn

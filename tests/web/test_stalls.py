@@ -13,7 +13,7 @@ from oddspan.alarms.snapshot import Untrusted
 from oddspan.alerting import indexer, webhook
 from oddspan.alerting.service import Alerting
 from oddspan.api.backend import WebOptions
-from oddspan.log.store import DamagedRecordError
+from oddspan.log.database import DamagedRecordError
 
 
 @pytest.fixture

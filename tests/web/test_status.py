@@ -5,7 +5,7 @@ from harness.web.fake import FakeBackend, served
 from harness.web.helpers import eventually, get, http, small_site
 from oddspan.alerting import indexer, stalls, webhook
 from oddspan.api.watch import StatusWatch
-from oddspan.log.store import DamagedRecordError
+from oddspan.log.database import DamagedRecordError
 
 hook = receiver.hook
 

@@ -11,7 +11,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
 
-from oddspan.log.store import sync
+from oddspan.log.database import sync
 
 FILE: Final = "derived.sqlite"
 _KEPT_DIGESTS: Final = 8

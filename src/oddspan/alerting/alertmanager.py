@@ -23,7 +23,7 @@ from oddspan.alerting.indexer import PATIENCE_S, AlarmIndexer, Delay
 from oddspan.alerting.unsaved import UnsavedAlarms
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.net.outbound import route_to
 from oddspan.runtime.trouble import Trouble
 

@@ -21,9 +21,9 @@ from oddspan.alerting.indexer import SAVE_TIMEOUT_S, AlarmIndexer
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import UserError
+from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
 from oddspan.log.fetches import Pieces, Request, fetch_in
-from oddspan.log.store import StoreError
 from oddspan.mesh.recorded import hour_rounds, recent_rounds
 from oddspan.runtime.trouble import Trouble
 

@@ -20,7 +20,7 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.snapshot import FILE, Untrusted
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.migration.convert import LogConversion
 from oddspan.runtime.process import together
 from oddspan.runtime.trouble import Trouble, failed_write

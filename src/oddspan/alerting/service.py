@@ -13,7 +13,7 @@ from oddspan.alerting.webhook import Webhook
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.times import Times
 from oddspan.api.watch import StatusWatch
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.runtime.process import together
 
 

@@ -31,7 +31,7 @@ from oddspan.alerting.unsaved import Ahead, RecentAlarms, UnsavedAlarms
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Change, Delivery, Status
 from oddspan.api.watch import StatusWatch
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.runtime.trouble import Trouble
 
 WRITE_TIMEOUT_S: Final = 1.0

@@ -16,9 +16,9 @@ from typing import Final, NamedTuple
 
 from msgspec import msgpack
 
+from oddspan.log.database import StoreError, connect, translated
 from oddspan.log.decision import Decision
 from oddspan.log.record import RoundRecord, digest_of
-from oddspan.log.store import StoreError, connect, translated
 from oddspan.log.values import Value, decode_values, encode_values, values_of
 from oddspan.runtime.trouble import lacks_room
 

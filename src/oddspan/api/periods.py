@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from itertools import chain
 from typing import Final, NamedTuple, overload
 
+from oddspan.log.database import BrokenStoreError, DamagedRecordError
 from oddspan.log.decision import ranges
-from oddspan.log.store import BrokenStoreError, DamagedRecordError
 
 BLOCK_ROUNDS: Final = 1024
 NEVER_MS: Final = 2**62

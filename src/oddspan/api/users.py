@@ -19,8 +19,8 @@ from msgspec import Struct
 
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
+from oddspan.log.database import StoreError
 from oddspan.log.record import is_placeholder
-from oddspan.log.store import StoreError
 
 Role = Literal["viewer", "operator", "administrator"]
 ROLES: Final[tuple[Role, ...]] = ("viewer", "operator", "administrator")

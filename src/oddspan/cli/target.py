@@ -7,7 +7,7 @@ from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.exports.sources import RUN_FILES
-from oddspan.log import store
+from oddspan.log import database
 from oddspan.site.files import SCRIPT
 from oddspan.site.load import FILES
 
@@ -15,7 +15,7 @@ _OF_A_RUN: Final = (*RUN_FILES.values(), "meters.csv", "radio.csv", "trace.parqu
 _OWNERS: Final = (
     ("a file of the site", ("site.toml", f"../../{SCRIPT}/../site.toml"), FILES),
     ("a file that the run wrote", (RUN_FILES["site"], "meters.csv"), _OF_A_RUN),
-    ("a file of the store", (store.FILE,), ("*.sqlite*", "*.sha256", RUN_FILES["rounds"])),
+    ("a file of the store", (database.FILE,), ("*.sqlite*", "*.sha256", RUN_FILES["rounds"])),
     ("a file of the cluster", ("cluster.toml",), ("cluster.*", "site.txt")),
     ("one of the cluster's keys", ("authority.crt",), ("*.crt", "*.key", "*.pem", "token")),
 )

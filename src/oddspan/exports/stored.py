@@ -23,11 +23,12 @@ from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
+from oddspan.log.database import StoreError
 from oddspan.log.decision import time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import RoundRecord
 from oddspan.log.revisions import read_history, read_revisions
-from oddspan.log.store import Reader, StoreError
 from oddspan.migration.convert import LogConversion
 from oddspan.site.history import History
 from oddspan.site.load import open_files
@@ -41,7 +42,7 @@ class StoreSource:
 
     def __init__(self, folder: Path, site: Site | None, index: AlarmIndex | None = None) -> None:
         """An `index` that has read a beginning of this log spares it that work."""
-        self._reader = Reader(folder)
+        self._reader = StoreReader(folder)
         with self._reading():
             identity, state = self._reader.head()
             if site is None:

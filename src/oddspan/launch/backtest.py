@@ -23,11 +23,12 @@ from oddspan.exports.stored import StoreSource
 from oddspan.feed.judge import CentralJudge, Floats
 from oddspan.launch.run import START_TIME, publish
 from oddspan.launch.summary import summarize
+from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
 from oddspan.log.record import Identity, LogHead, LogRecord, Note, RoundRecord
 from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
-from oddspan.log.store import Store, StoreError, Write
+from oddspan.log.store import Store, Write
 from oddspan.runtime.files import exclusive
 from oddspan.site.history import History
 from oddspan.site.model import Site

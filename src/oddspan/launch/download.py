@@ -10,7 +10,8 @@ from msgspec import structs
 from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
 from oddspan.launch.cluster import STATIONS
-from oddspan.log.store import Reader, StoreError
+from oddspan.log.database import StoreError
+from oddspan.log.reader import StoreReader
 from oddspan.log.tools import pending
 from oddspan.net.config import Cluster, host_name
 from oddspan.port.downloads import LogEnd, Stated
@@ -91,7 +92,7 @@ def _log_end(folder: Path) -> tuple[LogEnd, int]:
     ends = [(LogEnd(0), 0)]
     for station in STATIONS:
         with suppress(StoreError):  # The others have copies.
-            reader = Reader(folder / station)
+            reader = StoreReader(folder / station)
             notes, saved = PlacingNotes(reader), reader.head()[1].saved.rounds
             notes.read()
             ends.append((notes.end(saved, pending(reader)), reader.disks().last_loss))

@@ -16,7 +16,7 @@ from oddspan.launch.cluster import STATIONS, Running, launched, place, polling
 from oddspan.launch.ports import Ports
 from oddspan.launch.summary import summarize
 from oddspan.log.decision import Decision
-from oddspan.log.store import Reader
+from oddspan.log.reader import StoreReader
 from oddspan.mesh.settings import Protocol
 from oddspan.net.config import Cluster, role_of
 from oddspan.runtime.files import exclusive
@@ -135,7 +135,9 @@ def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -
 
 def _write_figures(history: History, cluster: Cluster, whole: MeterTotals, out: Path) -> str:
     def decisions() -> Iterator[Decision]:
-        entries = Reader(cluster.folder(cluster.stations[0].name)).records("round", 0, len(whole.airtime))
+        entries = StoreReader(cluster.folder(cluster.stations[0].name)).records(
+            "round", 0, len(whole.airtime)
+        )
         return (Decision.decode(entry.body) for entry in entries)
 
     radio = radio_rows(history, whole.airtime, decisions())

@@ -16,9 +16,10 @@ from oddspan.launch.children import ChildProcess, require_alive
 from oddspan.launch.cluster import LOOPBACK, STATIONS, Running, earlier_cluster, launched, place, polling
 from oddspan.launch.download import answer_for
 from oddspan.launch.ports import Ports
+from oddspan.log.database import StoreError
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import read_history
-from oddspan.log.store import Reader, StoreError
 from oddspan.net.config import Address, Cluster, check_cluster
 from oddspan.runtime.files import exclusive, write_whole
 from oddspan.site.alarming import warning_lines
@@ -87,7 +88,7 @@ def _longest_history(site: Site, folder: Path) -> History | None:
     longest: History | None = None
     for station in STATIONS:
         with suppress(StoreError):  # The others have copies.
-            history = read_history(Reader(folder / station), site)
+            history = read_history(StoreReader(folder / station), site)
             if history and not (longest and longest.site.revision >= history.site.revision):
                 longest = history
     if longest is None:

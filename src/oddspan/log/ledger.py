@@ -18,9 +18,9 @@ from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, refused, re
 from oddspan.log.draft import Draft
 from oddspan.log.late import is_late, late_id, verdict_digest
 from oddspan.log.order import End
+from oddspan.log.reader import Span, StoreReader
 from oddspan.log.record import LogRecord, Note, RoundRecord
 from oddspan.log.revisions import revision_id, seal_of
-from oddspan.log.store import Reader, Span
 from oddspan.log.transfer import Transfer
 from oddspan.port.names import FIRST_CLOCK, RoundName
 
@@ -34,7 +34,7 @@ def placing_id(number: int) -> str:
 
 
 class Ledger:
-    def __init__(self, store: Reader, transfer: Transfer, rounds: int) -> None:
+    def __init__(self, store: StoreReader, transfer: Transfer, rounds: int) -> None:
         self._store, self._transfer = store, transfer
         self._entries: dict[int, RoundRecord] = {}
         self._notes: dict[str, Note] = {}

@@ -22,6 +22,7 @@ from msgspec import structs
 
 from oddspan.errors import LastingError
 from oddspan.log.calendar import Calendar, Sightings
+from oddspan.log.database import BrokenStoreError, DisplacedStoreError, StoreError
 from oddspan.log.decision import Decision, revision_of
 from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft, draft_of
@@ -34,6 +35,7 @@ from oddspan.log.numbering import foreseen, propose
 from oddspan.log.order import End
 from oddspan.log.poll import Polls
 from oddspan.log.queue import Queue
+from oddspan.log.reader import Span
 from oddspan.log.receipts import Receipts
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.repair import Repair
@@ -41,15 +43,7 @@ from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.revisions import revision_id
 from oddspan.log.standin import DegradedLeader
 from oddspan.log.status import ReplicaStatus, names_of, standing
-from oddspan.log.store import (
-    UNFINISHED,
-    BrokenStoreError,
-    DisplacedStoreError,
-    Span,
-    Store,
-    StoreError,
-    Write,
-)
+from oddspan.log.store import UNFINISHED, Store, Write
 from oddspan.runtime.trouble import Trouble, failed_write
 
 TICK_S: Final = 0.05

@@ -11,8 +11,8 @@ from contextlib import suppress
 from typing import Final
 
 from oddspan.errors import UserError
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import MAX_NOTE_BYTES, LogRecord, Note, Unchained
-from oddspan.log.store import Reader
 
 MAX_WAITING_NOTES: Final = 256
 NOTES_IN_A_BEAT: Final = 16
@@ -21,7 +21,7 @@ OPENING: Final = "opening-"
 
 
 class WaitingNotes:
-    def __init__(self, store: Reader) -> None:
+    def __init__(self, store: StoreReader) -> None:
         self._store = store
         self._submitted: deque[tuple[str, bytes, Future[None]]] = deque()
         self._waiting: dict[str, bytes] = {}

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 
 from oddspan.log.messages import Heartbeat, RepairRequest
+from oddspan.log.reader import Span
 from oddspan.log.record import Gap, LogHead, LogRecord, chain_of, is_placeholder
-from oddspan.log.store import Span
 from oddspan.log.transfer import RETRY_S, Transfer
 
 

@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from oddspan.log.footprint import WAL
+from oddspan.log.file_identity import WAL
 
 PAGE_BYTES: Final = 16384
 """A page of 4 KiB holds two typical rounds and wastes a quarter of itself."""

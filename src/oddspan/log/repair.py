@@ -4,12 +4,14 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import structs
 
+from oddspan.log.database import BrokenStoreError, StoreError
 from oddspan.log.election import Election
 from oddspan.log.messages import Message, RepairRequest
 from oddspan.log.originals import Originals, Placeholders
+from oddspan.log.reader import Span
 from oddspan.log.record import Gap, LogRecord
 from oddspan.log.replica import Replica, Role
-from oddspan.log.store import BrokenStoreError, Span, Store, StoreError, Write
+from oddspan.log.store import Store, Write
 from oddspan.log.transfer import Transfer
 
 

@@ -13,9 +13,10 @@ from typing import Final
 import msgspec
 from msgspec import Struct
 
+from oddspan.log.database import StoreError
 from oddspan.log.decision import revision_of
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import RoundRecord
-from oddspan.log.store import Reader, StoreError
 from oddspan.site.files import FileName, SiteFiles
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.model import Site
@@ -71,7 +72,7 @@ def seal_of(bodies: Iterable[bytes]) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode(pieces, order="sorted")).digest()
 
 
-def read_revisions(reader: Reader, first: int = 0) -> Iterator[SiteRevision]:
+def read_revisions(reader: StoreReader, first: int = 0) -> Iterator[SiteRevision]:
     """Those that are saved, from `first` on. Raises StoreError."""
     known: dict[tuple[str, ...], bytes] = {}
 
@@ -91,7 +92,7 @@ def read_revisions(reader: Reader, first: int = 0) -> Iterator[SiteRevision]:
         first += 1
 
 
-def read_history(reader: Reader, local: Site) -> History | None:
+def read_history(reader: StoreReader, local: Site) -> History | None:
     """None for a log that an earlier release made, until a station has saved its revision 0."""
     history = None
     for revision in read_revisions(reader):

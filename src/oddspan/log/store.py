@@ -1,8 +1,6 @@
 """A station's folder: one SQLite file with the saved rounds, the notes, the pending rounds and its state.
 
-`Store` is the only writer, and each `write` is one transaction with a full sync. `Reader` opens the file
-read-only for each call, so any number of threads and processes may read. Every row carries a digest that is
-checked each time it is read: that keeps start-up independent of the store's size, and damage is never served.
+`Store` is the only writer, and each `write` is one transaction with a full sync.
 """
 
 import itertools
@@ -10,92 +8,65 @@ import logging
 import os
 import sqlite3
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Final, NamedTuple, TypeVar, cast
+from typing import Final
 
 import msgspec
 from msgspec import structs
 
-from oddspan.errors import LastingError, UserError
+from oddspan.errors import UserError
 from oddspan.log import pages
-from oddspan.log.decision import Decision, ranges, time_of
+from oddspan.log.database import (
+    FILE,
+    BrokenStoreError,
+    DisplacedStoreError,
+    StoreError,
+    connect,
+    sync,
+    translated,
+)
 from oddspan.log.disks import Disks
-from oddspan.log.draft import Draft, draft_of
-from oddspan.log.footprint import WAL, FileIdentity, stamp
-from oddspan.log.late import LATE
+from oddspan.log.draft import Draft
+from oddspan.log.file_identity import WAL, FileIdentity
+from oddspan.log.reader import Complain, StoreReader
 from oddspan.log.record import (
-    Chain,
-    Gap,
     Identity,
     LogHead,
     LogRecord,
-    Note,
     RoundRecord,
-    chain_of,
     digest_of,
     is_placeholder,
 )
 from oddspan.log.replica import State
+from oddspan.log.schema import (
+    QUEUED,
+    SCHEMA,
+    TABLES,
+    VERSION,
+    check_format,
+    drop_damaged_drafts,
+    holds_draft,
+    insert_records,
+    keep_apart,
+    mend_record,
+    note_gaps,
+    read_head,
+    read_meta,
+    replace_record,
+    set_head,
+    set_meta,
+    stored_draft,
+)
 
 log = logging.getLogger(__name__)
-T = TypeVar("T")
 
 UNFINISHED: Final = "is from a `replace-station --accept-loss` that did not finish: repeat that command"
-FILE: Final = "log.sqlite"
-VERSION: Final = 1
-_SCHEMA: Final = (
-    "CREATE TABLE meta (key TEXT PRIMARY KEY, value BLOB, digest BLOB) WITHOUT ROWID",
-    "CREATE TABLE rounds (number INTEGER PRIMARY KEY, previous BLOB, digest BLOB, body BLOB)",
-    "CREATE TABLE notes (number INTEGER PRIMARY KEY, previous BLOB, digest BLOB, body BLOB,"
-    " id TEXT, rounds_before INTEGER)",
-    "CREATE INDEX notes_by_id ON notes (id)",
-    "CREATE TABLE pending (number INTEGER PRIMARY KEY, value BLOB, digest BLOB)",
-    "CREATE TABLE damaged (chain TEXT, number INTEGER, previous BLOB, digest BLOB, body BLOB)",
-)
-_TABLES: Final[dict[Chain, tuple[str, Callable[..., LogRecord]]]] = {
-    "round": ("rounds", RoundRecord),
-    "note": ("notes", Note),
-}
-_ROWS_AT_ONCE: Final = 128
 _MIXED_ROWS: Final = 2000
 """Only the write-ahead log outlasts an overwritten main file, and it holds the last rows, not the first."""
 _OVERWRITTEN: Final = "something else has written to it"
-_LATE_NOTES: Final = f"FROM notes INDEXED BY notes_by_id WHERE id > '{LATE}' AND id < '{LATE}~'"
-_LATE: Final = "late"
-_KEPT_APART: Final = f"FROM damaged WHERE chain = '{_LATE}'"
-_QUEUED: Final = "queued"
-_NUMBERED: Final = "pending"
-"""These two go into a draft's digest. An earlier release stored its round, its merit and its body."""
-_BROKEN: Final = (
-    sqlite3.SQLITE_CORRUPT,
-    sqlite3.SQLITE_NOTADB,
-    sqlite3.SQLITE_ERROR,
-    sqlite3.SQLITE_CONSTRAINT,
-)
-"""The statements here are fixed and valid, so a missing table or a clash of keys is damage too."""
-_NO_ROOM: Final = sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE
-
-
-class StoreError(Exception):
-    """The store cannot be used just now, as when the disk is full. Nothing is known to be lost."""
-
-
-class BrokenStoreError(StoreError):
-    """The file's own structure, or the station's state in it, is damaged."""
-
-
-class DisplacedStoreError(StoreError):
-    """The files in the folder are not as the writer left them, so it must open them again."""
-
-
-class DamagedRecordError(StoreError):
-    def __init__(self, chain: Chain, number: int) -> None:
-        super().__init__(f"{chain} {number} is damaged or missing")
-        self.chain: Chain = chain
-        self.number = number
 
 
 @dataclass(frozen=True)
@@ -115,140 +86,10 @@ class Write:
     originals: Sequence[LogRecord] = ()
     """The records that one whole `Gap` stands for. Or placeholders, and then the records are kept apart."""
     unfinished: bool | None = None
-    """As `Reader.unfinished`, if that changes."""
+    """As `StoreReader.unfinished`, if that changes."""
 
 
-class Span(NamedTuple):
-    """The records that one read passed. A damaged page may fail a scan, and yet yield each row by key."""
-
-    chain: Chain
-    first: int
-    limit: int
-
-
-Complain = Callable[[Span], None]
-
-
-class Reader:
-    """Any read may raise StoreError. `complain` is told which records, to get them repaired."""
-
-    def __init__(self, folder: Path, complain: Complain = lambda span: None) -> None:
-        self.path = folder / FILE
-        self._complain = complain
-
-    def head(self) -> tuple[Identity | None, State]:
-        with self._connection() as db:
-            return read_head(db)
-
-    def disks(self) -> Disks:
-        with self._connection() as db:
-            return _meta(db, "disks", Disks, absent=Disks())
-
-    def gaps(self) -> tuple[Gap, ...]:
-        with self._connection() as db:
-            return _gaps(db)
-
-    def unfinished(self) -> bool:
-        """Whether it has placeholders from a replacement that has yet to check and report them."""
-        with self._connection() as db:
-            return _meta(db, "unfinished", bool, absent=False)
-
-    def rounds(self, first: int, limit: int) -> list[RoundRecord]:
-        """Up to `limit` consecutive saved rounds."""
-        return cast(list[RoundRecord], list(self.records("round", first, limit)))
-
-    def unchecked_times(self, rounds: range) -> list[tuple[int, int | None]]:
-        """Each round's number and stored time, without the cost of its digest. Never serve these."""
-        query = "SELECT number, substr(CAST(body AS BLOB), 1, 16) FROM rounds WHERE number BETWEEN ? AND ?"
-        with self._snapshot() as db:
-            return [
-                (n, time_of(head or b"")) for n, head in db.execute(query, (rounds.start, rounds.stop - 1))
-            ]
-
-    def notes(self, first: int, limit: int) -> list[Note]:
-        return cast(list[Note], list(self.records("note", first, limit)))
-
-    def records(self, chain: Chain, first: int, limit: int) -> Iterator[LogRecord]:
-        """Yields the sound records before a damaged one, then raises."""
-        table, make = _TABLES[chain]
-        query = f"SELECT * FROM {table} WHERE number BETWEEN ? AND ? ORDER BY number"
-        number = start = max(first, 0)
-        try:
-            # Never the writer's connection, whose cache would hide what other readers find.
-            with self._snapshot() as db:
-                end = max(min(first + limit, _meta(db, "saved", LogHead).length(chain)), 0)
-                with closing(db.execute(query, (min(number, end), end - 1))) as rows:
-                    while number < end:
-                        row = rows.fetchone()
-                        if row is None or row[0] != number or not (record := make(*row)).intact:
-                            raise DamagedRecordError(chain, number)
-                        yield record
-                        number += 1
-        except StoreError:
-            self._complain(Span(chain, start, number + 1 - start))
-            raise
-
-    def drafts(self) -> list[Draft]:
-        return list(self.queued())
-
-    def queued(self, positions: range = range(2**62)) -> Iterator[Draft]:
-        """The queue, or a part of it. A damaged draft counts as never decided."""
-        query = "SELECT value, digest FROM pending WHERE number >= ? AND number < ? ORDER BY number"
-        with self._connection() as db:
-            rows = db.execute(query, (positions.start, positions.stop))
-            yield from (_draft(*row) for row in rows if _is_draft(*row))
-
-    def late(self, first: int, limit: int) -> list[Note]:
-        """Up to `limit` of the saved late verdicts, counted from 0."""
-        query = f"SELECT number {_LATE_NOTES} ORDER BY number LIMIT ? OFFSET ?"
-        with self._connection() as db:
-            numbers = [number for (number,) in db.execute(query, (limit, first))]
-        return [note for start, stop in ranges(numbers) for note in self.notes(start, stop - start)]
-
-    def late_count(self) -> int:
-        with self._connection() as db:
-            return int(db.execute(f"SELECT count(*) {_LATE_NOTES}").fetchone()[0])
-
-    def kept_apart(self) -> list[Draft]:
-        """The late verdicts that an earlier release kept outside the log."""
-        with self._connection() as db:
-            rows = db.execute(
-                f"SELECT DISTINCT number, body, digest {_KEPT_APART} ORDER BY number"
-            ).fetchall()
-        bodies = (body for _, body, digest in rows if digest == digest_of(_LATE, body))
-        return [structs.replace(draft_of(Decision.decode(body)), late=True) for body in bodies]
-
-    def damaged_unsaved(self) -> list[str]:
-        """The pending verdicts, and those that were kept apart, that fail their digests."""
-        with self._connection() as db:
-            pending = db.execute("SELECT number, value, digest FROM pending").fetchall()
-            apart = db.execute(f"SELECT number, body, digest {_KEPT_APART}").fetchall()
-        faults = [f"pending verdict {n}" for n, value, digest in pending if not _is_draft(value, digest)]
-        return faults + [f"late round {n}" for n, body, digest in apart if digest != digest_of(_LATE, body)]
-
-    def note(self, note_id: str) -> Note | None:
-        with self._connection() as db:
-            found = db.execute("SELECT number FROM notes WHERE id = ?", (note_id,)).fetchone()
-        return self.notes(found[0], 1)[0] if found else None
-
-    def notes_named(self, prefix: str) -> list[int]:
-        """The numbers of the notes whose ids begin so, in the order of those ids."""
-        query = "SELECT number FROM notes INDEXED BY notes_by_id WHERE id >= ? AND id < ? ORDER BY id"
-        with self._connection() as db:
-            return [number for (number,) in db.execute(query, (prefix, f"{prefix}~"))]
-
-    def has_note(self, note_id: str) -> bool:
-        with self._connection() as db:
-            return bool(db.execute("SELECT 1 FROM notes WHERE id = ?", (note_id,)).fetchall())
-
-    def _snapshot(self) -> AbstractContextManager[sqlite3.Connection]:
-        return _snapshot(self.path)
-
-    def _connection(self) -> AbstractContextManager[sqlite3.Connection]:
-        return self._snapshot()
-
-
-class _WritersReader(Reader):
+class _WritersReader(StoreReader):
     """It reads no other file than the one that the writer has open."""
 
     def __init__(self, writer: "Store", complain: Complain) -> None:
@@ -270,7 +111,7 @@ class _WritersReader(Reader):
                 yield db
 
 
-class Store(Reader):
+class Store(StoreReader):
     """The writer. Only one may have a folder open, and one thread at a time may use it."""
 
     exchanged = False
@@ -312,9 +153,9 @@ class Store(Reader):
             db.execute(f"PRAGMA journal_size_limit = {64 << 20}")
             if db.execute("PRAGMA page_count").fetchone()[0] <= 1:
                 with self._transaction():
-                    for statement in _SCHEMA:
+                    for statement in SCHEMA:
                         db.execute(statement)
-                    _set_meta(db, "version", VERSION)
+                    set_meta(db, "version", VERSION)
                     set_head(db, None, State(lost=True))
                 sync(self.path.parent)
                 sync(self.path.parent.parent)
@@ -411,29 +252,29 @@ class Store(Reader):
 
     def _commit(self, write: Write) -> None:
         with translated(), self._transaction() as db:
-            stored = _meta(db, "saved", LogHead)
+            stored = read_meta(db, "saved", LogHead)
             # A write whose sync failed may yet have got through.
             if stored != write.state.saved:
-                _insert(db, write.records)
+                insert_records(db, write.records)
             set_head(db, write.identity, write.state)
             if write.disks is not None:
-                _set_meta(db, "disks", write.disks)
+                set_meta(db, "disks", write.disks)
             if write.unfinished is not None:
-                _set_meta(db, "unfinished", write.unfinished)
+                set_meta(db, "unfinished", write.unfinished)
             for draft in write.drafts:
                 value = msgspec.msgpack.encode(draft)
-                row = draft.position, value, digest_of(_QUEUED, value)
+                row = draft.position, value, digest_of(QUEUED, value)
                 db.execute("INSERT OR REPLACE INTO pending VALUES (?, ?, ?)", row)
             db.executemany("DELETE FROM pending WHERE number = ?", ((each,) for each in write.settled))
             if write.records:
-                _drop_damaged_drafts(db)
-            changed = [record for record in write.mended if _mend(db, record, stored)]
+                drop_damaged_drafts(db)
+            changed = [record for record in write.mended if mend_record(db, record, stored)]
             for record in write.originals:
                 if is_placeholder(record):
-                    _keep_apart(db, record)
-                _replace(db, record)
+                    keep_apart(db, record)
+                replace_record(db, record)
             if changed := [*changed, *write.originals, *filter(is_placeholder, write.records)]:
-                _note_gaps(db, changed)
+                note_gaps(db, changed)
 
     def check_small_tables(self) -> None:
         """Raises BrokenStoreError for a flaw where no digest shows it: in the order of rows, or an index."""
@@ -442,7 +283,7 @@ class Store(Reader):
                 if db.execute(f"PRAGMA integrity_check({table})").fetchall() != [("ok",)]:
                     raise BrokenStoreError(f"the table {table!r} is damaged")
 
-    def reader(self, complain: Complain) -> Reader:
+    def reader(self, complain: Complain) -> StoreReader:
         return _WritersReader(self, complain)
 
     def rescue(self) -> tuple[Identity | bytes | None, list[Draft]]:
@@ -459,7 +300,7 @@ class Store(Reader):
         """Closes a broken file, and searches all its pages for its log's origin and for pending rounds."""
 
         def is_draft(row: pages.Row) -> bool:
-            return len(row[1]) == 2 and _is_draft(*row[1])
+            return len(row[1]) == 2 and holds_draft(*row[1])
 
         def is_first_round(row: pages.Row) -> bool:
             return row[0] == 0 and len(row[1]) == 3 and RoundRecord(0, *row[1]).intact
@@ -468,7 +309,7 @@ class Store(Reader):
         with translated():
             rows = list(pages.rows(self.path, lambda row: len(row[1]) == 2 or is_first_round(row)))
         origin = next((row[1][0] for row in rows if is_first_round(row)), None)
-        drafts = (_draft(*row[1]) for row in rows if is_draft(row))
+        drafts = (stored_draft(*row[1]) for row in rows if is_draft(row))
         return origin, sorted(drafts, key=lambda draft: draft.position)
 
     def set_aside(self) -> None:
@@ -491,7 +332,7 @@ class Store(Reader):
                 self._db = None
 
     def _durable_head(self, db: sqlite3.Connection) -> tuple[Identity | None, State]:
-        _check_format(db, self.path)
+        check_format(db, self.path)
         head = read_head(db)
         # A process that was killed while syncing leaves a commit that can be read but is not durable.
         for path in self._files():
@@ -544,83 +385,9 @@ def initialise(folder: Path, identity: Identity) -> None:
         raise UserError(f"{folder / FILE}: {error}") from None
 
 
-@contextmanager
-def _snapshot(path: Path) -> Iterator[sqlite3.Connection]:
-    with translated():
-        if not path.exists():
-            raise BrokenStoreError("the file is gone")
-        with reading(path) as db:
-            db.execute("BEGIN")
-            _check_format(db, path)
-            yield db
-
-
-@contextmanager
-def reading(path: Path) -> Iterator[sqlite3.Connection]:
-    # SQLite shares its write-ahead log through an index file, which it cannot make in a read-only folder or
-    # on a full disk. A station that wrote there would have made one, so this reader is alone, and needs none.
-    shared = _shared(path) if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists() else None
-    alone = shared is None
-    before = stamp(path) if alone else None
-    try:
-        with closing(shared or connect(path, "ro", alone)) as db:
-            yield db
-    finally:
-        # It held no lock, so what it read may be part old and part new, and look like damage.
-        if alone and stamp(path) != before:
-            raise StoreError("a station began to write to it meanwhile; try again")
-
-
-def _shared(path: Path) -> sqlite3.Connection | None:
-    """None if there is no room for the index file."""
-    db = connect(path, "ro")
-    try:
-        db.execute("PRAGMA schema_version").fetchall()
-    except sqlite3.DatabaseError as error:
-        db.close()
-        if error.sqlite_errorcode in _NO_ROOM:
-            return None
-        raise
-    return db
-
-
-def connect(path: Path, mode: str, alone: bool = False) -> sqlite3.Connection:
-    """One that is `alone` takes no lock, and keeps the index of the write-ahead log in memory."""
-    uri = f"{path.absolute().as_uri()}?mode={mode}"
-    if alone:
-        uri += "&vfs=unix-none" if Path(f"{path}{WAL}").exists() else "&immutable=1"
-    db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
-    if alone:
-        db.execute("PRAGMA locking_mode = EXCLUSIVE")
-    # Damaged text must reach the check of its digest.
-    db.text_factory = lambda raw: raw.decode(errors="replace")
-    return db
-
-
-def sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-@contextmanager
-def translated() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise StoreError(error.strerror) from error
-    except UnicodeDecodeError as error:
-        raise BrokenStoreError("the schema is damaged") from error
-    except sqlite3.DatabaseError as error:
-        broken = getattr(error, "sqlite_errorcode", 0) & 0xFF in _BROKEN
-        raise (BrokenStoreError if broken else StoreError)(str(error)) from error
-
-
 def _is_mixed(db: sqlite3.Connection, identity: Identity | None) -> bool:
     """Whether sound rows of another log show through its own, as when its main file was overwritten."""
-    for table, make in _TABLES.values() if identity else ():
+    for table, make in TABLES.values() if identity else ():
         assert identity is not None
         links = {0: LogHead.origin(identity).round_digest}
         for row in db.execute(f"SELECT * FROM {table} ORDER BY number LIMIT {_MIXED_ROWS}").fetchall():
@@ -634,120 +401,3 @@ def _is_mixed(db: sqlite3.Connection, identity: Identity | None) -> bool:
 def _progress(state: State) -> tuple[int, int, int]:
     """It only rises, as a store is written."""
     return state.term, state.saved.size, state.proposal.term if state.proposal else -1
-
-
-def _meta(db: sqlite3.Connection, key: str, kind: type[T], absent: T | None = None) -> T:
-    rows = db.execute("SELECT value, digest FROM meta WHERE key = ?", (key,)).fetchall()
-    if not rows and absent is not None:
-        return absent
-    for value, digest in rows:
-        if digest == digest_of(key, value):
-            return msgspec.msgpack.decode(value, type=kind)
-    raise BrokenStoreError(f"the record of {key!r} is damaged")
-
-
-def _set_meta(db: sqlite3.Connection, key: str, value: object) -> None:
-    encoded = msgspec.msgpack.encode(value)
-    db.execute("INSERT OR REPLACE INTO meta VALUES (?, ?, ?)", (key, encoded, digest_of(key, encoded)))
-
-
-def _check_format(db: sqlite3.Connection, path: Path) -> None:
-    """What another program has added is no damage, so the file must stay where it is.
-
-    Damage may change a letter of a statement, but not its length. SQLite's own tables do not count.
-    """
-    rows = db.execute("SELECT lower(name), sql FROM sqlite_master").fetchall()
-    found = [(name, sql) for name, sql in rows if not str(name).startswith("sqlite_")]
-    own = {(statement.split()[2], len(statement)) for statement in _SCHEMA}
-    if unknown := [str(name) for name, sql in found if (name, len(sql or "")) not in own]:
-        raise LastingError(
-            f"{path} has tables or indexes that this oddspan does not know: {', '.join(unknown)}."
-            " Undo what was added, or use the program that wrote them. The file is left as it is"
-        )
-    if (version := _meta(db, "version", int)) != VERSION:
-        raise LastingError(f"{path} has format {version}, and this oddspan reads format {VERSION}")
-    if {statement for _, statement in found} != set(_SCHEMA):
-        raise BrokenStoreError("the schema is damaged")
-
-
-def read_head(db: sqlite3.Connection) -> tuple[Identity | None, State]:
-    state = _meta(db, "state", State)
-    if state.saved != _meta(db, "saved", LogHead):
-        raise BrokenStoreError("the state and the end of the log disagree")
-    return _meta(db, "identity", cast(type[Identity | None], Identity | None)), state
-
-
-def set_head(db: sqlite3.Connection, identity: Identity | None, state: State) -> None:
-    _set_meta(db, "identity", identity)
-    _set_meta(db, "state", state)
-    # Readers need only this of the state, whose proposal can be large.
-    _set_meta(db, "saved", state.saved)
-
-
-def _is_draft(value: bytes, digest: bytes) -> bool:
-    return digest == digest_of(_QUEUED, value) or digest == digest_of(_NUMBERED, value)
-
-
-def _draft(value: bytes, digest: bytes) -> Draft:
-    if digest == digest_of(_QUEUED, value):
-        return msgspec.msgpack.decode(value, type=Draft)
-    number, _, body, *_ = msgspec.msgpack.decode(value)
-    return structs.replace(draft_of(Decision.decode(body)), position=number)
-
-
-def _drop_damaged_drafts(db: sqlite3.Connection) -> None:
-    """Those at the front of the queue, once the log has gone on without them."""
-    query = "SELECT number, value, digest FROM pending ORDER BY number LIMIT 1"
-    while (rows := db.execute(query).fetchall()) and not _is_draft(*rows[0][1:]):
-        if not db.execute("DELETE FROM pending WHERE number = ?", rows[0][:1]).rowcount:
-            raise BrokenStoreError("the table 'pending' is damaged")
-
-
-def _insert(db: sqlite3.Connection, records: Sequence[LogRecord]) -> None:
-    """Many to a statement, as SQLite's work for each is more than a row's."""
-    for table, kind in _TABLES.values():
-        rows = [structs.astuple(record) for record in records if type(record) is kind]
-        for first in range(0, len(rows), _ROWS_AT_ONCE):
-            batch = rows[first : first + _ROWS_AT_ONCE]
-            places = ", ".join([f"({', '.join('?' * len(batch[0]))})"] * len(batch))
-            db.execute(f"INSERT INTO {table} VALUES {places}", list(itertools.chain.from_iterable(batch)))
-
-
-def _mend(db: sqlite3.Connection, record: LogRecord, saved: LogHead) -> bool:
-    chain = chain_of(record)
-    table, make = _TABLES[chain]
-    if record.number >= saved.length(chain):
-        return False
-    row = db.execute(f"SELECT * FROM {table} WHERE number = ?", (record.number,)).fetchone()
-    if row is not None and make(*row).intact:
-        return False
-    _keep_apart(db, record)
-    _replace(db, record)
-    return True
-
-
-def _keep_apart(db: sqlite3.Connection, record: LogRecord) -> None:
-    """The row that this is about to replace, if there is one."""
-    chain = chain_of(record)
-    rows = f"SELECT ?, number, previous, digest, body FROM {_TABLES[chain][0]} WHERE number = ?"
-    db.execute(f"INSERT INTO damaged {rows}", (chain, record.number))
-
-
-def _replace(db: sqlite3.Connection, record: LogRecord) -> None:
-    table, _ = _TABLES[chain_of(record)]
-    db.execute(f"DELETE FROM {table} WHERE number = ?", (record.number,))
-    _insert(db, (record,))
-
-
-def _gaps(db: sqlite3.Connection) -> tuple[Gap, ...]:
-    return _meta(db, "gaps", tuple[Gap, ...], absent=())
-
-
-def _note_gaps(db: sqlite3.Connection, written: Sequence[LogRecord]) -> None:
-    before, gaps = _gaps(db), list[Gap]()
-    for chain in _TABLES:
-        empty = {n: True for gap in before if gap.chain == chain for n in range(gap.first, gap.stop)}
-        empty |= {each.number: is_placeholder(each) for each in written if chain_of(each) == chain}
-        gaps += (Gap(chain, *span) for span in ranges(filter(empty.get, empty)))
-    if tuple(gaps) != before:
-        _set_meta(db, "gaps", gaps)

@@ -13,30 +13,27 @@ from typing import Final, get_args
 from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.log.database import (
+    FILE,
+    BrokenStoreError,
+    DamagedRecordError,
+    StoreError,
+    connect,
+    reading,
+    sync,
+    translated,
+)
 from oddspan.log.decision import Decision, revision_of
 from oddspan.log.disks import Disks
 from oddspan.log.messages import Heartbeat, Offer
 from oddspan.log.order import End, ordered
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import Chain, Identity, LogHead, Note
 from oddspan.log.replica import Role, State
 from oddspan.log.revisions import read_revisions, revision_id
 from oddspan.log.salvage import Ask, Salvage
-from oddspan.log.store import (
-    FILE,
-    UNFINISHED,
-    BrokenStoreError,
-    DamagedRecordError,
-    Reader,
-    Store,
-    StoreError,
-    Write,
-    connect,
-    read_head,
-    reading,
-    set_head,
-    sync,
-    translated,
-)
+from oddspan.log.schema import read_head, set_head
+from oddspan.log.store import UNFINISHED, Store, Write
 from oddspan.runtime.files import exclusive
 
 MAX_FAULTS: Final = 20
@@ -56,7 +53,7 @@ class Verification:
     """How many of the notes are late verdicts."""
 
 
-def pending(reader: Reader) -> list[Decision]:
+def pending(reader: StoreReader) -> list[Decision]:
     """A store's pending verdicts, in order, under the numbers that they would get if no others came."""
     end, rounds = End(), reader.head()[1].saved.rounds
     for entry in reader.rounds(rounds - 1, 1):
@@ -70,7 +67,7 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
 
     A station can do without `unsaved` records, so a backup does not check them.
     """
-    reader = Reader(folder)
+    reader = StoreReader(folder)
     if not reader.path.is_file():
         raise UserError(f"{folder} is not a station's folder or a backup: it has no {FILE}")
     saved, faults, late = LogHead(), [], 0
@@ -104,7 +101,7 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
 
 
 def _chain_faults(
-    reader: Reader, chain: Chain, origin: LogHead, saved: LogHead, progress: Progress
+    reader: StoreReader, chain: Chain, origin: LogHead, saved: LogHead, progress: Progress
 ) -> Iterator[str]:
     previous: bytes | None = origin.round_digest
     number, length, rounds_before = 0, saved.length(chain), 0

@@ -14,10 +14,12 @@ from heapq import merge
 from itertools import islice
 from typing import Final
 
+from oddspan.log.database import BrokenStoreError, DamagedRecordError, StoreError
 from oddspan.log.messages import CHUNK_RECORDS, Fetch, Heartbeat, Message, RepairRequest, bounded
+from oddspan.log.reader import Span
 from oddspan.log.record import Chain, LogHead, LogRecord, Note, RoundRecord, chain_of
 from oddspan.log.replica import Role
-from oddspan.log.store import BrokenStoreError, DamagedRecordError, Span, Store, StoreError
+from oddspan.log.store import Store
 
 RETRY_S: Final = 1.0
 PATCH_RECORDS: Final = 64

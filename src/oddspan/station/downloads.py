@@ -15,11 +15,12 @@ import msgspec
 from msgspec import structs
 
 from oddspan.errors import DecodeError
+from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
 from oddspan.log.ledger import placing_id
+from oddspan.log.reader import StoreReader
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.status import ReplicaStatus
-from oddspan.log.store import Reader, StoreError
 from oddspan.log.values import sensors_with_values
 from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Waiting
 
@@ -34,7 +35,7 @@ OTHER_FILE: Final = "its readings are not another host's; restart both on one fi
 class PlacingNotes:
     """What one store holds. Its methods raise StoreError."""
 
-    def __init__(self, reader: Reader) -> None:
+    def __init__(self, reader: StoreReader) -> None:
         self._reader = reader
         self.count = 0
         self.placing: Placing | None = None
@@ -124,7 +125,7 @@ class Placer:
         self._offered_s: float | None = None
         self._proposed: tuple[str, int] | None = None
 
-    def follow(self, reader: Reader, status: ReplicaStatus) -> None:
+    def follow(self, reader: StoreReader, status: ReplicaStatus) -> None:
         notes = self._notes = self._notes or PlacingNotes(reader)
         before = self._end
         if self._followed != (status.rounds, status.notes):

@@ -10,9 +10,9 @@ from msgspec import structs
 
 from oddspan.api.backend import Conflict, Unavailable
 from oddspan.errors import LastingError, UserError
+from oddspan.log.database import StoreError
 from oddspan.log.node import ReplicaNode
 from oddspan.log.revisions import notes_of, read_revisions
-from oddspan.log.store import StoreError
 from oddspan.net.config import Cluster
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import AT_A_START, History, SiteRevision

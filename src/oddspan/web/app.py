@@ -16,7 +16,7 @@ from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Problem
 from oddspan.errors import UserError
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.runtime.tasks import background
 from oddspan.web import (
     routes_alarms,

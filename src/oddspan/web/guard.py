@@ -17,7 +17,7 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from oddspan.api.backend import Unavailable
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.net.outbound import is_loopback
 from oddspan.web.access import READING, admit, admitted
 from oddspan.web.service import WebService, unavailable

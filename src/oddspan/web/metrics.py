@@ -18,7 +18,7 @@ from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
 from oddspan.api.long import whole
 from oddspan.api.models import Batteries, Part, RoundStatus, RoundValues, RoundView
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.site.alarming import criteria_of
 from oddspan.telemetry.life import YEAR_S
 from oddspan.web.service import WebService

@@ -14,8 +14,8 @@ from typing import Final
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.long import Body
 from oddspan.api.watch import StatusWatch
+from oddspan.log.database import StoreError
 from oddspan.log.record import RoundRecord
-from oddspan.log.store import StoreError
 from oddspan.web.turns import in_turn
 
 PAGE_BYTES: Final = 8 * 2**20

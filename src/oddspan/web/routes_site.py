@@ -11,7 +11,7 @@ from fastapi.responses import PlainTextResponse
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Absences, Intervals, Layout, MeshHealth, SiteInfo
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.web.absences import absences_in
 from oddspan.web.metrics import CONTENT_TYPE, exposition
 from oddspan.web.routes_rounds import NOT_SAVED, require_saved

@@ -13,7 +13,7 @@ from oddspan.api.models import SensorValue
 from oddspan.api.trends import saved_entries
 from oddspan.api.views import Views
 from oddspan.api.watch import StatusWatch
-from oddspan.log.store import StoreError
+from oddspan.log.database import StoreError
 from oddspan.web.turns import in_turn
 
 FILE: Final = "values.sqlite"
