@@ -117,12 +117,12 @@ class Guarded(Outgoing):
     @property
     def receipt_due(self) -> int:
         """For the copies that escorts have taken."""
-        hop, copies = _HOP_BEATS * self._link.timetable.beat, self._copies.items()
+        hop, copies = (_HOP_BEATS + self._link.patience) * self._link.timetable.beat, self._copies.items()
         return max((each.heard + hop * len(way.nodes) for way, each in copies if each.is_taken), default=0)
 
     def chances(self, now: int) -> list[tuple[int, Outgoing]]:
         if self.starts < (
-            1 if self._link.reached.intersection(self._ways) else _DIRECT_STARTS
+            1 if self._link.reached.intersection(self._ways) else _DIRECT_STARTS + self._link.patience
         ) or not super().chances(now):
             return super().chances(now)
         # While a copy and its receipt are under way, another try could only collide with them.

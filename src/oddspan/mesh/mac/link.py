@@ -115,6 +115,7 @@ class Link:
         "make_room",
         "node",
         "now",
+        "patience",
         "reached",
         "round",
         "stuck",
@@ -138,6 +139,8 @@ class Link:
         """They end with the round."""
         self.detours: tuple[Detour, ...] = ()
         """As in a route."""
+        self.patience = 0
+        """In beats: how much longer it waits before each use of a detour. A long report's copy is dear."""
         self.woken = 0
         """Up to this slot of the round, it knows of a neighbour that is stuck."""
         self.reached = frozenset[Detour]()

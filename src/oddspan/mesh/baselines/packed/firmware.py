@@ -27,6 +27,9 @@ VALUE_BYTES: Final = 0.75
 """In a block that rests on the last round's."""
 MOST_BLOCK_BYTES: Final = POOL_BYTES * 3 // 4
 """Of one report. Blocks beyond this wait for the gateway to ask again, as its parent has no room for them."""
+_PATIENT_BEATS: Final = 4
+"""A receiver is deaf for so many while it takes another's report."""
+_MOST_HALVINGS: Final = 4
 _WANTS: Final = b"\0"
 """No query of the stations' begins so."""
 
@@ -36,18 +39,23 @@ class Wants(NamedTuple):
 
     opened: list[int]
     unreadable: list[int]
+    halvings: int = 0
+    """Of the room in a report."""
 
     def encode(self) -> bytes:
         out = Writer()
-        for senders in self:
-            out.rising(senders)
+        out.rising(self.opened)
+        out.rising(self.unreadable)
+        out.number(self.halvings)
         return _WANTS + out.to_bytes()
 
     @staticmethod
     def decode(query: bytes) -> "Wants":
         """The installer's plan, which stands for good, wants everything."""
+        if not query.startswith(_WANTS):
+            return Wants([], [])
         source = Reader(query[1:])
-        return Wants(source.rising(), source.rising()) if query.startswith(_WANTS) else Wants([], [])
+        return Wants(source.rising(), source.rising(), source.number())
 
 
 class Packer(Digest):
@@ -67,19 +75,37 @@ class Packer(Digest):
             self._block = self._chain.pack(node, self._link.round, kept, kinds, afresh)
         sent = [block for part in parts for block in blocks.decode(part[0], kinds)]
         sent += [self._block] * (node not in wants.opened)
-        while len(summary := blocks.encode(sent, kinds)) > MOST_BLOCK_BYTES and len(sent) > 1:
+        room = MOST_BLOCK_BYTES >> wants.halvings
+        while len(summary := blocks.encode(sent, kinds)) > room and len(sent) > 1:
             del sent[0]
         return (summary,)
+
+
+class References:
+    """What a gateway keeps from round to round."""
+
+    def __init__(self) -> None:
+        self.chains: dict[int, Chain] = {}
+        self.sought: set[int] = set()
+        """Those that it has asked for fresh blocks in this round."""
+        self.halvings = 0
+        """Fresh blocks that are too long to come in time would be asked for in vain for ever. So each round
+        that restores no reference halves the reports of the next one's calls."""
+
+    def turn(self, number: int) -> None:
+        self.chains = {sender: chain for sender, chain in self.chains.items() if chain.round >= number - 1}
+        in_vain = self.sought.isdisjoint(self.chains)
+        self.halvings = min(_MOST_HALVINGS, self.halvings + in_vain) if self.sought else 0
+        self.sought = set()
 
 
 class Unpacker(Files):
     """To the rest of the gateway, every value seems to have come by name."""
 
-    def __init__(self, link: Link, kinds: Kinds, chains: dict[int, Chain]) -> None:
+    def __init__(self, link: Link, kinds: Kinds, references: References) -> None:
         super().__init__(kinds)
-        self._number, self._chains = link.round, chains
-        for sender in [sender for sender, chain in chains.items() if chain.round < link.round - 1]:
-            del chains[sender]
+        self._number, self._references = link.round, references
+        references.turn(link.round)
         self._values: Values = {}
         self._opened: set[int] = set()
         self._unreadable: set[int] = set()
@@ -88,7 +114,9 @@ class Unpacker(Files):
         return self._values | self.named
 
     def on_air(self, queries: list[bytes]) -> list[bytes]:
-        return [Wants(sorted(self._opened), sorted(self._unreadable - self._opened)).encode()]
+        references, unreadable = self._references, self._unreadable - self._opened
+        references.sought |= unreadable
+        return [Wants(sorted(self._opened), sorted(unreadable), references.halvings).encode()]
 
     def add(self, contributors: Contributors, queries: list[bytes], parts: list[list[bytes]]) -> None:
         for summary in (summary for part in parts for summary in part):
@@ -99,7 +127,7 @@ class Unpacker(Files):
     def _unpack(self, block: Block) -> None:
         values = None
         with suppress(DecodeError):
-            chain = self._chains.setdefault(block.sender, Chain())
+            chain = self._references.chains.setdefault(block.sender, Chain())
             values = chain.unpack(block, self._number, self._kinds.count)
         self._values.update(values or {})
         (self._unreadable if values is None else self._opened).add(block.sender)
@@ -110,14 +138,16 @@ class PackedSensor(Sensor):
 
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
+        self.link.patience = _PATIENT_BEATS
         self._carrier.relay.members.digest = Packer(self.link, self._kinds)
 
 
 class PackedGateway(Gateway):
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
-        chains: dict[int, Chain] = {}
-        self.collector.new_files = lambda kinds: Unpacker(self.link, kinds, chains)
+        self.link.patience = _PATIENT_BEATS
+        references = References()
+        self.collector.new_files = lambda kinds: Unpacker(self.link, kinds, references)
 
     def run(self, slot: int | None) -> Steps[None]:
         """The stations are told that every query is free, and none of their plans goes on the air."""
