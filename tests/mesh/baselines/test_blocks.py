@@ -76,3 +76,13 @@ def test_a_shift_on_the_bridge_takes_under_six_bits_a_value(tmp_path, first):
         }
         sizes.append(len(blocks.encode([chain.pack(first + 500, number, values, KINDS, False)], KINDS)))
     assert 8 * np.mean(sizes) / len(sensors) < 6
+
+
+def test_blocks_stay_near_the_noise_to_the_end_of_a_shift():
+    rng, chain, sizes = np.random.default_rng(0), Chain(), []
+    gains, noise = rng.uniform(0.3, 1.7, 100), 5
+    for number in range(360):
+        readings = (30 * gains * rng.normal() + rng.normal(0, noise, 100)).round().astype(int).tolist()
+        values = {sensor * KINDS: reading for sensor, reading in enumerate(readings)}
+        sizes.append(len(chain.pack(SENDER, number, values, KINDS, False).code))
+    assert 8 * np.mean(sizes[-100:]) / 100 < np.log2(noise * np.sqrt(2 * np.pi * np.e)) + 0.5

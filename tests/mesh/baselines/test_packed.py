@@ -13,7 +13,9 @@ from oddspan.mesh.gateway import shifts
 from oddspan.mesh.planner import spines
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
-from oddspan.mesh.planner.schedule import finish
+from oddspan.mesh.planner.schedule import Givens, draft, finish
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.timetable import Timetable
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
@@ -47,6 +49,22 @@ def statuses(result):
     return {decision.status for decision in result.decisions}
 
 
+def forget_references(monkeypatch, lost):
+    begin = Unpacker.__init__
+
+    def forgetful(files, link, kinds, references):
+        if link.round == lost:
+            references.chains.clear()
+        begin(files, link, kinds, references)
+
+    monkeypatch.setattr(Unpacker, "__init__", forgetful)
+
+
+def counted(routes, node):
+    route = routes[node]
+    return len(route.cluster.members) + sum(counted(routes, each.node) for each in route.role.children)
+
+
 def test_after_its_first_round_a_healthy_mesh_sends_only_changes_and_is_never_asked(tmp_path, seen):
     assert statuses(played(strip(tmp_path, 6), protocol="packed")) == {"complete"}
     assert {block.base for block in seen.blocks[0]} == {None}
@@ -66,14 +84,7 @@ def test_missing_and_extreme_readings_arrive_as_they_are(tmp_path):
 def test_a_gateway_that_has_lost_its_references_asks_again_within_the_round(
     tmp_path, monkeypatch, seen, lost
 ):
-    begin = Unpacker.__init__
-
-    def forgetful(files, link, kinds, chains):
-        if link.round == lost:
-            chains.clear()
-        begin(files, link, kinds, chains)
-
-    monkeypatch.setattr(Unpacker, "__init__", forgetful)
+    forget_references(monkeypatch, lost)
     assert statuses(played(strip(tmp_path, lost + 3), protocol="packed")) == {"complete"}
     assert [seen.queries[number] for number in range(lost + 3)] == [0] * lost + [1, 0, 0]
     assert {block.base for block in seen.blocks[lost]} == {0, None}
@@ -123,12 +134,7 @@ def test_no_way_to_the_gateway_carries_more_than_a_sensor_has_room_for(tmp_path,
     monkeypatch.setattr(spines, "SPINE_BYTES", 400 * firmware.VALUE_BYTES)
     site = random_site(tmp_path, "disc", 1200, rounds=2, degree=12)
     routes = schedule_of(site, "packed")
-
-    def counted(node):
-        route = routes[node]
-        return len(route.cluster.members) + sum(counted(each.node) for each in route.role.children)
-
-    tops = [counted(each.node) for each in routes[site.sensors].role.children]
+    tops = [counted(routes, each.node) for each in routes[site.sensors].role.children]
     assert len(tops) >= 3
     assert max(tops) < 450
 
@@ -153,5 +159,31 @@ def test_a_trunk_is_dealt_out_though_most_sensors_are_missing(tmp_path):
     alive = graph.search(np.ones(len(tries)), graph.root)[0] <= 4
     parents = np.where(alive, graph.search(np.ones(len(tries)), graph.root)[1], -1).clip(-1)
     assert alive.mean() < 0.5
-    dealt = finish(spines.spread(graph, tries, free, alive, parents))
+    dealt = finish(spines.spread(graph, tries, free, alive, parents, Traffic()))
     assert ((dealt >= 0) == (parents >= 0)).all()
+
+
+def test_references_return_in_turns_if_a_call_has_no_time_for_all_fresh_blocks(tmp_path, monkeypatch):
+    forget_references(monkeypatch, 6)
+    rng = np.random.default_rng(0)
+    readings = rng.integers(-(2**30), 2**30, 1200) + rng.integers(0, 8, (14, 1200))
+    site = random_site(tmp_path, "strip", 1200, degree=30, readings=readings, round_seconds=10)
+    covered = [decision.covered for decision in played(site, protocol="packed").decisions]
+    assert covered[6] < 1000
+    assert covered[5] == covered[-2] == covered[-1] == 1200
+
+
+def test_worn_meshes_keep_their_ways_within_room_and_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(spines, "SPINE_BYTES", 400 * firmware.VALUE_BYTES)
+    site = random_site(tmp_path, "disc", 1200, degree=12)
+    timetable = Timetable.of(site.round_slots, site.extent)
+    graph = Graph(site.survey(0), timetable, firmware.VALUE_BYTES)
+    wear, alive = Wear(graph), np.ones(graph.size, bool)
+    for seed in range(6):
+        made = finish(
+            draft(graph, wear, Givens(Estimates(graph).tries(), alive, ~alive, Traffic(), {}, seed))
+        )
+        wear.serve(made.load_uc, shifts.SHIFT_ROUNDS)
+        top = made.routes[site.sensors].role
+        assert max(counted(made.routes, each.node) for each in top.children) < 450
+        assert top.span < timetable.trunk_end - timetable.backups.stop

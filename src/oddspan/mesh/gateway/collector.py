@@ -21,6 +21,7 @@ from oddspan.mesh.mac.hopping import SLOW_BEAT
 from oddspan.mesh.mac.link import FRAGMENT_BYTES, Link, Message
 from oddspan.mesh.notes import Roster
 from oddspan.mesh.planner import escorts
+from oddspan.mesh.planner.spines import SPINE_BYTES
 from oddspan.mesh.planner.trunk import Traffic, usual_bytes
 from oddspan.mesh.radio import Steps
 from oddspan.mesh.routes import Notice, Role, Route
@@ -43,8 +44,9 @@ _TRAFFIC_MEMORY: Final = 0.97
 
 
 class Collector:
-    def __init__(self, link: Link, kinds: Kinds, sensors: int, row: int) -> None:
+    def __init__(self, link: Link, kinds: Kinds, sensors: int, row: int, value_bytes: float = 0) -> None:
         self._link, self._kinds, self.sensors, self._row = link, kinds, sensors, row
+        self._value_bytes = value_bytes
         self._parent = Parent(link, kinds.count)
         self.aggregators = Aggregators()
         self.questions: dict[QuestionId, list[bytes]] = {}
@@ -385,6 +387,8 @@ class Collector:
         self._breaks.append(broken | unheard)
         usual = 2 * usual_bytes(self.sensors / 2)
         now = Traffic(1 + self.calls, self._bytes / usual, max(len(broken - known), bool(unheard - known)))
+        if self._value_bytes:  # A usual trunk has two ways. More break more often, though no link fades.
+            now = now._replace(breaks=2 * now.breaks / max(2, len(self.feeders.prompt)))
         self._rounds += 1
         memories = _TRAFFIC_MEMORY, _TRAFFIC_MEMORY, min(_TRAFFIC_MEMORY, 1 - 1 / self._rounds)
         self.traffic = Traffic(
@@ -404,12 +408,14 @@ class Collector:
         call_slots = self.pass_slots(0) - max(0, self.call_due - self._link.now)
         if not span or timetable.fallback_end(self._sweeps) + call_slots > timetable.deadline:
             return 0
-        slots = (
-            self._hop_slots(usual_bytes(self.sensors / 2))
-            * (timetable.trunk_end - timetable.backups.stop)
-            / span
-        )
+        slots = self._hop_slots(self._planned_bytes) * (timetable.trunk_end - timetable.backups.stop) / span
         return max(FRAGMENT_BYTES, int((slots - self._hop_slots(0)) / _BYTE_SLOTS))
+
+    @property
+    def _planned_bytes(self) -> float:
+        """Of the longest report that the gaps allow for."""
+        half = self.sensors / 2
+        return max(usual_bytes(half), min(SPINE_BYTES, self._value_bytes * half))
 
     def _hop_slots(self, top_bytes: float) -> float:
         return self._link.timetable.beat + 3 + _BYTE_SLOTS * top_bytes
@@ -418,5 +424,5 @@ class Collector:
         """For the next pass of the same kind."""
         if not self._longest:
             return before
-        ratio = self._hop_slots(self._longest) / self._hop_slots(usual_bytes(self.sensors / 2))
+        ratio = self._hop_slots(self._longest) / self._hop_slots(self._planned_bytes)
         return min(_MOST_STRETCH, max(EVEN, round(EVEN * ratio), before - 1))

@@ -69,7 +69,7 @@ class Gateway:
         self.link = Link(graph.addresses[graph.root], graph.timetable)
         self.link.synced = None
         self._row, self._kinds = graph.row, kinds
-        self.collector = Collector(self.link, kinds, graph.size, graph.row)
+        self.collector = Collector(self.link, kinds, graph.size, graph.row, graph.value_bytes)
         self._look_after({})
         self._plan: Question | None = Question(FIRST_PLAN, [first_plan])
         self.collector.questions[FIRST_PLAN] = [first_plan]

@@ -2,6 +2,7 @@
 round."""
 
 from collections.abc import Generator
+from functools import partial
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ from oddspan.mesh.planner import backups, cells, escorts, fallback, foresight, s
 from oddspan.mesh.planner.clusters import Forest
 from oddspan.mesh.planner.foresight import finish as finish
 from oddspan.mesh.planner.graph import Floats, Graph
+from oddspan.mesh.planner.tolls import TolledForest
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import Wear, lasting
 from oddspan.mesh.radio import IDLE_LISTEN_UC
@@ -65,14 +67,15 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
     scarce = excess if givens.measured else np.full(graph.size, -np.inf)
     parents = yield from trunk.grow(graph, givens.tries, scarce, able, givens.traffic)
     if graph.value_bytes:
-        parents = yield from spines.spread(graph, givens.tries, excess, able, parents)
+        parents = yield from spines.spread(graph, givens.tries, excess, able, parents, givens.traffic)
     tree = {node: parent for node, parent in enumerate(parents.tolist()) if parent >= 0}
     heads = [graph.root, *tree]
 
     duty_uc = foresight.duty_uc(graph, parents, upward, givens.traffic)
     if givens.measured and tree:
         yield from foresight.rehearse(graph, wear, duty_uc, givens.tries, able, givens.traffic)
-    forest = Forest(graph, upward, np.maximum(excess + duty_uc * lasting(), wear.ahead), heads)
+    new_forest = partial(TolledForest, tree) if graph.value_bytes and tree else Forest
+    forest = new_forest(graph, upward, np.maximum(excess + duty_uc * lasting(), wear.ahead), heads)
     yield from forest.improve(rng)
     families, seats = cells.seat(forest, rng)
     cluster_of, load = trunk.roots(forest.parents()), np.array(forest.load_uc)

@@ -11,70 +11,159 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh.mac.link import FRAGMENT_BYTES
-from oddspan.mesh.planner import trunk
+from oddspan.mesh.planner import bulk, trunk
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
-from oddspan.mesh.planner.wear import PRICE_UC
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.wear import lasting
+from oddspan.mesh.timetable import MOST_SWEEPS
 
 SPINE_BYTES: Final = 1700
 """Of a usual report. `packed`'s first in a shift is three times as long, and must fit a sensor too."""
-_BYTE_UC: Final = 0.66 + 52 / FRAGMENT_BYTES
-"""To take a byte and pass it on, in full frames."""
-_DUTY_UC: Final = 900
-"""What a place on the trunk costs beside its bytes, with a cluster and its backups."""
-_LASTING: Final = 0.15
-"""How much of a shift's load counts against a sensor's mean."""
-_GENTLE: Final = 4
+_GENTLE: Final = 2.5
 """Prices rise so many times more slowly than the detector's, as loads are that much greater."""
-_AIR_PRICE: Final = 0.5
+_AIR_PRICE: Final = 0.2
 """Added to every price, which keeps ways short where nobody is worn."""
+_PLACE_UC: Final = 1500
+"""What one more aggregator costs others, in escorts and breaks. It counts at the price of air."""
+_CLUSTER_UC: Final = 35
+"""A cluster costs its aggregator this, times the root of its members."""
+_FAIR_TRIES: Final = 1.15
 _RISK_POWER: Final = 4
-_OVERFULL: Final = 1e9
+"""A link that takes over so many times the tries of a good one costs more, by this power."""
+_CALL_SPANS: Final = 2.9
+"""A call and a long answer take so many times as long as a usual report."""
+_HASTES: Final = (1, 4, 16, 256, 1e6)
+"""The price of air is multiplied by each in turn, until a way is in time."""
+_OVERFULL: Final = 1e13
+_MOST_RISE: Final = 30
 _PASSES: Final = 3
+_STEP_MOVES: Final = 3
 
 
 def spread(
-    graph: Graph, tries: Floats, excess: Floats, alive: NDArray[np.bool_], parents: Ints
+    graph: Graph, tries: Floats, excess: Floats, alive: NDArray[np.bool_], parents: Ints, traffic: Traffic
 ) -> Generator[None, None, Ints]:
     """Each aggregator's parent, as from `trunk.grow`. Those that were aggregators stay so."""
-    parents, rooted = parents.copy(), parents >= 0
-    risk = np.maximum(1, tries / np.median(tries)) ** _RISK_POWER if rooted.any() else tries
-    tries = np.where(alive[graph.tails] & alive[graph.heads], tries, np.inf)
+    if (parents < 0).all():
+        return parents
+    ways = _Ways(graph, tries, excess, alive, parents, _timely_slots(graph, traffic))
     for _ in range(_PASSES):
-        depths = trunk.depths(parents)
-        heads = np.flatnonzero(parents >= 0).tolist()
-        nearest = trunk.roots(graph.search(tries**2, [graph.root, *heads])[1])
-        own = np.bincount(nearest, minlength=graph.size).astype(np.float64) * graph.value_bytes
-        for node in sorted(heads, key=depths.__getitem__, reverse=True):
-            if parents[node] >= 0:
-                _move(graph, tries, risk, excess, parents, own, node)
-            yield
-        while (idle := (parents >= 0) & ~rooted & ~np.isin(np.arange(graph.size), parents)).any():
-            parents[idle] = -1
-    return parents
+        ways.deal_members()
+        for done, node in enumerate(upwards(ways.tree), 1):
+            if node in ways.tree:
+                ways.move(node)
+            if not done % _STEP_MOVES:
+                yield
+    dealt = np.full(graph.size, -1)
+    dealt[list(ways.tree)] = list(ways.tree.values())
+    return dealt
 
 
-def _move(
-    graph: Graph, tries: Floats, risk: Floats, excess: Floats, parents: Ints, own: Floats, node: int
-) -> None:
-    load, inside, parent = np.zeros(graph.size), np.zeros(graph.size, bool), parents[node]
-    parents[node] = -1
-    for each in [node, *np.flatnonzero(parents >= 0).tolist()]:
-        way = graph.path(parents, each)
-        load[way] += own[each]
-        inside[each] = way[-1] == node
-    moved, on_trunk = load[node], parents >= 0
-    before = np.where(on_trunk, _DUTY_UC + _BYTE_UC * load, 0)
-    added = _BYTE_UC * moved + _DUTY_UC * ~on_trunk
-    scale = _GENTLE * PRICE_UC
-    price = np.exp((excess * PRICE_UC + _LASTING * before) / scale)
-    costs = _AIR_PRICE * added + price * np.expm1(np.minimum(30, _LASTING * added / scale)) * scale / _LASTING
-    costs += _OVERFULL * np.maximum(0, load + moved - SPINE_BYTES) / SPINE_BYTES * on_trunk
-    costs[graph.root] = _AIR_PRICE
-    # Edges lead from a child to its parent, and an aggregator has only one.
-    usable = ~inside[graph.heads] & (~on_trunk[graph.tails] | (parents[graph.tails] == graph.heads))
-    sending = np.maximum(costs, _AIR_PRICE * added)[graph.tails] * (tries * risk - 1) / 2
-    distance, via = graph.search(np.where(usable, costs[graph.heads] * tries + sending, np.inf), node)
-    parents[node] = parent
-    if np.isfinite(distance[graph.root]):
-        path = graph.path(via, graph.root)
-        parents[path[1:]] = path[:-1]
+def _timely_slots(graph: Graph, traffic: Traffic) -> float:
+    """The most that a usual report may take up its way. The standing pass and the usual calls must fit."""
+    timetable = graph.timetable
+    call_slots = (timetable.deadline - timetable.fallback_end(MOST_SWEEPS)) / max(1, traffic.passes - 1)
+    queue = 2 * graph.value_bytes * graph.size / FRAGMENT_BYTES  # The ways take turns at the gateway.
+    return min(timetable.trunk_end - timetable.backups.stop, call_slots / _CALL_SPANS) - queue
+
+
+Tree = dict[int, int]
+"""Each aggregator's parent."""
+
+
+def price(excess: Floats) -> Floats:
+    prices: Floats = np.exp((excess / _GENTLE).clip(max=_MOST_RISE))
+    return prices
+
+
+def upwards(tree: Tree) -> list[int]:
+    """Its nodes, each before its parent."""
+    children: dict[int, list[int]] = {}
+    for node, parent in tree.items():
+        children.setdefault(parent, []).append(node)
+    order = [node for node, parent in tree.items() if parent not in tree]
+    for node in order:
+        order += children.get(node, ())
+    return order[::-1]
+
+
+class _Ways:
+    def __init__(
+        self,
+        graph: Graph,
+        tries: Floats,
+        excess: Floats,
+        alive: NDArray[np.bool_],
+        parents: Ints,
+        timely: float,
+    ) -> None:
+        self.tree: Tree = {node: parent for node, parent in enumerate(parents.tolist()) if parent >= 0}
+        self._graph, self._tries, self._excess, self._needed = graph, tries, excess, set(self.tree)
+        self._usable = alive[graph.tails] & alive[graph.heads]
+        self._risk = np.maximum(1, tries / (_FAIR_TRIES * np.percentile(tries, 20))) ** _RISK_POWER
+        self._own: Floats = np.zeros(graph.size)
+        """The bytes of each one's own cluster."""
+        self._timely = timely
+
+    def deal_members(self) -> None:
+        graph, costs = self._graph, np.where(self._usable, self._tries**2, np.inf)
+        nearest = trunk.roots(graph.search(costs, [graph.root, *self.tree])[1])
+        self._own = np.bincount(nearest, minlength=graph.size) * graph.value_bytes
+
+    def move(self, node: int) -> None:
+        graph, rest, own = self._graph, dict(self.tree), self._own.copy()
+        above = rest.pop(node)
+        while above in rest and above not in self._needed and above not in rest.values():
+            own[node], own[above] = own[node] + own[above], 0
+            above = rest.pop(above)
+        worn, air, barred = self._costs(rest, own, node)
+        bearable = max(self._timely, self._slots(self.tree, self._own, node))
+        for haste in _HASTES:
+            distance, before = graph.search(worn + haste * air + barred, node)
+            if np.isinf(distance[graph.root]):
+                return
+            path = graph.path(before, graph.root)
+            tree = rest | dict(zip(path[1:], path, strict=False))
+            if self._slots(tree, own, node) <= bearable:
+                self.tree, self._own = tree, own
+                return
+
+    def _carry(self, tree: Tree, own: Floats) -> tuple[Floats, Floats, Floats]:
+        """Each node's report in bytes, its charge, and the slots until its parent has that report."""
+        graph, size = self._graph, own.copy()
+        load_uc, slots = np.zeros((2, graph.size))
+        for node in upwards(tree):
+            tries, sent = float(self._tries[graph.edge(node, parent := tree[node])]), float(size[node])
+            sending_uc, taking_uc = bulk.hop_uc(sent, tries)
+            load_uc[node] += sending_uc
+            load_uc[parent] += taking_uc
+            size[parent] += sent
+            slots[node] += bulk.hop_slots(graph, sent, tries)
+            slots[parent] = max(slots[parent], slots[node])
+        return size, load_uc, slots
+
+    def _slots(self, tree: Tree, own: Floats, node: int) -> float:
+        """For the whole of the way that it is on."""
+        while tree[node] in tree:
+            node = tree[node]
+        return float(self._carry(tree, own)[2][node])
+
+    def _costs(self, rest: Tree, own: Floats, node: int) -> tuple[Floats, Floats, Floats]:
+        """By edge, for a hop with this node's report: the wear, the air, and what bars the hop."""
+        graph, (size, load_uc, _) = self._graph, self._carry(rest, own)
+        parents, tails, heads = np.full(graph.size, -1), graph.tails, graph.heads
+        parents[list(rest)] = list(rest.values())
+        new = parents[tails] < 0
+        sending_uc = (bulk.PASS_UC * new + bulk.SENT_BYTE_UC * size[node]) * self._tries
+        taking_uc = bulk.PASS_UC * new * self._tries + bulk.TAKEN_BYTE_UC * size[node]
+        # A sensor's price is its mean while the load rises.
+        added_uc = 2 * bulk.PASS_UC * (parents < 0) + (bulk.SENT_BYTE_UC + bulk.TAKEN_BYTE_UC) * size[node]
+        rise = (added_uc * lasting() / _GENTLE).clip(1e-9, _MOST_RISE)
+        load_uc = load_uc + _CLUSTER_UC * np.sqrt(own / graph.value_bytes)
+        prices = price(self._excess + load_uc * lasting()) * np.expm1(rise) / rise
+        worn = prices[tails] * sending_uc + prices[heads] * taking_uc
+        air = _AIR_PRICE * (sending_uc + taking_uc + _PLACE_UC * new)
+        full = _OVERFULL * np.maximum(0, (size + size[node]) / SPINE_BYTES - 1) * (parents >= 0)
+        full[trunk.roots(parents) == node] = np.inf
+        barred = np.where(self._usable & (new | (parents[tails] == heads)), full[heads], np.inf)
+        return worn * self._risk, air * self._risk, barred

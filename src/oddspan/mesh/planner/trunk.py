@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh.mac.link import FRAGMENT_BYTES
+from oddspan.mesh.planner import bulk
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planner.wear import lasting
 from oddspan.mesh.routes import Branch, Role
@@ -208,9 +209,12 @@ def time(
         for child in sorted(children[node], key=height.__getitem__, reverse=True):
             edge = graph.edge(child, node)
             etx = 1.1 if edge is None else min(3, float(tries[edge]))
-            gap[child] = slots = slots + _gap(graph, below[child], etx)
+            size = graph.value_bytes * below[child]
+            slots += round(bulk.hop_slots(graph, size, etx)) if size else _gap(graph, below[child], etx)
+            gap[child] = slots
             height[node], below[node] = max(height[node], slots + height[child]), below[node] + below[child]
-            load[[child, node]] += etx * np.array(hop_uc(below[child], traffic))
+            ends_uc = bulk.hop_uc(size, etx) if size else etx * np.array(hop_uc(below[child], traffic))
+            load[[child, node]] += ends_uc
     lead, roles, address = {top: 0}, {}, graph.addresses
     for node in order:
         lead |= {child: lead[node] + gap[child] for child in children[node]}
