@@ -117,12 +117,12 @@ class Guarded(Outgoing):
     @property
     def receipt_due(self) -> int:
         """For the copies that escorts have taken."""
-        hop, copies = (_HOP_BEATS + self._link.patience) * self._link.timetable.beat, self._copies.items()
+        hop, copies = _HOP_BEATS * self._link.timetable.beat, self._copies.items()
         return max((each.heard + hop * len(way.nodes) for way, each in copies if each.is_taken), default=0)
 
     def chances(self, now: int) -> list[tuple[int, Outgoing]]:
         if self.starts < (
-            1 if self._link.reached.intersection(self._ways) else _DIRECT_STARTS + self._link.patience
+            1 if self._link.reached.intersection(self._ways) else _DIRECT_STARTS
         ) or not super().chances(now):
             return super().chances(now)
         # While a copy and its receipt are under way, another try could only collide with them.
@@ -151,7 +151,8 @@ class Guarded(Outgoing):
                 del self._copies[way]  # A fade on that way may be over by now.
                 wake = self._wakes[way] = self._wake(way, start)
             if wake.is_taken and way not in self._copies:
-                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + self._delay(way))
+                delay = self._delay(way) + link.patience * link.timetable.beat
+                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + delay)
             if way.nodes[-1] not in self.takers:
                 yield self._copies.get(way, wake)
 

@@ -140,7 +140,7 @@ class Link:
         self.detours: tuple[Detour, ...] = ()
         """As in a route."""
         self.patience = 0
-        """In beats: how much longer it waits before each use of a detour. A long report's copy is dear."""
+        """In beats: how long it keeps to a link after waking a detour. A long report's copy is dear."""
         self.woken = 0
         """Up to this slot of the round, it knows of a neighbour that is stuck."""
         self.reached = frozenset[Detour]()

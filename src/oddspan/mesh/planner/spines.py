@@ -19,10 +19,12 @@ from oddspan.mesh.timetable import MOST_SWEEPS
 
 SPINE_BYTES: Final = 1700
 """Of a usual report. `packed`'s first in a shift is three times as long, and must fit a sensor too."""
-_GENTLE: Final = 2.5
+_GENTLE: Final = 3
 """Prices rise so many times more slowly than the detector's, as loads are that much greater."""
-_AIR_PRICE: Final = 0.2
+_AIR_PRICE: Final = 0.08
 """Added to every price, which keeps ways short where nobody is worn."""
+_RING_PART: Final = 0.07
+"""This part of the gateway's neighbours' price is added too, as each block lengthens their reports."""
 _PLACE_UC: Final = 1500
 """What one more aggregator costs others, in escorts and breaks. It counts at the price of air."""
 _CLUSTER_UC: Final = 35
@@ -104,6 +106,8 @@ class _Ways:
         self._own: Floats = np.zeros(graph.size)
         """The bytes of each one's own cluster."""
         self._timely = timely
+        ring = graph.heads[graph.edges(graph.root)]
+        self._air_price = _AIR_PRICE + _RING_PART * float(np.median(price(excess[ring])))
 
     def deal_members(self) -> None:
         graph, costs = self._graph, np.where(self._usable, self._tries**2, np.inf)
@@ -162,7 +166,7 @@ class _Ways:
         load_uc = load_uc + _CLUSTER_UC * np.sqrt(own / graph.value_bytes)
         prices = price(self._excess + load_uc * lasting()) * np.expm1(rise) / rise
         worn = prices[tails] * sending_uc + prices[heads] * taking_uc
-        air = _AIR_PRICE * (sending_uc + taking_uc + _PLACE_UC * new)
+        air = self._air_price * (sending_uc + taking_uc + _PLACE_UC * new)
         full = _OVERFULL * np.maximum(0, (size + size[node]) / SPINE_BYTES - 1) * (parents >= 0)
         full[trunk.roots(parents) == node] = np.inf
         barred = np.where(self._usable & (new | (parents[tails] == heads)), full[heads], np.inf)
