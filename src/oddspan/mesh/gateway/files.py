@@ -37,6 +37,9 @@ class File(NamedTuple):
 
 
 class Files:
+    verdict_calls = 1
+    """Time is kept for so many, as the stations may ask what no file answers."""
+
     def __init__(self, kinds: Kinds) -> None:
         self._kinds = kinds
         self._files = [File(NOBODY, {})]

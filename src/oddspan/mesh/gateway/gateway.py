@@ -300,7 +300,8 @@ class Gateway:
             unheard = unheard and self._charge.may_mend(link.round)
             unheard = unheard and not sought.isdisjoint(collector.lost_branches())
             # A verdict without that branch is likely to need a call, whose time this one must not take.
-            unheard = unheard and collector.passes_left() > 1 and not (first and collector.traffic.calling)
+            unheard = unheard and collector.passes_left() > files.verdict_calls
+            unheard = unheard and not (first and collector.traffic.calling)
             dropped = turn < _MOST_TURNS and not collector.orderly and collector.passes_left() >= 2 * first
             dropped = dropped and self._is_gap(heard - files.excluded - files.heard(files.best(queries)))
             slots = collector.pass_slots(sum(map(len, queries)), unheard)

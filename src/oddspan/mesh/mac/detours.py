@@ -151,16 +151,15 @@ class Guarded(Outgoing):
                 del self._copies[way]  # A fade on that way may be over by now.
                 wake = self._wakes[way] = self._wake(way, start)
             if wake.is_taken and way not in self._copies:
-                delay = self._delay(way) + link.patience * link.timetable.beat
-                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + delay)
+                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + self._delay(way))
             if way.nodes[-1] not in self.takers:
                 yield self._copies.get(way, wake)
 
     def _delay(self, way: Detour) -> int:
         """A receiver that is skipped may be given up, so that waits for a sign of its death."""
         reached, timetable = {each.nodes[-1] for each in self._link.reached}, self._link.timetable
-        if way.nodes[-1] == self.to:
-            return 0
+        if way.nodes[-1] == self.to:  # It may only be taking another's bulky report.
+            return _HOP_BEATS * timetable.beat * self._link.bulky
         if self.to in reached or self._link.has_heard(self.to):
             return period(timetable)
         return 0 if way.nodes[-1] in reached else 2 * _HOP_BEATS * timetable.beat
@@ -203,7 +202,7 @@ class Envelopes:
         link, timetable = self._link, self._link.timetable
         if not link.woken:
             return self._watches
-        end = min(link.end, link.woken + _AWAKE_PERIODS * period(timetable))
+        end = min(link.end, link.woken + (_AWAKE_PERIODS + link.bulky) * period(timetable))
         watches = (each for watch in self._watches for each in _watches(link, watch, link.now) if each < end)
         return sorted(
             {*beats_of(link.node, SLOW_BEAT * timetable.beat, link.now, end), *watches, *self._watches}

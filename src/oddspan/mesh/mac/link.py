@@ -109,13 +109,13 @@ class Link:
         "_serials",
         "_whole",
         "base",
+        "bulky",
         "census",
         "detours",
         "errands",
         "make_room",
         "node",
         "now",
-        "patience",
         "reached",
         "round",
         "stuck",
@@ -139,8 +139,8 @@ class Link:
         """They end with the round."""
         self.detours: tuple[Detour, ...] = ()
         """As in a route."""
-        self.patience = 0
-        """In beats: how long it keeps to a link after waking a detour. A long report's copy is dear."""
+        self.bulky = False
+        """Whether reports take several beats a hop, as a baseline's do. Detours then get more time."""
         self.woken = 0
         """Up to this slot of the round, it knows of a neighbour that is stuck."""
         self.reached = frozenset[Detour]()

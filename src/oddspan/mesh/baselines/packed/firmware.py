@@ -27,8 +27,6 @@ VALUE_BYTES: Final = 0.75
 """In a block that rests on the last round's."""
 MOST_BLOCK_BYTES: Final = POOL_BYTES * 3 // 4
 """Of one report. Blocks beyond this wait for the gateway to ask again, as its parent has no room for them."""
-_PATIENT_BEATS: Final = 4
-"""A receiver is deaf for so many while it takes another's report."""
 _MOST_HALVINGS: Final = 4
 _WANTS: Final = b"\0"
 """No query of the stations' begins so."""
@@ -102,6 +100,8 @@ class References:
 class Unpacker(Files):
     """To the rest of the gateway, every value seems to have come by name."""
 
+    verdict_calls = 0
+
     def __init__(self, link: Link, kinds: Kinds, references: References) -> None:
         super().__init__(kinds)
         self._number, self._references = link.round, references
@@ -138,14 +138,14 @@ class PackedSensor(Sensor):
 
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
-        self.link.patience = _PATIENT_BEATS
+        self.link.bulky = True
         self._carrier.relay.members.digest = Packer(self.link, self._kinds)
 
 
 class PackedGateway(Gateway):
     def __init__(self, *installed: Any) -> None:
         super().__init__(*installed)
-        self.link.patience = _PATIENT_BEATS
+        self.link.bulky = True
         references = References()
         self.collector.new_files = lambda kinds: Unpacker(self.link, kinds, references)
 
