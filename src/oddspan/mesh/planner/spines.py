@@ -23,8 +23,9 @@ _GENTLE: Final = 3
 """Prices rise so many times more slowly than the detector's, as loads are that much greater."""
 _AIR_PRICE: Final = 0.08
 """Added to every price, which keeps ways short where nobody is worn."""
-_RING_PART: Final = 0.07
-"""This part of the gateway's neighbours' price is added too, as each block lengthens their reports."""
+_RING_PART: Final = 0.7
+"""Where the gateway's neighbours are the worst off, this part of their price is added too. Sparing others
+would take more aggregators, and each one's block lengthens their reports."""
 _PLACE_UC: Final = 1500
 """What one more aggregator costs others, in escorts and breaks. It counts at the price of air."""
 _CLUSTER_UC: Final = 35
@@ -107,12 +108,12 @@ class _Ways:
         """The bytes of each one's own cluster."""
         self._timely = timely
         ring = graph.heads[graph.edges(graph.root)]
-        self._air_price = _AIR_PRICE + _RING_PART * float(np.median(price(excess[ring])))
+        self._air_price = _AIR_PRICE + _RING_PART * max(0, float(np.median(price(excess[ring]))) - 1)
 
     def deal_members(self) -> None:
         graph, costs = self._graph, np.where(self._usable, self._tries**2, np.inf)
         nearest = trunk.roots(graph.search(costs, [graph.root, *self.tree])[1])
-        self._own = np.bincount(nearest, minlength=graph.size) * graph.value_bytes
+        self._own = np.bincount(nearest, minlength=graph.size).astype(np.float64) * graph.value_bytes
 
     def move(self, node: int) -> None:
         graph, rest, own = self._graph, dict(self.tree), self._own.copy()
