@@ -33,6 +33,27 @@ A later run took 24 µs of wall time and 15 of the receiver's CPU, so the gain i
 Three years, 2.9 GB, took 83 s. That is 35 MB/s on this busy machine, and misses the target. Each record is written twice, to the write-ahead log and then to the file.
 Copying the peer's file by pages would avoid that and all Python for each record, but needs a second way to catch up, with its own repairs.
 
+A second attempt timed each part, on 400,000 records at a load of 70.
+
+| µs a record | CPU | wall |
+|---|---|---|
+| The sender reads and checks | 6.3 | 10.4 |
+| The receiver decrypts and decodes, on another thread | 3.7 | 6.2 |
+| It checks the digests | 2.7 | 3.9 |
+| It inserts | 3.0 | 5.0 |
+| It commits | 2.6 | 9.7 |
+
+| tried, each by itself unless it says otherwise | result |
+|---|---|
+| Nothing | 29 and 29 MB/s, and 54 MB for each of the receiver's CPU-seconds |
+| The station's own thread switching and collector settings, which the benchmark had lacked | 31 and 33 MB/s. Kept. The guess that this hid a factor of two was wrong |
+| With those, chunks of 4 MB | 36 and 42 MB/s, and 63 MB a CPU-second. Not kept: on a link of 10 Mbit/s such a chunk holds up the heartbeats for 3 s |
+| Checkpoints four times as rare | Writing took 5.9 µs of CPU against 5.3 and 5.5 |
+| A page cache of 16 MB | 5.9 µs too |
+
+So the receiver's CPU alone caps it at about 55 MB/s on that machine, and no one part is a quarter of it. Only copying by pages could reach 100.
+That would save half a minute for each replaced station with three years of rounds, while the other two go on saving, so it was not built.
+
 ## Alarms after a start without the derived file
 
 Filing costs about 20 µs an event, of which reading and checking the notes is under 2. SQLite takes over half, mostly for keys that come in no order.
@@ -51,6 +72,10 @@ which leaves a new or emptied station, and the others serve alarms meanwhile.
 Its trial plays the real firmware for 24 rounds. It took 24 CPU-seconds on `steel` and 11.5 on `steady`. On `steel`, imports and tables take 3, the first plan 3,
 the census 8 and each further round 0.4. So it gains what [the simulator](simulator-locality.md) gains, and cannot reach 5 s while it plays rounds at all. `--quick` leaves the trial out.
 
+The trial has since been cut to seven rounds after the census. `steady` then took 10.6 CPU-seconds at a load of 70. In a profile of `steel`, the first plan took 3.3,
+booting the sensors 1.3, imports 1.4 and the seven rounds only 1.1. So even a trial of no rounds would miss 5 s, and only a quicker planner can help.
+A cruder plan for the trial alone was rejected, as it would predict another mesh's life. That site's 322,558 scripted events took 4.9 s more, which no real site has.
+
 ## `tune` on a week of 6,000 sensors
 
 The target is 15 CPU-seconds, from 58. We expected the search over delays to be the cost. It takes a fifth, and the rest is the first reading of
@@ -65,3 +90,14 @@ a Parquet file of 121,000,000 rows. Each row is one run on a machine at a load o
 
 So a first run misses the target. What is left is flat: about thirty passes over each batch, of which none takes 7%. A second reader for files that are
 dense and sorted could skip most of them. It was not built, as each rule of reading would then be written twice, to save 15 s once for each file.
+
+A later attempt kept one reader, and made its steps free where they have nothing to do. Old and new ran alternately at a load of 40, and printed the same advice.
+
+| change, each on top of the last | CPU-seconds |
+|---|---|
+| None | 28.6 and 29.5 |
+| A batch that is in order is not sorted, and one without empty cells is not filtered | 23.9 |
+| Nor is one without bad values; sensors are worked out only for a clash; markers are counted by NumPy; limits copy the table once | 21.8 and 21.5 |
+| Any later run | 5.6 |
+
+That still misses 15. Four of those seconds are the kernel's, and no line of the reader takes over one.

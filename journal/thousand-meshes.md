@@ -15,6 +15,10 @@ and gateways that find a station again within seconds of its loss of power.
 In that run the hosts lagged by up to 16 s in the census rounds, which take 4 to 5 CPU-seconds a mesh. So a third, with three meshes to a core on 42 machines,
 asks whether the cold start holds on hosts that keep time, and whether every gateway is back in the round of a loss of power.
 
+A fourth, of the same size, asks whether the released firmware meets the targets, and whether a loss of power still leaves a round `incomplete`
+now that [the stations wait less for dead hosts](waiting-for-hosts.md). One idle machine of 16 cores asks whether 10,000 model gateways with deposits
+get every warm verdict in 15 s. On the shared machine, at a load of 70, each process got half a core and no round was exact.
+
 ## What one machine showed first
 
 All figures are single runs. The model gateways had kept grown trees' times, and so had hidden all of this.

@@ -12,6 +12,7 @@ round 0. Only one that joins running hosts reboots them. The spare round before 
 sensors, the six rounds after a restart each covered at least as many as the last one before it.
 
 **Cost.** The stations now wait 30 s for a host that stays away from such a start, as in round 0, and no longer 3 s. No round passes meanwhile.
+That was [cured later](../waiting-for-hosts.md).
 
 **Test.** `test_the_first_new_record_of_a_download_is_judged`, `test_a_deep_mesh_on_several_hosts_is_whole_in_every_round_of_the_next_download`.
 
