@@ -5,7 +5,6 @@ from itertools import pairwise
 
 import pytest
 
-from harness.known import known_issue
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
 from oddspan.mesh.wire import Answer
@@ -16,7 +15,6 @@ from oddspan.site.settings import Bridge
 from oddspan.station.turns import Turns
 
 AWAY_FROM = 3
-GUESTS_STAY = known_issue("a hand-back is dated four rounds ahead")
 
 
 @pytest.fixture(scope="module")
@@ -66,7 +64,7 @@ def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_but_its_gu
     assert unreached(decisions[-1]) == span(site, 2) - {site.sensors + 2}
 
 
-@pytest.mark.parametrize("away", [3, 5, pytest.param(14, marks=GUESTS_STAY)])
+@pytest.mark.parametrize("away", [3, 5, 14])
 def test_a_span_that_dies_soon_after_its_neighbours_return_takes_none_of_its_sensors(site, wire, away):
     wire.cut = range(AWAY_FROM, AWAY_FROM + away)
     death = wire.cut.stop + 3
@@ -83,7 +81,6 @@ def long_absence(site, wire, fault):
     return back, played(site, *events).decisions
 
 
-@GUESTS_STAY
 @pytest.mark.parametrize("fault", ["wire", "power"])
 def test_a_gateway_gets_all_its_sensors_back_at_once(site, wire, fault):
     back, decisions = long_absence(site, wire, fault)

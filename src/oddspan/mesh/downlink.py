@@ -55,6 +55,8 @@ class Heading(NamedTuple):
     """Some sensors are sought at the time of their ranks, so each is told at which time it was."""
     rousing: bool = False
     """Strays are being taken in: whoever does not take its update is hailed, and relays stay busy."""
+    deputed: int | None = None
+    """If it brings a deputy's graft, the round in which it was sent."""
 
     def is_overtaken(self, schedule: ScheduleId, number: int) -> bool:
         """Whether that schedule has replaced this one while the parcel was on its way."""
@@ -74,6 +76,7 @@ def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
     out = Writer()
     out.number(heading.schedule[0] << 2 | heading.rousing << 1 | heading.ranked)
     out.number(number - heading.schedule[1], 5)
+    out.number(0 if heading.deputed is None else number + 1 - heading.deputed)
     out.flag(heading.start != UNDECIDED)
     if heading.start != UNDECIDED:
         out.signed(heading.start - number, 6)
@@ -105,8 +108,9 @@ def decode(body: bytes, receiver: Neighbour, number: int) -> tuple[Heading, Parc
     source = Reader(body)
     row, flags = divmod(source.number(), 4)
     schedule = row, number - source.number(5)
+    deputed = number + 1 - age if (age := source.number()) else None
     start = number + source.signed(6) if source.flag() else UNDECIDED
-    heading = Heading(schedule, start, bool(flags & 1), bool(flags & 2))
+    heading = Heading(schedule, start, bool(flags & 1), bool(flags & 2), deputed)
     to = Neighbour(receiver.node, source.number(8)) if heading.ranked else receiver
     return heading, _read(source, to, [], _MOST_DEPTH)
 

@@ -70,8 +70,6 @@ _ADRIFT_ROUNDS: Final = 4
 _ADRIFT_PART: Final = 3
 """After so many it looks for a hail, in one round of so many. Those that acknowledge it may all be cut
 off."""
-_RECLAIMED_ROUNDS: Final = 6
-"""For so long after a mesh has woken, a former deputy's parcels may still be on their way through it."""
 _CALL_HOP_SLOTS: Final = 8
 """What a sensor that is on no trunk takes each hop of its rank to add to its lead."""
 
@@ -81,7 +79,6 @@ class Sensor:
         "_backups",
         "_battery",
         "_bypassing",
-        "_called",
         "_carrier",
         "_census",
         "_channel",
@@ -151,8 +148,8 @@ class Sensor:
         """In how many rounds running it has handed cargo to another than its parent."""
         self._uncalled = 0
         """In how many rounds running it has awaited a call in vain."""
-        self._woken = self._called = -1
-        """The last rounds in which a beacon woke it, and in which a gateway called it."""
+        self._woken = -1
+        """The last round in which it was. A deputy's parcel from before may have outwaited the absence."""
         self._unheard: Set[int] = frozenset()
         """Neighbours that the census found dead. It leaves them out of its ways until the gateway has too."""
 
@@ -196,7 +193,8 @@ class Sensor:
                 self._notes |= self._recorder.reply(link.node)
                 self._parent.summons = self._recorder.summons
             revised_uc = calibration.capacity_uc if calibration else 0
-            if self._battery.has_turn(link.round):
+            heard = standing.state is not State.LOST  # A whole mesh's notes would jam its return.
+            if heard and self._battery.has_turn(link.round):
                 motion = yield (MOTION,)
                 if (code := (yield from self._battery.report(revised_uc, motion))) is not None:
                     self._notes[Topic.CHARGE, link.node] = code.to_bytes(2)
@@ -206,7 +204,7 @@ class Sensor:
                     learner.take(*(yield (RAW,)))
                 elif line := learner.report(self._battery.has_turn(link.round)):
                     self._notes[Topic.LINE, link.node] = bytes([learner.changes % 256]) + line
-            if held.meter.is_due(link.node, link.round):
+            if heard and held.meter.is_due(link.node, link.round):
                 held.meter = held.meter.read(link.round, (yield (CHARGE,)))
                 if held.meter.news >= 1:
                     self._notes[Topic.METER, link.node] = held.meter.encode()
@@ -324,8 +322,6 @@ class Sensor:
         if call and call.summons:
             self._recorder.summon(call.summons, link.node)
         self._uncalled = 0 if call else self._uncalled + 1
-        if call and not call.rest:
-            self._called = link.round
         if not (role and held.route.cluster):
             return None
         if call:
@@ -374,7 +370,9 @@ class Sensor:
         notes, self._notes = self._notes, {}
         due = not (link.round + link.node) % _TROUBLE_ROUNDS and 2 * child.rounds >= _TROUBLE_ROUNDS
         failing = due and child.failures * _TROUBLE_PART > child.rounds
-        if failing or child.silent_rounds in _SILENT_ROUNDS:
+        if self.standing.state is State.LOST:  # Its whole region may rest, which says nothing of its seat.
+            child.rounds = child.failures = 0
+        elif failing or child.silent_rounds in _SILENT_ROUNDS:
             notes[Topic.TROUBLE, link.node] = Trouble(route.schedule, child.rounds, child.failures).encode()
         if self._census and link.round == self._report_round:
             notes[Topic.CENSUS, link.node] = self._census.report()
@@ -470,9 +468,10 @@ class Sensor:
 
     def _wake(self, beacon: Beacon) -> Steps[None]:
         link, fallback = self.link, self.held.fallback
+        if self.standing.state in (State.LOST, State.BLIND):
+            self._woken = link.round
         self.standing.note(Outcome.BEACON)
         self._child.silent_rounds = self._uncalled = 0
-        self._woken = link.round
         self._roll_call.wake()
         self._helper = beacon.sender if beacon.hail else None
         if beacon.spread and fallback.wakes:
@@ -497,7 +496,7 @@ class Sensor:
             self._next_plan, self._notes[Topic.PLANNED, link.node] = update.plan, b""
         if update.fallback:
             held.fallback = update.fallback
-        stale = update.mend and heading.rousing and self._is_reclaimed(update.mend)
+        stale = heading.deputed is not None and heading.deputed <= self._woken
         if update.mend and not (stale or (update.polite and self._is_served())):
             self._mend(update.mend, update.recast, update.plan)
         if update.links:
@@ -521,17 +520,6 @@ class Sensor:
             return not self._child.silent_rounds
         return bool(route.role) and not self._uncalled
 
-    def _is_reclaimed(self, mend: Route) -> bool:
-        """Whether a deputy's mend, made while it slept, would turn it from a gateway that it has since heard.
-
-        That one is then back. The refusal lapses, as a gateway may be back without the stations.
-        """
-        role, woken = self.held.route.role, self._woken
-        if not (role and mend.role and role.parent != mend.role.parent):
-            return False
-        served = self._called > woken or self._carrier.relay.hears_a_gateway
-        return served and mend.issued < woken < self.link.round <= woken + _RECLAIMED_ROUNDS
-
     def _mend(self, route: Route, recast: bool, plan: Question | None) -> None:
         """Two mends may arrive in either order, and from two gateways."""
         held, coming = self.held.route, self.held.coming
@@ -550,7 +538,7 @@ class Sensor:
             route = replace(route, cluster=held.cluster)
         self._notes[Topic.MENDED, self.link.node] = receipt_for(route)
         if route.schedule[1] + route.mended > self.link.round:
-            self._dated = route
+            self._dated = max(route, self._dated or route, key=lambda each: each.issued)
         elif route.issued >= held.issued:
             if route.seat != held.seat:
                 self._child.move()

@@ -212,6 +212,13 @@ def report(cluster, size):
     return Report(Label((0, 0), frozenset([cluster]), frozenset(), frozenset()), FIRST_PLAN, (bytes(size),))
 
 
+def test_two_loads_of_notes_in_one_exchange_do_not_pass_the_pool(relay):
+    loads = [{(Topic.CENSUS, 2 * node + row): bytes([node]) * 46 for node in range(140)} for row in (0, 1)]
+    bodies = [cargoes.encode(Cargo({}, each, []), 1, 3, 0) for each in loads]
+    relay.sensor._carrier.unpack([Message(1, frames.CARGO, body) for body in bodies])
+    assert POOL_BYTES // 2 < relay.cargo.size <= POOL_BYTES
+
+
 def test_no_mix_of_loads_passes_the_pool_and_notes_give_way_to_reports(relay):
     notes = {(Topic.CENSUS, node): bytes([node]) * 46 for node in range(100)}
     relay.hand(1, Cargo({}, notes, []))

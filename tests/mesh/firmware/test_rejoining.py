@@ -7,6 +7,7 @@ import pytest
 
 from harness.scenes import event, played, power, unreached
 from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.rollcall import RollCall
 
@@ -62,3 +63,16 @@ def test_a_region_that_stays_lost_is_owed_its_routes_again(tmp_path, firmware):
         played(site, *power(site, region, 30, 0, "off"))
     ledger = firmware[60].shifts.ledger
     assert {*range(10)} <= ledger.owed & ledger.owed_fallback <= region
+
+
+def test_a_mesh_that_has_rested_for_long_wakes_with_no_backlog_of_notes(tmp_path, firmware):
+    """Those of 6,000 sensors jam the trunk for two rounds, and blame every seat for the gateway's absence."""
+    site, notes = random_site(tmp_path, "strip", 130, rounds=240, degree=12, loss=0), []
+    events = power(site, [130], 40, 7, "off") + power(site, [130], 180, 11, "on")
+
+    def keep(decision):
+        notes.append([topic for topic, _ in firmware[130].collector.cargo.notes])
+
+    assert played(site, *events, on_decision=keep).decisions[181].status == "complete"
+    assert len(notes[181]) <= 130 // 4
+    assert not any(Topic.TROUBLE in each for each in notes[182:])

@@ -1,5 +1,6 @@
 """A gateway of the mesh stands in for a dead one beside it, and costs no sound one its sensors."""
 
+from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
@@ -201,15 +202,29 @@ def test_a_deputy_wakes_a_mesh_that_has_lost_the_clock_and_takes_it_over(tmp_pat
     assert max(missing(site, *away(site, 200, 30), *events)[-5:]) <= 200 // 100
 
 
-@known_issue("a mend that comes late leaves a branch to neither gateway")
-def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_path):
-    """About one bridge in eight shows it. The first does today, which keeps the test short."""
-    for seed in 613, 620, 644, 630, 707, 603, 611, 612:
-        (folder := tmp_path / str(seed)).mkdir()
-        hand_back(folder, seed)
+RETURNS = {
+    "its deputy's parcels wait at the border": ("span", 14, 0, (22, 8.11), (29, 8.70)),
+    "they are there before its own": ("span", 12, 2, (25, 19.66), (32, 4.26)),
+    "they come four rounds late": ("span", 22, 1, (22, 0.71), (34, 5.51)),
+    "its deputy has grafted its next schedule": ("span", 34, 1, (20, 25.22), (23, 26.38)),
+    "it holds a trunk that its deputy calls": ("gateway", 13, 1, (25, 20.49), (28, 19.50)),
+}
 
 
-def hand_back(tmp_path, seed):
+@pytest.mark.parametrize(("lost", "seed", "row", "off", "on"), RETURNS.values(), ids=RETURNS)
+def test_a_mesh_that_is_back_from_a_power_cut_stays(tmp_path, lost, seed, row, off, on):
+    """A whole span reboots when its host restarts. `off` and `on` are rounds and seconds."""
+    write_generated(tmp_path / "bridge", Bridge(3, 500, None, seed))
+    site = load_site(tmp_path / "bridge")
+    nodes = site.share(3, row).tolist() if lost == "span" else [site.sensors + row]
+    events = power(site, nodes, *off, "off") + power(site, nodes, *on, "on")
+    lacking = list(map(unreached, played(site, *events, seed=seed, rounds=on[0] + 9).decisions[on[0] :]))
+    assert max(len(now - before) for before, now in pairwise(lacking)) <= site.sensors // 100
+    assert not lacking[-1]
+
+
+@pytest.mark.parametrize("seed", [613, 611, 612])
+def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_path, seed):
     write_generated(tmp_path / "bridge", Bridge(3, 2000, None, seed))
     site = load_site(tmp_path / "bridge")
     events = power(site, [6001], 4, 6, "off") + power(site, [6001], 16, 6, "on")

@@ -118,7 +118,7 @@ class Relay:
         self._promised: set[int] = set()
         """Those of them that have said so."""
         self._taker: int | None = None
-        """Its parent, once that has taken its standing report. A former parent must not end its round."""
+        """Its parent, once that has taken its standing report. No former one may send it to sleep."""
         self._owing = False
         """It has said so itself."""
         self.members.open(route)
@@ -159,7 +159,7 @@ class Relay:
             self._callers.add(sender)
         if last and (last.final or (call.number <= last.number and not call.final)):
             return
-        if call.final and self._taker not in (None, sender):
+        if not call.question and self._taker not in (None, sender):
             return
         if call.final:
             until = link.now + timetable.busy_slots // _FINAL_PATIENCE_PART
@@ -185,6 +185,8 @@ class Relay:
             load.reports = self.feeders.note(sender, load.reports)
             self._eager &= load.eager
         self._cargo.add(load)
+        if load.notes:  # Two loads may come in one exchange, and its parent would never have room for both.
+            link.has_room(0)
         if not load.call:  # One that is always late must still be waited for.
             self.absent.pop(sender, None)
         if load.call != self._asked:
@@ -250,13 +252,6 @@ class Relay:
             if not self._cargo:
                 self.unpack((yield from link.receive(sorted({*self._offers.cells, *cells}), for_time=True)))
         return taken
-
-    @property
-    def hears_a_gateway(self) -> bool:
-        """Whether one has called it in this round, or has itself taken its report."""
-        role = self._route.role
-        is_top = role is not None and role.lead == role.gap and self._taker == role.parent
-        return is_top or (self._last is not None and not self._last.rest)
 
     @property
     def is_called(self) -> bool:

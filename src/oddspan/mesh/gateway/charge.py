@@ -36,7 +36,7 @@ _GONE_PART: Final = 4
 def _on_a_trunk(shifts: Shifts, absent: Mapping[int, int]) -> frozenset[int]:
     """While many are missing, relays that have sent no receipts are unlikely to have their roles."""
     routes, many = shifts.ledger.current.routes, len(absent) * _GONE_PART >= shifts.graph.size
-    unsure = shifts.ledger.unmended if many else ()
+    unsure = shifts.ledger.unmended if many and shifts.ledger.wards else ()
     return frozenset(node for node, own in routes.items() if own.role and (own.cluster or node not in unsure))
 
 
@@ -111,6 +111,10 @@ class Charge:
             self._waiting = self._waiting_next = frozenset()
         return self._waiting if number + 1 < self._dated else self._waiting_next
 
+    def delays_its_final_call(self, number: int) -> bool:
+        """A trunk listens until then, and so takes a graft: this gateway's, or a returning one's."""
+        return bool(self.waiting(number) or self._wards.parting)
+
     def is_rousing(self, number: int) -> bool:
         """Whether a graft has had its time, so that whoever does not take it may have lost the clock."""
         return bool(self.shifts.ledger.wards) and number >= self._grafted + _AWAKE_ROUNDS
@@ -164,7 +168,7 @@ class Charge:
         if mandate.lacking:
             self._depositor.forget()
         answered = {row for row, sensors in self._meshes.items() if not heard.isdisjoint(sensors)}
-        self._wards.review(number, mandate.wards, answered)
+        self._wards.review(number, mandate.wards, ledger.wards, answered)
         lacks = (2 * len(heard & self._meshes[row]) < len(self._meshes[row]) for row in ledger.wards)
         if any(lacks) and number < self._grafted + _ROUSING_ROUNDS:
             self._rushed_until = max(self._rushed_until, number + _RUSHED_ROUNDS)
@@ -197,8 +201,7 @@ class Charge:
         gateways = site.addresses(site.sensors + np.arange(site.gateways)).tolist()
         routes = shifts.ledger.current.routes
         self._grafted, self._waiting = number, _on_a_trunk(shifts, absent)
-        # Within its own mesh the downlink serves, and a deputy's final calls may keep the trunk from waiting.
-        self._rushed_until = number + (1 if surveyed and not shifts.ledger.wards else _RUSHED_ROUNDS)
+        self._rushed_until = number + _RUSHED_ROUNDS
         ledger, gateway = shifts.ledger, shifts.graph.addresses[-1]
         held, imminent = routes[gateway], self._imminent(number)
         for each in imminent:

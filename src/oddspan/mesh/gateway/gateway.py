@@ -90,6 +90,7 @@ class Gateway:
         if slot or self._post.edition.lanes != self._kinds.channels:
             self._forget_plans()
         if link.now:
+            self._turn()
             yield from self._tell(self._answer([], last=True))
             timetable = link.timetable
             word = yield from self._wait(
@@ -100,13 +101,16 @@ class Gateway:
             yield from self._upkeep.run(None)
             link.enter(link.base + link.timetable.round_slots)
         while True:
-            if self._charge.turn(link.round, self.absences.since, self.collector.traffic):
-                self.collector.traffic = self.collector.traffic.afresh()
-                self._serve_routes()
+            self._turn()
             link.census = self.shifts.ledger.census
             finish = yield from self._collect()
             yield from self._close(finish)
             link.enter(link.base + link.timetable.round_slots)
+
+    def _turn(self) -> None:
+        if self._charge.turn(self.link.round, self.absences.since, self.collector.traffic):
+            self.collector.traffic = self.collector.traffic.afresh()
+            self._serve_routes()
 
     def _forget_plans(self) -> None:
         self._plan, self.collector.questions = None, {}
@@ -396,7 +400,9 @@ class Gateway:
         self._review(finish)
         shifts = self.shifts
         self._open_downlink()
-        if self._charge.waiting(link.round):  # The final call would overtake the graft's parcels.
+        if not collector.feeders.all:  # Calling them would take the time for waking them.
+            collector.feeders.leave_the_silent()
+        elif self._charge.delays_its_final_call(link.round):
             timetable = link.timetable
             head_start = max(link.now, collector.call_due) + timetable.trunk_end - timetable.backups.stop
             yield from collector.listen(min(head_start, timetable.last_call))

@@ -14,11 +14,11 @@ from oddspan.mesh.gateway.deposits import opened
 from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
 from oddspan.mesh.planner.graft import gather_orphans, graft
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.routes import Route
+from oddspan.mesh.routes import UNDECIDED, Route
 from oddspan.mesh.wire import Deposit
 
 LEAD_ROUNDS: Final = 4
-"""Mends for a mesh that works are dated so far ahead. Half of them would leave it to no gateway."""
+"""The graft of an announced schedule is made so far ahead of its start."""
 
 
 def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number: int) -> dict[int, int]:
@@ -28,11 +28,15 @@ def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number
     ledger.logbook.seats |= theirs.logbook.seats
     known, own = sensors & theirs.current.routes.keys(), ledger.current
     names = {theirs.current.routes[node].schedule for node in known}
+    if (coming := ledger.coming) and coming.name in names and known <= coming.routes.keys():
+        for node in sorted(known):  # The deputy has grafted it ahead of its start.
+            if (held := theirs.current.routes[node]) != coming.routes[node]:
+                coming.routes[node] = coming.routes[node].issued_in(held.issued + 1)
+                ledger.owed.add(node)
+        return {}
     if own.name[0] == mesh and known <= own.routes.keys() and (own.name in names or mesh in unheard):
-        unsure = known & theirs.unmended
         changed = {node for node in known if theirs.current.routes[node] != own.routes[node]}
-        changed = changed if own.name in names else unsure
-        _reinstate(ledger, theirs, changed, number + LEAD_ROUNDS * (2 * len(unsure) < len(changed)))
+        _reinstate(ledger, theirs, changed if own.name in names else known & theirs.unmended, number)
         return {}
     ledger.current.routes |= {node: theirs.current.routes[node] for node in sorted(known)}
     ledger.current.load_uc |= {node: theirs.current.load_uc.get(node, 0) for node in sorted(known)}
@@ -60,10 +64,11 @@ def _issue(ledger: Ledger, node: int, held: Route, route: Route, number: int) ->
 
 def _reinstate(ledger: Ledger, theirs: Ledger, changed: Iterable[int], number: int) -> None:
     """Its own schedule still serves, so it need only undo its deputy's mends."""
-    routes = ledger.current.routes
+    routes, end = ledger.current.routes, ledger.coming.start if ledger.coming else UNDECIDED
     for node in sorted(changed):
-        _issue(ledger, node, theirs.current.routes[node], routes[node], number)
-        if routes[node].cluster and routes[node].cluster != theirs.current.routes[node].cluster:
+        held = theirs.current.routes[node]
+        _issue(ledger, node, held, routes[node], max(number, min(held.issued + 1, end - 1)))
+        if routes[node].cluster and routes[node].cluster != held.cluster:
             ledger.heirs.add(node)
 
 

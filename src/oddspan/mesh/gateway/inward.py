@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from oddspan.mesh.downlink import Parcel
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
-from oddspan.mesh.routes import Neighbour
+from oddspan.mesh.routes import Neighbour, Route
 
 Mask = NDArray[np.bool_]
 _HOP_SLOTS: Final = 15
@@ -30,6 +30,8 @@ _SOUND_TRIES: Final = 2.5
 _RISKS: Final = np.array([0.15, 1, 0.4, 0.15, 1])
 """Of a hop in each stage. In the downlink a receiver listens only once."""
 _LATE_RISK: Final = 5
+_TRUNK_RISK: Final = 0.1
+"""Of a hop down the new trunk. By those each node turns after its parent, so half a graft cuts none off."""
 _MOST_BYTES: Final = 2200
 """Of updates in a round. The nearest go first, as the others depend on them."""
 
@@ -66,10 +68,15 @@ def rush(
     waiting: Collection[int],
     updates: Mapping[int, bytes],
     urgent: Collection[int],
+    routes: Mapping[int, Route],
 ) -> tuple[list[Parcel], set[int]]:
     """Parcels that use the trunks as far as they can, and those of the sensors for which they have room."""
     stage, fits = stages(graph, ranks, costs, waiting, waiting)
-    before = graph.search(costs**3 * _RISKS[stage[graph.heads]] + _LATE_RISK * ~fits, graph.root)[1]
+    parents = np.array(
+        [own.role.parent if (own := routes.get(n)) and own.role else -1 for n in graph.addresses]
+    )
+    risks = np.where(parents[graph.heads] == graph.nodes[graph.tails], _TRUNK_RISK, costs**3)
+    before = graph.search(risks * _RISKS[stage[graph.heads]] + _LATE_RISK * ~fits, graph.root)[1]
     parcels, packed, size = {graph.root: Parcel(graph.neighbour(graph.root), b"", [])}, set[int](), 0
     ways = [graph.path(before, graph.positions[node])[::-1] for node in sorted(updates)]
     ways.sort(key=lambda way: (graph.addresses[way[-1]] not in urgent, len(way)))

@@ -214,8 +214,8 @@ class Upkeep:
         hurried = ledger.current.name[1] < 0 and len(routes - absences.since.keys()) > UPDATES_A_ROUND
         if absences.since and not (hurried or (waiting and mends - routes)):  # Rushed mends go alone.
             aggregators = {node for node, route in ledger.current.routes.items() if route.cluster}
-            excess = shifts.wear.excess()
-            hails = dict(absences.hails(link.round, shifts.tries, excess, aggregators, bool(waiting)))
+            excess, rousing = shifts.wear.excess(), bool(waiting and ledger.wards)
+            hails = dict(absences.hails(link.round, shifts.tries, excess, aggregators, rousing))
         hails = self._charge.borders.hails(link.round, absences.since) | hails
         heirs = {
             node
@@ -257,7 +257,10 @@ class Upkeep:
             if link.round >= self._rush[0]:
                 self._rush = link.round + _RUSH_ROUNDS, shifts.tries + self._blocked / _BLOCKED_HOPS
             tries, updates = self._rush[1], {node: update(node).encode(node) for node in rushed}
-            parcels, rushed = inward.rush(graph, ranks, tries, waiting, updates, urgent)
+            parcels, rushed = inward.rush(
+                graph, ranks, tries, waiting, updates, urgent, ledger.current.routes
+            )
+            heading = heading._replace(deputed=link.round if ledger.wards else None)
             self._porter.add(heading._replace(rousing=self._charge.is_rousing(link.round)), parcels)
             self._sent[Topic.MENDED] |= dict.fromkeys(rushed, link.round)
             return

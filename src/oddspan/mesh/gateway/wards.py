@@ -4,7 +4,7 @@ A ward's sensors may have lost their power with its gateway. A trunk that waited
 verdicts, so a ward that does not answer is set aside, and tried again now and then.
 """
 
-from collections.abc import Iterable, Set
+from collections.abc import Container, Iterable, Set
 from typing import Final
 
 _TRIAL_ROUNDS: Final = 16
@@ -12,7 +12,7 @@ _RETRY_ROUNDS: Final = 64
 _POLITE_ROUNDS: Final = 3
 """For so long a sensor stays with a gateway that it still hears. It may have the stations back soon."""
 _PARTING_ROUNDS: Final = 6
-"""For so long it goes on collecting what it hears of a ward whose gateway is back."""
+"""For so long it goes on collecting from a ward whose gateway is back. Its last mends may yet arrive."""
 
 
 class Wards:
@@ -25,12 +25,12 @@ class Wards:
         self._heard: dict[int, int] = {}
         """The last round in which each has answered."""
 
-    def review(self, number: int, named: list[int], heard: Set[int]) -> None:
+    def review(self, number: int, named: list[int], served: Container[int], heard: Set[int]) -> None:
         parting = dict.fromkeys(self._named, number) | self.parting
         self.parting = {
             row: since
             for row, since in parting.items()
-            if row not in named and row in heard and number < since + _PARTING_ROUNDS
+            if row not in named and row in served and number < since + _PARTING_ROUNDS
         }
         self._named = {row: self._named.get(row, number) for row in named}
         self._heard = {row: self._heard[row] for row in named if row in self._heard}
