@@ -1,6 +1,5 @@
 """Letters that have far to go."""
 
-from harness.known import known_issue
 from harness.scenes import event
 from harness.sites import edit_site
 from oddspan.sim.local import play
@@ -32,7 +31,6 @@ def test_long_letters_reach_the_far_end_of_a_deep_mesh(tmp_path):
     assert play(load_site(tmp_path)).decisions[-1].unreached == []
 
 
-@known_issue("letters lag after a storm")
 def test_the_post_regains_its_pace_after_a_storm(tmp_path):
     grid(tmp_path, [(n // 20 * 10, n % 20 * 10, 0) for n in range(1000)], 26, (250, 95, 0))
     edit_site(tmp_path, tmp_path, toml={"loss = 0.02": "loss = 0.05\nburst_slots = 200"})

@@ -202,13 +202,15 @@ class Upkeep:
         # All routes in a parcel have one start, so strays and the rest take turns.
         routes, start = self._due(Topic.RECEIPT, ledger.owed) - absences.strays, shifts.latest.start
         start = UNDECIDED if shifts.undeposited else start
+        mends = self._due(Topic.MENDED, ledger.unmended)
         if len(post.behind) <= (0 if is_cramped(link.timetable) else _FEW_LETTERS):
             self._up_to_date = link.round
         elif link.round <= self._up_to_date + _LETTERS_FIRST_ROUNDS:
             routes = set() if start == UNDECIDED else routes
+            if len(post.due()) > _FEW_LETTERS > len(absences.since) and not self._charge.waiting(link.round):
+                mends = set()  # Letters then bring more readings back.
         if (due := strays.due(shifts) - self._sent[Topic.RECEIPT].keys()) and (link.round % 2 or not routes):
             routes, start = due, link.round
-        mends = self._due(Topic.MENDED, ledger.unmended)
         hails, waiting = dict[int, Hail](), self._charge.waiting(link.round)
         # Parcels for hails cut those for routes off. Where the survey is wrong, only routes end the need.
         hurried = ledger.current.name[1] < 0 and len(routes - absences.since.keys()) > UPDATES_A_ROUND
