@@ -14,6 +14,7 @@ from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
 from oddspan.log.decision import Decision
 from oddspan.mesh.battery import LOW_PARTS, PARTS, Reporter, parts_of, spent_of
+from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.settings import Settings
 from oddspan.sim.local import play
 from oddspan.sim.meter import PER_UC, Meters
@@ -90,8 +91,11 @@ def test_reports_are_held_against_the_capacity_of_the_revision_in_force(tmp_path
     assert max(chain(*told[15:])) < max(chain(*told[:15])) / 3
 
 
-@known_issue("the planner does not learn of a new battery")
-def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path):
+UNTOLD = known_issue("a battery that is changed before its sensor first reads the charge is not reported")
+
+
+@pytest.mark.parametrize(("changed", "within"), [pytest.param(0, 60, marks=UNTOLD), (10, SHIFT_ROUNDS + 60)])
+def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path, changed, within):
     """All start nearly half spent, so it has by far the most to give. Otherwise they would take turns."""
     site = random_site(tmp_path, "strip", 200, rounds=2000, degree=12)
     routes = routes_of(site)
@@ -108,6 +112,6 @@ def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path
 
     shifts = []
     with patch.object(Meters, "__init__", worn), booted() as sensors:
-        played(site, event(site, 0, 1, "battery_change", fresh), rounds=180, on_decision=note)
-    assert True in shifts[:60]
+        played(site, event(site, changed, 1, "battery_change", fresh), rounds=within + 120, on_decision=note)
+    assert True in shifts[:within]
     assert all(shifts[shifts.index(True) :])

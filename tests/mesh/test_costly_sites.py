@@ -1,12 +1,16 @@
 """Sites, queries and revisions that cost the mesh more than is promised. No verdict is wrong in any."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from harness.known import known_issue
 from harness.scenes import played, power, routes_of, unreached, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from tests.mesh.test_hard_sites import bridge, coverage, share_of_raw
@@ -88,3 +92,16 @@ def test_24_000_sensors_on_one_gateway_lose_under_one_reading_in_a_hundred(tmp_p
     channels = {"c0": {"k": 10, "threshold": 60, "top": 20}}
     site = random_site(tmp_path, "disc", 24_000, seed=201, degree=20, readings=readings, channels=channels)
     assert len(unreached(play(site, seed=201, rounds=28).decisions[-1])) <= site.sensors // 100
+
+
+def test_a_new_plan_in_every_round_leaves_a_deep_mesh_decided(tmp_path):
+    plans, close = [], Gateway._close
+
+    def restless(gateway, finish):
+        (standing,) = gateway._plan.queries
+        plans.extend({standing, finish.plan or standing}.difference(plans))
+        return close(gateway, replace(finish, plan=next((each for each in plans if each != standing), None)))
+
+    with patch.object(Gateway, "_close", restless):
+        assert played(forty_channels(tmp_path)).decisions[-1].status == "complete"
+    assert len(plans) > 1

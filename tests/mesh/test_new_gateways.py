@@ -65,7 +65,7 @@ def grid(folder, places, rounds, *gateways):
 
 
 @pytest.mark.parametrize("second", [75, 77, 85])
-def test_a_gateway_that_is_moved_again_before_a_new_tree_has_grown_is_joined(tmp_path, second):
+def test_a_gateway_that_is_moved_again_before_a_new_schedule_is_joined(tmp_path, second):
     """Those who joined it kept their slots, so most have their turn in a wave before their parents'."""
     grid(tmp_path, [(n // 6 * 12, n % 6 * 10, 0) for n in range(90)], second + 40, (140, 25, 0))
     for number, place in {47: {"x": 32, "y": 40}, second: {"x": 78, "y": 1}}.items():

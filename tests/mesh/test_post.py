@@ -15,7 +15,8 @@ from harness.scenes import event, power, unreached
 from harness.sites import edit_site, random_mesh, random_readings, write_site
 from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
-from oddspan.mesh.collect import values
+from oddspan.mesh.collect import cargo, values
+from oddspan.mesh.collect.reports import Label, Report
 from oddspan.mesh.gateway.absences import Absences
 from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.gateway.post import Post
@@ -63,7 +64,7 @@ def touched(scenario):
     ("kind", "seed"),
     cases(
         product([*AT_THE_STATIONS, *BY_LETTER, "add_sensors", "add_gateway"], [1, 2]),
-        known_issue("an added gateway costs untouched sensors a reading"),
+        known_issue("a graft that arrives in part leaves a cluster to no gateway"),
         ("add_gateway", 2),
     ),
 )
@@ -203,3 +204,11 @@ def test_stamped_values_keep_their_versions_channels_and_readings(channels, sens
 def test_a_letter_carries_any_zero_and_resolution_exactly(zero, resolution):
     letter = Letter(Calibration(3, 1, zero, resolution))
     assert Letter.decode(letter.encode()) == letter
+
+
+@given(st.dictionaries(st.integers(0, 300), st.sampled_from([2, 2, 7])), st.frozensets(st.integers(301, 400)))
+def test_a_report_keeps_its_contributors_versions(versions, withheld):
+    marks = frozenset(version << values.SENSOR_BITS | sensor for sensor, version in versions.items())
+    label = Label((0, 20), frozenset({2, 3}), frozenset(), frozenset(), marks, withheld)
+    reports = [Report(label, (0, 30, 0), (b"sum",))]
+    assert cargo.decode(cargo.encode(cargo.Cargo({}, {}, reports), 5, 2, 40), 5, 2, 40).reports == reports

@@ -6,9 +6,12 @@ import numpy as np
 import pytest
 
 from harness.known import cases, known_issue
+from harness.patches import rewritten
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.gateway.files import Files
 from oddspan.mesh.radio import SCAN_UC
+from oddspan.sim.local import play
 
 SENSORS = 700
 RELAYS = "gateway's neighbour", "second hop", "end of the spine", "forwarder"
@@ -216,3 +219,21 @@ def test_a_dead_zone_that_moves_costs_only_the_sensors_in_it(site):
     outside = [count - len(zone) for count, zone in zip(map(lacking, decisions), zones, strict=True)]
     assert sum(outside) <= 0.005 * len(zones) * SENSORS
     assert outside[-1] == 0
+
+
+def test_a_named_value_is_counted_only_if_no_summary_has_counted_it(tmp_path):
+    """Some leaves hear nothing, so they send their values every way. Only a lone reading is an outlier."""
+    readings, channels = [np.arange(400) * 100] * 3, {"strain": {"k": 1, "threshold": 50}}
+    site = random_site(tmp_path, "strip", 400, degree=14, loss=0, readings=readings, channels=channels)
+    leaves = [node for node, place in routes_of(site).items() if not place.children][::40]
+    links = site.links(np.array(sorted(leaves)))
+    pairs = zip(links.a.tolist(), links.b.tolist(), strict=True)
+    inward = ((a, b) for pair in pairs for a, b in (pair, pair[::-1]) if b in leaves)
+    events = [event(site, 2, 0, "one_way_loss", a, b, 1.0) for a, b in inward]
+
+    def outliers():
+        return len(play(site, events=events).decisions[2].channels[0].threshold)
+
+    assert outliers() == site.sensors
+    with rewritten(Files.answer, "key // count not in counted", "True"):
+        assert outliers() < site.sensors

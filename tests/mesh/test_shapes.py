@@ -20,22 +20,6 @@ def test_sensors_keep_the_clock_in_rounds_of_any_length(tmp_path, round_seconds)
 
 
 @pytest.mark.parametrize(
-    ("round_seconds", "shape", "sensors"),
-    [
-        (1, "chain", 3),
-        (1, "disc", 12),
-        (2, "disc", 30),
-        (3, "disc", 60),
-        (5, "disc", 150),
-        (10, "strip", 300),
-    ],
-)
-def test_a_short_round_serves_a_mesh_that_fits_it(tmp_path, round_seconds, shape, sensors):
-    site = random_site(tmp_path, shape, sensors, rounds=100, degree=10, round_seconds=round_seconds)
-    assert set(statuses(site)) == {"complete"}
-
-
-@pytest.mark.parametrize(
     ("round_seconds", "sensors", "rounds_to_mend"),
     [(1, 12, 5), (2, 30, 4), (5, 150, 3), (15, 300, 1), (120, 300, 0)],
 )

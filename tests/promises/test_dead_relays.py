@@ -28,8 +28,9 @@ def test_four_neighbours_of_the_gateway_die_in_one_round_and_cost_only_their_own
     routes = routes_of(site)
     relays = sorted(routes[site.sensors].children, key=lambda relay: -len(subtree(routes, relay)))[:4]
     deaths = (event(site, ROUND, at, "sensor_off", relay) for relay, at in zip(relays, seconds, strict=True))
-    decision = played(site, *deaths, rounds=ROUND + 1).decisions[-1]
-    assert decision.status == "partial" and unreached(decision) <= set(relays)
+    during, after = played(site, *deaths, rounds=ROUND + 2).decisions[ROUND:]
+    assert during.status == after.status == "partial"
+    assert unreached(during) <= set(relays) == unreached(after)
 
 
 def test_a_mesh_too_deep_for_a_repair_and_a_query_is_mended_once_the_round_is_decided(tmp_path):
