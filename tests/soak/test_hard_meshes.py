@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.known import cases, known_issue
 from harness.soak.simulation import simulate
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
@@ -16,23 +15,19 @@ MESHES = {
     "every reading shipped": {"protocol": "packed", "shape": "disc", "sensors": 100, "degree": 3},
     "links that fade for seconds": {"shape": "strip", "sensors": 140, "gateways": 2, "burst_slots": 500},
 }
-STAY_OUT = known_issue("some sensors are still out 150 rounds after a storm of faults")
 
 
-@pytest.mark.parametrize("case", cases(MESHES, STAY_OUT, "a dense chain with two gateways"))
+@pytest.mark.parametrize("case", MESHES)
 def test_the_mesh_recovers(case):
     result = simulate(list(MESHES).index(case), **STORM | MESHES[case])
     assert result.statuses["complete"] and result.statuses["partial"]
 
 
-@pytest.mark.parametrize(
-    "seed", [40167, 50738, 51175, 50351, 70194, 102981, pytest.param(103286, marks=STAY_OUT)]
-)
+@pytest.mark.parametrize("seed", [40167, 50738, 51175, 50351, 70194, 102981, 103286])
 def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
     assert simulate(seed).statuses["complete"]
 
 
-@known_issue("one sensor still drops out 150 rounds later")
 def test_the_mesh_is_whole_again_after_lasting_faults():
     assert simulate(72123, protocol="detector").statuses["complete"]
 

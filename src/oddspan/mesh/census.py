@@ -18,6 +18,7 @@ _PROBES: Final = FREQUENCIES // CENSUS_ROUNDS
 GRADES: Final = (0, 1, 2, 3.5, 6.5, 11.5, 15.7)
 """How many of 16 probes were lost. A report gives the nearest, and the grade after these if it cannot
 tell."""
+DEAD: Final = len(GRADES) - 1
 _EDGES: Final = (0.5, 1.5, 2.5, 4.5, 8.5, 14.5)
 _LEAST_PROBES: Final = 3
 

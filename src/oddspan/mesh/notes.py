@@ -1,5 +1,6 @@
 """The bodies of the notes that a sensor sends to its gateway. The census has its own."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
@@ -39,14 +40,13 @@ def receipt_for(route: Route) -> bytes:
     return bytes([(tag_of(route.schedule) + 101 * route.mended) % 256])
 
 
-def encode_blocked(neighbours: list[int], node: int) -> bytes:
-    """Those to which it could not hand a parcel."""
+def encode_neighbours(neighbours: Iterable[int], node: int) -> bytes:
     out = Writer()
     out.rising(set(neighbours), node)
     return out.to_bytes()
 
 
-def decode_blocked(body: bytes, node: int) -> list[int]:
+def decode_neighbours(body: bytes, node: int) -> list[int]:
     return Reader(body).rising(node)
 
 

@@ -22,7 +22,7 @@ from oddspan.mesh.mac.beacons import Beacon
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.memory import Memory
-from oddspan.mesh.notes import Roster, Trouble, encode_blocked, receipt_for
+from oddspan.mesh.notes import Roster, Trouble, encode_neighbours, receipt_for
 from oddspan.mesh.post.letters import Letter
 from oddspan.mesh.radio import CHARGE, MOTION, RAW, SAMPLE, Steps
 from oddspan.mesh.recorder import Recorder
@@ -60,12 +60,16 @@ _TROUBLE_PART: Final = 7
 """Once in so many rounds it reports a seat that fails more often than once in so many."""
 _SILENT_ROUNDS: Final = (2, 8, 40, 160)
 """It also reports when its parent has been silent for so long."""
+_UNTOLD_ROUNDS: Final = 6
+"""And once in so many while it is adrift with a coming route, as nobody may have told it the start."""
 _SILENT_GATEWAY_ROUNDS: Final = 6
 """After so many the top of the trunk sends the mesh to rest. A deputy has had its chance by then, and the
 clocks may be out of step anyway."""
 _BYPASSING_ROUNDS: Final = 2
 """After so many a sensor takes no time from its parent, which may be cut off and be getting the time
 from it."""
+_LIFELINE_ROUNDS: Final = (4, 16, 64)
+"""After so many it tells the gateway who takes its cargo."""
 _ADRIFT_ROUNDS: Final = 4
 _ADRIFT_PART: Final = 3
 """After so many it looks for a hail, in one round of so many. Those that acknowledge it may all be cut
@@ -141,7 +145,8 @@ class Sensor:
         self._hails: list[tuple[int, Hail]] = []
         """Each with the round in which it came."""
         self._helper: Neighbour | None = None
-        """The sender of the last beacon: one more way, until its route works again."""
+        """The sender of the last beacon: one more way, until its route works again. It is never
+        one whose own way leads through this sensor."""
         self._waking, self._waking_error = -1, 0
         """The last round in which it sends a wake-up, and for what clocks: others lost theirs when it did."""
         self._bypassing = 0
@@ -280,7 +285,7 @@ class Sensor:
         if role or self._porter.receivers():  # It would else acknowledge a parcel on a beat, and drop it.
             self._open_downlink()
         delivered = role is None or (yield from carrier.relay.standing_pass(role, self._fallback_cells()))
-        if taken or (role and delivered):
+        if role and delivered:
             self._helper = None
         # The top of a trunk that has lost its gateway must pass that on while the rest still listen.
         is_top = role is not None and role.lead == role.gap
@@ -288,6 +293,8 @@ class Sensor:
         if not carrier.relay.is_called:
             taken |= yield from self._fall_back(state in TAKING and not forsaken)
         self._bypassing = self._bypassing + 1 if taken else 0
+        if self._bypassing in _LIFELINE_ROUNDS:
+            self._notes[Topic.LIFELINES, self.link.node] = encode_neighbours(carrier.takers, self.link.node)
         if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
             return outcome
         if not cargo.values:
@@ -370,9 +377,10 @@ class Sensor:
         notes, self._notes = self._notes, {}
         due = not (link.round + link.node) % _TROUBLE_ROUNDS and 2 * child.rounds >= _TROUBLE_ROUNDS
         failing = due and child.failures * _TROUBLE_PART > child.rounds
+        unsure = self.held.coming and self._is_adrift and not (link.round + link.node) % _UNTOLD_ROUNDS
         if self.standing.state is State.LOST:  # Its whole region may rest, which says nothing of its seat.
             child.rounds = child.failures = 0
-        elif failing or child.silent_rounds in _SILENT_ROUNDS:
+        elif failing or unsure or child.silent_rounds in _SILENT_ROUNDS:
             notes[Topic.TROUBLE, link.node] = Trouble(route.schedule, child.rounds, child.failures).encode()
         if self._census and link.round == self._report_round:
             notes[Topic.CENSUS, link.node] = self._census.report()
@@ -410,11 +418,15 @@ class Sensor:
         link = self.link
         if self._hails:
             yield from self._hail()
-        elif self._bypassing >= _ADRIFT_ROUNDS and not draw(_ADRIFT_PART, link.node, link.round):
+        elif self._is_adrift and not draw(_ADRIFT_PART, link.node, link.round):
             if beacon := (yield from beacons.scan_in_time(link, ())):
                 yield from self._wake(beacon)
         elif self.held.coming:
             yield from self._spread_notice()
+
+    @property
+    def _is_adrift(self) -> bool:
+        return max(self._bypassing, self._child.silent_rounds) >= _ADRIFT_ROUNDS
 
     def _open_downlink(self) -> bool:
         """Returns whether it takes part in this round's."""
@@ -426,7 +438,7 @@ class Sensor:
         link, porter = self.link, self._porter
         yield from porter.finish()
         if porter.blocked:
-            self._notes[Topic.BLOCKED, link.node] = encode_blocked(porter.blocked, link.node)
+            self._notes[Topic.BLOCKED, link.node] = encode_neighbours(porter.blocked, link.node)
         if porter.asleep:
             self._take_on(Hail(draw(TRAIN_LANES, link.node, link.round), period=1, rounds=1, spread=True))
 
@@ -473,7 +485,8 @@ class Sensor:
         self.standing.note(Outcome.BEACON)
         self._child.silent_rounds = self._uncalled = 0
         self._roll_call.wake()
-        self._helper = beacon.sender if beacon.hail else None
+        if not (beacon.hail and self._carrier.may_have_carried(beacon.sender.node)):
+            self._helper = beacon.sender if beacon.hail else None
         if beacon.spread and fallback.wakes:
             self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error
             yield from beacons.wake_up(link, fallback.rank, beacon.error)

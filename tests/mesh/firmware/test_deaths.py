@@ -1,6 +1,6 @@
 """What sensors and gateways make of dead relays."""
 
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import numpy as np
 
@@ -29,7 +29,7 @@ class Sender:
         self.link, self.ways = Link(1, chain(folder).timetable), list(ways)
         self.sweeper = Sweeper(self.link)
 
-    def first_try(self, dead=None):
+    def first_try(self, dead=None, slot=0):
         link, cargo, tried = self.link, Cargo({1: 0}, {}, []), []
 
         def hand_over(node, slot, tries):
@@ -40,7 +40,7 @@ class Sender:
                 cargo.clear()
             return not cargo
 
-        link.enter(link.base + link.timetable.round_slots)
+        link.enter(link.base + link.timetable.round_slots + slot)
         list(self.sweeper.run(64, 0, self.ways, cargo, hand_over, Mock()))
         assert not cargo
         return tried[0]
@@ -59,6 +59,33 @@ def test_a_way_that_has_been_heard_is_not_taken_for_dead(tmp_path):
         sender.first_try(dead=AHEAD)
     sender.sweeper.note([Message(way.node, 0, b"") for way in sender.ways], 64, sender.ways)
     assert sender.first_try() == AHEAD
+
+
+def test_a_way_is_not_taken_for_dead_by_tries_after_its_last_sweep(tmp_path):
+    sender = Sender(tmp_path, AHEAD, Neighbour(4, 32))
+    for _ in range(4):
+        sender.first_try(dead=AHEAD, slot=sender.link.timetable.fallback_cells(AHEAD.rank, 4)[-1])
+    assert sender.first_try() == AHEAD
+
+
+def test_a_load_that_returns_in_a_circle_of_three_takes_another_way(tmp_path):
+    link, cargo, tried = Link(1, chain(tmp_path).timetable), Cargo({1: 0}, {}, []), []
+
+    def hand_over(node, slot, tries):
+        yield
+        tried.append(node)
+        link.now = slot + 1
+        cargo.clear()
+        return True
+
+    def receive(link, slots):
+        yield
+        return [Message(9, 0, b"")] * (not cargo and tried[-1] == BEHIND.node)
+
+    with patch.object(Link, "receive", receive):
+        ways = [BEHIND, Neighbour(4, 96)]
+        list(Sweeper(link).run(64, 8, ways, cargo, hand_over, lambda messages: cargo.values.update({1: 0})))
+    assert tried == [BEHIND.node, 4]
 
 
 def test_a_gateway_is_tried_first_however_long_it_has_been_silent(tmp_path):

@@ -35,6 +35,8 @@ class Topic(IntEnum):
     """A receipt for the order of a census."""
     LINE = 11
     """What it has learned, after a byte that tells in which period."""
+    LIFELINES = 12
+    """The neighbours that serve it in place of its parent."""
 
 
 Notes = dict[tuple[int, int], bytes]

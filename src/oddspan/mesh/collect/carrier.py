@@ -1,5 +1,7 @@
 """A sensor's part in collecting one round: its cargo, from the cells to the fallback."""
 
+from typing import Final
+
 from oddspan.mesh.collect import cargo as cargoes
 from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.relay import Relay
@@ -10,16 +12,20 @@ from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.radio import Steps
 from oddspan.mesh.routes import Route
 
+_PASSED_BITS: Final = 509
+
 
 class Carrier:
-    __slots__ = ("_kinds", "_link", "cargo", "relay")
+    __slots__ = ("_kinds", "_link", "_passed", "cargo", "relay", "takers")
 
     def __init__(self, link: Link, kinds: Kinds) -> None:
         self._link, self._kinds, self.relay = link, kinds, Relay(link, kinds)
+        self.takers: tuple[int, ...]
+        """The neighbours to which it has handed cargo over in this round."""
         self.open(Route(), Cargo({}, {}, []))
 
     def open(self, route: Route, cargo: Cargo) -> None:
-        self.cargo = cargo
+        self.cargo, self.takers, self._passed = cargo, (), 0
         self.relay.open(route, cargo)
 
     def hand_over(self, to: int, slot: int, tries: int, seat: int = 0) -> Steps[bool]:
@@ -29,10 +35,17 @@ class Carrier:
         message.seat = seat
         outgoing = link.prepare(to, frames.CARGO, self._encode(message), [slot], tries)
         if taken := (yield from link.send(outgoing, for_time=True)):
+            self.takers = tuple({*self.takers, to})
+            for sensor in self._kinds.sensors(load.values):
+                self._passed |= 1 << sensor % _PASSED_BITS
             self.cargo.remove(load)
         elif not outgoing.starts:
             yield from link.listen(link.node, [slot])
         return taken
+
+    def may_have_carried(self, sensor: int) -> bool:
+        """Whether its value was among those that it has handed over in this round."""
+        return bool(self._passed >> sensor % _PASSED_BITS & 1)
 
     def _encode(self, cargo: Cargo) -> bytes:
         return cargoes.encode(cargo, self._link.node, self._kinds.count, self._link.round)

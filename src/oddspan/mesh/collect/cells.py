@@ -170,6 +170,10 @@ class Parent:
         """In this round, by sender."""
         return self._received if self._round == self._link.round else {}
 
+    def has_heard(self, seat: Seat) -> bool:
+        """Whether that child's own frame has come in this round, and not its proxy's."""
+        return all(seat.first not in each.get(seat.family, ()) for each in (self.vacant, self._proxied))
+
     def collect(
         self, families: tuple[Family, ...], cargo: Cargo, notice: Notice | None, rest: bool = False
     ) -> Steps[None]:

@@ -9,8 +9,9 @@ listens several times in every sweep. All ways meet at the gateway's neighbours,
 how much it still lacks.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from enum import IntEnum
+from itertools import chain
 from typing import Final
 
 from oddspan.mesh.collect.cargo import Cargo
@@ -77,6 +78,11 @@ def hear_gateway(link: Link, gateway: int) -> Steps[int | None]:
     return None
 
 
+def _keys(cargo: Cargo) -> Iterator[object]:
+    """In the order in which they leave."""
+    return chain((report[:2] for report in cargo.reports), cargo.values)
+
+
 class Sweeper:
     __slots__ = ("_busy", "_dead_ends", "_had", "_link", "_silent", "_warned")
 
@@ -131,21 +137,25 @@ class Sweeper:
         self._dead_ends = {
             node: at for node, at in self._dead_ends.items() if link.round < at + _DEAD_END_ROUNDS
         }
+        listening = max(USUAL_SWEEPS, sweeps)
         self._silent = {way.node: self._silent[way.node] for way in ways if way.node in self._silent}
         busy_ways: set[Neighbour] = set()
+        behind, circles = dict[object, Neighbour](), list[Neighbour]()
+        """The ways to which it has stepped back, by a key of each load, and those whose loads came back."""
         while True:
             chance = (
-                self._choose(rank, ways, failed, busy_ways)
+                self._choose(rank, ways, failed, circles, busy_ways)
                 if cargo and (cargo.reports or len(failed) < _MOST_FAILURES + len(cargo.values))
                 else None
             )
-            slots = () if cargo.is_heavy() else self.cells(rank, sweeps)
+            slots, key = () if cargo.is_heavy() else self.cells(rank, sweeps), next(_keys(cargo), None)
             if messages := (
                 yield from link.receive([each for each in slots if not chance or each < chance[0]])
             ):
                 self.note(messages, rank, ways)
                 if unpack(messages):
                     return taken
+                circles += [behind.pop(each) for each in _keys(cargo) if each in behind]
             elif not chance:
                 return taken
             elif chance[0] < link.now:
@@ -153,13 +163,16 @@ class Sweeper:
             elif (yield from hand_over(chance[1].node, chance[0], _TRIES)):
                 # One that has had to step back listens no more, or the cargo would soon be with it again.
                 sweeps *= chance[1].rank < rank or not failed
+                if chance[1].rank >= rank:
+                    behind[key] = chance[1]
                 failed, taken = [], True
                 if link.round <= self._busy:  # It has passed on what made it busy.
                     busy_ways.add(chance[1])
                 self._silent.pop(chance[1].node, None)
             else:
                 # Later tries often collide, or fall in cells that only a busy sensor keeps.
-                if len(failed) < _JAMMED_FAILURES:
+                is_late = chance[0] >= link.timetable.fallback_cells(chance[1].rank, listening).stop
+                if len(failed) < _JAMMED_FAILURES and not (is_late and chance[1].rank):
                     rounds, last = self._silent.get(chance[1].node, (0, -1))
                     self._silent[chance[1].node] = rounds + (last != link.round), link.round
                 failed.append(chance[1])
@@ -185,7 +198,12 @@ class Sweeper:
         return rounds >= _SILENT_ROUNDS and self._link.round < last + _RETRY_ROUNDS
 
     def _choose(
-        self, rank: int, ways: list[Neighbour], failed: list[Neighbour], busy: set[Neighbour]
+        self,
+        rank: int,
+        ways: list[Neighbour],
+        failed: list[Neighbour],
+        circles: list[Neighbour],
+        busy: set[Neighbour],
     ) -> tuple[int, Neighbour] | None:
         """The way that loses the fewest sweeps, now and likely later."""
         chances, timetable, jammed = [], self._link.timetable, len(failed) >= _JAMMED_FAILURES
@@ -201,7 +219,7 @@ class Sweeper:
                 failures // (1 if way.rank else _GATEWAY_FAILURES)
                 + _BACK_FAILURES * (way.rank >= rank)
                 - _ESCAPE_FAILURES * (row == 1 and ways[0] in failed)
-                + _DEAD_END_FAILURES * (way.node in self._dead_ends)
+                + _DEAD_END_FAILURES * ((way.node in self._dead_ends) + circles.count(way))
                 + _SILENT_FAILURES * (way in dead)
                 + _SWEEP_FAILURES * ((slot - first) // timetable.fallback.period) * (not jammed)
             )

@@ -120,9 +120,11 @@ class Absences:
         return lately & set[int]().union(*(each.members for each in clusters if each))
 
     def long_lost(self, number: int) -> set[int]:
-        """A region's sensors, in the round in which hails have failed them for long."""
+        """Each sensor, in the round in which hails have failed it for long. A region takes longer to wake."""
         return {
-            node for node in self._regional - self._elsewhere if number - self.since[node] == _LOST_ROUNDS
+            node
+            for node in self.lacking
+            if number - self.since[node] == (_LOST_ROUNDS if node in self._regional else _AWAKE_ROUNDS)
         }
 
     def lacks_a_region(self, number: int) -> bool:

@@ -35,8 +35,8 @@ class Borders:
 
     @cached_property
     def _ends(self) -> tuple[Ints, Ints]:
-        """Of the links across the border: its own sensors, and the others."""
-        site, own = self._site, self._graph.nodes[:-1]
+        """Of the links across the border: its own nodes, and the other sensors."""
+        site, own = self._site, self._graph.nodes
         links = site.links(own if site.gateways > 1 else own[:0])
         near, far = np.append(links.a, links.b), np.append(links.b, links.a)
         across = np.isin(near, own) & ~np.isin(far, own) & (far < site.sensors)

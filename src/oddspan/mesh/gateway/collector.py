@@ -114,6 +114,11 @@ class Collector:
     def detoured(self) -> set[int]:
         return {node for topic, node in self.cargo.notes if topic == Topic.DETOURED}
 
+    def has_heard(self, node: int) -> bool:
+        """Directly, in this round."""
+        seat = self._routes[node].seat if node in self._parent.received and node in self._routes else None
+        return (seat is not None and self._parent.has_heard(seat)) or self._link.has_heard(node)
+
     def standing_pass(self, routes: Mapping[int, Route], notice: Notice | None) -> Steps[None]:
         link, timetable, route = self._link, self._link.timetable, routes[self._link.node]
         self._routes = routes

@@ -22,6 +22,8 @@ _TURNS: Final = 2
 """So many parcels may be due in one slot. Each but the first loses a round."""
 _NAME_BYTES: Final = 3
 """For each sensor on a parcel's ways."""
+_WORST_HOPS: Final = 60
+"""For a link that is believed dead. It may be back, so the tolls on other ways can outweigh it."""
 _ROUND_HOPS: Final = 4
 """A hop to a sensor that listens too early loses a round, which counts as so many hops."""
 _WORN_HOPS: Final = 2
@@ -85,7 +87,7 @@ class Dispatch:
             + noise
         )
         toll[[graph.positions[node] for node in tolls]] += list(tolls.values())
-        self._costs = np.minimum(tries, 30) ** 3 + toll[graph.tails]
+        self._costs = np.minimum(tries**3, _WORST_HOPS * tries / (tries + 2)) + toll[graph.tails]
         self._costs[np.isin(graph.nodes, list(busy))[graph.heads]] *= _BUSY_COST
         awaited = np.full(graph.size, -1)
         awaited[[graph.positions[node] for node in senders]] = list(senders.values())

@@ -20,6 +20,7 @@ from oddspan.mesh.gateway.absences import Absences
 from oddspan.mesh.gateway.charge import Charge
 from oddspan.mesh.gateway.collector import PASS_UC, Collector
 from oddspan.mesh.gateway.desk import is_legible
+from oddspan.mesh.gateway.earshot import Earshot
 from oddspan.mesh.gateway.logbook import Logkeeper
 from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.gateway.post import Post
@@ -28,7 +29,7 @@ from oddspan.mesh.gateway.upkeep import Upkeep
 from oddspan.mesh.mac import ticks
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.meter import decode_mean_uc
-from oddspan.mesh.notes import Trouble, decode_blocked, receipt_for
+from oddspan.mesh.notes import Trouble, decode_neighbours, receipt_for
 from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import MAX_PAYLOAD, TELL, WAIT, Steps
 from oddspan.mesh.surveys import Surveys
@@ -132,6 +133,7 @@ class Gateway:
         self.absences.since = {node: missing[node] for node in sorted(missing.keys() & self.absences.own)}
         self._upkeep = Upkeep(self.link, self._charge, self.absences)
         self._census: Census | None = None
+        self._earshot = Earshot(self.shifts)
         self._serve_routes()
 
     def _serve_routes(self) -> None:
@@ -422,6 +424,7 @@ class Gateway:
         reported = max(0, link.round - CENSUS_ROUNDS - shifts.graph.report_rounds)
         self._logkeeper.note_census(last_census(reported, shifts.ledger.census))
         self._read_notes()
+        self._earshot.close_round(collector.has_heard, self.absences.since)
         self._post.fetcher.take(link.round, collector.cargo.notes, self._post.edition)
         self._post.fetcher.review(link.round, finish, self.absences.own, self.absences.since)
         if self._charge.may_mend(link.round):
@@ -476,6 +479,8 @@ class Gateway:
                 elif topic == Topic.ORDERED and self.link.round <= shifts.ledger.census:
                     shifts.ledger.unordered.discard(node)
                 elif topic == Topic.BLOCKED:
-                    self._upkeep.note_blocked(node, decode_blocked(body, node))
+                    shifts.tolls.note_blocked(node, decode_neighbours(body, node))
+                elif topic == Topic.LIFELINES:
+                    shifts.tolls.note_lifelines(node, decode_neighbours(body, node))
         if any(topic == Topic.CENSUS for topic, _ in notes):
             shifts.tries = shifts.estimates.tries()

@@ -15,7 +15,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from oddspan.mesh import census
+from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
+from oddspan.mesh.gateway.tolls import Tolls
 from oddspan.mesh.notes import Trouble
 from oddspan.mesh.planner import schedule
 from oddspan.mesh.planner.estimates import Estimates
@@ -67,6 +69,9 @@ _STRAINED_PART: Final = 50
 _STRAINED_ROUNDS: Final = 30
 """A shift ends early once one sensor in so many has been without its seat or its trunk for so long.
 Most links that fail are back sooner."""
+_BROKEN_PART: Final = 10
+_FEW_STRAINED: Final = 2
+"""With one in so many, and those few, it measures first. New routes would else meet more dead links."""
 _FADING_STRAINED_PART: Final = 4
 """Where links fade, many always are, and no schedule would cure that."""
 
@@ -207,6 +212,9 @@ class Shifts:
         self.not_before = 0
         """Until this round only strain ends a shift."""
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
+        self._dropouts, self.tolls = Dropouts(graph), Tolls(graph)
+        self._given_up: set[int] = set()
+        """The sensors that its last schedule took for dead."""
         self._ailing = deque[int](maxlen=AWAY_ROUNDS)
         """How many sensors did badly in each of the last rounds."""
         self._load_uc = self._current_load()
@@ -247,6 +255,7 @@ class Shifts:
             return False
         ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
         ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
+        self._dropouts.forget()
         self._load_uc = self._current_load()
         return True
 
@@ -257,10 +266,9 @@ class Shifts:
         if (at := self.graph.positions.get(sensor)) is None:
             return
         if counts := census.read_report(body, neighbours := self.graph.neighbours(at)):
-            probed = [node not in self.ledger.unordered for node in neighbours]
-            self.estimates.note_census(
-                at, counts[0], np.where(probed, counts[1], len(census.GRADES)).tolist()
-            )
+            heard = (node for node, grade in zip(neighbours, counts[1], strict=True) if grade < census.DEAD)
+            self.ledger.unordered.difference_update([sensor], heard)
+            self.estimates.note_census(at, *counts)
         else:
             self.ledger.owed_links.add(sensor)
 
@@ -318,8 +326,16 @@ class Shifts:
         if most_heard and self._is_overtaken(number, missing):
             ledger.coming, ledger.owed = None, set()
             self._planning = self._plan(number, missing, traffic)
+        self._dropouts.close_round(missing)
         if most_heard and self._is_due(number) and self._lacks_a_census:
-            self._order_census(number)
+            self._order_census(number + _ORDER_ROUNDS)
+        elif traffic.fading:  # A census would only measure the weather.
+            self._dropouts.forget()
+        elif self._doubts_its_links(number, strained * (len(missing) * _BROKEN_PART < size)):
+            if self._given_up - missing.keys():  # That explains it.
+                self._strained_rounds = _STRAINED_ROUNDS
+            else:
+                self._order_census(number + 2 * _ORDER_ROUNDS)  # The orders must first find their ways.
         due = most_heard and (self._is_due(number) or self._is_bereft(number, missing))
         if not (self._planning or ledger.coming) and (resurveyed or due):
             self._planning = self._plan(number, missing, traffic)
@@ -376,22 +392,51 @@ class Shifts:
             return False
         return (self.graph.size - len(self.estimates.uncounted())) * _COUNTED_PART < self.graph.size
 
+    def _doubts_its_links(self, number: int, strained: int) -> bool:
+        """Not while a new schedule is about to have its chance."""
+        coming = self.ledger.coming
+        is_near = coming and (coming.start != UNDECIDED or number < coming.name[1] + self._lead)
+        if is_near or self._planning or self.resurveyed or number <= max(self.not_before, self._reported):
+            return False
+        is_broken = (strained - _FEW_STRAINED) * _BROKEN_PART > self.graph.size
+        is_broken &= self._strained_rounds >= _STRAINED_ROUNDS
+        return self._dropouts.ask_for_a_census(number, is_broken)
+
+    @property
+    def _reported(self) -> int:
+        """The round by which the reports are in, of the first census or of the one that it has ordered."""
+        return self.ledger.census + CENSUS_ROUNDS + self.graph.report_rounds
+
     def _order_census(self, number: int) -> None:
-        ledger, sensors = self.ledger, self.graph.addresses[:-1]
-        ledger.census = number + _ORDER_ROUNDS + len(sensors) // (2 * UPDATES_A_ROUND)
+        ledger, sensors, chronic = self.ledger, self.graph.addresses[:-1], self._dropouts.chronic
+        self.estimates.counts[:2, chronic[self.graph.heads] | chronic[self.graph.tails]] = 0
+        if ledger.coming and ledger.coming.start == UNDECIDED:
+            ledger.coming, ledger.owed = None, set()
+        ledger.census = number + len(sensors) // (2 * UPDATES_A_ROUND)
         # Nor does it know which fallback ways they hold.
         ledger.unordered, ledger.owed_fallback = set(sensors), set(sensors)
+
+    def _close_census(self, probed: NDArray[np.bool_]) -> None:
+        """It outdates all complaints. But the others may have sent no probes, so for them those count."""
+        graph, counts = self.graph, self.estimates.counts
+        unsuspected = self.tolls.by_edge(self.ledger.current.routes)[graph.reverse] < 1
+        counts[:2, ~probed[graph.tails] & unsuspected] = 0
+        counts[2:4, (measured := probed[graph.tails] & probed[graph.heads])] = 0
+        self.tolls.note_census(measured)
 
     def _is_due(self, number: int) -> bool:
         if number < self.not_before:
             return self._strained_rounds >= _STRAINED_ROUNDS
-        if not self.ledger.measured:
-            return number >= self.ledger.census + CENSUS_ROUNDS + self.graph.report_rounds
+        if not self.ledger.measured or self.ledger.census > max(0, self.ledger.current.name[1]):
+            return number >= self._reported
         over = number + self._lead >= self.ledger.current.start + SHIFT_ROUNDS
         return over or self._strained_rounds >= _STRAINED_ROUNDS
 
     def _plan(self, number: int, missing: dict[int, int], traffic: Traffic) -> Generator[None, None, Draft]:
-        ledger, graph = self.ledger, self.graph
+        ledger, graph, probed = self.ledger, self.graph, np.zeros(self.graph.size, bool)
+        if number >= self._reported and ledger.census > max(0, self.latest.name[1]):
+            probed = ~np.isin(graph.nodes, list(ledger.unordered))
+            self._close_census(probed)
         self.tries = self.estimates.tries()
         self.estimates.age()
         since = np.array([missing.get(node, number + 1) for node in graph.addresses])
@@ -401,7 +446,8 @@ class Shifts:
         lately = since > number - _DEAD_ROUNDS
         doubtful &= ~(lately & _in_region(graph, doubtful))
         # After that, nothing shows whether it is dead or cut off.
-        alive = ~doubtful | lately | _in_region(graph, doubtful)
+        alive = ~doubtful | lately | probed | _in_region(graph, doubtful)
+        self._given_up = set(graph.nodes[~alive].tolist())
         doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
         dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
         givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
@@ -418,7 +464,6 @@ class Shifts:
         }
         ledger.coming = Schedule.of(draft, self.graph, edition, number, UNDECIDED, self.estimates.uncounted())
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
-        ledger.unordered = set()
 
     def note_receipts(self, sensors: Set[int]) -> None:
         self.ledger.owed -= sensors

@@ -18,6 +18,7 @@ from oddspan.mesh.gateway.charge import Charge
 from oddspan.mesh.gateway.dispatch import Dispatch
 from oddspan.mesh.gateway.post import Post
 from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, UPDATES_A_ROUND
+from oddspan.mesh.gateway.tolls import BLOCKED_HOPS
 from oddspan.mesh.mac import beacons
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.radio import Steps
@@ -31,10 +32,6 @@ _FEW_LETTERS: Final = 60
 """So many go beside a round's routes."""
 _LETTERS_FIRST_ROUNDS: Final = 24
 """In a cramped downlink none do. A schedule that has no start yet waits for more, but only for so long."""
-_BLOCKED_HOPS: Final = 6
-"""The toll on a link for each report that it took no parcel."""
-_BLOCKED_MEMORY: Final = 0.99
-"""The part of that toll which is left after a round."""
 _MOST_TOLL: Final = 100
 """In hops, for a sensor that may not be there."""
 _STRAY_TOLL: Final = 10
@@ -62,12 +59,12 @@ class Upkeep:
         self._link, self._charge, self._shifts, self._absences = link, charge, charge.shifts, absences
         self._porter = Porter(link, 0, lambda update, heading: [])
         self._broods = Broods(charge.shifts.graph)
-        self._blocked = np.zeros(len(charge.shifts.graph.heads))
-        """A toll in hops, by edge, where parcels have lately failed."""
         self._rush = 0, charge.shifts.tries
         """Until which round rushed parcels find their ways by these tries."""
         self._up_to_date = link.round
         """The last round in which all letters could go beside the routes."""
+        self._hailing = 0
+        """Until this round it is a sensor's helper itself."""
         self._busy: dict[int, int] = {}
         """The sensors that it has lately sent long parcels through, and when."""
         under_way = LATEST_ROUNDS if is_cramped(link.timetable) else _URGENT_ROUNDS + 2
@@ -75,14 +72,6 @@ class Upkeep:
         """As in a Dispatch, for each of the last rounds."""
         self._sent = defaultdict[Topic, dict[int, int]](dict)
         """By the topic of their receipts: the sensors whose updates are on their way, and when those left."""
-
-    def note_blocked(self, node: int, neighbours: list[int]) -> None:
-        graph = self._shifts.graph
-        for ends in (
-            [graph.positions.get(each, graph.root) for each in (node, other)] for other in neighbours
-        ):
-            if (edge := graph.edge(*ends)) is not None:
-                self._blocked[edge] += _BLOCKED_HOPS
 
     def open_downlink(self, plan: Question | None, post: Post) -> None:
         """Make up this round's parcels, unless that has been done."""
@@ -107,16 +96,14 @@ class Upkeep:
             yield from beacons.wake_up(link, 0, link.timetable.round_slots)
         if self._porter.is_open:
             yield from self._porter.finish()
-            self.note_blocked(link.node, self._porter.blocked)
+            self._shifts.tolls.note_blocked(link.node, self._porter.blocked)
         if notice := self._shifts.notice:
             yield from announce(link, 0, notice)
         # Its own trains cost no battery, so its missing neighbours get them in every round.
-        if (
-            writes
-            and missing
-            and (link.round - max(missing) < _FRESH_ROUNDS or not link.round % _STALE_PERIOD)
-        ):
-            for lane in range(0 if region else HELPERS_LANE, TRAIN_LANES):
+        due = missing and (link.round - max(missing) < _FRESH_ROUNDS or not link.round % _STALE_PERIOD)
+        helps = link.round < self._hailing
+        if writes and (due or helps):
+            for lane in range(0 if region or helps else HELPERS_LANE, TRAIN_LANES):
                 yield from beacons.hail(link, lane, 0, region)
 
     def _due(self, topic: Topic, owed: Set[int]) -> set[int]:
@@ -139,7 +126,7 @@ class Upkeep:
             }
         self._busy = {node: left for node, left in self._busy.items() if left + BUSY_ROUNDS > number}
         self._senders.appendleft({})
-        self._blocked *= _BLOCKED_MEMORY
+        self._shifts.tolls.age()
 
     def _urgent(self) -> set[int]:
         """The sensors that are owed something on which a trunk depends, now or within a few rounds."""
@@ -219,6 +206,8 @@ class Upkeep:
             excess, rousing = shifts.wear.excess(), bool(waiting and ledger.wards)
             hails = dict(absences.hails(link.round, shifts.tries, excess, aggregators, rousing))
         hails = self._charge.borders.hails(link.round, absences.since) | hails
+        if hail := hails.pop(link.node, None):
+            self._hailing = link.round + hail.rounds
         heirs = {
             node
             for node in mends & ledger.heirs
@@ -257,7 +246,7 @@ class Upkeep:
         if waiting and (rushed := mends - routes):
             ranks = np.where(np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths)
             if link.round >= self._rush[0]:
-                self._rush = link.round + _RUSH_ROUNDS, shifts.tries + self._blocked / _BLOCKED_HOPS
+                self._rush = link.round + _RUSH_ROUNDS, shifts.tries + shifts.tolls.blocked / BLOCKED_HOPS
             tries, updates = self._rush[1], {node: update(node).encode(node) for node in rushed}
             parcels, rushed = inward.rush(
                 graph, ranks, tries, waiting, updates, urgent, ledger.current.routes
@@ -273,7 +262,7 @@ class Upkeep:
             shifts.graph,
             ranked,
             shifts.tries,
-            self._blocked,
+            shifts.tolls.by_edge(ledger.current.routes),
             shifts.wear,
             tolls,
             self._busy,

@@ -29,6 +29,8 @@ class Estimates:
         self._graph = graph
         self.counts: Floats = np.zeros((COUNTS, len(graph.heads)))
         """By edge: probes and those lost, then the same for the tries of a seat."""
+        self.dead: list[int] = []
+        """The edges that are so just now."""
 
     def note_census(self, listener: int, probes: int, grades: list[int]) -> None:
         edges = self._graph.reverse[self._graph.edges(listener)]
@@ -61,6 +63,7 @@ class Estimates:
         # Probes that nearly all failed overrule the survey and the other direction.
         loss = np.maximum(lost / tried, self.counts[1] / probes.clip(1) - 0.25)
         clipped: Floats = (loss + _UNMEASURED_LOSS * (probes == 0) * probes.any()).clip(0, 0.98)
+        clipped[self.dead] = 0.98
         return clipped
 
     def tries(self) -> Floats:

@@ -1,0 +1,63 @@
+"""Which links parcels should avoid, by what sensors have told of them since the census."""
+
+from collections.abc import Iterable, Mapping
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.mesh.planner.graph import Floats, Graph
+from oddspan.mesh.routes import Route
+
+BLOCKED_HOPS: Final = 6
+"""The toll on a link for each report that it took no parcel."""
+_MEMORY: Final = 0.99
+"""The part of that toll which is left after a round."""
+_UNPROVEN_HOPS: Final = 20
+_VOUCHED_ROUNDS: Final = 200
+
+
+class Tolls:
+    def __init__(self, graph: Graph) -> None:
+        self._graph, self.blocked = graph, np.zeros(len(graph.heads))
+        """In hops, by edge."""
+        self._vouched = np.zeros(len(graph.heads))
+        """For how many more rounds each edge is vouched for, as a lifeline or by a census."""
+
+    def _edges(self, node: int, neighbours: Iterable[int]) -> list[int]:
+        graph, at = self._graph, self._graph.positions
+        edges = (graph.edge(at[node], at[each]) for each in neighbours if node in at and each in at)
+        return [each for each in edges if each is not None]
+
+    def note_blocked(self, node: int, neighbours: Iterable[int]) -> None:
+        np.add.at(self.blocked, self._edges(node, neighbours), BLOCKED_HOPS)
+
+    def note_lifelines(self, node: int, neighbours: Iterable[int]) -> None:
+        self._vouched[edges := self._edges(node, neighbours)] = _VOUCHED_ROUNDS
+        self.blocked[self._graph.reverse[edges]] = 0
+
+    def note_census(self, measured: NDArray[np.bool_]) -> None:
+        """For these edges the estimates say all."""
+        self.blocked[measured], self._vouched[measured] = 0, _VOUCHED_ROUNDS
+
+    def age(self) -> None:
+        self.blocked *= _MEMORY
+        self._vouched -= 1
+
+    def by_edge(self, routes: Mapping[int, Route]) -> Floats:
+        """A sensor that has been blocked more than once is sought by the links that carry readings.
+
+        To try its others in turn would take six rounds for each, and what has cut one has often cut most.
+        """
+        graph = self._graph
+        if not (is_hard := np.bincount(graph.heads, self.blocked, graph.size) > BLOCKED_HOPS).any():
+            return self.blocked
+        return self.blocked + np.where(is_hard[graph.heads] & ~self._proven(routes), _UNPROVEN_HOPS, 0)
+
+    def _proven(self, routes: Mapping[int, Route]) -> NDArray[np.bool_]:
+        """By edge: whether it joins a sensor to its parent, or is vouched for, and takes parcels."""
+        graph = self._graph
+        above = (routes[node].parent if node in routes else None for node in graph.addresses)
+        parents = np.array([-1 if each is None else each for each in above])
+        used: NDArray[np.bool_] = (parents[graph.tails] == graph.nodes[graph.heads]) | (self._vouched > 0)
+        return (used | used[graph.reverse]) & (self.blocked + self.blocked[graph.reverse] <= BLOCKED_HOPS)

@@ -1,0 +1,137 @@
+"""Each cause that has kept sensors out for good after a storm of faults, on its own."""
+
+from unittest.mock import patch
+
+import numpy as np
+from msgspec.structs import replace
+
+from harness.scenes import event, played, power, schedule_of, unreached
+from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.gateway.dispatch import Dispatch
+from oddspan.mesh.gateway.dropouts import Dropouts
+from oddspan.mesh.gateway.tolls import Tolls
+from oddspan.mesh.install import Kit
+from oddspan.mesh.mac.beacons import Beacon
+from oddspan.mesh.planner.graph import Graph
+from oddspan.mesh.planner.repairs import reattach
+from oddspan.mesh.planner.wear import Wear
+from oddspan.mesh.routes import Family, Neighbour, Role, Route, Seat
+from oddspan.mesh.sensor import Sensor
+from oddspan.mesh.timetable import CENSUS_PERIOD, Timetable
+
+
+def graph_of(site):
+    return Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+
+
+def lost(site, *events):
+    return [unreached(each) for each in played(site, *events).decisions]
+
+
+def cuts(site, number, links):
+    return [event(site, number, 0, "link_loss", a, b, 1.0) for a, b in links]
+
+
+def test_a_parcel_tries_a_link_that_was_measured_dead_before_a_sensor_that_has_long_been_missing(tmp_path):
+    graph = graph_of(write_site(tmp_path, np.zeros((1, 3)), [(3, 0), (3, 1), (0, 2), (1, 2)]))
+    tries = np.ones(len(graph.heads))
+    tries[[graph.edge(0, 2), graph.edge(2, 0)]] = 2500
+    dispatch = Dispatch(graph, (), tries, 0 * tries, Wear(graph), {1: 100}, (), {}, 0, None)
+    dispatch.pack({2}, [set()], 1, lambda node: b"update")
+    assert dispatch.senders == {0: 3, 2: 0}
+
+
+def test_a_lone_sensor_on_an_older_schedule_gets_its_route_though_it_believes_itself_confirmed(tmp_path):
+    def stale(kit, node, channel, flash):
+        """Its old family ends in the same slot as the new one, and so has the same confirmation."""
+        sensor = boot(kit, node, channel, flash)
+        if (route := sensor.held.route).schedule[1] >= 0:
+            start, cells, tries = route.seat.family
+            seat = Seat(route.parent, Family(start - 1, cells + 1, tries), 0, 1)
+            sensor.held.route = replace(route, schedule=(0, -1), seat=seat)
+        return sensor
+
+    boot, site = Kit.boot_sensor, random_site(tmp_path, "star", 8, rounds=50, loss=0)
+    with patch.object(Kit, "boot_sensor", stale):
+        missing = lost(site, *power(site, [3], 30, 0, "off"), *power(site, [3], 30, 1, "on"))
+    assert missing[35] == {3} and not any(missing[42:])
+
+
+def test_a_sensor_whose_only_working_link_is_to_another_gateway_is_hailed_by_that(tmp_path):
+    site = write_site(tmp_path, random_readings(3, 60), [(3, 0), (3, 1), (4, 1), (4, 2)], gateways=2)
+    missing = lost(site, *cuts(site, 6, [(1, 3 if 1 in site.members(0) else 4)]))
+    assert missing[20] == {1} and not any(missing[50:])
+
+
+def test_a_mesh_that_is_cut_but_for_one_link_measures_again_and_finds_it(tmp_path):
+    links = [(a, b) for a in range(41) for b in range(a + 1, min(41, a + 9))]
+    site = write_site(tmp_path, random_readings(40, 170), links)
+    missing = lost(site, *cuts(site, 30, {(a, b) for a, b in links if a < 15 <= b} - {(11, 17)}))
+    assert not any(missing[140:])
+
+
+def test_a_sensor_that_takes_no_parcels_is_sought_by_the_links_that_carry_readings(tmp_path):
+    graph = graph_of(write_site(tmp_path, np.zeros((1, 5)), [(a, b) for a in range(4) for b in (4, 5)]))
+    tolls, routes = Tolls(graph), {3: Route(seat=Seat(4, Family(0, 1, 1), 0, 1))}
+
+    def free():
+        return [node for node in range(4) if not tolls.by_edge(routes)[graph.edge(node, 4)]]
+
+    tolls.note_lifelines(4, [2])
+    tolls.note_blocked(0, [4])
+    assert free() == [1, 2, 3]
+    tolls.note_blocked(0, [4])
+    assert free() == [2, 3]
+    tolls.note_blocked(3, [4, 4])
+    assert [tolls.by_edge(routes)[graph.edge(node, 4)] for node in range(4)] == [32, 20, 0, 32]
+
+
+def test_a_sensor_that_nobody_tells_of_a_schedules_start_soon_gets_it(tmp_path, firmware):
+    site = random_site(tmp_path, "strip", 40, rounds=32, degree=10, loss=0)
+    node, heed = (
+        next(node for node, route in schedule_of(site).items() if route.backup.ways[1:]),
+        Sensor._heed,
+    )
+    with patch.object(Sensor, "_heed", lambda own, notice: own.link.node == node or heed(own, notice)):
+        lost(site, *cuts(site, 0, [(node, schedule_of(site)[node].parent)]))
+    assert firmware[node].held.route.schedule == firmware[40].shifts.ledger.current.name != (0, -1)
+
+
+def test_a_break_in_the_trunk_is_not_mended_with_a_link_that_was_measured_dead(tmp_path):
+    graph = graph_of(write_site(tmp_path, np.zeros((1, 2)), [(2, 0), (2, 1), (0, 1)]))
+    tries, roles = np.ones(6), {2: Role(2, 0, 0, 30, ()), 0: Role(2, 30, 30, 30, ())}
+    assert reattach(graph, tries, np.zeros(3), roles, 0, [2], [])[0].parent == 1
+    tries[graph.edge(0, 1)] = 16
+    assert not reattach(graph, tries, np.zeros(3), roles, 0, [2], [])
+
+
+def test_a_gateway_plans_with_no_link_on_which_it_has_ceased_to_hear_a_live_child(tmp_path, firmware):
+    site = write_site(tmp_path, random_readings(3, 12), [(3, 0), (3, 1), (3, 2), (0, 1), (1, 2)])
+    lost(site, *cuts(site, 4, [(0, 3), (2, 3)]), event(site, 10, 0, "link_loss", 2, 3, 0.0))
+    shifts = firmware[3].shifts
+    assert [shifts.tries[shifts.graph.edge(3, node)] > 10 for node in range(3)] == [True, False, False]
+
+
+def test_a_sensor_keeps_its_helper_if_it_is_hailed_by_one_whose_value_it_carries(tmp_path, firmware):
+    site = write_site(tmp_path, random_readings(3, 8), [(3, 0), (3, 1), (0, 1), (1, 2)])
+    lost(site, *cuts(site, 4, [(1, 3)]))
+    for hailer in 0, 2:
+        list(firmware[1]._wake(Beacon(Neighbour(hailer, 64), False, True, 0)))
+    assert firmware[1]._helper.node == 0
+
+
+def censuses(folder, is_missing):
+    dropouts, asked = Dropouts(graph_of(random_site(folder, "star", 8))), []
+    for number in range(2 * CENSUS_PERIOD):
+        dropouts.close_round([3] * is_missing(number))
+        asked += [number] * dropouts.ask_for_a_census(number)
+    return asked
+
+
+def test_neither_a_death_nor_a_reboot_now_and_then_costs_a_census(tmp_path):
+    assert not censuses(tmp_path, lambda number: number % 60 < 20 or number > 1000)
+
+
+def test_censuses_that_do_not_help_become_rare(tmp_path):
+    asked = censuses(tmp_path, lambda number: number % 3 > 0)
+    assert asked[0] < 25 and len(asked) <= 8
