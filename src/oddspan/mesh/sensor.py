@@ -70,7 +70,6 @@ _BYPASSING_ROUNDS: Final = 2
 from it."""
 _LIFELINE_ROUNDS: Final = (4, 16, 64)
 """After so many it tells the gateway who takes its cargo."""
-_ANSWERING_ROUNDS: Final = 24
 _ADRIFT_ROUNDS: Final = 4
 _ADRIFT_PART: Final = 3
 """After so many it looks for a hail, in one round of so many. Those that acknowledge it may all be cut
@@ -81,7 +80,6 @@ _CALL_HOP_SLOTS: Final = 8
 
 class Sensor:
     __slots__ = (
-        "_answering",
         "_backups",
         "_battery",
         "_bypassing",
@@ -149,8 +147,6 @@ class Sensor:
         self._helper: Neighbour | None = None
         """The sender of the last beacon: one more way, until its route works again. It is never
         one whose own way leads through this sensor."""
-        self._answering = 0
-        """Until this round its helper gets a copy of its value, as its backups may end in a lost region."""
         self._waking, self._waking_error = -1, 0
         """The last round in which it sends a wake-up, and for what clocks: others lost theirs when it did."""
         self._bypassing = 0
@@ -283,10 +279,7 @@ class Sensor:
         refused &= bool(route.seat)
         helps = state in TAKING or (state is State.BLOCKED and not refused)
         backup = route.backup if helps else route.backup._replace(width=0)
-        own = {key: each for key, each in cargo.values.items() if key // self._kinds.count == self.link.node}
         taken = yield from self._backups.run(backup, route.seat, cargo, carrier.hand_over)
-        if self._helper and self.link.round < self._answering:
-            cargo.values |= own
         if role or (route.watches and state not in SCANNING):
             detours.open_round(self.link, route)
         if role or self._porter.receivers():  # It would else acknowledge a parcel on a beat, and drop it.
@@ -494,7 +487,6 @@ class Sensor:
         self._roll_call.wake()
         if not (beacon.hail and self._carrier.may_have_carried(beacon.sender.node)):
             self._helper = beacon.sender if beacon.hail else None
-            self._answering = link.round + _ANSWERING_ROUNDS * (beacon.spread and self._is_adrift)
         if beacon.spread and fallback.wakes:
             self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error
             yield from beacons.wake_up(link, fallback.rank, beacon.error)

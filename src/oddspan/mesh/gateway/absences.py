@@ -50,7 +50,6 @@ _PARENTS_ROUNDS: Final = 2
 """For so long a sensor is left to its parent, and one round less where a region is missing."""
 _REGION_PART: Final = 30
 """With one sensor in so many lately missing, whoever is woken passes that on."""
-_ASKING_ROUNDS: Final = 8
 _LOST_ROUNDS: Final = 24
 _HANDOVER_ROUNDS: Final = 10
 _AWAKE_ROUNDS: Final = 8
@@ -121,14 +120,12 @@ class Absences:
         return lately & set[int]().union(*(each.members for each in clusters if each))
 
     def long_lost(self, number: int) -> set[int]:
-        """Each sensor, in the round in which hails have failed it for long.
-
-        That is sooner where a parcel can reach it. If none is taken, that tells the dead from the cut off.
-        """
-        graph, ages = self._graph, {node: number - self.since[node] for node in self.lacking}
-        early = (node for node, age in ages.items() if age == _ASKING_ROUNDS)
-        edge = {node for node in early if not self.since.keys() >= {*graph.neighbours(graph.positions[node])}}
-        return edge | {node for node in self._regional if ages.get(node) == _LOST_ROUNDS}
+        """Each sensor, in the round in which hails have failed it for long. A region takes longer to wake."""
+        return {
+            node
+            for node in self.lacking
+            if number - self.since[node] == (_LOST_ROUNDS if node in self._regional else _AWAKE_ROUNDS)
+        }
 
     def lacks_a_region(self, number: int) -> bool:
         lacking = [self.since[node] for node in self._regional - self._elsewhere - self.strays]

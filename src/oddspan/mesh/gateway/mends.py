@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Mapping, Set
 from typing import Final
 
-import numpy as np
 from msgspec.structs import replace
 
 from oddspan.mesh.collect.reports import Report
@@ -69,7 +68,7 @@ class Mends:
         traffic: Traffic,
     ) -> None:
         """`reports` are of the standing pass, and `absent` says since when each missing sensor has been."""
-        self._round, self._is_absent = number, np.isin(self._shifts.graph.nodes, list(absent))
+        self._round = number
         if any(self._shifts.has_lost(each.label.schedule) for each in reports):
             self._superseded = True
         if self._superseded:
@@ -95,7 +94,6 @@ class Mends:
 
     def _is_settled(self, node: int) -> bool:
         arrived = self._shifts.ledger.unmended.isdisjoint([node, *self._way_up(node)])
-        arrived = arrived or not self._shifts.tolls.silent().isdisjoint(self._way_up(node))
         patience = _SETTLING_ROUNDS if arrived else 2 * _SETTLING_ROUNDS
         return node not in self._issued or self._round - self._issued[node] >= patience
 
@@ -148,9 +146,8 @@ class Mends:
     def _reattach(self, node: int, role: Role, sound: Set[int], absent: Mapping[int, int]) -> dict[int, Role]:
         shifts, roles = self._shifts, self._roles() | {node: role}
         unusable = (absent.keys() | (shifts.graph.positions.keys() - self._routes.keys())) - {node}
-        tries = shifts.tries + shifts.tolls.refusals()[shifts.graph.heads] * self._is_absent[shifts.graph.heads]
         return repairs.reattach(
-            shifts.graph, tries, shifts.wear.excess(), roles, node, sound & roles.keys(), unusable
+            shifts.graph, shifts.tries, shifts.wear.excess(), roles, node, sound & roles.keys(), unusable
         )
 
     def _mend_breaks(
@@ -168,7 +165,7 @@ class Mends:
         silent.difference_update(strays.left(shifts))
         silent = {node for node in silent if not self._awaits_its_role(node)}
         if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
-            silent -= shifts.ledger.owed - shifts.tolls.silent()
+            silent -= shifts.ledger.owed
         self._broken = {
             node: self._broken.get(node, self._round) for node in (strayed | silent) & roles.keys()
         }

@@ -44,21 +44,13 @@ class Tolls:
         self.blocked *= _MEMORY
         self._vouched -= 1
 
-    def refusals(self) -> Floats:
-        """By position: how often it has lately been reported for taking no parcel."""
-        return np.bincount(self._graph.heads, self.blocked, self._graph.size) / BLOCKED_HOPS
-
-    def silent(self) -> set[int]:
-        """The sensors that have lately failed to take a parcel."""
-        return set(self._graph.nodes[self.refusals() > 1].tolist())
-
     def by_edge(self, routes: Mapping[int, Route]) -> Floats:
         """A sensor that has been blocked more than once is sought by the links that carry readings.
 
         To try its others in turn would take six rounds for each, and what has cut one has often cut most.
         """
         graph = self._graph
-        if not (is_hard := self.refusals() > 1).any():
+        if not (is_hard := np.bincount(graph.heads, self.blocked, graph.size) > BLOCKED_HOPS).any():
             return self.blocked
         return self.blocked + np.where(is_hard[graph.heads] & ~self._proven(routes), _UNPROVEN_HOPS, 0)
 

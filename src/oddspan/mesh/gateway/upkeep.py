@@ -34,8 +34,6 @@ _LETTERS_FIRST_ROUNDS: Final = 24
 """In a cramped downlink none do. A schedule that has no start yet waits for more, but only for so long."""
 _MOST_TOLL: Final = 100
 """In hops, for a sensor that may not be there."""
-_SILENT_TOLL: Final = 100
-"""More for one that has also failed to take a parcel. The others may only be cut off."""
 _STRAY_TOLL: Final = 10
 """For a stray whose route is on its way."""
 _RUSH_ROUNDS: Final = 8
@@ -242,7 +240,6 @@ class Upkeep:
         tolls = {node: min(3.0 * (1 + rounds), _MOST_TOLL) for node, rounds in away.items()}
         for node in absences.cut_off(link.round, ledger.current.routes):
             tolls[node] = 0
-        tolls |= {node: tolls[node] + _SILENT_TOLL for node in tolls.keys() & shifts.tolls.silent()}
         tolls |= dict.fromkeys(absences.strays, _MOST_TOLL) | dict.fromkeys(due, _STRAY_TOLL)
         ranked = {node for node in ledger.ranked if away.get(node, 0) < AWAY_ROUNDS}
         heading = Heading(shifts.latest.name, start, bool(ranked), bool(absences.strays))
