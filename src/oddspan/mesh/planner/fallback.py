@@ -3,7 +3,6 @@
 from typing import Final
 
 import numpy as np
-from scipy.sparse import csr_array
 
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.routes import WAKERS, Fallback
@@ -18,7 +17,6 @@ _WORST_HOPS: Final = 15
 """A way is left out if it costs so much more than the best."""
 _ESCAPE_STEPS: Final = 3
 """An escape leads through at most so many sensors that have the same best way."""
-_ASIDE_TRIES: Final = 2
 _SETTLED_HOPS: Final = 1.5
 """Ways are kept unless others would save so much each."""
 
@@ -33,7 +31,6 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
     distances, parents = graph.search(hop[graph.reverse], graph.root)
     costs = hop + distances[graph.heads]
     escapes = _escapes(graph, parents.clip(-1), hop, costs)
-    asides = _asides(graph, parents, tries)
     order = np.lexsort((costs, graph.tails))
     heads, sorted_costs, starts = graph.heads[order].tolist(), costs[order].tolist(), graph.starts.tolist()
     ways = {}
@@ -42,8 +39,6 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
         best = [each for each in list(own)[:_WAYS] if own[each] <= sorted_costs[starts[at]] + _WORST_HOPS]
         if best and (escape := escapes.get(at, best[0])) not in best[:2]:
             best = [best[0], escape, *(each for each in best[1:] if each != escape)]
-        if best and (aside := asides.get(at, best[0])) not in best:
-            best.append(aside)
         old = [graph.positions.get(way.node, -1) for way in held[node].ways] if node in held else []
         losses = [own.get(each, np.inf) - own[better] for each, better in zip(old, best, strict=False)]
         keep = (
@@ -61,16 +56,6 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
         )
         for at, node in enumerate(graph.addresses[:-1])
     }
-
-
-def _asides(graph: Graph, parents: Ints, tries: Floats) -> dict[int, int]:
-    """Each sensor's last resort. It leads furthest from the best way, since an obstacle takes all near that."""
-    links = csr_array((np.ones(len(tries)), graph.heads, graph.starts), (graph.size, graph.size))
-    best, onward = parents[graph.tails].clip(0), parents[graph.heads].clip(0)
-    shared = (links @ links)[best, onward] / np.diff(graph.starts)[onward].clip(1)
-    usable = (tries < _ASIDE_TRIES) & (parents[graph.heads] >= 0) & (onward != graph.tails)
-    chosen = usable & (graph.places(np.where(usable, shared, np.inf)) == 0)
-    return dict(zip(graph.tails[chosen].tolist(), graph.heads[chosen].tolist(), strict=True))
 
 
 def _escapes(graph: Graph, parents: Ints, hop: Floats, costs: Floats) -> dict[int, int]:
