@@ -165,7 +165,8 @@ class Mends:
         silent.difference_update(strays.left(shifts))
         silent = {node for node in silent if not self._awaits_its_role(node)}
         if not shifts.ledger.coming:  # One that has yet to take its place is no sign of a bad link.
-            silent -= shifts.ledger.owed
+            start = shifts.ledger.current.start
+            silent -= {node for node in shifts.ledger.owed if absent.get(node, start) <= start}
         self._broken = {
             node: self._broken.get(node, self._round) for node in (strayed | silent) & roles.keys()
         }
