@@ -48,8 +48,8 @@ _NOTICE_ROUNDS: Final = 12
 """From the decision to the start. The notice goes down a cluster by one level in each."""
 _COUNTED_PART: Final = 4
 """A first schedule needs the census of one sensor in so many."""
-_ORDER_ROUNDS: Final = 12
-"""A census is ordered so long ahead, and more in a large mesh."""
+_ORDER_ROUNDS: Final = 24
+"""A census is ordered so long ahead, and more in a large mesh. The orders must first find their ways."""
 _BEARABLE_PART: Final = 3
 """A schedule starts once those that lack it would cut off one sensor for every so many that now do badly."""
 _OVERDUE_PART: Final = 6000
@@ -328,14 +328,14 @@ class Shifts:
             self._planning = self._plan(number, missing, traffic)
         self._dropouts.close_round(missing)
         if most_heard and self._is_due(number) and self._lacks_a_census:
-            self._order_census(number + _ORDER_ROUNDS)
+            self._order_census(number)
         elif traffic.fading:  # A census would only measure the weather.
             self._dropouts.forget()
         elif self._doubts_its_links(number, strained * (len(missing) * _BROKEN_PART < size)):
             if self._given_up - missing.keys():  # That explains it.
                 self._strained_rounds = _STRAINED_ROUNDS
             else:
-                self._order_census(number + 2 * _ORDER_ROUNDS)  # The orders must first find their ways.
+                self._order_census(number)
         due = most_heard and (self._is_due(number) or self._is_bereft(number, missing))
         if not (self._planning or ledger.coming) and (resurveyed or due):
             self._planning = self._plan(number, missing, traffic)
@@ -412,7 +412,7 @@ class Shifts:
         self.estimates.counts[:2, chronic[self.graph.heads] | chronic[self.graph.tails]] = 0
         if ledger.coming and ledger.coming.start == UNDECIDED:
             ledger.coming, ledger.owed = None, set()
-        ledger.census = number + len(sensors) // (2 * UPDATES_A_ROUND)
+        ledger.census = number + _ORDER_ROUNDS + len(sensors) // (2 * UPDATES_A_ROUND)
         # Nor does it know which fallback ways they hold.
         ledger.unordered, ledger.owed_fallback = set(sensors), set(sensors)
 
