@@ -68,7 +68,7 @@ clocks may be out of step anyway."""
 _BYPASSING_ROUNDS: Final = 2
 """After so many a sensor takes no time from its parent, which may be cut off and be getting the time
 from it."""
-_LIFELINE_ROUNDS: Final = (4, 16, 64)
+_LIFELINE_ROUNDS: Final = (8, 16, 64)
 """After so many it tells the gateway who takes its cargo."""
 _ADRIFT_ROUNDS: Final = 4
 _ADRIFT_PART: Final = 3
