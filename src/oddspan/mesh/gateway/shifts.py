@@ -395,11 +395,11 @@ class Shifts:
     def _doubts_its_links(self, number: int, strained: int) -> bool:
         """Not while a new schedule is about to have its chance."""
         coming = self.ledger.coming
-        is_near = coming and (coming.start != UNDECIDED or number < coming.name[1] + self._lead)
+        is_near = coming and (coming.start != UNDECIDED or number < coming.name[1] + 2 * self._lead)
         if is_near or self._planning or self.resurveyed or number <= max(self.not_before, self._reported):
             return False
         is_broken = (strained - _FEW_STRAINED) * _BROKEN_PART > self.graph.size
-        is_broken &= self._strained_rounds >= _STRAINED_ROUNDS
+        is_broken &= self._strained_rounds >= _STRAINED_ROUNDS and not coming
         return self._dropouts.ask_for_a_census(number, is_broken)
 
     @property
