@@ -15,9 +15,9 @@ from benchmarks.tables import print_table
 from oddspan.detect.bits import Writer, zigzag
 from oddspan.mesh.baselines.packed import blocks, model
 from oddspan.mesh.collect import values
+from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.site.load import load_site
 
-ROUNDS = 48
 KINDS, AGGREGATORS, KEPT, AMONG = 4, 6, 250, 1000
 NEVER = 1 << 60
 
@@ -54,6 +54,7 @@ CODERS = {
     ),
     "with a gain for each sensor": lambda *shift: modelled(*shift, _MEAN_ROUNDS=1),
     "with a running mean (the product)": modelled,
+    "the product, without the unrest": lambda *shift: modelled(*shift, _UNREST_SENSORS=NEVER),
 }
 
 
@@ -62,7 +63,8 @@ def shifts(site):
     for first in rng.integers(site.sensors - AMONG, size=AGGREGATORS).tolist():
         sensors = np.sort(rng.choice(AMONG, KEPT, replace=False)) + first
         keys, readings = (sensors * KINDS + site.channel_of[sensors]).tolist(), site.readings(sensors)
-        rounds = [dict(zip(keys, map(int, readings(number)), strict=True)) for number in range(ROUNDS)]
+        numbers = range(min(SHIFT_ROUNDS, site.rounds))
+        rounds = [dict(zip(keys, map(int, readings(number)), strict=True)) for number in numbers]
         yield first + AMONG // 2, rounds
 
 

@@ -35,7 +35,7 @@ _RISK_POWER: Final = 4
 """A link that takes over so many times the tries of a good one costs more, by this power."""
 _CALL_SPANS: Final = 2.9
 """A call and a long answer take so many times as long as a usual report."""
-_HASTES: Final = (1, 4, 16, 256, 1e6)
+_HASTES: Final = (1, 4, 16, 256, 16384)
 """The price of air is multiplied by each in turn, until a way is in time."""
 _OVERFULL: Final = 1e13
 _MOST_RISE: Final = 30

@@ -16,6 +16,8 @@ _HOP_TOLL: Final = 0.3
 _FULL_TOLL: Final = 60
 _FULL_POWER: Final = 16
 """A way's toll rises by so much as it fills, by this power."""
+_MOST_FULL: Final = 1.15
+"""A gateway may have too few neighbours for all to fit. No toll must then outweigh a family's limits."""
 
 
 class TolledForest(Forest):
@@ -45,7 +47,8 @@ class TolledForest(Forest):
         load_uc += [self.load_uc[node] for node in self._tolls]
         prices = spines.price(load_uc * lasting() + [self._excess[node] for node in self._tolls])
         prices /= max(2, prices @ size / size[self._tops].sum() / _USUAL_TOLL)
-        full = _FULL_TOLL * self._tops * (size / spines.SPINE_BYTES) ** _FULL_POWER
+        room = max(spines.SPINE_BYTES, size.max() / _MOST_FULL)
+        full = _FULL_TOLL * self._tops * (size / room) ** _FULL_POWER
         tolls = np.minimum((prices + _HOP_TOLL) @ self._carries, 2 * _USUAL_TOLL) + full @ self._carries
         for node, toll in zip(self._tolls, tolls.tolist(), strict=True):
             self._price[node] += toll - self._tolls[node]
