@@ -10,7 +10,7 @@ from oddspan.mesh.baselines.packed import firmware
 from oddspan.mesh.baselines.packed.blocks import Chain
 from oddspan.mesh.baselines.packed.firmware import Unpacker
 from oddspan.mesh.gateway import shifts
-from oddspan.mesh.planner import spines
+from oddspan.mesh.planner import repairs, spines
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.schedule import Givens, draft, finish
@@ -175,15 +175,32 @@ def test_references_return_in_turns_if_a_call_has_no_time_for_all_fresh_blocks(t
 
 def test_worn_meshes_keep_their_ways_within_room_and_time(tmp_path, monkeypatch):
     monkeypatch.setattr(spines, "SPINE_BYTES", 400 * firmware.VALUE_BYTES)
-    site = random_site(tmp_path, "disc", 1200, degree=12)
+    site = random_site(tmp_path, "strip", 1200, degree=12)
     timetable = Timetable.of(site.round_slots, site.extent)
     graph = Graph(site.survey(0), timetable, firmware.VALUE_BYTES)
     wear, alive = Wear(graph), np.ones(graph.size, bool)
     for seed in range(6):
         made = finish(
-            draft(graph, wear, Givens(Estimates(graph).tries(), alive, ~alive, Traffic(), {}, seed))
+            draft(graph, wear, Givens(Estimates(graph).tries(), alive, ~alive, Traffic(weight=6), {}, seed))
         )
         wear.serve(made.load_uc, shifts.SHIFT_ROUNDS)
         top = made.routes[site.sensors].role
         assert max(counted(made.routes, each.node) for each in top.children) < 450
         assert top.span < timetable.trunk_end - timetable.backups.stop
+
+
+def test_a_mend_does_not_load_one_way_on_to_another(tmp_path, monkeypatch):
+    monkeypatch.setattr(spines, "SPINE_BYTES", 300 * firmware.VALUE_BYTES)
+    site = random_site(tmp_path, "strip", 1200, degree=20)
+    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent), firmware.VALUE_BYTES)
+    roles = {node: route.role for node, route in schedule_of(site, "packed").items() if route.role}
+    tries, free = Estimates(graph).tries(), np.zeros(graph.size)
+
+    def above(node):
+        return set() if node == site.sensors else {roles[node].parent} | above(roles[node].parent)
+
+    for node in roles.keys() - {site.sensors}:
+        sound = {each for each in roles if node not in {each} | above(each)}
+        mend = repairs.reattach(graph, tries, free, roles, node, sound, ())
+        (joined,) = {role.parent for role in mend.values()} - mend.keys()
+        assert joined in above(node)

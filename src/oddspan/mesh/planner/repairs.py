@@ -45,6 +45,9 @@ def reattach(
             options.append((distance[path[0]] + max(0, late) / _LATE_SLOTS, graph.nodes[path].tolist()))
     if not options:
         return {}
+    if graph.value_bytes:  # Another way would have to carry twice its share.
+        above = tidy(roles, [node])
+        options = [each for each in options if each[1][0] in above] or options
     way = min(options)[1]
     top, hops = roles[way[0]].lead, len(way) - 1
     leads = [top + (role.lead - top) * step // hops for step in range(hops + 1)]
