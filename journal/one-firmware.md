@@ -10,7 +10,7 @@ from about 60 of 340 down to 22, but some of those follow from the design. So "M
 which live on in its parent. `planned` stays as another name for `detector`. Logs carry on, and hosts install their nodes afresh.
 
 **That misses the bar that we had set,** which was the same coverage on every site, and three quarters of the life on `steady`, `drift` and `fades`.
-`faults` falls short in coverage, and `fades` in life.
+`faults` and `decay` fall short in coverage, and `fades` in life.
 
 ## What is given up, and what is gained
 
@@ -83,7 +83,7 @@ and their links would seem poor.
 | A dear query took a sensor past 16 KiB | No bound on the buffers' sum | [One pool](sensor-memory.md) |
 | Damaged frames crashed a sensor in two ways | A value, and a start, out of range | Both are bounded |
 | Rounds of 120 s lost up to 0.5% of the readings with the worst clocks | Two missed ticks in a row, which befell one sensor in 400 in each round | A sensor that misses a tick asks for an acknowledgement, for which its parent listens once. Five runs then lost none |
-| An added gateway cost 441 untouched readings in 12 seeds | It timed its first call by its own sweeps, 275 slots before the grafted trunk listened | It takes the trunk's. That leaves 100, in 4 seeds |
+| An added gateway cost 487 untouched readings, in 9 of 12 seeds | It timed its first call by its own sweeps, 275 slots before the grafted trunk listened | It takes the trunk's. That leaves 100, in 4 seeds |
 | 16 rounds after a storm, 478 of 1,000 sensors still awaited letters | Routes, and mends of breaks that were over, made each update five times as long | Routes wait for many letters: 52 are left. Mends wait too, while few sensors are missing: 5, and 13 and 2 on other seeds |
 | The planted double count was not found in 100 seeds | Two gateways now hear one sensor almost only in a handover | Its scenario adds gateways, and 9 of 12 seeds find it |
 

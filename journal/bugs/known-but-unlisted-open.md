@@ -2,7 +2,7 @@
 
 **Found by** a model that held the faults recorded in this journal against the tests and the README.
 
-**How it showed.** The manual's pages admitted each of these, and some promises that they break bore no mark. Each was played again:
+**How it showed.** The manual's pages admitted each of these, and some promises that they break bore no mark. Each was played again, on [grown trees](../one-firmware.md) unless its row says otherwise:
 
 | site | seen |
 |---|---|

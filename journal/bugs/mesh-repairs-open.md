@@ -10,7 +10,7 @@
 | A dead zone that moves costs other readings, and `incomplete` rounds | It cuts the spine anew in each round. A wide search ends at 23 s, and two queries must follow | Seed 0 passes since [queries spread the plan](deep-mesh-never-agreed-on-a-plan.md). Seeds 1 and 2 had one and two `incomplete` rounds in 22, even going by a search's true length |
 | A dead gateway takes its guests along | Guests go home only by joining their own gateway's next tree | Nothing. Sending them home sooner needs a new exchange between two trees |
 
-**Tests.** Expected to fail: `test_a_row_of_orphans_is_back_in_the_round_after_their_parents_death`,
-`test_the_mesh_covers_nine_sensors_in_ten_between_a_storms_worst_bursts`, `test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report`,
-seed 1 of `test_a_dead_zone_across_the_deck_costs_only_the_sensors_that_it_cuts_off`,
-and those of `tests/promises/test_absent_gateway.py` that are marked.
+These causes were grown trees', which [are gone](../one-firmware.md). The present firmware passes the tests of the orphans and of the dead zone across the deck.
+
+**Tests.** Still expected to fail, for the causes that their marks give: `test_the_mesh_covers_nine_sensors_in_ten_between_a_storms_worst_bursts`,
+and one case of `test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report`.

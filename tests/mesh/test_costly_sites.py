@@ -66,15 +66,14 @@ def test_relays_that_die_on_a_wrong_survey_cost_only_their_own_readings(tmp_path
     assert all(unreached(each) <= {*relays} for each in played(site, *events, rounds=16).decisions[8:])
 
 
-def test_a_revision_of_burst_slots_reaches_the_firmware(tmp_path):
-    """With 500 from the start, this site loses five readings in all."""
+def test_fades_that_a_revision_brings_soon_cost_little_coverage(tmp_path):
     random_site(tmp_path, "strip", 700, rounds=16, degree=14, burst_slots=2)
     edit_site(tmp_path, tmp_path / "revisions/2", toml={"burst_slots = 2": "burst_slots = 500"})
     site = load_site(tmp_path)
     assert coverage(site, play(site).decisions[12:]) >= 0.99
 
 
-def test_a_revision_of_burst_slots_that_changes_no_timing_reboots_nobody(tmp_path):
+def test_a_revision_of_burst_slots_reboots_nobody(tmp_path):
     random_site(tmp_path, "strip", 60, rounds=4, degree=14, loss=0, burst_slots=2)
     edit_site(tmp_path, tmp_path / "revisions/2", toml={"burst_slots = 2": "burst_slots = 200"})
     assert {each.status for each in play(load_site(tmp_path)).decisions} == {"complete"}
