@@ -190,14 +190,24 @@ def test_a_sensor_whose_link_to_the_gateway_dies_stays_covered_through_its_neigh
     assert missing(played(site)) == [0] * 200
 
 
-@BREAKING
-def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
+def without_most_of_the_gateways_links(site, routes, rounds):
     """The busiest three at once, and then all but two. The run goes on into the next shift."""
     busiest = sorted(routes[SENSORS].children, key=lambda node: -len(subtree(routes, node)))
     assert len(busiest) > 8
     deaths = [(3, node) for node in busiest[:3]] + [(8, node) for node in busiest[3:-2]]
     events = (event(site, number, 0, "link_loss", node, SENSORS, 1.0) for number, node in deaths)
-    assert missing(played(site, *events, rounds=40)) == [0] * 40
+    return missing(played(site, *events, rounds=rounds))
+
+
+@BREAKING
+def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
+    assert without_most_of_the_gateways_links(site, routes, 40) == [0] * 40
+
+
+def test_a_gateway_that_loses_most_of_its_links_soon_has_its_mesh_back_and_starts_no_trunk_on_them(
+    site, routes
+):
+    assert max(without_most_of_the_gateways_links(site, routes, 60)[24:]) <= SENSORS // 100
 
 
 @BREAKING

@@ -12,19 +12,26 @@ _SILENT_ROUNDS: Final = 3
 class Earshot:
     def __init__(self, shifts: Shifts) -> None:
         self._shifts = shifts
-        self._silent: dict[int, tuple[int, bool]] = {}
-        """By edge to a child: for how many rounds, and whether its value has since come by another way."""
+        self._runs: dict[int, int] = {}
+        """By edge to a child: in how many rounds running it was heard, or below 0, has since been silent."""
+        self._alive: set[int] = set()
+        """The silent ones whose values have come by other ways."""
 
     def close_round(self, has_heard: Callable[[int], bool], missing: Container[int]) -> None:
-        shifts, before, self._silent = self._shifts, self._silent, {}
-        graph, ledger, routes = shifts.graph, shifts.ledger, shifts.ledger.current.routes
+        """A child that it has never heard steadily may only hold another route than it believes."""
+        shifts, before, self._runs = self._shifts, self._runs, {}
+        graph, routes = shifts.graph, shifts.ledger.current.routes
         for edge, node in enumerate(graph.neighbours(graph.root), graph.edges(graph.root).start):
-            ways = (routes[node].seat, routes[node].role) if node in routes else ()
-            if any(way and way.parent == graph.addresses[-1] for way in ways) and not has_heard(node):
-                rounds, is_alive = before.get(edge, (0, False))
-                lacks_its_route = node in ledger.unmended or (node in ledger.owed and not ledger.coming)
-                self._silent[edge] = rounds + (not lacks_its_route), is_alive or node not in missing
-        dead = [edge for edge, (rounds, alive) in self._silent.items() if alive and rounds >= _SILENT_ROUNDS]
+            ways, run = (routes[node].seat, routes[node].role) if node in routes else (), before.get(edge, 0)
+            if not any(way and way.parent == graph.addresses[-1] for way in ways):
+                continue
+            if has_heard(node):
+                self._runs[edge] = run + 1 if run >= 0 else _SILENT_ROUNDS
+                self._alive.discard(edge)
+            elif not 0 <= run < _SILENT_ROUNDS:
+                self._runs[edge] = min(run, 0) - 1
+                self._alive.update([edge] * (node not in missing))
+        dead = [edge for edge, run in self._runs.items() if run <= -_SILENT_ROUNDS and edge in self._alive]
         if dead != shifts.estimates.dead:
             shifts.estimates.dead = dead
             shifts.tries = shifts.estimates.tries()

@@ -214,7 +214,8 @@ class Shifts:
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
         self._dropouts, self.tolls = Dropouts(graph), Tolls(graph)
         self._given_up: set[int] = set()
-        """The sensors that its last schedule took for dead."""
+        self._avoided: set[int] = set()
+        """The sensors that its last schedule took for dead, and such edges of the gateway's."""
         self._ailing = deque[int](maxlen=AWAY_ROUNDS)
         """How many sensors did badly in each of the last rounds."""
         self._load_uc = self._current_load()
@@ -279,7 +280,8 @@ class Shifts:
         if self.has_lost(trouble.schedule):
             return  # An older route would only cut it off from its neighbours.
         if trouble.schedule != (route := current.routes.get(sensor, Route())).schedule:
-            self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
+            if self.latest.start != UNDECIDED:  # Until then it is owed anyway, or has all that there is.
+                self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
         elif route.seat and {sensor, route.seat.parent} <= positions.keys():
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
@@ -358,10 +360,13 @@ class Shifts:
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
 
     def _is_overtaken(self, number: int, missing: dict[int, int]) -> bool:
-        """Whether the schedule that is being sent has since lost an aggregator, or many sensors."""
+        """Whether the schedule that is being sent has lost a top link, an aggregator or many sensors."""
         coming = self.ledger.coming
         if not coming or coming.start != UNDECIDED or self.resurveyed:
             return False
+        unheard = self.graph.nodes[self.graph.heads[sorted({*self.estimates.dead} - self._avoided)]].tolist()
+        if any((role := coming.routes[node].role) and role.lead == role.gap for node in unheard):
+            return True
         dead = self._gone(number - _DEAD_ROUNDS, missing)
         dying = len(self._gone(number, missing)) - len(dead)
         if len(dead) * _STRAINED_PART > self.graph.size >= dying * _STRAINED_PART:
@@ -447,7 +452,7 @@ class Shifts:
         doubtful &= ~(lately & _in_region(graph, doubtful))
         # After that, nothing shows whether it is dead or cut off.
         alive = ~doubtful | lately | probed | _in_region(graph, doubtful)
-        self._given_up = set(graph.nodes[~alive].tolist())
+        self._given_up, self._avoided = set(graph.nodes[~alive].tolist()), set(self.estimates.dead)
         doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
         dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
         givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
