@@ -16,7 +16,7 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.collect.feeders import Reach
 from oddspan.mesh.collect.reports import Question, read_question, write_question
 from oddspan.mesh.mac import detours, frames
-from oddspan.mesh.mac.hopping import beats_of, draw, is_slow_beat
+from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.recorder import SUMMONS_BYTES
 from oddspan.mesh.routes import NOTICE_BYTES, Branch, Notice, Role
@@ -165,9 +165,12 @@ class Call(NamedTuple):
 
 def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
     beat, until = link.timetable.beat, min(until, link.end)
-    beats, slow = beats_of(node, beat, max(due, link.now), until), due + QUICK_BEATS * beat
+    start, slow = max(due, link.now), due + QUICK_BEATS * beat
     slow += 2 * detours.period(link.timetable) * bool(link.detours)
-    return [each for each in beats if each < slow or is_slow_beat(each, beat)]
+    return [
+        *beats_of(node, beat, start, min(slow, until)),
+        *beats_of(node, SLOW_BEAT * beat, max(start, slow), until),
+    ]
 
 
 def late_end(link: Link, times: Pass) -> int:

@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.mac import frames
-from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw, is_slow_beat
+from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.routes import Detour, Route
 from oddspan.mesh.timetable import Timetable
@@ -32,7 +32,10 @@ _DIRECT_STARTS: Final = 3
 _MOST_ENVELOPES: Final = 6
 """An escort holds so many beside the newest, and only one of several frames."""
 _HOP_BEATS: Final = 5
-"""What each hop of a detour adds to the wait for a receipt."""
+"""What a hop of a detour may add to a message's delay."""
+_KEEN_BEATS: Final = 4
+"""An envelope tries three in four of so many slow beats, and then one in three. One that is stuck on a faded
+link would else jam those that come by other ways."""
 
 
 class Envelope(NamedTuple):
@@ -82,17 +85,30 @@ def _forward(link: Link, envelope: Envelope, start: int) -> Outgoing:
         return link.prepare(to, frames.DETOUR, wake.encode(to), _watches(link, envelope.body[0], start), 1)
     end = min(link.end, start + _AWAKE_PERIODS * period(link.timetable))
     is_awaited = not rest and envelope.head & frames.KIND != _RECEIPT
-    beats = beats_of(to, beat if is_awaited else SLOW_BEAT * beat, start, end)
-    # It leaves most beats to its receiver's children. Two envelopes would collide in each of the others.
-    later = (each for each in beats[1:] if not is_awaited or is_slow_beat(each, beat))
-    slots = [*beats[:1], *(each for each in later if draw(4, link.node, link.base + each))]
+    first = beats_of(to, beat if is_awaited else SLOW_BEAT * beat, start, end)[:1]
+    slots = list(first)
+    # A receiver that has had the message, and whose acknowledgements fail, listens only on its slow beats.
+    for turn, slot in enumerate(beats_of(to, SLOW_BEAT * beat, first.start + 1, end)):
+        if draw(12, link.node, link.base + slot) < (9 if turn < _KEEN_BEATS or link.bulky else 4):
+            slots.append(slot)
     return link.prepare(to, frames.DETOUR, envelope._replace(onward=rest).encode(to), slots)
 
 
 class Guarded(Outgoing):
     """A message on the trunk. It counts as acknowledged once a receipt has come."""
 
-    __slots__ = ("_body", "_copies", "_heads", "_kind", "_link", "_past", "_wakes", "_ways", "takers")
+    __slots__ = (
+        "_body",
+        "_copies",
+        "_heads",
+        "_kind",
+        "_link",
+        "_past",
+        "_spent",
+        "_wakes",
+        "_ways",
+        "takers",
+    )
 
     def __init__(
         self,
@@ -111,19 +127,21 @@ class Guarded(Outgoing):
         self._ways = [way for way in link.detours if to in (way.neighbour, way.nodes[-1])]
         self._wakes: dict[Detour, Outgoing] = {}
         self._copies: dict[Detour, Outgoing] = {}
+        self._spent: set[Detour] = set()
+        """Those on which a copy has brought no receipt. The others now go first."""
         self.takers: set[int] = set()
         """The nodes that have sent receipts."""
 
     @property
     def receipt_due(self) -> int:
         """For the copies that escorts have taken."""
-        hop, copies = _HOP_BEATS * self._link.timetable.beat, self._copies.items()
+        beat, copies = self._link.timetable.beat, self._copies.items()
+        hop = SLOW_BEAT * beat + max(beat * (1 + self._link.bulky), len(self.payloads))
         return max((each.heard + hop * len(way.nodes) for way, each in copies if each.is_taken), default=0)
 
     def chances(self, now: int) -> list[tuple[int, Outgoing]]:
-        if self.starts < (
-            1 if self._link.reached.intersection(self._ways) else _DIRECT_STARTS
-        ) or not super().chances(now):
+        patience = 1 if self._link.reached.keys() & self._ways else _DIRECT_STARTS
+        if self.starts < patience or not super().chances(now):
             return super().chances(now)
         # While a copy and its receipt are under way, another try could only collide with them.
         link, resumed = self._link, max(now, self.receipt_due)
@@ -148,10 +166,12 @@ class Guarded(Outgoing):
         for way in self._ways:
             wake = self._wakes[way]
             if (copy := self._copies.get(way)) and link.now > max(copy.slots, default=link.end):
+                self._spent.update([way] * copy.is_taken)
                 del self._copies[way]  # A fade on that way may be over by now.
                 wake = self._wakes[way] = self._wake(way, start)
             if wake.is_taken and way not in self._copies:
-                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + self._delay(way))
+                delay = self._delay(way) + watch_step(link.timetable) * (way in self._spent)
+                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + delay)
             if way.nodes[-1] not in self.takers:
                 yield self._copies.get(way, wake)
 
@@ -166,7 +186,7 @@ class Guarded(Outgoing):
 
     def _wake(self, way: Detour, start: int) -> Outgoing:
         link = self._link
-        if way in link.reached or not way.watches:
+        if start < link.reached.get(way, 0) or not way.watches:
             needless = Outgoing(way.nodes[0], [], ())
             needless.heard = start
             return needless
@@ -191,11 +211,13 @@ class Guarded(Outgoing):
 class Envelopes:
     """One round's errand of an escort, or of a trunk node."""
 
-    __slots__ = ("_link", "_watches", "outgoing")
+    __slots__ = ("_link", "_needed", "_watches", "outgoing")
 
-    def __init__(self, link: Link, watches: Sequence[int]) -> None:
+    def __init__(self, link: Link, route: Route) -> None:
         self._link, self.outgoing = link, list[Outgoing]()
-        self._watches = [each for each in watches if each < link.end]
+        self._watches = [each for each in route.watches if each < link.end]
+        self._needed = 0 if route.backup.fading and not link.bulky else link.timetable.last_call
+        """Until then the round's calls will likely need a way that has served. A fade is over sooner."""
 
     @property
     def cells(self) -> Sequence[int]:
@@ -203,7 +225,8 @@ class Envelopes:
         if not link.woken:
             return self._watches
         end = min(link.end, link.woken + (_AWAKE_PERIODS + link.bulky) * period(timetable))
-        watches = (each for watch in self._watches for each in _watches(link, watch, link.now) if each < end)
+        stepping = self._watches if self._needed else ()
+        watches = (each for watch in stepping for each in _watches(link, watch, link.now) if each < end)
         return sorted(
             {*beats_of(link.node, SLOW_BEAT * timetable.beat, link.now, end), *watches, *self._watches}
         )
@@ -218,20 +241,24 @@ class Envelopes:
             return None
         origin, onward, head, body = envelope
         kind, serial = head & frames.KIND, head & frames.DETAIL
+        needed = max(link.now, self._needed * (head != _WAKE))
         if onward or head == _WAKE:
-            # The round's calls and answers will likely need the same way.
-            link.woken = max(link.woken, link.now if head == _WAKE else link.timetable.last_call)
+            link.woken = max(link.woken, needed)
             if onward and (head != _WAKE or body):
                 self._pass_on(envelope)
             return None
         ways = [way for way in link.detours if (way.nodes[0], way.nodes[-1]) == (message.sender, origin)]
-        link.reached |= set(ways)
+        link.reached |= dict.fromkeys(ways, needed + period(link.timetable))
         if kind == _RECEIPT:
             for note_receipt in link.stuck:
                 note_receipt(origin, serial)
         else:
             for way in ways:
                 self._pass_on(Envelope(link.node, way.nodes, _RECEIPT | serial))
+            if any(way.neighbour == origin for way in ways):  # Most breaks are in one direction.
+                self._pass_on(Envelope(link.node, (origin,), _RECEIPT | serial))
+                direct = self.outgoing[-1]
+                direct.slots, direct.tries = direct.slots[:1], 1
             if link.is_new(origin, serial):
                 return Message(origin, kind, body)
         return None
@@ -247,5 +274,5 @@ class Envelopes:
 
 
 def open_round(link: Link, route: Route) -> None:
-    link.detours, link.woken, link.reached = route.detours, 0, frozenset()
-    link.errands += (Envelopes(link, route.watches),)
+    link.detours, link.woken, link.reached = route.detours, 0, {}
+    link.errands += (Envelopes(link, route),)

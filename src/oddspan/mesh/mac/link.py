@@ -143,8 +143,8 @@ class Link:
         """Whether reports take several beats a hop, as a baseline's do. Detours then get more time."""
         self.woken = 0
         """Up to this slot of the round, it knows of a neighbour that is stuck."""
-        self.reached = frozenset[Detour]()
-        """The detours by which something has come in this round. They stay awake."""
+        self.reached = dict[Detour, int]()
+        """The detours by which something has come in this round, and until when each is surely awake."""
         self.stuck: list[Callable[[int, int], None]] = []
         """Each is told the sender and the number in a receipt."""
         self._heard: Frame | None = None
