@@ -56,7 +56,7 @@ class Mends:
         self._superseded = False
         """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
         self.count = 0
-        self._guarded: object = self._roles(), set(), False, False
+        self._guarded: object = self._roles(), set(), False, False, True
         """All that the detours depend on, as it was when they were last chosen."""
 
     def review(
@@ -184,7 +184,7 @@ class Mends:
         shifts, routes = self._shifts, self._routes
         gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
         lost = {node for node in gone & routes.keys() if routes[node].watches}
-        state = self._roles(), lost, traffic.calling, traffic.fading
+        state = self._roles(), lost, traffic.calling, traffic.fading, traffic.calm
         if state != self._guarded and 4 * len(absent) < len(routes):
             guarding = escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, traffic)
             for node, route in finish(guarding).items():

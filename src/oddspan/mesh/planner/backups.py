@@ -75,7 +75,7 @@ def choose(
     excess = forest.excess()
     spared = excess > np.sort(excess)[-1 - graph.size // _RESTING_PART]
     spared[parents[parents >= 0]] = False
-    for node, own in () if doubted or fading else helpers.items():
+    for node, own in () if doubted else helpers.items():
         helpers[node] = [each for each in own if not spared[each]] or own[:1]
     failing += _DOUBTED_FAILING * doubted
     loads: Loads = {}

@@ -2,9 +2,10 @@
 its upper end. Their escorts get watches, in which a wake can run along them from either end."""
 
 from collections import defaultdict
-from collections.abc import Collection, Generator
+from collections.abc import Collection, Generator, Sequence
+from functools import partial
 from itertools import chain, count, pairwise
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -24,26 +25,43 @@ _SKIP_ESCORTS: Final = 6
 """Of one that skips a node."""
 _RISK_POWER: Final = 4
 _MOST_COST: Final = 90
-"""Of a detour. A hop on a clean link costs 2."""
+"""Of a detour, before tolls. A hop on a clean link costs 2."""
+_HOP_TOLLS: Final = 0, 8, 40
+"""Added to each hop in turn, until the cheapest way is short enough."""
 _WEAR_COST: Final = 8
 """Of a new escort whose price is 1."""
 _MOST_EXCESS: Final = 1.0
-"""However worn a sensor is, it escorts if no other can."""
+"""Beyond this, each e-fold of its price adds only 1. However worn a sensor is, it escorts if no other can."""
 _NEW_COST: Final = 1
 """Of any new escort. One that serves a neighbouring hop can mostly do so in the same watches."""
 _MARGIN_BEATS: Final = 5
 """A watch comes so long after its message is due."""
 _SHARING_BEATS: Final = 8
 """And up to so much later, if that saves an escort a watch."""
-_REPORT_PERIODS: Final = (0, 1, 3)
-"""A standing report's watches. The later ones serve a report that another break has delayed."""
-_FADING_PERIODS: Final = 4
-"""For so long more follow each, where one fade after another makes messages late."""
 _STEP_EDGES: Final = 300_000
 """A step of planning searches about so many, four times."""
 
 Way = tuple[int, ...]
 """From its sender to its receiver."""
+
+
+class _Watches(NamedTuple):
+    """An escort's, in steps from when each message is due. The later serve one that a break has delayed."""
+
+    report: Sequence[int]
+    call: Sequence[int] = ()
+    answer: Sequence[int] = ()
+
+
+_CALM: Final = _Watches((0, 3, 9))
+"""A call mostly finds its detour awake since the standing pass."""
+_CALLING: Final = _Watches((0, 3, 9), (0, 1), (0,))
+_FADING: Final = _Watches((0, 1, 2, 3, 5, 7, 9, 12), (0, 1, 3, 5, 8, 12), (0, 2, 4, 6, 9))
+"""Nine messages in ten are under three steps late."""
+_FADING_SKIP: Final = _Watches((3, 9), (3,), (6,))
+"""A detour that skips a node is for its death, and most fades should leave it asleep."""
+_FADING_AND_CALLING: Final = _Watches(range(16), range(13), range(13))
+"""Any wait may then cost the verdict."""
 
 
 def late_call(timetable: Timetable) -> int:
@@ -63,9 +81,11 @@ def guard(
     roles = {node: route.role for node, route in routes.items() if route.role and node in graph.positions}
     barred = {*absent, *roles, *(graph.positions.keys() - routes.keys())}
     held = {(node, *way.nodes): way for node in roles for way in routes[node].detours}
-    risks = 1 + tries**_RISK_POWER + _MOST_COST * np.isin(graph.nodes, list(barred))[graph.tails]
-    wear = _NEW_COST + _WEAR_COST * np.exp(excess.clip(max=_MOST_EXCESS))
-    wear[[graph.positions[node] for node in graph.positions.keys() & chain(roles, *held)]] = 0
+    risks = np.where((risks := 1 + tries**_RISK_POWER) < _MOST_COST, risks, np.inf)
+    wear = _NEW_COST + _WEAR_COST * np.exp(excess.clip(max=_MOST_EXCESS)) + (excess - _MOST_EXCESS).clip(0)
+    wear[[graph.positions[node] for node in graph.positions.keys() & chain(*held)]] = 0
+    wear[np.isin(graph.nodes, list(barred))] = np.inf
+    fading = traffic.fading or any(routes[node].backup.fading for node in roles)
     ups, downs = dict[Way, int](), dict[Way, int]()
     for done, node in enumerate(sorted(roles, key=lambda node: roles[node].lead), 1):
         if done * len(tries) % _STEP_EDGES < len(tries):
@@ -75,22 +95,21 @@ def guard(
         for end in filter(roles.__contains__, dict.fromkeys((parent, roles[parent].parent))):
             ways = [way for way in held if (way[0], held[way].neighbour, way[-1]) == (node, parent, end)]
             if not ways or any(each in barred or each not in routes for way in ways for each in way[1:-1]):
-                ways = _ways(graph, risks + wear[graph.tails], node, end, end != parent, traffic)
-                wear[[graph.positions[each] for each in chain(*ways)]] = 0
+                ways = _ways(graph, risks, wear, node, end, end != parent, fading)
+                wear[[graph.positions[each] for way in ways for each in way[1:-1]]] = 0
             ups |= dict.fromkeys(ways, parent)
             downs |= {way[::-1]: node if end == parent else parent for way in ways}
     detours, watches = defaultdict[int, list[Detour]](list), defaultdict[int, set[int]](set)
+    later = partial(_later, graph.timetable, max(role.span for role in roles.values()))
     for upward, neighbours in (True, ups), (False, downs):
-        timed = _time(graph.timetable, roles, neighbours, held, upward)
-        later = _later(graph.timetable, max(role.span for role in roles.values()), traffic, upward)
-        for way, detour in timed.items():
+        for way, detour in _time(graph.timetable, roles, neighbours, held, upward).items():
             detours[way[0]].append(detour)
+            needed = later(upward, way[-1] != detour.neighbour, fading, traffic.calling)
+            # Each change is a mend for every escort, so more are kept until the trunk is surely calm.
+            kept = later(upward, False, fading or not traffic.calm, True)
             for escort, first in zip(way[1:-1], detour.watches, strict=True):
-                own = routes[escort].watches
-                kept = [
-                    each for each in own if first in own and not (each - first) % watch_step(graph.timetable)
-                ]
-                watches[escort].update(kept, (first + each for each in later))
+                watches[escort].update(first + each for each in needed)
+                watches[escort].update(each for each in routes[escort].watches if each - first in kept)
     wanted = {node: (tuple(sorted(detours[node])), tuple(sorted(watches[node]))) for node in routes}
     return {
         node: replace(routes[node], detours=own, watches=slots)
@@ -99,15 +118,20 @@ def guard(
     }
 
 
-def _ways(graph: Graph, costs: Floats, child: int, target: int, skips: bool, traffic: Traffic) -> list[Way]:
-    """`costs` bar the edges that leave the trunk, and so the child's too."""
+def _ways(
+    graph: Graph, risks: Floats, wear: Floats, child: int, target: int, skips: bool, fading: bool
+) -> list[Way]:
     start, end, ways = graph.positions[child], graph.positions[target], list[Way]()
-    costs[graph.edges(start)] -= _MOST_COST
-    while len(ways) < _WAYS + (traffic.fading and not skips):
+    costs = risks + np.where(graph.tails == start, 0, wear[graph.tails])
+    longest = 2 + (_SKIP_ESCORTS if skips else _MOST_ESCORTS)
+    while len(ways) < _WAYS + (fading and not skips):
         if (ways or not skips) and (direct := graph.edge(start, end)) is not None:
             costs[direct] = np.inf
-        path = graph.path(graph.search(costs, start, _MOST_COST)[1], end)
-        if not 1 < len(path) <= 2 + (_SKIP_ESCORTS if skips else _MOST_ESCORTS):
+        for toll in _HOP_TOLLS:
+            path = graph.path(graph.search(costs + toll, start, _MOST_COST + toll * longest)[1], end)
+            if 1 < len(path) <= longest:
+                break
+        else:
             break
         ways.append(tuple(graph.nodes[path[::-1]].tolist()))
         for at in path[1:-1]:
@@ -152,18 +176,18 @@ def _time(
     return timed
 
 
-def _later(timetable: Timetable, span: int, traffic: Traffic, upward: bool) -> list[int]:
-    """All of an escort's watches, from its first. A call mostly finds its detour awake since the standing
-    pass, so calls and their answers have watches only where they are common, or links fade."""
-    step = period(timetable)
-    if not (traffic.calling or traffic.fading):
-        return [step * each for each in _REPORT_PERIODS] * upward
-    late = -((timetable.backups.stop - call_due(late_call(timetable), span)) // step) if upward else 0
-    periods = {
-        0,
-        *_REPORT_PERIODS[: 2 if traffic.fading else None] * upward,
-        late,
-        late - (late_call(timetable) - timetable.trunk_end) // step * traffic.calling,
-    }
-    lasting = _FADING_PERIODS * step if traffic.fading else watch_step(timetable) * (not upward)
-    return [step * each + more for each in periods for more in range(0, 1 + lasting, watch_step(timetable))]
+def _later(
+    timetable: Timetable, span: int, upward: bool, skips: bool, fading: bool, calling: bool
+) -> set[int]:
+    """All of an escort's watches in one direction, from its first."""
+    if calling:
+        watches = _FADING_AND_CALLING if fading else _CALLING
+    else:
+        watches = _CALM if not fading else _FADING_SKIP if skips else _FADING
+    step, stride = watch_step(timetable), period(timetable)
+    late = -((timetable.backups.stop - call_due(late_call(timetable), span)) // stride) if upward else 0
+    # Where links fade, no call goes before the fallback is over.
+    early = late - (late_call(timetable) - timetable.trunk_end) // stride * (not fading)
+    steps = watches.answer if upward else watches.call
+    passes = {stride * start + step * each for start in (early, late) for each in steps}
+    return passes | {step * each for each in watches.report if upward}

@@ -27,7 +27,7 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
     cell = (timetable.fallback.span * (1 - graph.ranks / timetable.ranks)).astype(int)
     gap = min(_LEAST_GAP_SLOTS, timetable.fallback.span * 8 // timetable.ranks)
     early = (cell[graph.heads] - cell[graph.tails] < gap) & (graph.heads != graph.root)
-    hop = tries**2 + _SWEEP_HOPS * early + _WEAR_HOPS * np.logaddexp(0, excess)[graph.heads].clip(0, 10)
+    hop = tries**2 + _SWEEP_HOPS * early + _WEAR_HOPS * np.logaddexp(0, excess)[graph.heads]
     distances, parents = graph.search(hop[graph.reverse], graph.root)
     costs = hop + distances[graph.heads]
     escapes = _escapes(graph, parents.clip(-1), hop, costs)

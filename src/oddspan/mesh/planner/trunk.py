@@ -28,6 +28,8 @@ _HOP_PRICE: Final = 0.2
 """Beside the rise in its ends' prices. With more, a sensor is given a second shift to save a hop."""
 _RISK_POWER: Final = 12
 """A hop that loses 10% each way then costs twelve times as much as a clean one. Each break costs the hubs."""
+_FADING_RISK_POWER: Final = 24
+"""No retry gets through a fade."""
 _SHARED_PRICE: Final = 0.06
 """A new branch pays this for each hop of the trunk above it, which keeps the trunk low."""
 _TIMELY_PART: Final = 0.58
@@ -36,11 +38,15 @@ _LATE_HOP: Final = 2.0
 """A further hop is taken if it divides a branch's cost by this, which spares the worst off 25 µC."""
 _PASS_UC: Final = 130
 """At each end of a hop: the waiting, the first frame and the call."""
+_FADING_UC: Final = 300
+"""And where links fade: the longer waits, the retries, and the wakes and copies."""
 _SENT_BYTE_UC: Final = 1.15
 _TAKEN_BYTE_UC: Final = 0.8
 _LEAST_BYTES: Final = 12
 _FADING_BREAKS: Final = 0.25
 """Links are taken to fade if the trunk breaks in a new place in so many of the rounds."""
+_CALM_BREAKS: Final = 0.1
+"""And to have stopped once it does in fewer than so many."""
 _CALLING_PASSES: Final = 1.3
 _GROWTH_POWER: Final = 0.6
 """A summary grows as this power of the sensors that it counts."""
@@ -62,6 +68,10 @@ class Traffic(NamedTuple):
         return self.breaks > _FADING_BREAKS
 
     @property
+    def calm(self) -> bool:
+        return self.breaks < _CALM_BREAKS
+
+    @property
     def calling(self) -> bool:
         """Whether verdicts often need a call."""
         return self.passes > _CALLING_PASSES
@@ -78,10 +88,8 @@ def usual_bytes(sensors: float) -> float:
 def hop_uc(sensors: Floats, traffic: Traffic) -> tuple[Floats, Floats]:
     """What a clean hop that carries so many sensors' summaries costs its child and its parent in a round."""
     size = (_LEAST_BYTES + _USUAL_BYTES * sensors**_GROWTH_POWER) * traffic.weight
-    return (
-        _PASS_UC * traffic.passes + _SENT_BYTE_UC * size,
-        _PASS_UC * traffic.passes + _TAKEN_BYTE_UC * size,
-    )
+    fixed_uc = _PASS_UC * traffic.passes + _FADING_UC * traffic.fading
+    return fixed_uc + _SENT_BYTE_UC * size, fixed_uc + _TAKEN_BYTE_UC * size
 
 
 def grow(
@@ -95,7 +103,7 @@ def grow(
     reach = np.where(usable, steep + np.random.default_rng(0).random(len(tries)) / 50, np.inf)
     further = graph.size - np.searchsorted(np.sort(graph.ranks), graph.ranks)
     prices, duty_uc = np.exp(excess), np.add(*hop_uc(further / _ARMS, traffic))
-    costs = np.where(usable, _hop_costs(graph, tries, prices, duty_uc), np.inf)
+    costs = np.where(usable, _hop_costs(graph, tries, prices, duty_uc, traffic.fading), np.inf)
     timetable = graph.timetable
     gap = _gap(graph, graph.size / 4, 1.2 * max(1, traffic.weight / traffic.passes))
     timely = _TIMELY_PART * (timetable.trunk_end - timetable.backups.stop) / gap
@@ -132,13 +140,13 @@ def _rise(load_uc: Floats) -> Floats:
     return rise
 
 
-def _hop_costs(graph: Graph, tries: Floats, prices: Floats, duty_uc: Floats) -> Floats:
+def _hop_costs(graph: Graph, tries: Floats, prices: Floats, duty_uc: Floats, fading: bool) -> Floats:
     """By edge, from child to parent."""
     wear = (
         (prices[graph.tails] + prices[graph.heads]) / 2 * _rise(duty_uc[graph.tails] * np.minimum(tries, 4))
     )
-    risk = np.maximum(1, tries / (np.percentile(tries, 20) if len(tries) else 1)) ** _RISK_POWER
-    costs: Floats = (wear + _HOP_PRICE) * risk
+    risk = np.maximum(1, tries / (np.percentile(tries, 20) if len(tries) else 1))
+    costs: Floats = (wear + _HOP_PRICE) * risk ** (_FADING_RISK_POWER if fading else _RISK_POWER)
     return costs
 
 

@@ -1,0 +1,100 @@
+"""What detours cost their escorts, and that each hop has them."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from harness.sites import random_site
+from oddspan.mesh.mac import detours, frames
+from oddspan.mesh.mac.link import Link, Message
+from oddspan.mesh.planner import escorts, schedule
+from oddspan.mesh.planner.estimates import Estimates
+from oddspan.mesh.planner.graph import Graph
+from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.wear import Wear
+from oddspan.mesh.routes import Backup, Detour, Route
+from oddspan.mesh.timetable import Timetable
+
+CALM, EASING, FADING = Traffic(), Traffic(breaks=0.2), Traffic(breaks=1)
+
+
+@pytest.fixture(scope="module")
+def graph(tmp_path_factory):
+    site = random_site(tmp_path_factory.mktemp("site"), "strip", 900, degree=12)
+    return Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+
+
+def drafted(graph, traffic):
+    alive = np.ones(graph.size, bool)
+    givens = schedule.Givens(Estimates(graph).tries(), alive, ~alive, traffic, {}, 0)
+    return schedule.finish(schedule.draft(graph, Wear(graph), givens)).routes
+
+
+def changes(graph, routes, traffic, excess=0):
+    prices = np.zeros(graph.size) + excess
+    return schedule.finish(escorts.guard(graph, Estimates(graph).tries(), prices, routes, (), traffic))
+
+
+def unguarded(routes):
+    return {node: replace(route, detours=(), watches=()) for node, route in routes.items()}
+
+
+def test_where_links_fade_an_escort_listens_about_twenty_times_a_round(graph):
+    watches = [len(each.watches) for each in drafted(graph, FADING).values() if each.watches]
+    assert 12 < np.mean(watches) < 26
+
+
+def test_the_watches_of_a_storm_lapse_once_the_trunk_is_calm_again(graph):
+    def watches():
+        return sum(len(each.watches) for each in routes.values())
+
+    routes = drafted(graph, CALM)
+    routes |= changes(graph, routes, FADING)
+    in_the_storm = watches()
+    assert not changes(graph, routes, EASING)
+    routes |= changes(graph, routes, CALM)
+    assert 0 < watches() < 0.45 * in_the_storm
+
+
+def test_a_hop_keeps_its_detours_where_the_cheapest_ways_round_the_worn_are_too_long(graph):
+    def ways(excess):
+        return sum(len(each.detours) for each in changes(graph, routes, FADING, excess).values())
+
+    routes = unguarded(drafted(graph, FADING))
+    assert ways(np.where(np.random.default_rng(0).random(graph.size) < 0.7, 30, -9)) >= 0.97 * ways(-9)
+
+
+def test_among_sensors_that_are_all_worn_the_worst_off_are_spared(graph):
+    routes, worst = unguarded(drafted(graph, FADING)), np.arange(graph.size) % 3 == 0
+    chosen = [node for node, each in changes(graph, routes, FADING, 4 + 8 * worst).items() if each.watches]
+    assert worst[chosen].mean() < 0.25
+
+
+@pytest.mark.parametrize(("fading", "listens"), [(False, range(80, 120)), (True, range(10, 15))])
+def test_an_escort_that_has_served_stays_awake_for_the_round_unless_links_only_fade(graph, fading, listens):
+    _, errand = errand_of(graph, 5, Route(backup=Backup(fading=fading)))
+    errand.take(Message(4, frames.DETOUR, detours.Envelope(4, (6,), frames.CARGO, b"report").encode(5)))
+    assert len(errand.cells) in listens
+
+
+def errand_of(graph, node, route):
+    link = Link(node, graph.timetable)
+    link.enter(graph.timetable.backups.stop)
+    detours.open_round(link, route)
+    return link, link.errands[0]
+
+
+def test_a_copy_meets_a_receiver_that_awaits_nothing_more_and_has_only_been_woken(graph):
+    for node in range(10, 40):
+        _, escort = errand_of(graph, 5, Route())
+        escort.take(Message(4, frames.DETOUR, detours.Envelope(4, (node,), frames.CARGO).encode(5)))
+        link, receiver = errand_of(graph, node, Route())
+        link.woken = link.now
+        assert set(escort.outgoing[0].slots) & set(receiver.cells)
+
+
+def test_a_receipt_also_tries_the_direct_link_once(graph):
+    _, receiver = errand_of(graph, 6, Route(detours=(Detour(4, (5, 4), (700,)),)))
+    receiver.take(Message(5, frames.DETOUR, detours.Envelope(4, (), frames.CARGO, b"report").encode(6)))
+    back, direct = receiver.outgoing
+    assert (back.to, direct.to, len(direct.slots), direct.tries) == (5, 4, 1, 1)
