@@ -199,6 +199,8 @@ class Route(Struct, frozen=True, array_like=True):
     detours: tuple[Detour, ...] = ()
     watches: tuple[int, ...] = ()
     """If it lies on a detour, the slots in which it can be woken."""
+    recount: bool = False
+    """The gateway knows too little of the links, and wants a census in each `RECOUNT_PERIOD`."""
 
     @property
     def issued(self) -> int:

@@ -42,6 +42,7 @@ from oddspan.mesh.states import CONFIRMING, PARENT_ONLY, SCANNING, TAKING, Outco
 from oddspan.mesh.timetable import (
     CENSUS_ROUNDS,
     HELPERS_LANE,
+    RECOUNT_PERIOD,
     RING_RANKS,
     TRAIN_LANES,
     Timetable,
@@ -184,6 +185,8 @@ class Sensor:
             link.enter(start)
             if held.coming and held.coming.start <= link.round:
                 self._move(held.coming)
+            if held.route.recount and not link.round % RECOUNT_PERIOD:
+                link.census = max(link.census, link.round)
             if (dated := self._dated) and dated.issued <= link.round:
                 self._dated = self._dozing_slots = None
                 self._mend(dated, False, None)
@@ -419,7 +422,7 @@ class Sensor:
         if self._hails:
             yield from self._hail()
         elif self._is_adrift and not draw(_ADRIFT_PART, link.node, link.round):
-            if beacon := (yield from beacons.scan_in_time(link, ())):
+            if not self._is_served() and (beacon := (yield from beacons.scan_in_time(link, ()))):
                 yield from self._wake(beacon)
         elif self.held.coming:
             yield from self._spread_notice()

@@ -63,6 +63,8 @@ CENSUS_ROUNDS: Final = 4
 CENSUS_PERIOD: Final = 2880
 """A census costs a sensor with 16 links 7,000 µC, and its reports cost each of six first relays as much
 again."""
+RECOUNT_PERIOD: Final = 320
+"""The same for a mesh that wants more probes. All take the same rounds, as a census shortens the calls."""
 
 
 def last_census(number: int, ordered: int) -> int:

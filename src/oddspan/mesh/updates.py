@@ -251,7 +251,16 @@ def _write_route(out: Writer, route: Route, node: int, nest: _Nest | None = None
     for family in route.families:
         _write_family(out, family)
     _write_backup(out, route.backup, node, nest)
-    plain = Route(route.schedule, route.start, route.seat, route.families, route.backup, _sweeps(nest))
+    out.flag(route.recount)
+    plain = Route(
+        route.schedule,
+        route.start,
+        route.seat,
+        route.families,
+        route.backup,
+        _sweeps(nest),
+        recount=route.recount,
+    )
     out.flag(route == plain)
     if route == plain:
         return
@@ -277,9 +286,9 @@ def _read_route(
 ) -> Route:
     seat = _read_seat(source, node, nest) if source.flag() else None
     families = tuple(_read_family(source) for _ in range(source.number()))
-    backup = _read_backup(source, node, nest)
+    backup, recount = _read_backup(source, node, nest), source.flag()
     if source.flag():
-        return Route(schedule, start, seat, families, backup, _sweeps(nest))
+        return Route(schedule, start, seat, families, backup, _sweeps(nest), recount=recount)
     sweeps, wants_census = USUAL_SWEEPS + source.number(), source.flag()
     role = _read_role(source, node) if source.flag() else None
     cluster = read_cluster(source, node) if role and source.flag() else None
@@ -301,6 +310,7 @@ def _read_route(
         mended,
         detours,
         watches,
+        recount,
     )
 
 

@@ -36,7 +36,7 @@ from oddspan.mesh.routes import (
     ScheduleId,
     notice_of,
 )
-from oddspan.mesh.timetable import CENSUS_ROUNDS
+from oddspan.mesh.timetable import CENSUS_ROUNDS, RECOUNT_PERIOD
 
 _PLANNING_STEPS: Final = 24
 """In one round: about half a second, for 6,000 sensors."""
@@ -252,9 +252,12 @@ class Shifts:
         """Call this as a round begins. Returns whether a new schedule serves from now on."""
         ledger = self.ledger
         self.wear.serve(self._load_uc, 1)
-        if not ledger.coming or ledger.coming.start > number:
+        serving = ledger.coming if ledger.coming and ledger.coming.start <= number else ledger.current
+        if not number % RECOUNT_PERIOD and any(route.recount for route in serving.routes.values()):
+            ledger.census = max(ledger.census, number)
+        if serving is ledger.current:
             return False
-        ledger.current, ledger.coming, self._strained_rounds = ledger.coming, None, 0
+        ledger.current, ledger.coming, self._strained_rounds = serving, None, 0
         ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
         self._dropouts.forget()
         self._load_uc = self._current_load()
@@ -455,7 +458,17 @@ class Shifts:
         self._given_up, self._avoided = set(graph.nodes[~alive].tolist()), set(self.estimates.dead)
         doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
         dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
-        givens = Givens(self.tries, alive, doubtful, traffic, ledger.fallbacks, number, True, dying)
+        givens = Givens(
+            self.tries,
+            alive,
+            doubtful,
+            traffic,
+            ledger.fallbacks,
+            number,
+            True,
+            dying,
+            self.estimates.is_vague(),
+        )
         return schedule.draft(graph, self.wear.after(self._load_uc, self._lead), givens)
 
     def _issue(self, draft: Draft, number: int, edition: Edition) -> None:

@@ -16,8 +16,8 @@ _REVERSE_WEIGHT: Final = 0.5
 """Of what was measured in the other direction. One link in eight differs much between the two."""
 _UNMEASURED_LOSS: Final = 0.2
 """Added once there has been a census, where a report is lacking. It may hide a link that works one way."""
-_CENSUS_MEMORY: Final = 0.4
-"""The weight that an earlier census keeps."""
+_KEPT_PROBES: Final = 34
+"""Earlier censuses count as at most so many. It takes three to tell 10% of loss from none."""
 _TROUBLE_TRIES: Final = 48
 """A trouble counts as at most so many probes."""
 _TROUBLE_MEMORY: Final = 0.6
@@ -36,7 +36,8 @@ class Estimates:
         edges = self._graph.reverse[self._graph.edges(listener)]
         tried = probes * (np.array(grades) < len(GRADES))
         lost = tried * np.array([*GRADES, 0])[grades] / 16
-        self.counts[:2, edges] = _CENSUS_MEMORY * self.counts[:2, edges] + [tried, lost]
+        memory = _KEPT_PROBES / self.counts[0, edges].clip(_KEPT_PROBES)
+        self.counts[:2, edges] = memory * self.counts[:2, edges] + [tried, lost]
         self.counts[-1, edges] = np.where(tried, np.add(grades, 1), self.counts[-1, edges])
 
     def note_trouble(self, child: int, parent: int, failing: float) -> None:
@@ -52,6 +53,11 @@ class Estimates:
         """The sensors, by address, from which no census has come."""
         graph = self._graph
         return set(graph.nodes[np.bincount(graph.heads, self.counts[0], graph.size) == 0].tolist())
+
+    def is_vague(self) -> bool:
+        """Whether most of the links that have been probed would gain by a further census."""
+        probes = self.counts[0][self.counts[0] > 0]
+        return bool(2 * np.count_nonzero(probes < _KEPT_PROBES) > len(probes))
 
     def age(self) -> None:
         self.counts[2:4] *= _TROUBLE_MEMORY

@@ -53,6 +53,8 @@ class Givens(NamedTuple):
     """Whether `tries` rests on a census."""
     dying: bool = False
     """Whether many sensors have lately gone."""
+    vague: bool = False
+    """Whether more probes would tell good links from fair ones."""
 
 
 def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Draft]:
@@ -96,6 +98,7 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
         at not in seats or seats[at].family.tries < 2 for at in np.flatnonzero(forest.parents() >= 0).tolist()
     )
     sweeps = MOST_SWEEPS if cramped * _CRAMPED_PART > graph.size else _sweeps(givens)
+    recount = givens.vague and _is_rough(givens.tries)
     routes = {
         node: Route(
             seat=seats.get(at),
@@ -104,6 +107,7 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
             sweeps=sweeps,
             role=timed.roles.get(at),
             cluster=clusters.get(at),
+            recount=recount,
         )
         for at, node in enumerate(graph.addresses)
     }
@@ -121,8 +125,11 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
 def _sweeps(givens: Givens) -> int:
     if not givens.measured or givens.traffic.fading or givens.dying:
         return MOST_SWEEPS
-    rough = 20 * np.count_nonzero(givens.tries > _ROUGH_TRIES) > len(givens.tries)
-    return ROUGH_SWEEPS if rough else USUAL_SWEEPS
+    return ROUGH_SWEEPS if _is_rough(givens.tries) else USUAL_SWEEPS
+
+
+def _is_rough(tries: Floats) -> bool:
+    return bool(20 * np.count_nonzero(tries > _ROUGH_TRIES) > len(tries))
 
 
 def _depth_first(tree: dict[int, int], top: int) -> list[int]:
