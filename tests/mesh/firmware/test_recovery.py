@@ -1,6 +1,6 @@
 """Each cause that has kept sensors out for good after a storm of faults, on its own."""
 
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,11 +9,13 @@ from harness.scenes import event, played, power, schedule_of, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.gateway.dispatch import Dispatch
 from oddspan.mesh.gateway.dropouts import Dropouts
+from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
 from oddspan.mesh.gateway.tolls import Tolls
 from oddspan.mesh.install import Kit
 from oddspan.mesh.mac.beacons import Beacon
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.repairs import reattach
+from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.routes import Family, Neighbour, Role, Route, Seat
 from oddspan.mesh.sensor import Sensor
@@ -118,6 +120,26 @@ def test_a_sensor_keeps_its_helper_if_it_is_hailed_by_one_whose_value_it_carries
     for hailer in 0, 2:
         list(firmware[1]._wake(Beacon(Neighbour(hailer, 64), False, True, 0)))
     assert firmware[1]._helper.node == 0
+
+
+def planning(folder, rounds, missing, **ledger):
+    """The gateway of a star whose shift is over, and that gets no receipts."""
+    graph = graph_of(random_site(folder, "star", 20))
+    shifts = Shifts(graph, Ledger(Schedule.none(20), {}, measured=True))
+    shifts.ledger.current.graph = graph.fingerprint()
+    for number in range(400, 400 + rounds):
+        shifts.work(number, missing if number == 400 else {}, 0, Traffic(), Mock())
+        shifts.ledger = replace(shifts.ledger, **ledger)
+    return shifts.ledger.coming
+
+
+def test_a_schedule_is_made_again_if_many_that_it_left_out_are_back(tmp_path):
+    coming = planning(tmp_path, 3, dict.fromkeys(range(5), 0))
+    assert coming.name[1] == 401 and all(coming.routes[node].seat for node in range(20))
+
+
+def test_a_schedule_that_is_still_being_sent_is_made_again_after_a_census(tmp_path):
+    assert planning(tmp_path, 20, {}, census=405).name[1] == 410
 
 
 def censuses(folder, is_missing):

@@ -215,7 +215,7 @@ class Shifts:
         self._dropouts, self.tolls = Dropouts(graph), Tolls(graph)
         self._given_up: set[int] = set()
         self._avoided: set[int] = set()
-        """The sensors that its last schedule took for dead, and such edges of the gateway's."""
+        """The sensors that were missing when it last planned, and its own edges that were dead."""
         self._ailing = deque[int](maxlen=AWAY_ROUNDS)
         """How many sensors did badly in each of the last rounds."""
         self._load_uc = self._current_load()
@@ -328,6 +328,8 @@ class Shifts:
         resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
         if too_many or most_heard:  # A round that has lost the strained ones is no sign of relief.
             self._strained_rounds = self._strained_rounds + 1 if too_many else 0
+        if not ledger.coming and self._leaves_many_out(missing):
+            self._strained_rounds = _STRAINED_ROUNDS
         if most_heard and self._is_overtaken(number, missing):
             ledger.coming, ledger.owed = None, set()
             self._planning = self._plan(number, missing, traffic)
@@ -337,7 +339,7 @@ class Shifts:
         elif traffic.fading:  # A census would only measure the weather.
             self._dropouts.forget()
         elif self._doubts_its_links(number, strained * (len(missing) * _BROKEN_PART < size)):
-            if self._given_up - missing.keys():  # That explains it.
+            if self._left_out(missing):  # That explains it.
                 self._strained_rounds = _STRAINED_ROUNDS
             else:
                 self._order_census(number)
@@ -363,10 +365,12 @@ class Shifts:
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
 
     def _is_overtaken(self, number: int, missing: dict[int, int]) -> bool:
-        """Whether the schedule that is being sent has lost a top link, an aggregator or many sensors."""
+        """Whether the schedule that is being sent is outdated by a census, or by losses or returns."""
         coming = self.ledger.coming
         if not coming or coming.start != UNDECIDED or self.resurveyed:
             return False
+        if coming.name[1] < self.ledger.census <= self._reported <= number or self._leaves_many_out(missing):
+            return True
         unheard = self.graph.nodes[self.graph.heads[sorted({*self.estimates.dead} - self._avoided)]].tolist()
         if any((role := coming.routes[node].role) and role.lead == role.gap for node in unheard):
             return True
@@ -375,6 +379,18 @@ class Shifts:
         if len(dead) * _STRAINED_PART > self.graph.size >= dying * _STRAINED_PART:
             return True  # While more are dying, another would be as stale.
         return any(coming.routes[node].cluster for node in dead)
+
+    def _left_out(self, missing: dict[int, int]) -> int:
+        """How many sensors are back, to which the latest schedule gave no place."""
+        return sum(
+            self.latest.routes.get(node, Route()).parent is None for node in self._given_up - missing.keys()
+        )
+
+    def _leaves_many_out(self, missing: dict[int, int]) -> bool:
+        return (
+            not self._planning
+            and (self._left_out(missing) - _FEW_STRAINED) * _STRAINED_PART > self.graph.size
+        )
 
     def _is_bereft(self, number: int, missing: dict[int, int]) -> bool:
         """Whether an aggregator is dead, and not merely cut off with its members."""
@@ -455,7 +471,7 @@ class Shifts:
         doubtful &= ~(lately & _in_region(graph, doubtful))
         # After that, nothing shows whether it is dead or cut off.
         alive = ~doubtful | lately | probed | _in_region(graph, doubtful)
-        self._given_up, self._avoided = set(graph.nodes[~alive].tolist()), set(self.estimates.dead)
+        self._given_up, self._avoided = set(graph.nodes[doubtful].tolist()), set(self.estimates.dead)
         doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
         dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
         givens = Givens(
