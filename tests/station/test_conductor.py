@@ -240,6 +240,22 @@ def test_a_gateway_that_dies_between_passes_is_taken_out_of_every_count(noticed)
     assert (decision.status, decision.unreached) == ("partial", [(0, EACH)])
 
 
+def test_one_late_gateway_with_another_plan_does_not_displace_those_that_have_ended_their_round():
+    mesh = three_gateways(lockstep=True)
+    mesh.begin(STEPS)
+    *sound, late = mesh.gateways
+    for gateway in sound:
+        gateway.plan = warm().gateways[0].plan
+        mesh.conductor.receive(gateway.answer())
+    late.plan, late.slot = Query((blind(mesh.channels[0]),)).encode(), 2900
+    mesh.conductor.receive(late.answer())
+    assert asked(mesh.conductor.drain()[0]) == [0, 1]
+    for gateway in sound:
+        mesh.conductor.gateway_down(gateway.row, ROUND_SLOTS)
+    _, (decision,) = mesh.conductor.drain()
+    assert decision.unreached == [(2 * EACH, 3 * EACH)]
+
+
 def test_when_every_gateway_falls_silent_what_they_proved_is_kept():
     decision, _ = paced(three_gateways(), lambda gateway, ask: ask is None or len(ask.queries) == 1)
     assert (decision.status, decision.covered) == ("incomplete", 3 * EACH)
