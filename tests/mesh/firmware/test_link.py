@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from contextlib import suppress
 
 import pytest
 
@@ -39,6 +40,16 @@ def exchange(arrives):
                 results[node] = done.value
                 del steps[node]
     return results[0], [each.body for each in results[1]], sent
+
+
+def test_a_message_for_a_dead_neighbour_does_not_take_every_slot_of_another():
+    link = Link(0, Timetable.of(3000, Extent(*[8] * len(Extent._fields))))
+    dead, alive = (link.prepare(to, frames.CALL, b"call", BEATS) for to in (1, 8))
+    sending, heard = link.send(dead, alive), None
+    with suppress(StopIteration):
+        while True:
+            heard = sending.send(heard)[3] == 8
+    assert (dead.is_taken, alive.is_taken, alive.heard) == (False, True, BEATS[1] + 1)
 
 
 def test_a_long_message_costs_one_acknowledgement_and_one_tally():

@@ -16,7 +16,6 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from hashlib import blake2s
 from itertools import chain
-from operator import itemgetter
 from typing import Final, NamedTuple, Protocol
 
 from oddspan.mesh.mac import frames
@@ -237,8 +236,9 @@ class Link:
         return not any(each.unacknowledged for each in messages)
 
     def next_chance(self, messages: Iterable[Outgoing]) -> tuple[int, Outgoing] | None:
+        """Those that share their slots take turns, or one for a dead neighbour would take them all."""
         due = (chance for each in messages for chance in each.chances(self.now))
-        return min(due, key=itemgetter(0), default=None)
+        return min(due, key=lambda chance: (chance[0], chance[1].starts), default=None)
 
     def start(self, message: Outgoing, slot: int, for_time: bool = False) -> Steps[None]:
         """Fragments take turns, so a message arrives even where no acknowledgement does."""
