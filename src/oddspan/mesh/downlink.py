@@ -271,7 +271,7 @@ class Porter:
                 rests, cells = held.rests(link), _slots(link, held.to, rousing or len(body) > LONG_BYTES)
                 later = (each for each in cells[1:] if draw(2, link.node, link.base + each))
                 slots = [] if rests and held.yields else [*cells[: not rests], *later]
-                slots = sorted({*slots, *self._further_slots(held.parcel)})
+                slots = sorted({*slots, *self._further_slots(held)})
                 self._held.append(held)
                 self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, slots, _CELL_TRIES))
         # Only a receiver's first cell is certain, so no try in a later one may run into such a cell.
@@ -281,13 +281,14 @@ class Porter:
             own = cell_of(link.timetable, held.to)
             each.slots = [slot for slot in each.slots if slot == own or slot not in barred]
 
-    def _further_slots(self, parcel: Parcel) -> Sequence[int]:
+    def _further_slots(self, held: _Held) -> Sequence[int]:
         """Outside the downlink. gateway/inward.py says what for."""
-        timetable, (node, rank) = self._link.timetable, parcel.to
-        if parcel.waits:
+        timetable, (node, rank) = self._link.timetable, held.to
+        if held.parcel.waits:
             beats = beats_of(node, timetable.beat, timetable.fallback_end(USUAL_SWEEPS), timetable.last_call)
             return [each for each in beats if is_slow_beat(each, timetable.beat)]
-        return timetable.fallback_cells(rank, USUAL_SWEEPS) if rank < self._depth else ()
+        hurried = rank < self._depth or held.heading.deputed is not None
+        return timetable.fallback_cells(rank, USUAL_SWEEPS) if hurried else ()
 
 
 def is_cramped(timetable: Timetable) -> bool:

@@ -320,9 +320,8 @@ class Sensor:
         """Returns the round's outcome, if it is an aggregator."""
         link, held, relay = self.link, self.held, self._carrier.relay
         lead = role.lead if role else held.fallback.rank * _CALL_HOP_SLOTS // RING_RANKS
-        # One that scans, or wakes others, must be free in time for the wake-ups. Any other that has missed a
-        # call stays for a second attempt.
-        calm = self.standing.state is State.ATTACHED and self._waking < link.round
+        # One that scans must be free in time for the wake-ups. Any other stays for a late call.
+        calm = self.standing.state is State.ATTACHED
         stays = self._open_downlink() and calm and self._uncalled < _SILENT_GATEWAY_ROUNDS
         cell = link.timetable.downlink_cell(min(held.depth, held.fallback.rank))
         early = link.timetable.downlink - link.timetable.train_slots

@@ -18,6 +18,8 @@ from oddspan.site.settings import Bridge
 from oddspan.station.turns import Turns
 from tests.mesh.test_new_gateways import grid, twinned
 
+SLOW_GRAFT = known_issue("a deputy has no time to graft the second of two changes of shift")
+
 
 def deck(folder, sensors, rounds, *gateways):
     grid(folder, [(n // 5 * 10, n % 5 * 10, 0) for n in range(sensors)], rounds, *gateways)
@@ -207,6 +209,10 @@ RETURNS = {
     "they are there before its own": ("span", 12, 2, (25, 19.66), (32, 4.26)),
     "they come four rounds late": ("span", 22, 1, (22, 0.71), (34, 5.51)),
     "its deputy has grafted its next schedule": ("span", 34, 1, (20, 25.22), (23, 26.38)),
+    "its sensors hold that graft": ("gateway", 21, 1, (18, 20.62), (26, 14.33)),
+    "both gateways change shift meanwhile": pytest.param(
+        "gateway", 34, 1, (20, 25.22), (22, 26.38), marks=SLOW_GRAFT
+    ),
     "it holds a trunk that its deputy calls": ("gateway", 13, 1, (25, 20.49), (28, 19.50)),
 }
 
@@ -232,9 +238,7 @@ def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_pa
     assert max(len(unreached(each)) for each in decisions[17:]) <= 6000 // 100
 
 
-@pytest.mark.parametrize(
-    "ahead", [pytest.param(4, marks=known_issue("three grafts in a row hold each other up")), 8]
-)
+@pytest.mark.parametrize("ahead", [pytest.param(4, marks=SLOW_GRAFT), 5, 6, 7, 8])
 def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tmp_path, firmware, ahead):
     site = random_site(tmp_path, "strip", 400, gateways=2, rounds=36, degree=14)
     played(site, rounds=18)

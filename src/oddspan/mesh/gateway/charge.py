@@ -1,6 +1,6 @@
 """Whom a gateway serves: its own sensors under the revision in force, and those of its wards."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
 from typing import Final
 
@@ -15,7 +15,7 @@ from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
 from oddspan.mesh.gateway.wards import Wards
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.post.layouts import Layout, homes_of
-from oddspan.mesh.routes import NO_SCHEDULE
+from oddspan.mesh.routes import NO_SCHEDULE, UNDECIDED
 from oddspan.mesh.surveys import Surveys
 from oddspan.mesh.wire import Custody, Mandate
 
@@ -85,8 +85,16 @@ class Charge:
         self._note_newcomers()
         return True
 
-    def may_write(self, number: int) -> bool:
-        """Not while another gateway may be at work on the same sensors, whose mends its own would undo."""
+    @property
+    def leaving(self) -> frozenset[int]:
+        """The sensors that their own gateway is taking back. Routes from here would undo that."""
+        return self._sensors_of(self._wards.parting)
+
+    def _sensors_of(self, rows: Iterable[int]) -> frozenset[int]:
+        return frozenset[int]().union(*(self._meshes.get(row, ()) for row in rows))
+
+    def _is_alone(self, number: int) -> bool:
+        """Whether no other gateway can be at work on its sensors."""
         return self.is_informed(number) and not self._wards.parting
 
     def is_informed(self, number: int) -> bool:
@@ -96,14 +104,14 @@ class Charge:
     def may_mend(self, number: int) -> bool:
         """A graft that is on its way would look like so many breaks."""
         settled = number >= self.shifts.ledger.since + handover.LEAD_ROUNDS or not self.shifts.ledger.since
-        return self.may_write(number) and settled and number >= self._dated and not self.waiting(number)
+        return self._is_alone(number) and settled and number >= self._dated and not self.waiting(number)
 
     def may_plan(self, number: int) -> bool:
-        return self.may_write(number) and (self.shifts.resurveyed or not self._wards.on_trial(number))
+        return self._is_alone(number) and (self.shifts.resurveyed or not self._wards.on_trial(number))
 
     def polite(self, number: int) -> frozenset[int]:
         """The sensors that may refuse their mends."""
-        return frozenset[int]().union(*(self._meshes.get(row, ()) for row in self._wards.polite(number)))
+        return self._sensors_of(self._wards.polite(max(number, self._dated)))
 
     def waiting(self, number: int) -> frozenset[int]:
         """While a graft is on its way, the sensors that were on a trunk, and so await calls."""
@@ -180,6 +188,10 @@ class Charge:
             or (row in (self._row, *wards) and each.gateway != self._row)
             or (row in wards and row not in ledger.wards)
         }
+        own, coming = deposits.get(self._row), ledger.coming
+        if own and coming and coming.start != UNDECIDED and handover.is_ahead(own, coming):
+            self._dated = max(self._dated, coming.start)
+            del deposits[self._row]  # The stations go on offering it.
         if not (deposits or self._graft_due or wards != ledger.wards):
             return None
         self._survey(self.shifts.save(), wards)

@@ -111,6 +111,7 @@ class Gateway:
     def _turn(self) -> None:
         if self._charge.turn(self.link.round, self.absences.since, self.collector.traffic):
             self.collector.traffic = self.collector.traffic.afresh()
+            self._upkeep.note_turn()
             self._serve_routes()
 
     def _forget_plans(self) -> None:

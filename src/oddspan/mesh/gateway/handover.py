@@ -6,10 +6,12 @@ last gateway is absent, retired or moved, or was only the deputy of one that is 
 """
 
 from collections.abc import Collection, Iterable, Mapping, Set
+from contextlib import suppress
 from typing import Final
 
 from msgspec.structs import replace
 
+from oddspan.errors import DecodeError
 from oddspan.mesh.gateway.deposits import opened
 from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
 from oddspan.mesh.planner.graft import gather_orphans, graft
@@ -21,6 +23,13 @@ LEAD_ROUNDS: Final = 4
 """The graft of an announced schedule is made so far ahead of its start."""
 
 
+def is_ahead(deposit: Deposit, coming: Schedule) -> bool:
+    """Whether a deputy has grafted this schedule already. That can be undone in order only once it serves."""
+    with suppress(DecodeError):
+        return any(each.schedule == coming.name for each in opened(deposit)[0].ledger.current.routes.values())
+    return False
+
+
 def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number: int) -> dict[int, int]:
     """Take over what it says of these sensors of that mesh. Returns since when the missing have been."""
     (theirs, absent, unheard), (fallbacks, estimates, wear, _) = opened(deposit)
@@ -28,12 +37,6 @@ def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number
     ledger.logbook.seats |= theirs.logbook.seats
     known, own = sensors & theirs.current.routes.keys(), ledger.current
     names = {theirs.current.routes[node].schedule for node in known}
-    if (coming := ledger.coming) and coming.name in names and known <= coming.routes.keys():
-        for node in sorted(known):  # The deputy has grafted it ahead of its start.
-            if (held := theirs.current.routes[node]) != coming.routes[node]:
-                coming.routes[node] = coming.routes[node].issued_in(held.issued + 1)
-                ledger.owed.add(node)
-        return {}
     if own.name[0] == mesh and known <= own.routes.keys() and (own.name in names or mesh in unheard):
         changed = {node for node in known if theirs.current.routes[node] != own.routes[node]}
         _reinstate(ledger, theirs, changed if own.name in names else known & theirs.unmended, number)

@@ -73,17 +73,21 @@ class Upkeep:
         self._sent = defaultdict[Topic, dict[int, int]](dict)
         """By the topic of their receipts: the sensors whose updates are on their way, and when those left."""
 
+    def note_turn(self) -> None:
+        """Other routes serve from now on, so no new mend need wait for an old one's receipt."""
+        self._sent.pop(Topic.MENDED, None)
+
     def open_downlink(self, plan: Question | None, post: Post) -> None:
         """Make up this round's parcels, unless that has been done."""
         self._absences.strays = strays.left(self._shifts)
         self._shifts.doubt_routes(self._absences.long_lost(self._link.round))
-        if self._charge.may_write(self._link.round) and not (self._porter.is_open or self._link.in_census):
+        if self._charge.is_informed(self._link.round) and not (self._porter.is_open or self._link.in_census):
             self._dispatch(plan, post)
             self._porter.open(0)
 
     def run(self, census: Census | None) -> Steps[None]:
         link, graph, absences = self._link, self._shifts.graph, self._absences
-        writes = self._charge.may_write(link.round)
+        writes = self._charge.is_informed(link.round)
         missing = [absences.since[node] for node in graph.neighbours(graph.root) if node in absences.since]
         if (region := writes and absences.lacks_a_region(link.round)) and missing:
             yield from beacons.start_flood(
@@ -175,7 +179,7 @@ class Upkeep:
         ledger, latest = self._shifts.ledger, self._shifts.latest
         for node in sorted(ledger.owed if latest is ledger.current else ()):
             if (route := latest.routes[node]).schedule != latest.name:
-                latest.routes[node] = route.issued_in(self._link.round)
+                latest.routes[node] = route.issued_in(max(self._link.round, route.issued))
                 ledger.owed.remove(node)
                 ledger.unmended.add(node)
                 ledger.heirs.update([node] if route.cluster else ())
@@ -189,7 +193,8 @@ class Upkeep:
         # All routes in a parcel have one start, so strays and the rest take turns.
         routes, start = self._due(Topic.RECEIPT, ledger.owed) - absences.strays, shifts.latest.start
         start = UNDECIDED if shifts.undeposited else start
-        mends = self._due(Topic.MENDED, ledger.unmended)
+        leaving = self._charge.leaving
+        routes, mends = routes - leaving, self._due(Topic.MENDED, ledger.unmended - leaving)
         if len(post.behind) <= (0 if is_cramped(link.timetable) else _FEW_LETTERS):
             self._up_to_date = link.round
         elif link.round <= self._up_to_date + _LETTERS_FIRST_ROUNDS:
