@@ -1,10 +1,10 @@
-"""The mark of a test that shows one of the README's known issues."""
+"""The mark of a test that shows one of the bugs in docs/known-issues.md."""
 
 import pytest
 
 
 def known_issue(reason, raises=AssertionError):
-    """The test must fail, and by its own assertion. Once it passes, the mark and the README's line go."""
+    """The test must fail, and by its own assertion. Once it passes, the mark and the page's line go."""
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 

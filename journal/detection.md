@@ -133,3 +133,48 @@ gateway's six neighbours. The model was given the bytes that they really sent:
 The model leaves out a fixed cost of about 250 µC, which changes no choice. It predicts the step from `steady` to
 `drift` as 751 µC, and the meters show 838. For summaries of twenty frames it is far too low, so it errs towards
 large pulls.
+
+## The costs that the manual gave at e8101b7
+
+These come from a mesh without radios: 6,000 sensors in six branches, rounds 20 to 119, every verdict checked
+against the centralized one. Charge is the cost model's, at the busiest branch, and leaves out sampling, sleep
+and the link layer's fixed costs. In the real mesh, the relay on shift carries all six. Bytes up are a branch's mean. `harness/workloads.py` defines the readings;
+unless the name says otherwise, k is 10, d is 60 steps and n is 20.
+
+```
+python -m benchmarks.detection workloads
+```
+
+|  | µC a round | dearest round | passes | bytes up | bytes down | new plans | cold µC |
+|---|---|---|---|---|---|---|---|
+| 4 modes | 123 | 471 | 1.00 | 89 | 0 | 1 | 1,149 |
+| 40 modes | 555 | 1,012 | 1.00 | 446 | 2 | 1 | 2,302 |
+| k 1 | 334 | 657 | 1.01 | 258 | 2 | 2 | 1,732 |
+| k 50 | 193 | 198 | 1.00 | 131 | 0 | 0 | 1,148 |
+| n 200 | 540 | 552 | 1.00 | 422 | 0 | 0 | 1,987 |
+| threshold only | 123 | 471 | 1.00 | 89 | 0 | 1 | 1,149 |
+| uniform | 1,136 | 1,560 | 2.00 | 637 | 101 | 3 | 2,849 |
+| heavy tails | 247 | 521 | 1.00 | 192 | 0 | 1 | 1,252 |
+| fresh tails | 99 | 700 | 1.02 | 61 | 1 | 1 | 1,100 |
+| coarse steps | 76 | 82 | 1.00 | 41 | 0 | 0 | 949 |
+| all equal | 61 | 61 | 1.00 | 20 | 0 | 0 | 929 |
+| even grid | 1,171 | 1,456 | 2.00 | 769 | 10 | 1 | 2,093 |
+| wide threshold | 77 | 80 | 1.00 | 38 | 0 | 0 | 1,087 |
+| low threshold | 1,318 | 1,620 | 2.00 | 798 | 88 | 3 | 2,685 |
+| 40 channels | 895 | 1,932 | 1.13 | 730 | 21 | 4 | 3,176 |
+| step change | 140 | 902 | 1.01 | 98 | 1 | 2 | 1,149 |
+| fast ramp | 583 | 1,123 | 2.00 | 201 | 30 | 2 | 1,149 |
+| random walk | 499 | 1,316 | 1.82 | 168 | 29 | 7 | 1,144 |
+| jumping | 567 | 576 | 2.00 | 195 | 28 | 0 | 1,147 |
+| convoys | 253 | 716 | 1.12 | 147 | 3 | 0 | 1,409 |
+
+`python -m benchmarks.detection sites FOLDER` gives the same row for your own site, and `model FOLDER` compares
+predicted bytes with those sent. `python -m benchmarks.summaries FOLDER` gives the bytes along one trunk.
+
+The station's CPU time, in three or four runs on one core of a 32-core Xeon at a load average of 11 to 48
+(`python -m benchmarks.detection scale`, and `scale uniform --sensors 600000`):
+
+| readings | sensors | gateways | a planned round | a cold round |
+|---|---|---|---|---|
+| 4 modes | 6,000,000 | 1,000 | 0.2 to 0.8 s, and up to 0.7 s after it to review the plan | 1.1 to 1.3 s |
+| uniform | 600,000 | 100 | 2.3 to 4.3 s | 14 to 18 s |

@@ -91,7 +91,7 @@ The last row lost one more round. On seeds 7302 to 7304 it has the same coverage
 ## Days on fresh seeds
 
 In [the manual's table](../docs/measurements.md#reference-sites), `field` was played at db56c4d and the rest at 14f365e. The three sections above have what changed in between.
-[That of `steel`](../docs/mesh.md#figures) was played with the fixes of the next section. At db56c4d its seeds gave 0.997 to 0.9997, 15.0 to 15.8%, and 3.8 to 4.5 years.
+That of `steel`, which the manual gave, was played with the fixes of the next section. At db56c4d its seeds gave 0.997 to 0.9997, 15.0 to 15.8%, and 3.8 to 4.5 years.
 At 14f365e, seeds 7301 to 7303 gave `field` 0.992 to 0.999, 16.8 to 19.6%, and 4.1 to 6.3 years; and `steel` 0.993 to 0.9996, 14.6 to 16.4%, and 3.8 to 4.5.
 Earlier days, before the fixes of beacons: `field` 0.996, 17.1%, 6.0 years; `steady` 1, 11.2%, 12.4; four of `steel` 0.995 to 0.9995, 15.6 to 17.2%, 3.8 to 4.4.
 

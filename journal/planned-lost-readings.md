@@ -117,7 +117,7 @@ and the worst-off sensor's years. The runs are single, of 360 to 840 rounds, so 
 
 Storms on one gateway got worse, and the cause is not traced. 0.3.0 had 11 `incomplete` and 51 refused rounds there, and now 77 are not exact.
 
-Whole days are in [the manual](../docs/mesh.md#figures). `hot` no longer collapses. But `steel` and its lorries cover 0.997 to 0.9995, where 0.3.0 gave 0.9988 to 0.9998
+Whole days are in `docs/mesh.md` at commit f6960c7. `hot` no longer collapses. But `steel` and its lorries cover 0.997 to 0.9995, where 0.3.0 gave 0.9988 to 0.9998
 on other seeds. No day of 0.3.0 was played on these seeds, so a regression is likely and not shown. Nearly all of the loss is in 3 to 17 rounds a day that lack
 a whole branch of 900 to 3,700 sensors, or are `incomplete`. On `steel` 5521 they are rounds 945, 1185, 1438, 2177, 2610, 2815, 2887, 2897, 2898, 2935 and 2936.
 Trace those and the storms before anything below.
