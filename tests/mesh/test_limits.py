@@ -12,10 +12,12 @@ from harness.sites import random_site
 from oddspan.mesh.install import Kit
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SEND
+from oddspan.mesh.timetable import Timetable
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
+from oddspan.site.survey import Extent
 
 THREE_YEARS_UC = 2283
 """A round's charge at which a battery lasts that long."""
@@ -149,3 +151,8 @@ def test_damaged_frames_crash_no_node(tmp_path, monkeypatch, seed, burst_slots):
     protocol, rounds = "classic" if seed % 2 else "detector", 32
     site = random_site(tmp_path, "strip", 200, rounds=rounds, degree=12, seed=seed, burst_slots=burst_slots)
     assert len(play(site, protocol, seed).decisions) == rounds
+
+
+def test_a_damaged_rank_puts_no_listen_beyond_its_round():
+    timetable = Timetable.of(3000, Extent(12, 16, 30, 6))
+    assert timetable.notice_cell(100 * timetable.ranks) < timetable.round_slots

@@ -172,4 +172,4 @@ class Timetable:
         return self.downlink + (self.trains - self.train_slots - self.downlink) * rank // self.ranks
 
     def notice_cell(self, rank: int) -> int:
-        return self.trains + TRAIN_LANES * self.train_slots * rank // (self.ranks + 1)
+        return self.trains + TRAIN_LANES * self.train_slots * min(rank, self.ranks) // (self.ranks + 1)
