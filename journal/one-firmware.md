@@ -47,8 +47,9 @@ These 24 cases passed on grown trees, and were known issues after the deletion. 
 | A new battery gets more work only with the next schedule | 1 | `a_neighbour_of_the_gateway_with_a_new_battery…` |
 | On 200 sensors, `packed` lasts a tenth longer | 1 | `a_small_bridge_lasts_as_long_as_under_packed` |
 
-Sixteen cases that grown trees failed now pass. Among them are 24,000 sensors on one gateway, evenly spread readings in a deep mesh, fades,
-revisions and outages on a wrong survey, a reboot for under 10,000 µC, and three years and 20% of raw while a gateway is dead.
+Sixteen cases that grown trees failed passed after the deletion. Among them are 24,000 sensors on one gateway, evenly spread readings in a deep mesh,
+a revision on a wrong survey, a reboot for under 10,000 µC, and three years and 20% of raw while a gateway is dead. Two more on a wrong survey failed again
+after the next changes. Fades there had passed by luck, as 6 of 11 seeds failed then, and 3 since. An outage there fails on 1 seed of 11, and had on none.
 
 ### One more listen
 

@@ -54,7 +54,6 @@ def test_a_dead_zone_across_the_deck_costs_only_the_sensors_that_it_cuts_off(tmp
     assert {decision.status for decision in decisions} == {"complete", "partial"}
 
 
-@known_issue("at heavy loss the trunk keeps breaking, and the fallback cannot carry all that it drops")
 def test_the_mesh_covers_nine_sensors_in_ten_between_a_storms_worst_bursts(tmp_path):
     site = bridge(tmp_path, 2000, 24)
     neighbours = sorted(routes_of(site)[site.sensors].children)[2:]
@@ -71,13 +70,15 @@ def test_evenly_spread_readings_are_decided_in_a_deep_mesh(tmp_path):
     assert played(site).decisions[-1].status == "complete"
 
 
+@known_issue("under fades, the installed schedule of a wrong survey now and then loses a branch")
 def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path):
     site = random_site(tmp_path, "strip", 700, rounds=16, degree=14, burst_slots=500)
     links, rng = site.links(np.arange(site.sensors)), np.random.default_rng(0)
     losses = rng.choice([0.05, 0.4, 1], len(links.a), p=[0.7, 0.2, 0.1]).tolist()
     ends = zip(links.a.tolist(), links.b.tolist(), losses, strict=True)
     events = [event(site, 0, 0, "link_loss", a, b, loss) for a, b, loss in ends]
-    assert coverage(site, played(site, *events).decisions[8:]) >= 0.99
+    for seed in range(12):
+        assert coverage(site, played(site, *events, seed=seed).decisions[8:]) >= 0.99
 
 
 @known_issue("the installed schedule follows a wrong survey until the first measured one starts")
@@ -99,6 +100,7 @@ def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
     assert share_of_raw(played(site, *power(site, [800], 5, 7, "off")).radio[10:]) < 0.2
 
 
+@known_issue("on a wrong survey, a call can lose a branch that has left the installed trunk")
 def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(tmp_path):
     site = random_site(tmp_path, "strip", 1200, gateways=3, rounds=14, degree=16, seed=2)
     decisions = played(site, *wrong_survey(site), *power(site, [1201], 10, 3, "off")).decisions
