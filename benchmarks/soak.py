@@ -108,10 +108,12 @@ if __name__ == "__main__":
     parser.add_argument("--protocol", help="in place of the one that each seed draws")
     parser.add_argument("--upsets", action="store_true", help="restores and cuts, timed to the revisions")
     parser.add_argument("--bridges", action="store_true", help="uneven links, and several of their troubles")
+    parser.add_argument("--scaled", action="store_true", help="small clusters and short shifts on any site")
     options = parser.parse_args()
     fixed = {"revisions": options.revisions, "bridge": options.bridges} | (
         {"protocol": options.protocol} if options.protocol else {}
     )
+    fixed["scaled"] = options.scaled
     fixed |= EVERYTHING if options.upsets else {}
     if options.seed is not None:
         describe([simulate(options.seed, tell=print, **fixed)])

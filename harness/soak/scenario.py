@@ -59,6 +59,8 @@ class Scenario:
         self.revisions, self.revision_kinds = 0, KINDS
         self.upsets = ()
         """Faults that are timed to the revisions, from `upsets.KINDS`."""
+        self.scaled = False
+        """Like a bridge, it has clusters that shrink by its `scale`, and its `short_shifts`."""
         self.bridge = fixed.get("bridge", False)
         """Its links follow distance, and it has some of a real bridge's `traits`."""
         self.traits = fixed.get("traits", bridges.draw_traits(seed)) if self.bridge else ()
@@ -129,7 +131,7 @@ class Scenario:
             (plan, "_BLIND_NAMES", self.byte_cost, 1),
             (plan, "_BLIND_CELLS", self.byte_cost, 8),
         ]
-        if self.bridge:
+        if self.bridge or self.scaled:
             limits += [(trunk, "CLUSTER_SENSORS", self.scale, 12)]
             limits += [(shifts, "SHIFT_ROUNDS", 6, 1)] * self.short_shifts
         with ExitStack() as patches:
