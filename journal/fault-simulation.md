@@ -197,3 +197,60 @@ These two runs followed, before the detours were changed. Neither had a wrong ve
 |---|---|---|---|
 | `--protocol planned` | 5000 to 5218 | 12,015 | 1 / 91 |
 | `--bridges`, without the second fix | 300 to 367 | 4,026 | 2 / 84 |
+
+## Meshes that never became whole
+
+Three cases of `tests/soak/test_hard_meshes.py` left sensors out for 150 rounds. Each was traced by printing every sensor's state, route and
+hand-overs beside the true links. A seed takes another course after any change, so the causes have tests of their own, in `test_recovery.py` and `test_deaths.py`.
+
+| seen in | cause | the rule now |
+|---|---|---|
+| 103286 | A link that had failed for a while cost a parcel up to 27,000 hops, and a missing sensor only 100. Requests to hail a sensor were sent through that very sensor | No link costs over 60 |
+| 72123 | A host's old checkpoint put a sensor on an older schedule. Its parent's confirmation for the new family fell in the old one's slot, so it never complained | A lone sensor that is missing for 8 rounds is sent its route again |
+| the dense chain | Nearly all links across a cut died after the census. Each schedule chose other dead ones | The gateway measures again: see below |
+| a forced cut | A sensor's only working link was to another gateway, which asked only sensors to hail | It hails itself |
+| 51175 | A sensor without a seat missed the schedule's start, and only a silent parent made it say so | One that is adrift with a coming route reports in every sixth round |
+| 51175 | A schedule that was made while a region was missing left it without seats | It is made again when they are back. Alone, that took this seed from 124 rounds to 19 |
+
+### A cut that leaves one link
+Random storms seldom draw this, so it got a trial of its own: a chain of 40 with 16 neighbours each, in which all but one or two of the 36 links
+across a random place die in round 30. Twenty such cuts were played to round 180.
+
+| | readings lost | in the last 40 rounds | cuts that then lose any |
+|---|---|---|---|
+| before | 22,341 | 6,151 | 20 |
+| after | 14,558 | 553 | 4 |
+
+The steps are in the order in which they were tried. Runs are single, and any change moves a few cuts either way.
+
+| change | by itself |
+|---|---|
+| Sensors that keep dropping out and returning are alive, so the gateway orders a census (`dropouts.py`). The pause between two doubles while they do not help | Little: one cut of ten ended whole. The orders could not cross, as a parcel takes six rounds to give up each dead link, and its tries jam any other sender |
+| A sensor that is adrift names who takes its cargo, and parcels seek a blocked sensor by such links and by seats (`tolls.py`). A helper is kept, and is never one whose value the sensor carries. A mesh with a tenth of its sensors strained measures before it plans | Together, seven of ten |
+| A load that returns counts against the step back that it took, and a try after a way's last sweep is no sign of death | One cut went from 792 readings lost after its census to 42. Three sensors had passed one load round for the whole fallback |
+| No mend uses a link of over 8 tries, and a census outdates earlier complaints | Nothing measurable |
+| A census clears the parcels' tolls | One cut went from 883 lost in its last 40 rounds to 5 |
+| A sensor that hears a region's hail skips its backups | 14,821 lost against 15,960, but more at the end. Not kept |
+
+No census is ordered while links seem to fade. None was in 600 rounds of `storms` or 520 of `field`, both of 6,000 sensors.
+
+Two of our own rules were wrong at first. A blocked seat always had a lower toll than the sensor's other links, so it was never given up. And a schedule
+with a few slow receipts was dropped for a second census, though nobody was missing.
+
+### The gateway's own links
+With 15 of its 17 links dead, a gateway lacked half of 700 sensors until the run ended 32 rounds later. Its parcels and mends tried one dead link after another.
+It now takes a link for dead once a child that it heard steadily has been silent for three rounds, while its value came by another way (`earshot.py`).
+The half is back after 10 rounds, and after 14 on a second site. A schedule that is being sent is made again if its trunk needs such a link: its start had cost nearly all 700.
+Without "steadily", a gateway that had lost its flash condemned sound links, as its children sat in other seats than it believed.
+
+### A host that lost its folder
+On 600 sensors with hubs and a wrong survey, the gateway and 300 sensors went back to their first flash in round 90. Rounds 100 to 219 lost 27 readings in all.
+With 12 rounds for the orders of the census, 135 sensors had missed theirs, so orders now get 24. This was played in one process.
+
+### What is traced and not cured
+| case | cause | tried |
+|---|---|---|
+| Nine deaths across a strip cost the far side 30 to 50 rounds, and 30 to 35 before | All behind them are missing too, so a mend cannot tell which relays live, and each try takes 12 rounds | "Try telling the dead from the cut off by parcels": 30 to 40 rounds. Parcels to the live ones fail too at times |
+| A moving dead zone costs about 1,800 and 2,700 readings outside it on two strips, and 50 on a third | Where the trunk runs along that edge, the zone takes five hops of it, and all fallback ways of the node before | "Try a last way that leads aside from the best": 1,658, 2,878 and 53 |
+| Round 0 with half of its seats dead is `incomplete` on 8 strips of 16 | Its call leaves in slot 1,760, and the census ends the pass in slot 2,339 | Without a census in round 0 it is 2 of 16, and two more lack about 30 sensors. Starting the census a round later was not built |
+| A chain that loses half of all its links at once is not whole 150 rounds later | Its breaks look like fades, which bar a second census | Nothing. The simulation draws no such fault |
