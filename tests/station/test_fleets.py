@@ -39,6 +39,16 @@ def test_meshes_that_no_plan_has_reached_are_asked_the_plan_in_their_one_pass():
     assert (decision.status, said[0][2].queries[1:]) == ("complete", [plan])
 
 
+def test_a_fleet_that_no_plan_has_reached_is_asked_the_plan_though_its_one_pass_leaves_no_slack():
+    steps = np.random.default_rng(0).normal(0, 3000, 60_000).round()
+    mesh = cold(np.arange(len(steps)) % 60, steps)
+    with patch.object(type(mesh.gateways[0]), "finish"):
+        paced(mesh, steps=steps)
+    plan = mesh.conductor._plan()
+    said = paced(mesh, steps=steps, alter=lambda answer: replace(answer, pass_slots=2200))[1]
+    assert said[0][2].queries[1:] == [plan]
+
+
 def test_a_lost_branch_is_waited_for_until_nearly_half_of_the_round_and_a_lost_sensor_is_not():
     steps = np.random.default_rng(0).normal(0, 3000, 60_000).round()
     mesh, branch = cold(np.arange(len(steps)) % 60, steps), range(2, 1800, 60)

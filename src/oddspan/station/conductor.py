@@ -515,9 +515,9 @@ class Conductor:
         if not evaluation or evaluation.decided or not evaluation.consistent:
             return owing
         # A Finish that came too late has left them without a plan, so that goes out now. Its replies are
-        # longer than a refinement's, so they need time to spare.
+        # longer than a refinement's, so they need time to spare. But a fleet's plan is made to decide alone.
         unplanned = _is_blind(Query.decode(this.queries[0])) and not _is_blind(self._planner.plan)
-        unplanned &= audience.has_slack
+        unplanned &= audience.has_slack or self._roster.gateways > FEW_GATEWAYS
         if not (self._overran or unplanned) or (query := self._plan()) in this.queries:
             refinement = self._strategy.next_query(evaluation.scenes, audience.passes_left)
             query = evaluation.beyond.settled_by(refinement).encode()
