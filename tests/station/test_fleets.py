@@ -3,6 +3,7 @@
 from unittest.mock import patch
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from harness.paper_mesh import PaperMesh
@@ -10,7 +11,7 @@ from harness.station.rounds import STEPS, cold, mend, paced
 from oddspan.detect.cost import Mesh
 from oddspan.detect.method import assess
 from oddspan.detect.plan import blind
-from oddspan.detect.query import ChannelQuery, Query
+from oddspan.detect.query import COUNT, VALUES, ChannelQuery, Query
 from oddspan.detect.refine import refinements
 from oddspan.detect.summary import decode_summary, encode_summary, summarize
 
@@ -47,6 +48,17 @@ def test_a_fleet_that_no_plan_has_reached_is_asked_the_plan_though_its_one_pass_
     plan = mesh.conductor._plan()
     said = paced(mesh, steps=steps, alter=lambda answer: replace(answer, pass_slots=2200))[1]
     assert said[0][2].queries[1:] == [plan]
+
+
+@pytest.mark.parametrize(("fleet_readings", "unnamed"), [(10_000, False), (500_000, True)])
+def test_only_a_fleets_plan_names_all_its_values(monkeypatch, fleet_readings, unnamed):
+    monkeypatch.setattr("oddspan.detect.plan.STATION_NAMES", fleet_readings)
+    steps = np.random.default_rng(0).normal(0, 300, 60_000).round()
+    mesh = cold(np.arange(len(steps)) % 600, steps)
+    for _ in range(2):
+        paced(mesh, steps=steps)
+    kinds = Query.decode(mesh.conductor._plan()).lanes[0].kinds
+    assert COUNT in kinds and (VALUES in kinds) == unnamed
 
 
 def test_a_lost_branch_is_waited_for_until_nearly_half_of_the_round_and_a_lost_sensor_is_not():

@@ -52,6 +52,8 @@ HURRIED_RISK: Final = 0.003
 STATION_NAMES: Final = 500_000
 """A plan that is likely to name more takes only their values. One that was drafted from a round in doubt has
 named 20,000,000 readings, few enough for each of 10,000 meshes, and kept the station busy for a round."""
+_SPARE_NAMES: Final = 4
+"""A fleet's plan names all its values, if the busiest relay is likely to carry no more of them than this."""
 _HISTORY_READINGS: Final = 1_000_000
 _REVIEW_READINGS: Final = 4_000
 """A review's work grows with the readings that it rehearses, so it waits a round for every so many."""
@@ -127,18 +129,28 @@ class Drafter:
     def blindly(self) -> Price:
         return self._price(blind(self.trials[0].query), 1)
 
-    def direct(self, safety: float, sharp: bool = False) -> Lane:
+    def direct(self, safety: float, sharp: bool = False, spare_names: bool = False) -> Lane:
         """`sharp` keeps the margin out of a crowd that has a sharp edge."""
         outlook, fine = self._outlook, max(1, self._coarse // DIRECT_PARTS)
         values = outlook.reach(safety + VALUE_SAFETY)
         if sharp:
             values = spans.without(values, spans.outside(outlook.exposed(self._crowd)))
         values = spans.union(values, outlook.unsafe(safety, fine))
-        lane = self._draft(outlook.unsafe(safety), values, fine, safety)
+        names = outlook.unsafe(safety)
+        if spare_names and self._are_few(both := spans.union(names, values)):
+            names = both
+        lane = self._draft(names, values, fine, safety)
         top = self._history[-1].query.top
         if top and any(scene.likely_cut == 0 and scene.readings > 2 * top for scene in self._history):
             return replace(lane, first=top, among=((LOWEST, HIGHEST),))
         return lane
+
+    def _are_few(self, region: Spans) -> bool:
+        latest = self._history[-1]
+        return (
+            latest.readings > STATION_NAMES
+            and latest.likely_within(region) * latest.mesh.share <= _SPARE_NAMES
+        )
 
     def survey(self, parts: int, safety: float) -> Lane:
         outlook = self._outlook
@@ -264,6 +276,8 @@ class Planner:
         self._hurried = 0
         """For so many more rounds it plans as if there could be no second pass."""
         self._tracks = [_Track() for _ in channels]
+        self._plain: dict[Lane, Lane] = {}
+        """A hurried plan's lanes without their spare names. Reviews go by these, so those stay spare."""
         self._seen = 0
         self._rest = 0
         """Rounds until the next review."""
@@ -346,10 +360,12 @@ class Planner:
 
         Returns False if the mesh has no room for a plan that decides alone.
         """
-        if failed or sum(map(Drafter.risk, drafters, self.plan.lanes)) > HURRIED_RISK:
-            lanes = tuple(each.direct(HURRIED_SAFETY) for each in drafters)
+        plain = (self._plain.get(lane, lane) for lane in self.plan.lanes)
+        if failed or sum(map(Drafter.risk, drafters, plain)) > HURRIED_RISK:
+            lanes = tuple(each.direct(HURRIED_SAFETY, spare_names=True) for each in drafters)
             if not _fits(lanes, [each.trials[-1] for each in drafters]):
                 return False
             self.plan = Query(lanes)
+            self._plain = dict(zip(lanes, (each.direct(HURRIED_SAFETY) for each in drafters), strict=True))
         self._expects_pull, self._rest = False, REVIEW_ROUNDS // 2
         return True
