@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse import csr_array
-from scipy.sparse.csgraph import dijkstra
+from scipy.sparse.csgraph import dijkstra, minimum_spanning_tree
 
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.routes import Links, Neighbour
@@ -111,6 +111,14 @@ class Graph:
             matrix, indices=np.atleast_1d(sources), return_predecessors=True, min_only=True, limit=most
         )
         return found[0], found[1].astype(np.int64)
+
+    def needed(self, costs: Floats) -> NDArray[np.bool_]:
+        """The edges of the cheapest spanning tree. Any way round one has an edge that is no better."""
+        tree = minimum_spanning_tree(csr_array((costs, self.heads, self.starts), (self.size, self.size)))
+        taken: NDArray[np.bool_] = np.isin(
+            self.tails * self.size + self.heads, np.dot((self.size, 1), tree.nonzero())
+        )
+        return taken | taken[self.reverse]
 
     @staticmethod
     def path(before: Ints, end: int) -> list[int]:

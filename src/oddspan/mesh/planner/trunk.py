@@ -30,6 +30,8 @@ _RISK_POWER: Final = 12
 """A hop that loses 10% each way then costs twelve times as much as a clean one. Each break costs the hubs."""
 _FADING_RISK_POWER: Final = 24
 """No retry gets through a fade."""
+_GATEWAY_POWER: Final = 0.5
+"""In a hop's wear, the tries to a gateway count only to this power, as that hears each of them at once."""
 _SHARED_PRICE: Final = 0.06
 """A new branch pays this for each hop of the trunk above it, which keeps the trunk low."""
 _TIMELY_PART: Final = 0.58
@@ -100,6 +102,7 @@ def grow(
     usable = alive[graph.tails] & alive[graph.heads]
     usual = float(np.median(tries)) if len(tries) else 1
     steep = np.maximum(1, tries / (_FAIR_TRIES * usual)) ** 4
+    steep[graph.needed(np.where(usable, tries, np.inf))] = 1  # A branch would have to cross these too.
     reach = np.where(usable, steep + np.random.default_rng(0).random(len(tries)) / 50, np.inf)
     further = graph.size - np.searchsorted(np.sort(graph.ranks), graph.ranks)
     prices, duty_uc = np.exp(excess), np.add(*hop_uc(further / _ARMS, traffic))
@@ -142,11 +145,12 @@ def _rise(load_uc: Floats) -> Floats:
 
 def _hop_costs(graph: Graph, tries: Floats, prices: Floats, duty_uc: Floats, fading: bool) -> Floats:
     """By edge, from child to parent."""
-    wear = (
-        (prices[graph.tails] + prices[graph.heads]) / 2 * _rise(duty_uc[graph.tails] * np.minimum(tries, 4))
-    )
-    risk = np.maximum(1, tries / (np.percentile(tries, 20) if len(tries) else 1))
-    costs: Floats = (wear + _HOP_PRICE) * risk ** (_FADING_RISK_POWER if fading else _RISK_POWER)
+    usual = np.percentile(tries, 20) if len(tries) else 1
+    wearing = np.where((graph.heads == graph.root) & (not fading), tries**_GATEWAY_POWER, tries)
+    power = _FADING_RISK_POWER if fading else _RISK_POWER
+    risk, wear_risk = np.maximum(1, np.array([tries, wearing]) / usual) ** power
+    rise = _rise(duty_uc[graph.tails] * np.minimum(wearing, 4))
+    costs: Floats = (prices[graph.tails] + prices[graph.heads]) / 2 * rise * wear_risk + _HOP_PRICE * risk
     return costs
 
 
