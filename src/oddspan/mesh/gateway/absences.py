@@ -45,6 +45,8 @@ _PARENTS_LANES_ROUNDS: Final = 6
 """For so long the first lanes are left to a sensor's parent."""
 _RARE_TRAINS: Final = 4
 """In a round, for all who get the last effort. Their period grows with their number."""
+_BATCH_ROUNDS: Final = 24
+"""Those of lone sensors are asked for once in so many, so that the requests share their parcels."""
 _FLURRY: Final = 3
 _PARENTS_ROUNDS: Final = 2
 """For so long a sensor is left to its parent, and one round less where a region is missing."""
@@ -149,6 +151,8 @@ class Absences:
             age = number - self._sought.get(sensor, number)
             full = served[0] >= _EFFORTS[0].most_sensors
             if not age and (full or number < self.since[sensor] + _PARENTS_ROUNDS - spread):
+                continue
+            if age >= _EFFORTS[-2].until_rounds and sensor not in self._regional and number % _BATCH_ROUNDS:
                 continue
             row, effort = next(
                 (row, each)

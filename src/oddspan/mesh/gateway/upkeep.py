@@ -49,9 +49,9 @@ _URGENT_ROUNDS: Final = 2
 """The same for one on which a part of the trunk depends."""
 
 
-def _has_turn(away_rounds: int) -> bool:
-    """One that is missing may only lack a way up, so it gets what it is owed now and then all the same."""
-    return away_rounds < _ROUTE_PERIOD or away_rounds % _ROUTE_PERIOD < AWAY_ROUNDS
+def _has_turn(since: int, number: int) -> bool:
+    """Those that are missing may only lack a way up. They get what they are owed now and then, together."""
+    return number - since < _ROUTE_PERIOD or number % _ROUTE_PERIOD < AWAY_ROUNDS
 
 
 class Upkeep:
@@ -114,7 +114,7 @@ class Upkeep:
         """Those of them to which nothing is on its way that a note of this topic would answer."""
         since, number = self._absences.since, self._link.round
         return {
-            node for node in owed - self._sent[topic].keys() if _has_turn(number - since.get(node, number))
+            node for node in owed - self._sent[topic].keys() if _has_turn(since.get(node, number), number)
         }
 
     def _forget_sent(self, urgent: Set[int]) -> None:
