@@ -56,13 +56,10 @@ WAKING_ROUNDS: Final = 4
 """In so many rounds a sensor passes a wake-up on. More would jam the downlink, and fewer reach fewer."""
 _MOST_HAILS: Final = TRAIN_LANES
 """That it serves at a time. The oldest gives way."""
-_TROUBLE_ROUNDS: Final = 120
-_TROUBLE_PART: Final = 7
-"""Once in so many rounds it reports a seat that fails more often than once in so many."""
-_SILENT_ROUNDS: Final = (2, 8, 40, 160)
-"""It also reports when its parent has been silent for so long."""
+_DEAF_ROUNDS: Final = 120
+"""After so many it tells its gateway that their link is dead. Nearly all that come back do so sooner."""
 _UNTOLD_ROUNDS: Final = 6
-"""And once in so many while it is adrift with a coming route, as nobody may have told it the start."""
+"""It reports its seat once in so many while it is adrift with a coming route, whose start it may lack."""
 _SILENT_GATEWAY_ROUNDS: Final = 6
 """After so many the top of the trunk sends the mesh to rest. A deputy has had its chance by then, and the
 clocks may be out of step anyway."""
@@ -377,13 +374,14 @@ class Sensor:
     def _take_notes(self) -> Notes:
         link, child, route = self.link, self._child, self.held.route
         notes, self._notes = self._notes, {}
-        due = not (link.round + link.node) % _TROUBLE_ROUNDS and 2 * child.rounds >= _TROUBLE_ROUNDS
-        failing = due and child.failures * _TROUBLE_PART > child.rounds
         unsure = self.held.coming and self._is_adrift and not (link.round + link.node) % _UNTOLD_ROUNDS
         if self.standing.state is State.LOST:  # Its whole region may rest, which says nothing of its seat.
             child.rounds = child.failures = 0
-        elif failing or unsure or child.silent_rounds in _SILENT_ROUNDS:
+        elif child.tells_trouble() or unsure:
             notes[Topic.TROUBLE, link.node] = Trouble(route.schedule, child.rounds, child.failures).encode()
+        if self._sweeper.deaf_rounds >= _DEAF_ROUNDS:
+            self._sweeper.deaf_rounds, gateway = 0, [way.node for way in self.held.fallback.ways[:1]]
+            notes[Topic.BLOCKED, link.node] = encode_neighbours(gateway, link.node)
         if self._census and link.round == self._report_round:
             notes[Topic.CENSUS, link.node] = self._census.report()
         if route.role and self._carrier.relay.detoured:

@@ -49,6 +49,11 @@ _RETRY_LEARNING: Final = 0.15
 _FUTILE: Final = 0.25
 """Retries are cut short once they help less often than this. A few tries remain, so that it can tell if
 that ends."""
+_TROUBLE_ROUNDS: Final = 120
+_USUAL_FAILING: Final = 1 / 7
+"""Once in so many rounds a child may report a seat whose first try fails more often."""
+_SILENT_ROUNDS: Final = (2, 8, 40, 160)
+"""It also reports when its parent has been silent for so long."""
 _SINCE_LAST: Final = 1
 """In a VALUES frame: it refers to the last round."""
 _PIECE: Final = 2
@@ -298,6 +303,7 @@ class Child:
         "_link",
         "_retries",
         "_round",
+        "_told",
         "failures",
         "notice",
         "rounds",
@@ -317,6 +323,8 @@ class Child:
         """What was confirmed in `_round`."""
         self.rounds = self.failures = 0
         """In this seat, and those of them in which the first try was not confirmed."""
+        self._told = _USUAL_FAILING
+        """The part of them that the gateway takes to fail, at most."""
         self.notice: Notice | None = None
         self.summons = 0
         """These two are the last that its parent gave."""
@@ -326,6 +334,15 @@ class Child:
         """A bit for each of the family's cells that it has not heard confirmed in `_round`."""
         self.sent: Cargo | None = None
         """What it sent then, unless it has heard that confirmed."""
+
+    def tells_trouble(self) -> bool:
+        """Ask once in each round. A report crosses the whole trunk, so chance alone must not cause one."""
+        link, rounds = self._link, self.rounds
+        due = not (link.round + link.node) % _TROUBLE_ROUNDS and 2 * rounds >= _TROUBLE_ROUNDS
+        # One that mostly fails may have missed a schedule, and says so until that is mended.
+        if worse := due and self.failures > min(self._told, 1 / 2) * rounds + rounds**0.5 / 2:
+            self._told = self.failures / rounds
+        return worse or self.silent_rounds in _SILENT_ROUNDS
 
     def vouches_for(self, seat: Seat, slot: int) -> bool:
         """Whether it covers the cell in this slot, and has heard it confirmed."""

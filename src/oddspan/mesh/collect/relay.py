@@ -237,8 +237,8 @@ class Relay:
         absent = yield from self._gather(turn, self._late.keys(), doubtful, cells)
         self.members.keep(self._cargo.values)
         self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
-        for node in absent & doubtful:
-            if not self._beyond(node):
+        for node, rounds in self.absent.items():  # All above it would wait too, at 2,500 µC each.
+            if rounds > 1 if node in self._passed else node in doubtful and not self._beyond(node):
                 self._late.pop(node, None)
         self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
         self.detoured = False

@@ -63,6 +63,8 @@ class Collector:
         """Where the trunk was broken in each of the last rounds."""
         self._unsent: Question | None = None
         """A standing plan for which the last round had no time."""
+        self._plans: dict[int, QuestionId] = {}
+        """The standing plan that each aggregator has last answered."""
         self.new_files: Callable[[Kinds], Files] = Files
         self._open(None)
 
@@ -359,6 +361,14 @@ class Collector:
             link, call, self.feeders.branches(Reach.SILENT), self.call_due, (link.now + until) // 2
         )
         self.call_due = until
+
+    def is_held(self, plan: QuestionId) -> bool:
+        """By every aggregator. One that is unheard keeps its last in flash."""
+        answered = [each for each in self.reports if not each.question[2]]
+        for report in answered:
+            self._plans |= dict.fromkeys(self.aggregators.of([report]), report.question)
+        kept = (self._plans.get(node) == plan for node in self.aggregators.unheard(self.reports))
+        return {each.question for each in answered} == {plan} and all(kept)
 
     def end(self, plan: Question | None, notice: Notice | None, summons: int) -> Steps[None]:
         """The final call, which may bring a new standing plan.

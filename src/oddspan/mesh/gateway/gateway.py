@@ -182,7 +182,8 @@ class Gateway:
         yield from await_branches(link.timetable.trunk_end)
         yield from collector.listen(link.timetable.trunk_end)
         lack = Lack.NOBODY if not (left := lacking()) else Lack.FEW if left <= few else Lack.MANY
-        lack = max(lack, Lack.FEW if self.absences.hailing else Lack.NOBODY)
+        # The dead are hailed for ever, and few that come back need the fallback.
+        lack = max(lack, Lack.FEW if self.absences.hailing and link.round % 2 else Lack.NOBODY)
         yield from tell_lack(link, lack)
         if collector.eager and collector.feeders.all:
             early = early or (yield from answer_early())
@@ -398,8 +399,7 @@ class Gateway:
             collector.questions[self._plan.name] = self._plan.queries
             for name in [each for each in collector.questions if not each[2]][:-_KEPT_PLANS]:
                 del collector.questions[name]
-        held = {report.question for report in collector.reports if not report.question[2]}
-        stale = self._plan and (held != {self._plan.name} or collector.aggregators.unheard(collector.reports))
+        stale = self._plan and not collector.is_held(self._plan.name)
         self._review(finish)
         shifts = self.shifts
         self._open_downlink()
@@ -424,6 +424,8 @@ class Gateway:
         self._logkeeper.close_round(link.round, heard, current.name, current.routes)
         reported = max(0, link.round - CENSUS_ROUNDS - shifts.graph.report_rounds)
         self._logkeeper.note_census(last_census(reported, shifts.ledger.census))
+        ring = set(shifts.graph.neighbours(shifts.graph.root)) - collector.detoured
+        shifts.estimates.note_heard(set(filter(collector.has_heard, ring)))
         self._read_notes()
         self._earshot.close_round(collector.has_heard, self.absences.since)
         self._post.fetcher.take(link.round, collector.cargo.notes, self._post.edition)
@@ -480,7 +482,9 @@ class Gateway:
                 elif topic == Topic.ORDERED and self.link.round <= shifts.ledger.census:
                     shifts.ledger.unordered.discard(node)
                 elif topic == Topic.BLOCKED:
-                    shifts.tolls.note_blocked(node, decode_neighbours(body, node))
+                    shifts.tolls.note_blocked(node, silent := decode_neighbours(body, node))
+                    if self.link.node in silent:
+                        shifts.estimates.note_deaf(node)
                 elif topic == Topic.LIFELINES:
                     shifts.tolls.note_lifelines(node, decode_neighbours(body, node))
         if any(topic == Topic.CENSUS for topic, _ in notes):

@@ -211,6 +211,8 @@ class Shifts:
         """A start is announced a round after it is set. By then a deputy could learn it from the stations."""
         self.not_before = 0
         """Until this round only strain ends a shift."""
+        self._wary = False
+        """Its latest schedule guards against fades or deaths. That is dear, so it ends with them."""
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
         self._dropouts, self.tolls = Dropouts(graph), Tolls(graph)
         self._given_up: set[int] = set()
@@ -320,9 +322,11 @@ class Shifts:
         ledger, size = self.ledger, self.graph.size
         too_many = strained * (_FADING_STRAINED_PART if traffic.fading else _STRAINED_PART) > size
         too_many |= remarked * _STRAINED_PART > size
+        too_many |= self._wary and traffic.calm and not self._is_dying(number, missing)
         lapsed = np.zeros(size, bool)
         lapsed[[self.graph.positions[node] for node, since in missing.items() if since == number]] = True
-        self._lapses = _LAPSE_MEMORY * self._lapses + (lapsed & ~_in_region(self.graph, lapsed))
+        if ledger.current.name[1] >= 0:  # On the installer's links, a lapse says nothing of the sensor.
+            self._lapses = _LAPSE_MEMORY * self._lapses + (lapsed & ~_in_region(self.graph, lapsed))
         self._ailing.append(min(size, strained + len(missing)))
         # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
         resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
@@ -363,6 +367,10 @@ class Shifts:
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start, self.undeposited = number + _NOTICE_ROUNDS, True
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
+
+    def _is_dying(self, number: int, missing: dict[int, int]) -> bool:
+        lately = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values())
+        return lately * _DYING_PART > self.graph.size
 
     def _is_overtaken(self, number: int, missing: dict[int, int]) -> bool:
         """Whether the schedule that is being sent is outdated by a census, or by losses or returns."""
@@ -473,7 +481,8 @@ class Shifts:
         alive = ~doubtful | lately | probed | _in_region(graph, doubtful)
         self._given_up, self._avoided = set(graph.nodes[doubtful].tolist()), set(self.estimates.dead)
         doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
-        dying = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values()) * _DYING_PART > graph.size
+        dying = self._is_dying(number, missing)
+        self._wary = dying or traffic.fading
         givens = Givens(
             self.tries,
             alive,

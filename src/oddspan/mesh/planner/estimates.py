@@ -1,6 +1,7 @@
 """What a gateway believes of each edge's loss: the survey at first, then the census and the sensors'
 troubles."""
 
+from collections.abc import Container
 from typing import Final
 
 import numpy as np
@@ -22,6 +23,10 @@ _TROUBLE_TRIES: Final = 48
 """A trouble counts as at most so many probes."""
 _TROUBLE_MEMORY: Final = 0.6
 """The weight that it keeps from one schedule to the next. Most links that fail come back."""
+_HEARD_MEMORY: Final = 0.95
+"""The same for each round in which the gateway hears that link."""
+_DEAD_PROBES: Final = 4
+"""A dead link counts as so many that were all lost. The next census outweighs them."""
 
 
 class Estimates:
@@ -48,6 +53,19 @@ class Estimates:
                 [_TROUBLE_TRIES],
                 [_TROUBLE_TRIES * each_way],
             ]
+
+    def note_deaf(self, sensor: int) -> None:
+        """It no longer hears the gateway. That holds until the next census."""
+        graph = self._graph
+        if (edge := graph.edge(graph.root, graph.positions.get(sensor, -1))) is not None:
+            self.counts[:2, edge] = _DEAD_PROBES
+
+    def note_heard(self, senders: Container[int]) -> None:
+        """By the gateway itself, in one round. It has too few links to shun one that is back for long."""
+        graph = self._graph
+        for edge, node in enumerate(graph.neighbours(graph.root), graph.starts[graph.root]):
+            if node in senders:
+                self.counts[2:4, [edge, graph.reverse[edge]]] *= _HEARD_MEMORY
 
     def uncounted(self) -> set[int]:
         """The sensors, by address, from which no census has come."""

@@ -1,0 +1,165 @@
+"""What the worst-off sensors are spared: news that is none, plans that all hold, and needless guards."""
+
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from harness.scenes import event, played, power, schedule_of, unreached
+from harness.sites import random_site
+from oddspan.mesh import sensor
+from oddspan.mesh.collect.cells import Child
+from oddspan.mesh.collect.fallback import Sweeper
+from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.gateway.absences import Absences
+from oddspan.mesh.gateway.collector import Collector
+from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.mac import frames
+from oddspan.mesh.mac.link import Link, Message
+from oddspan.mesh.planner import trunk
+from oddspan.mesh.planner.estimates import Estimates
+from oddspan.mesh.planner.graph import Graph
+from oddspan.mesh.planner.schedule import finish
+from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS, Timetable
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    return random_site(tmp_path_factory.mktemp("site"), "strip", 300, degree=12, rounds=130)
+
+
+@pytest.fixture(scope="module")
+def graph(site):
+    return Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+
+
+@pytest.fixture
+def link(graph):
+    return Link(7, graph.timetable)
+
+
+def watched(site, look, *events, rounds):
+    """The result, and what `look` makes of the gateway at the end of each round."""
+    seen, close = [], Gateway._close
+
+    def closing(gateway, finish):
+        seen.append(look(gateway))
+        return close(gateway, finish)
+
+    with patch.object(Gateway, "_close", closing):
+        return played(site, *events, rounds=rounds), seen
+
+
+@pytest.fixture(scope="module")
+def routes(site):
+    """Of the first measured schedule, which serves by round 40."""
+    return watched(site, lambda gateway: gateway.shifts.ledger.current.routes, rounds=40)[1][-1]
+
+
+def troubles(link, failed):
+    child, told = Child(link, 1), 0
+    for link.round, failure in enumerate(failed):
+        child.rounds, child.failures = child.rounds + 1, child.failures + failure
+        told += child.tells_trouble()
+    return told
+
+
+def test_sound_seats_are_hardly_ever_reported(link):
+    shifts = np.random.default_rng(0).random((1000, 360)) < 1 - 0.95**2
+    assert sum(troubles(link, each) for each in shifts.tolist()) < 5
+
+
+@pytest.mark.parametrize(
+    ("failed", "told"),
+    [([1, 0, 0, 0] * 90, 1), ([1, 0, 0, 0] * 60 + [1, 0] * 60, 2), ([1] * 360, 3)],
+    ids=["poor", "worsening", "dead"],
+)
+def test_a_seat_is_reported_again_only_if_it_is_worse_or_dead(link, failed, told):
+    assert troubles(link, failed) == told
+
+
+@pytest.mark.parametrize(("sizes", "busy_rounds"), [([70], 0), ([300], 1), ([300, 300], 2), ([9, 9, 9], 2)])
+def test_a_lone_load_makes_its_way_busy_only_if_it_is_long_and_only_for_its_round(link, sizes, busy_rounds):
+    sweeper, busy = Sweeper(link), 0
+    for size in sizes:
+        sweeper.note([Message(8, frames.CARGO, bytes(size))], 50, [])
+    for link.round in range(3):
+        busy += len(sweeper.cells(50, USUAL_SWEEPS)) > MOST_SWEEPS
+    assert busy == busy_rounds
+
+
+def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round(site, routes):
+    plans, waits, end = [], [], Collector.end
+    middle = (node for node, each in routes.items() if each.cluster and each.role.children)
+    dead = max(middle, key=lambda node: routes[node].role.lead)
+
+    def ending(collector, plan, *rest):
+        plans.append(plan and plan.name)
+        return end(collector, plan, *rest)
+
+    def following(relay, *arguments, follow=Relay._follow_up):
+        waits.extend([relay._link.round] * relay._owing)
+        return follow(relay, *arguments)
+
+    with patch.object(Collector, "end", ending), patch.object(Relay, "_follow_up", following):
+        played(site, *power(site, [dead], 42, 0, "off"), rounds=48)
+    sent = list(filter(None, plans[42:]))
+    assert all(name[1] >= 42 for name in sent)
+    assert {each for each in waits if each >= 42} == {42}
+
+
+def test_a_schedule_that_guards_against_deaths_ends_once_the_missing_are_back(site):
+    leaves = [node for node, each in schedule_of(site).items() if each.seat and not each.families][::20]
+    events = *power(site, leaves, 4, 0, "off"), *power(site, leaves, 12, 0, "on")
+    result, sweeps = watched(
+        site, lambda gateway: gateway.shifts.ledger.current.routes[site.sensors].sweeps, *events, rounds=110
+    )
+    assert (sweeps[40], sweeps[-1]) == (MOST_SWEEPS, USUAL_SWEEPS)
+    assert not unreached(result.decisions[-1])
+
+
+def test_the_gateway_learns_that_a_link_of_its_own_has_died_though_no_seat_uses_it(site, graph, routes):
+    def tries(gateway):
+        gateway.shifts.estimates.dead = []  # Only a seat shows those.
+        return gateway.shifts.estimates.tries()[graph.edge(neighbour, graph.root)]
+
+    neighbour = next(node for node in graph.neighbours(graph.root) if not routes[node].role)
+    cut = event(site, 42, 0, "link_loss", neighbour, site.sensors, 1.0)
+    with patch.object(sensor, "_DEAF_ROUNDS", 10), patch.object(Child, "tells_trouble", lambda child: False):
+        _, seen = watched(site, tries, cut, rounds=58)
+    assert seen[50] < 2 and seen[-1] > 5
+
+
+def test_a_link_of_the_gateway_that_is_heard_again_is_soon_trusted_again(graph):
+    estimates, (back, away, *_) = Estimates(graph), graph.neighbours(graph.root)
+    for node in back, away:
+        estimates.note_trouble(node, graph.root, 0.9)
+    for _ in range(100):
+        estimates.note_heard({back})
+    tries = estimates.tries()
+    assert tries[graph.edge(back, graph.root)] < 1.25 and tries[graph.edge(away, graph.root)] > 5
+
+
+def grown(graph, tries, excess):
+    return finish(trunk.grow(graph, tries, excess, np.ones(graph.size, bool), trunk.Traffic()))
+
+
+def test_no_branch_is_grown_to_a_sensor_that_has_only_poor_links(graph):
+    tries = np.where((graph.tails == 40) | (graph.heads == 40), 8, Estimates(graph).tries())
+    assert grown(graph, tries, np.zeros(graph.size))[40] < 0
+
+
+def test_a_rested_neighbour_of_the_gateway_takes_its_turn_on_a_poorer_link(graph):
+    tries, excess, ring = Estimates(graph).tries(), np.full(graph.size, -4.0), graph.neighbours(graph.root)
+    excess[list(ring)], excess[ring[0]] = 9, 4
+    tries[[graph.edge(ring[0], graph.root), graph.edge(graph.root, ring[0])]] = 1.8
+    assert grown(graph, tries, excess)[ring[0]] == graph.root
+
+
+def test_hails_for_the_long_dead_are_asked_for_together(graph):
+    absences, tries, asked = Absences(graph), Estimates(graph).tries(), []
+    deaths = {node: node // 3 for node in range(10, 120, 15)}
+    for number in range(360):
+        absences.close_round(number, absences.own - {node for node in deaths if deaths[node] <= number}, None)
+        asked.append(len(absences.hails(number, tries, np.zeros(graph.size), ())))
+    assert (np.count_nonzero(asked[120:]), sum(asked[120:])) == (10, 10 * len(deaths))
