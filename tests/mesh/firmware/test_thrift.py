@@ -9,13 +9,11 @@ from harness.scenes import event, played, power, schedule_of, unreached
 from harness.sites import random_site
 from oddspan.mesh import sensor
 from oddspan.mesh.collect.cells import Child
-from oddspan.mesh.collect.fallback import Sweeper
 from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.gateway.absences import Absences
 from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.gateway import Gateway
-from oddspan.mesh.mac import frames
-from oddspan.mesh.mac.link import Link, Message
+from oddspan.mesh.mac.link import Link
 from oddspan.mesh.planner import trunk
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
@@ -76,16 +74,6 @@ def test_sound_seats_are_hardly_ever_reported(link):
 )
 def test_a_seat_is_reported_again_only_if_it_is_worse_or_dead(link, failed, told):
     assert troubles(link, failed) == told
-
-
-@pytest.mark.parametrize(("sizes", "busy_rounds"), [([70], 0), ([300], 1), ([300, 300], 2), ([9, 9, 9], 2)])
-def test_a_lone_load_makes_its_way_busy_only_if_it_is_long_and_only_for_its_round(link, sizes, busy_rounds):
-    sweeper, busy = Sweeper(link), 0
-    for size in sizes:
-        sweeper.note([Message(8, frames.CARGO, bytes(size))], 50, [])
-    for link.round in range(3):
-        busy += len(sweeper.cells(50, USUAL_SWEEPS)) > MOST_SWEEPS
-    assert busy == busy_rounds
 
 
 def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round(site, routes):

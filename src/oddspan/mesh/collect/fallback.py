@@ -24,8 +24,8 @@ from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS
 
 _BUSY_CELLS: Final = 5
 """In each sweep. A busy round costs up to 900 µC."""
-_BUSY_BYTES: Final = 100
-"""A message so long makes its receiver busy, as much is likely to follow. If any does, the next round too."""
+_BUSY_BYTES: Final = 40
+"""A message so long makes its receiver busy, as much is likely to follow."""
 _BUSY_MESSAGES: Final = 3
 """So many in one round do so too."""
 _DEAD_END_ROUNDS: Final = 8
@@ -185,7 +185,7 @@ class Sweeper:
         link, senders = self._link, {each.sender for each in messages}
         self._had = link.round, len(messages) + self._had[1] * (self._had[0] == link.round)
         if self._had[1] >= _BUSY_MESSAGES or any(len(each.body) >= _BUSY_BYTES for each in messages):
-            self._busy, self._warned = link.round + (self._had[1] > 1), link.round + 1
+            self._busy = self._warned = link.round + 1
         elif self._had[1] > 1 or link.now >= link.timetable.fallback_cells(rank, USUAL_SWEEPS)[-1:].start:
             self._warned = link.round + 1
         self._dead_ends |= {way.node: link.round for way in ways if way.node in senders}

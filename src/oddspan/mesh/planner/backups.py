@@ -34,8 +34,6 @@ _LEAST_FAILING: Final = 0.005
 _PROXIED_PART: Final = 0.3
 """Of its failures are left to a seat that has a proxy."""
 _DOUBTED_FAILING: Final = 0.15
-_ARRIVING_PART: Final = 0.5
-"""Of the loads that are expected at an aggregator. The others are copies that end sooner, or have joined."""
 _CELL_LOADS: Final = 0.55
 """Senders share a cell until so many loads are expected in it. Fewer would collide less, and listen more."""
 _FULL_SENSORS: Final = 6000
@@ -88,8 +86,6 @@ def choose(
     for node in sorted(children, key=depth.__getitem__, reverse=True):
         expected = failing[node] / 2 + sum(loads.get(node, {}).values())
         loads.setdefault(forest.parent[node], {})[node] = -expm1(-expected) if node in seats else 1
-    for root in () if doubted or fading else loads.keys() & tree.keys():
-        loads[root] = {node: load * _ARRIVING_PART for node, load in loads[root].items()}
     backups, slots = _cells(forest, loads, fading, rng)
     home = trunk.roots(parents).tolist()
     for node in children:

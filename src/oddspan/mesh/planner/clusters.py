@@ -38,8 +38,6 @@ _RETRY_UC: Final = 45
 _CONFIRM_UC: Final = 21
 _VALUE_UC: Final = 1.5
 """To take one value and pass it on: a byte or so each way, and its part of a frame."""
-_KEPT_PART: Final = 1 / 3
-"""Of that, at an aggregator."""
 
 # These are not spent, and count at `_AIR_PRICE`.
 _FAMILY_UC: Final = 100
@@ -114,7 +112,6 @@ class Forest:
                 above, path, depth = higher, path + price[higher], depth + 1
             if depth > room or above not in self._roots:
                 continue
-            path -= (1 - _KEPT_PART) * price[above]
             extra_uc = self._parent_uc(candidate, tries)
             level = (
                 self._excess[candidate] + (self.load_uc[candidate] + extra_uc / 2) * self._lasting[candidate]
@@ -160,7 +157,7 @@ class Forest:
             before = _cells_for(self.size[node])
             self.size[node] += size
             self._cells[node] += cells
-            self._spend(node, _VALUE_UC * size * (_KEPT_PART if node in self._roots else 1))
+            self._spend(node, _VALUE_UC * size)
             cells = _cells_for(self.size[node]) - before
 
     def _spend(self, node: int, charge_uc: float) -> None:
