@@ -34,7 +34,7 @@ _GATEWAY_POWER: Final = 0.5
 """In a hop's wear, the tries to a gateway count only to this power, as that hears each of them at once."""
 _SHARED_PRICE: Final = 0.06
 """A new branch pays this for each hop of the trunk above it, which keeps the trunk low."""
-_TIMELY_PART: Final = 0.72
+_TIMELY_PART: Final = 0.58
 """Of the standing pass's time. The rest is for retries and fades."""
 _LATE_HOP: Final = 2.0
 """A further hop is taken if it divides a branch's cost by this, which spares the worst off 25 µC."""
