@@ -14,10 +14,11 @@ from oddspan.mesh.gateway.absences import Absences
 from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac.link import Link
-from oddspan.mesh.planner import trunk
+from oddspan.mesh.planner import repairs, trunk
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.schedule import finish
+from oddspan.mesh.routes import Role
 from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS, Timetable
 
 
@@ -151,3 +152,15 @@ def test_hails_for_the_long_dead_are_asked_for_together(graph):
         absences.close_round(number, absences.own - {node for node in deaths if deaths[node] <= number}, None)
         asked.append(len(absences.hails(number, tries, np.zeros(graph.size), ())))
     assert (np.count_nonzero(asked[120:]), sum(asked[120:])) == (10, 10 * len(deaths))
+
+
+def test_a_mend_at_the_top_takes_the_least_worn_of_the_gateway_s_dear_neighbours(graph):
+    ring, tries = graph.neighbours(graph.root), Estimates(graph).tries()
+    node = max(set(range(graph.root)) - set(ring), key=lambda each: len({*graph.neighbours(each)} & {*ring}))
+    top, *others = sorted({*graph.neighbours(node)} & {*ring})
+    roles = {graph.root: Role(graph.root, 0, 0, 30, ()), node: Role(top, 30, 15, 30, ())}
+    assert len(others) > 1
+    for rested in others:
+        excess = np.full(graph.size, -4.0)
+        excess[list(ring)], excess[rested] = 10, 7
+        assert repairs.reattach(graph, tries, excess, roles, node, [graph.root], [top])[node].parent == rested

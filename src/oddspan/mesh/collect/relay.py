@@ -238,7 +238,8 @@ class Relay:
         self.members.keep(self._cargo.values)
         self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
         for node, rounds in self.absent.items():  # All above it would wait too, at 2,500 µC each.
-            if rounds > 1 if node in self._passed else node in doubtful and not self._beyond(node):
+            is_dead = rounds > 1 if node in self._passed else node in doubtful
+            if is_dead and all(map(link.has_heard, self._beyond(node))):
                 self._late.pop(node, None)
         self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
         self.detoured = False

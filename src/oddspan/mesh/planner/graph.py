@@ -103,10 +103,13 @@ class Graph:
         places[np.lexsort((costs, self.tails))] = np.arange(len(costs)) - self.starts[self.tails]
         return places
 
+    def _matrix(self, costs: Floats) -> "csr_array[np.float64]":
+        return csr_array((costs, self.heads, self.starts), (self.size, self.size), np.float64)
+
     def search(self, costs: Floats, sources: int | list[int], most: float = np.inf) -> tuple[Floats, Ints]:
         """The cheapest paths along edges, from the nearest source: their costs, and each node's
         predecessor."""
-        matrix = csr_array((costs, self.heads, self.starts), (self.size, self.size), np.float64)
+        matrix = self._matrix(costs)
         found = dijkstra(
             matrix, indices=np.atleast_1d(sources), return_predecessors=True, min_only=True, limit=most
         )
@@ -114,7 +117,7 @@ class Graph:
 
     def needed(self, costs: Floats) -> NDArray[np.bool_]:
         """The edges of the cheapest spanning tree. Any way round one has an edge that is no better."""
-        tree = minimum_spanning_tree(csr_array((costs, self.heads, self.starts), (self.size, self.size)))
+        tree = minimum_spanning_tree(self._matrix(costs))
         taken: NDArray[np.bool_] = np.isin(
             self.tails * self.size + self.heads, np.dot((self.size, 1), tree.nonzero())
         )

@@ -11,6 +11,8 @@ from oddspan.mesh.routes import Branch, Role
 _MOST_RELAYS: Final = 5
 _WORST_TRIES: Final = 8
 """A link that has been measured as worse is less likely to serve than the one that has just broken."""
+_WORN_HOPS: Final = (0, 6, 18), (0, 3, 15)
+"""E-folds of a relay's price, and their tolls. A mend lasts the shift, and may carry the whole mesh."""
 _HOP_SLOTS: Final = 9
 """A way round that leaves its hops less time than this makes the pass late."""
 _LATE_SLOTS: Final = 2
@@ -31,7 +33,7 @@ def reattach(
     Their lists of children are left to `tidy`.
     """
     positions, role = graph.positions, roles[node]
-    costs = tries**4 + np.logaddexp(0, excess).clip(0, 6)[graph.heads] / 2
+    costs = tries**4 + np.interp(np.logaddexp(0, excess), *_WORN_HOPS)[graph.heads]
     costs[np.isin(graph.nodes, [*absent, *(roles.keys() - {node})])[graph.tails]] = np.inf
     costs[tries > _WORST_TRIES] = np.inf
     if (broken := graph.edge(positions[node], positions.get(role.parent, -1))) is not None:

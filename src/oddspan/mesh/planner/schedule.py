@@ -67,7 +67,7 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
     usable = givens.alive[graph.heads] & givens.alive[graph.tails] & (givens.tries < _USELESS_TRIES)
     upward = np.where(usable, tries, np.inf)
     scarce = excess if givens.measured else np.full(graph.size, -np.inf)
-    parents = yield from trunk.grow(graph, givens.tries, scarce, able, givens.traffic)
+    parents = yield from trunk.grow(graph, givens.tries, scarce, able, givens.traffic, givens.measured)
     if graph.value_bytes:
         parents = yield from spines.spread(graph, givens.tries, excess, able, parents, givens.traffic)
     tree = {node: parent for node, parent in enumerate(parents.tolist()) if parent >= 0}

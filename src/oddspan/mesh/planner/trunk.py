@@ -95,14 +95,20 @@ def hop_uc(sensors: Floats, traffic: Traffic) -> tuple[Floats, Floats]:
 
 
 def grow(
-    graph: Graph, tries: Floats, excess: Floats, alive: NDArray[np.bool_], traffic: Traffic
+    graph: Graph,
+    tries: Floats,
+    excess: Floats,
+    alive: NDArray[np.bool_],
+    traffic: Traffic,
+    measured: bool = True,
 ) -> Generator[None, None, Ints]:
     """Each aggregator's parent, and -1 for any other node. Each branch is grown for the sensor that needs
     it most."""
     usable = alive[graph.tails] & alive[graph.heads]
     usual = float(np.median(tries)) if len(tries) else 1
     steep = np.maximum(1, tries / (_FAIR_TRIES * usual)) ** 4
-    steep[graph.needed(np.where(usable, tries, np.inf))] = 1  # A branch would have to cross these too.
+    if measured:
+        steep[graph.needed(np.where(usable, tries, np.inf))] = 1  # A branch would have to cross these too.
     reach = np.where(usable, steep + np.random.default_rng(0).random(len(tries)) / 50, np.inf)
     further = graph.size - np.searchsorted(np.sort(graph.ranks), graph.ranks)
     prices, duty_uc = np.exp(excess), np.add(*hop_uc(further / _ARMS, traffic))
