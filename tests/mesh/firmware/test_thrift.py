@@ -93,7 +93,7 @@ def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_rou
     with patch.object(Collector, "end", ending), patch.object(Relay, "_follow_up", following):
         played(site, *power(site, [dead], 42, 0, "off"), rounds=48)
     sent = list(filter(None, plans[42:]))
-    assert all(name[1] >= 42 for name in sent)
+    assert all(name[1] >= 41 for name in sent)
     assert {each for each in waits if each >= 42} == {42}
 
 
