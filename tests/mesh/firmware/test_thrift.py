@@ -94,7 +94,7 @@ def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_rou
         played(site, *power(site, [dead], 42, 0, "off"), rounds=48)
     sent = list(filter(None, plans[42:]))
     assert all(name[1] >= 41 for name in sent)
-    assert {each for each in waits if each >= 42} == {42}
+    assert {42, 43, 44} & set(waits) == {42}  # After those, a mend moves the trunk.
 
 
 def test_a_schedule_that_guards_against_deaths_ends_once_the_missing_are_back(site):

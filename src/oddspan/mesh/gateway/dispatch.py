@@ -26,9 +26,10 @@ _WORST_HOPS: Final = 60
 """For a link that is believed dead. It may be back, so the tolls on other ways can outweigh it."""
 _ROUND_HOPS: Final = 4
 """A hop to a sensor that listens too early loses a round, which counts as so many hops."""
-_WORN_HOPS: Final = (0, 6, 18), (0, 12, 24)
-"""E-folds of a sensor's price, and their tolls. The dearest then carry no long parcel beside the first.
-A gateway's few neighbours may all be far dearer than any other, and must still be told apart."""
+_WORN_HOPS: Final = 2
+"""The toll for each e-fold of a sensor's price. The dearest then carry no long parcel beside the first."""
+_STEEP_FOLDS: Final = 6
+"""After so many, each costs one hop."""
 _SPARED_EXCESS: Final = -2.0
 """From this price on, a sensor's wear counts."""
 _NOISE: Final = 0.5
@@ -84,7 +85,9 @@ class Dispatch:
             early = 1.0 * ~stages(graph, np.array(self._ranks), tries, engaged)[1]
         noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
         worn = np.logaddexp(0, np.maximum(wear.excess(), wear.ahead) - _SPARED_EXCESS)
-        toll = np.interp(worn, *_WORN_HOPS) + noise
+        toll = _WORN_HOPS * worn.clip(0, _STEEP_FOLDS) + noise
+        # A gateway's few neighbours may all lie beyond that. Until the first rehearsal it is only a guess.
+        toll += (worn - _STEEP_FOLDS).clip(0, 2 * _STEEP_FOLDS) * np.isfinite(wear.ahead)
         toll[[graph.positions[node] for node in tolls]] += list(tolls.values())
         self._costs = np.minimum(tries**3, _WORST_HOPS * tries / (tries + 2)) + toll[graph.tails]
         self._costs[np.isin(graph.nodes, list(busy))[graph.heads]] *= _BUSY_COST

@@ -31,7 +31,8 @@ _RISK_POWER: Final = 12
 _FADING_RISK_POWER: Final = 24
 """No retry gets through a fade."""
 _GATEWAY_POWER: Final = 0.5
-"""In a hop's wear, the tries to a gateway count only to this power, as that hears each of them at once."""
+"""Where most of its neighbours are among the worst off, their tries to a gateway wear only to this power, as
+it hears each at once. Those on poorer links then take turns too."""
 _SHARED_PRICE: Final = 0.06
 """A new branch pays this for each hop of the trunk above it, which keeps the trunk low."""
 _TIMELY_PART: Final = 0.58
@@ -152,7 +153,9 @@ def _rise(load_uc: Floats) -> Floats:
 def _hop_costs(graph: Graph, tries: Floats, prices: Floats, duty_uc: Floats, fading: bool) -> Floats:
     """By edge, from child to parent."""
     usual = np.percentile(tries, 20) if len(tries) else 1
-    wearing = np.where((graph.heads == graph.root) & (not fading), tries**_GATEWAY_POWER, tries)
+    tops = graph.heads == graph.root
+    is_narrow = not fading and 2 * np.sum(prices[graph.tails[tops]] > 1) > tops.sum()
+    wearing = np.where(tops & is_narrow, tries**_GATEWAY_POWER, tries)
     power = _FADING_RISK_POWER if fading else _RISK_POWER
     risk, wear_risk = np.maximum(1, np.array([tries, wearing]) / usual) ** power
     rise = _rise(duty_uc[graph.tails] * np.minimum(wearing, 4))
