@@ -50,11 +50,16 @@ def test_a_fleet_that_no_plan_has_reached_is_asked_the_plan_though_its_one_pass_
     assert said[0][2].queries[1:] == [plan]
 
 
-@pytest.mark.parametrize(("fleet_readings", "unnamed"), [(10_000, False), (500_000, True)])
-def test_only_a_fleets_plan_names_all_its_values(monkeypatch, fleet_readings, unnamed):
+@pytest.mark.parametrize(
+    ("fleet_readings", "spare", "unnamed"), [(50_000, 1000, False), (50_000, 0, True), (500_000, 1000, True)]
+)
+def test_only_a_fleets_plan_names_all_its_values_and_only_if_they_are_few(
+    monkeypatch, fleet_readings, spare, unnamed
+):
+    monkeypatch.setattr("oddspan.detect.plan._SPARE_NAMES", spare)
     monkeypatch.setattr("oddspan.detect.plan.STATION_NAMES", fleet_readings)
-    steps = np.random.default_rng(0).normal(0, 300, 60_000).round()
-    mesh = cold(np.arange(len(steps)) % 600, steps)
+    steps, home = np.random.default_rng(0).normal(0, 300, 60_000).round(), np.arange(60_000) % 60
+    mesh = PaperMesh([ChannelQuery(10, None, 10)], np.zeros(len(home), int), home, lockstep=False)
     for _ in range(2):
         paced(mesh, steps=steps)
     kinds = Query.decode(mesh.conductor._plan()).lanes[0].kinds
