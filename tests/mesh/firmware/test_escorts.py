@@ -1,4 +1,4 @@
-"""What detours cost their escorts, and that each hop has them."""
+"""What detours cost their escorts, that each hop has them, and what else fades change in a schedule."""
 
 import numpy as np
 import pytest
@@ -8,9 +8,10 @@ from harness.sites import random_site
 from oddspan.mesh.mac import detours, frames
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.planner import escorts, schedule
+from oddspan.mesh.planner.clusters import Forest
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
-from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.trunk import Traffic, depths
 from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.routes import Backup, Detour, Route
 from oddspan.mesh.timetable import Timetable
@@ -98,3 +99,15 @@ def test_a_receipt_also_tries_the_direct_link_once(graph):
     receiver.take(Message(5, frames.DETOUR, detours.Envelope(4, (), frames.CARGO, b"report").encode(6)))
     back, direct = receiver.outgoing
     assert (back.to, direct.to, len(direct.slots), direct.tries) == (5, 4, 1, 1)
+
+
+def test_where_links_fade_values_take_fewer_hops_to_their_aggregators(graph):
+    def mean_hops(fading):
+        forest = Forest(graph, Estimates(graph).tries(), excess, heads)
+        forest.fading = fading
+        schedule.finish(forest.improve(np.random.default_rng(0)))
+        return np.mean(depths(forest.parents()))
+
+    heads = [node for node, route in drafted(graph, FADING).items() if route.role]
+    excess = np.where(np.isin(graph.nodes, heads), 0.0, -6.0)  # The trunk's duty makes them dear.
+    assert mean_hops(True) < 0.95 * mean_hops(False)

@@ -46,8 +46,10 @@ _HOP_UC: Final = 10
 """A value's risk for one more hop."""
 _RISK_UC: Final = 100
 """The same for each retry that it can expect."""
+_FADING_HOP_UC: Final = 50
+"""What fades add for each hop. A subtree that misses its seat is often too slow for the backups."""
 _FAIL_UC: Final = 10_000
-"""The same if its link fails four tries. It then goes by ways that nobody has priced."""
+"""A value's risk if its link fails four tries. It then goes by ways that nobody has priced."""
 
 
 def _cells_for(size: int) -> int:
@@ -60,6 +62,8 @@ class Forest:
     def __init__(self, graph: Graph, tries: Floats, excess: Floats, roots: list[int]) -> None:
         """`tries` are by edge, from child to parent."""
         self.graph, self._tries, self._roots = graph, tries, set(roots)
+        self.fading = False
+        """Whether moves are made for links that fade."""
         self._root_cells = max(FAMILY_CELLS, graph.timetable.backups.start // 4)
         """Charge is free for the gateway, but its families must leave time for retries and their subtrees."""
         self._lasting = [lasting() * (1 if each in self._roots else _LASTING) for each in range(graph.size)]
@@ -105,6 +109,7 @@ class Forest:
         parent, price, root = self.parent, self._price, self.graph.root
         size, room = self.size[node], MOST_DEPTH - self._height[node]
         cells, least, best = _cells_for(size), np.inf, candidates[0]
+        hop_uc = _HOP_UC + _FADING_HOP_UC * self.fading
         for edge in candidates:
             candidate, tries = edge
             above, path, depth = candidate, price[candidate], 1
@@ -117,7 +122,7 @@ class Forest:
                 self._excess[candidate] + (self.load_uc[candidate] + extra_uc / 2) * self._lasting[candidate]
             )
             cost = extra_uc * (_AIR_PRICE + exp(min(level, 40))) + price[node] * _SEND_UC * tries
-            risk_uc = _HOP_UC * depth + _RISK_UC * (tries - 1) ** 2 + _FAIL_UC * (1 - 1 / tries) ** 4
+            risk_uc = hop_uc * depth + _RISK_UC * (tries - 1) ** 2 + _FAIL_UC * (1 - 1 / tries) ** 4
             unspent_uc = _FAMILY_UC / (1 + self._children[candidate]) + size * risk_uc
             cost += size * _VALUE_UC * path + _AIR_PRICE * unspent_uc
             cost += _OVERFULL * (

@@ -78,6 +78,7 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
         yield from foresight.rehearse(graph, wear, duty_uc, givens.tries, able, givens.traffic)
     new_forest = partial(TolledForest, tree) if graph.value_bytes and tree else Forest
     forest = new_forest(graph, upward, np.maximum(excess + duty_uc * lasting(), wear.ahead), heads)
+    forest.fading = givens.traffic.fading
     yield from forest.improve(rng)
     families, seats = cells.seat(forest, rng)
     cluster_of, load = trunk.roots(forest.parents()), np.array(forest.load_uc)
