@@ -59,6 +59,19 @@ On `faults`, rounds 60 to 199, the readings lost to a missing clock were 51 afte
 Ten sensors that rebooted every 70 s cost a neighbour 3,457 µC a round. Hails were the lesser part. The planner had made one of the ten an aggregator.
 It now gives no work to a sensor that keeps going missing alone, which by itself took 3,461 to 2,167.
 
+## A backlog of notes
+
+On seed 7201 of `outage`, whose only gateway is off for 240 rounds, the whole mesh woke at once, and yet its first round covered 3 of 6,000. I suspected the wake-up.
+But every resting sensor had queued a note that its parent was silent. One relay got two loads of 70 frames in one exchange, and then offered 138 to a parent that could never
+have room for them. Both were deaf to calls until the round ended. The notes also told the planner that every seat was failing.
+
+A lost sensor now makes no notes and counts no failures, and a relay sheds notes beyond its pool after each load. Together with the changes to [the hand-back](planned-takeover.md),
+the settled coverage rose from 0.9899 to 0.99994, the share of raw fell from 14.5% to 13.4%, and the worst-off sensor's years rose from 4.7 to 5.7. I did not score them singly.
+
 ## Still open
+
+A region that returns holds an old plan, so its first verdicts need a call, and take 20 s.
+
+A gateway that dies as it begins to announce a schedule leaves its mesh on two. After its return, a strip of 130 took over 50 rounds to agree on one.
 
 A region that has been cut off for ten rounds can come back with a few families on a clock of their own. In one run, 17 of 1,500 sensors took ten more rounds.

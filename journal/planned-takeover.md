@@ -102,12 +102,55 @@ Four tests of a return failed, and I had blamed a deputy's late mends for all. T
 An earlier attempt had every served sensor refuse such a mend. That stopped each takeover from a gateway that had only lost the stations, as that one still serves.
 Its sensors have not slept, so the present rule leaves them alone. Telling a mending gateway the round's plan at once changed nothing, as in lockstep the stations await its repair anyway.
 
+## A return that lost its mesh again
+
+[The promise check](promise-check-0.4.md#the-failed-returns-played-again) found that a span lost up to half of its sensors just after it had rebooted with its host.
+In one process, power cuts of 3 to 12 rounds on a bridge of three spans of 500 showed that in 3 of 18 runs.
+
+A list of every parcel's hops gave the cause. The deputy's last graft waited at the border for up to four rounds, and then turned the trunk that had just woken.
+The deputy had meanwhile taken its own relays back, and the gateway's mends came two rounds later, in any order. The refusal of the last section could not help, as the parcel outran the first call.
+
+I had taken every half-finished hand-back for unsafe, and so had dated it. But one order is safe: **a node turns only after its new parent has.** Those that have turned then
+reach the gateway, and the rest still reach the deputy. A parcel that goes down the new trunk keeps that order by itself, and the trunk is listening for a call anyway.
+
+Each row adds to the one before. A run fails if a round loses over 1% of the site.
+
+| change | what it cured |
+|---|---|
+| The hand-back is undated, and goes down the gateway's trunk. The deputy delays its final call for it. A gateway that has heard nobody floods at once, in place of calling | 0 of those 18 fail, and they lose 9,217 readings in place of 13,005. Nine hand-backs of 2,000 sensors lose 7 readings in all, where one in five had lost hundreds |
+| The old refusal is removed | Worse: 2 of 24 fail. I had expected the gateway's later mends always to come first |
+| A deputy's parcel bears its round, and a sensor refuses one from before it woke. The deputy keeps its relays for six rounds, heard or not | Both of those |
+| A deputy's graft of the *coming* schedule is undone only once that serves | Two runs. The gateway had undone it with routes of the old schedule, dated to the start of the new. Undoing it ahead, as routes in the downlink, cured those but failed two others, for want of order |
+| A node takes no hold from one that has not taken its report | Two runs, which lost a cluster each. The gateway's hold had used up the number of the deputy's call |
+| Messages that share their slots take turns; a trunk that has just woken stays for a late call | One mesh's round, from 86 sensors to 408. A call for a sleeping child had taken all slots of its sibling |
+| A minority of living gateways no longer decides which Answers count | The same round, which had left out both sound meshes, as they had ended their round |
+| A deputy votes twice for the round's first query | One round, in which its second pass had come too late |
+
+Then none of 48 power cuts on new seeds failed, half of them timed around a change of shift. With real processes, `hosts` on seed 9626 passed, on a bridge without relays.
+
+Two options were not built. A parcel that expires a round after it is sent would be simpler, but most takeovers need a third round. Mends that are prepared,
+and then committed by the deputy's final call, need receipts that go to the wrong gateway.
+
+### Two changes of shift in a row
+
+A strip of 400 loses a gateway some rounds before its change of shift, which comes three rounds after the deputy's. Cells are the readings lost. Each row adds to the one before.
+
+| change | 1 round before | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|
+| None | 561 | 1,731 or more | 675 or more | 1,452 or more | 857 |
+| A deputy's parcel may take any hop in the fallback, and not only inward ones | 831 | 888 | 675 or more | 1,452 or more | 860 |
+| A route that is sent again keeps its mend's date. It had served early, and then been replaced at the start | 831 | 888 | 585 | 571 | 761 |
+| A mend that is dated past the first three rounds cannot be refused | 831 | 807 | 584 | 571 | 761 |
+| A new graft waits for no receipt of the last | 831 | 693 | 561 | 561 | 748 |
+
+The second row was kept although the first column is worse: on bridges of three spans of 500, the usual takeover fell from three rounds to two.
+
 ## Still open
 
-- If both gateways change shift within four rounds of the takeover, three grafts hold each other up. A ward of 187 then took eight rounds.
-- A deputy's stale mends that keep a sensor's parent are still taken. Ten sensors were out for one round after one return, perhaps for that reason.
-- In one of five runs on bridges now, and five of ten before, the hand-back lost 580 to 1,600 readings in one round, most likely as a mend was late. Sending them in every round did not help.
-  A way that needs no downlink would: the deputy could name the round in its final call, with roles that were sent long before.
+- A sensor holds one dated mend, so the second of two changes of shift is grafted only once the first has begun. If they are under four rounds apart, the ward loses a round or two.
+- A joined trunk of over 700 slots does not fit the round. On four `steel` sites of 2,400 with two gateways, 217 to 901 of the ward were still out after 12 to 18 rounds, and in some rounds
+  the deputy lost its own. The twelve rounds after the return lost 16,487 readings, against 28,396 before, and two of the four were not whole by then.
+  A deputy should take only the clusters that fit, and two neighbours should share a ward. That would also reach a part that is cut off from the first.
+- A gateway that a revision adds still loses clusters for a round, most likely as their old gateway lets go of them at once. It should keep them as a deputy does.
 - The fallback cannot cross two deep meshes in one sweep, so a distant ward has none. A break in its trunk then costs the branch for that round.
-- One deputy takes all of a mesh. Sharing it between two neighbours would shorten the trunk by a third, and reach a part that is cut off from the first.
 - A deposit is held in the stations' memory. If they all restart while its gateway is dead and has no deputy, the mesh needs a whole schedule: 45 rounds on a strip of 400.
