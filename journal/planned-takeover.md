@@ -124,9 +124,10 @@ Each row adds to the one before. A run fails if a round loses over 1% of the sit
 | A node takes no hold from one that has not taken its report | Two runs, which lost a cluster each. The gateway's hold had used up the number of the deputy's call |
 | Messages that share their slots take turns; a trunk that has just woken stays for a late call | One mesh's round, from 86 sensors to 408. A call for a sleeping child had taken all slots of its sibling |
 | A minority of living gateways no longer decides which Answers count | The same round, which had left out both sound meshes, as they had ended their round |
-| A deputy votes twice for the round's first query | One round, in which its second pass had come too late |
+| A deputy votes twice for the round's first query, even if it has no time left | One round, which had left out both of its meshes for holding another plan |
 
-Then none of 48 power cuts on new seeds failed, half of them timed around a change of shift. With real processes, `hosts` on seed 9626 passed, on a bridge without relays.
+Then none of 48 power cuts on new seeds failed, half of them timed around a change of shift. Nor did six on spans of 2,000.
+With real processes, both failed rows of the promise check passed on their seeds, with four clients and on that bridge without its nine relays. Their author ran them, so they are no independent check.
 
 Two options were not built. A parcel that expires a round after it is sent would be simpler, but most takeovers need a third round. Mends that are prepared,
 and then committed by the deputy's final call, need receipts that go to the wrong gateway.
@@ -150,6 +151,7 @@ The second row was kept although the first column is worse: on bridges of three 
 - A sensor holds one dated mend, so the second of two changes of shift is grafted only once the first has begun. If they are under four rounds apart, the ward loses a round or two.
 - A joined trunk of over 700 slots does not fit the round. On four `steel` sites of 2,400 with two gateways, 217 to 901 of the ward were still out after 12 to 18 rounds, and in some rounds
   the deputy lost its own. The twelve rounds after the return lost 16,487 readings, against 28,396 before, and two of the four were not whole by then.
+  One of those took 19 rounds. The other still lacked 165 after 29, with a call that ran to the end of every round. That was not traced further.
   A deputy should take only the clusters that fit, and two neighbours should share a ward. That would also reach a part that is cut off from the first.
 - A gateway that a revision adds still loses clusters for a round, most likely as their old gateway lets go of them at once. It should keep them as a deputy does.
 - The fallback cannot cross two deep meshes in one sweep, so a distant ward has none. A break in its trunk then costs the branch for that round.

@@ -256,6 +256,20 @@ def test_one_late_gateway_with_another_plan_does_not_displace_those_that_have_en
     assert decision.unreached == [(2 * EACH, 3 * EACH)]
 
 
+def test_the_others_take_the_plan_of_a_deputy_that_has_no_time_for_theirs():
+    mesh = warm()
+    _, deputy, other = mesh.gateways
+    other.plan = next(iter(other.known))
+    mesh.conductor.gateway_down(0, ROUND_SLOTS)
+
+    def before():
+        deputy.heard.update(range(EACH))
+        deputy.last_slot = 0
+
+    decision, said = paced(mesh, lambda gateway, ask: gateway.row, before)
+    assert (decision.status, asked(said)) == ("complete", [2])
+
+
 def test_when_every_gateway_falls_silent_what_they_proved_is_kept():
     decision, _ = paced(three_gateways(), lambda gateway, ask: ask is None or len(ask.queries) == 1)
     assert (decision.status, decision.covered) == ("incomplete", 3 * EACH)

@@ -468,9 +468,10 @@ class Conductor:
         if not audience.willing or this.steps >= MOST_STEPS:
             return False
         voters = audience.able or answers.keys() - audience.willing or audience.willing
-        # A deputy votes for its ward too. Its pass takes twice as long, and twice as much is lost with it.
-        deputies = [g for g in sorted(voters) if 2 * len(answers[g].guests) > self._roster.sizes[g]]
-        queries = this.queries or self._opening([answers[g].queries for g in (*sorted(voters), *deputies)])
+        # A deputy votes twice, however late. Its pass takes twice as long, and two meshes go with it.
+        deputies = [g for g, each in answers.items() if 2 * len(each.guests) > self._roster.sizes[g]]
+        votes = (*sorted({*voters, *deputies}), *deputies)
+        queries = this.queries or self._opening([answers[g].queries for g in votes])
         # One with another plan would be left out of the verdict, so it is asked however late it is.
         asked = {g for g in audience.willing if answers[g].queries[:1] != queries[:1]}
         if not (asked or audience.able):

@@ -210,9 +210,7 @@ RETURNS = {
     "they come four rounds late": ("span", 22, 1, (22, 0.71), (34, 5.51)),
     "its deputy has grafted its next schedule": ("span", 34, 1, (20, 25.22), (23, 26.38)),
     "its sensors hold that graft": ("gateway", 21, 1, (18, 20.62), (26, 14.33)),
-    "both gateways change shift meanwhile": pytest.param(
-        "gateway", 34, 1, (20, 25.22), (22, 26.38), marks=SLOW_GRAFT
-    ),
+    "both gateways change shift meanwhile": ("gateway", 34, 1, (20, 25.22), (22, 26.38)),
     "it holds a trunk that its deputy calls": ("gateway", 13, 1, (25, 20.49), (28, 19.50)),
 }
 
