@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
@@ -21,6 +22,7 @@ from pathlib import Path
 from harness.promises import logger, reviser, takings
 from harness.promises.drive import ODDSPAN, RECOVERY_S, Driver, between, wait
 from harness.promises.wires import Wires
+from harness.releases import later_release
 from oddspan.launch.ports import Ports
 
 STORM_S = 25.0
@@ -82,6 +84,8 @@ class WiredDriver(Driver):
             self.wires.lay(target)
             self.set_clock(target, 0)
         self.python = options.upgrade_from or sys.executable
+        self.ahead = Counter()
+        """By how many releases each process has been upgraded."""
 
     def _station(self, name, ports):
         argv = ["-m", "oddspan", "station", "--name", name, "--cluster", str(self.cluster)]
@@ -118,6 +122,8 @@ class WiredDriver(Driver):
     def start(self, *targets):
         for target in targets:
             argv = [*self._faked(target), self.python, "-Xfaulthandler", *self.processes[target]["argv"]]
+            if ahead := self.ahead[target]:
+                argv = ["env", f"PYTHONPATH={later_release(self.folder, ahead)}", *argv]
             with self.disk(target).with_suffix(".log").open("a") as log:
                 # In the driver's group, a paused process would get SIGHUP when the driver's shell ends.
                 child = subprocess.Popen(argv, stdout=log, stderr=log, start_new_session=True)
@@ -353,6 +359,26 @@ def upgrade(d):
             time.sleep(d.dice.uniform(0, MEAN_GAP_S))
 
 
+def _roll(d, target):
+    d.stop(target)
+    d.restarted.pop(target).wait()
+    d.ahead[target] += 1
+    d.start(target)
+
+
+def rolling(d):
+    """Each station in turn, and then each gateway, restarts on a release of the next protocol version."""
+    with d.fault("upgrade the stations one by one", [], lossless=True):
+        for station in d.dice.sample(d.stations, len(d.stations)):
+            _roll(d, station)
+            wait("the stations did not all save again", d.all_save)
+    d.resume()
+    for gateway in d.hosts:
+        with d.fault(f"upgrade {d.names([gateway])}", [gateway]):
+            _roll(d, gateway)
+        d.resume()
+
+
 def restore(d):
     """Every disk is lost while the gateways run on, with a revision that the backup lacks."""
     kept = d.dice.choice(d.stations)
@@ -371,7 +397,8 @@ def restore(d):
 
 
 SCENARIOS = {
-    each.__name__: each for each in (storm, without_one, by_turns, two_clocks, wrong_clocks, missed_revision)
+    each.__name__: each
+    for each in (storm, without_one, by_turns, two_clocks, wrong_clocks, missed_revision, rolling)
 }
 
 
@@ -422,8 +449,8 @@ def parse(arguments=None):
     options = parser.parse_args(arguments)
     if wrong_clocks.__name__ in options.scenarios and not options.faketime:
         parser.error("wrong_clocks needs --faketime")
-    if options.no_spare and {missed_revision.__name__, without_one.__name__} & set(options.scenarios):
-        parser.error("missed_revision and without_one need three stations")
+    if options.no_spare and {"missed_revision", "without_one", "rolling"} & set(options.scenarios):
+        parser.error("missed_revision, without_one and rolling need three stations")
     return options
 
 

@@ -22,9 +22,11 @@ PROMISES = {
     "true": "every verdict, pending, saved or late, is right for readings that were taken under its name",
     "kept": "every exact verdict that was shown as pending is served once, as a round or as late",
     "took place": "every saved round took place, and after the one before",
+    "lossless": "all that is read while the stations are upgraded one by one is in exact saved rounds",
     "time": "a round bears the time of its readings, unless a wrong clock meets another fault",
     "one log": "all stations serve the same rounds, late verdicts and events, in order and without gaps",
     "alarms": "damage alarms, also if only late verdicts show it, and nothing else does",
+    "reset": "only a reset ends an outlier's alarm, and only once its sensor has long been unlisted",
     "webhook": "the webhook gets every event, and every id that it was paged with reaches the log",
     "no crash": "no process logs a traceback",
 }
@@ -32,7 +34,7 @@ LAG_S = 3.0
 """docs/gateway-port.md: a gateway starts on no reply that may be older."""
 AFTERMATH_S = 5.0
 """A fault counts for so long after its end, as connections take that to return."""
-ON_ROUNDS = 3
+ON_ROUNDS, OFF_ROUNDS = 3, 10
 
 
 def lines(path):
@@ -129,6 +131,15 @@ def _kept(record):
             yield f"{name(verdict)} from before the record is not served"
 
 
+def _lossless(record):
+    spans = [(fault["start"], fault["end"]) for fault in record.faults if fault.get("lossless")]
+    judged = {name(each): record.takings_of(each) for each in record.rounds if each["status"] in EXACT}
+    for key, taken in record.taken.items():
+        for taking in taken:
+            if any(start < taking["t"] < end for start, end in spans) and taking not in judged.get(key, ()):
+                yield f"{key} of gateway {taking['row']} is in no exact round"
+
+
 def _beginnings(record, round_s):
     """By number, when each saved round began, if any gateway took readings by its clock."""
     zeros = defaultdict(list)
@@ -222,6 +233,21 @@ def _cracked_since(record):
     return {logger.cracked(taking) for taking in later}
 
 
+def _resets(record):
+    sensors, reset = {}, set()
+    for event in sorted(record.events, key=lambda event: event["number"]):
+        alarm, change = event["alarm"], event["change"]
+        if change == "raised" and event["reading"]:
+            sensors[alarm] = event["reading"]["sensor"]
+        elif change == "reset":
+            reset.add(alarm)
+            before = record.rounds[max(event["round"] + 1 - OFF_ROUNDS, 0) : event["round"] + 1]
+            if any(sensors.get(alarm) in _outliers(each) for each in before):
+                yield f"{alarm} was reset after round {event['round']}, too soon after it was listed"
+        elif change == "cleared" and alarm in sensors.keys() - reset:
+            yield f"{alarm} ended without a reset"
+
+
 def _webhook(record):
     yield from (text for _, text in events.delivered(record.history))
     changes = [change for each in record.history.events["delivery"] for change in each["body"]["changes"]]
@@ -242,9 +268,11 @@ def judge(record):
         "true": _true(truth, verdicts),
         "kept": _kept(record),
         "took place": _took_place(record, truth.round_seconds),
+        "lossless": _lossless(record),
         "time": _times(record, truth.round_seconds),
         "one log": _one_log(record),
         "alarms": _alarms(record, verdicts),
+        "reset": _resets(record),
         "webhook": _webhook(record),
         "no crash": (f"{log.name} has a traceback" for log in logs if "Traceback" in log.read_text()),
     }
@@ -265,6 +293,7 @@ def report(folder):
     print(
         f"Only late verdicts show the damage of {len(damaged(record.late) - damaged(record.rounds))} sensors"
     )
+    print(f"{sum(event['change'] == 'reset' for event in record.events)} alarms were reset")
     for promise, text in PROMISES.items():
         print(f"BROKEN ({len(broken[promise])})" if promise in broken else "no breach ", text)
         for breach in broken.get(promise, [])[:8]:

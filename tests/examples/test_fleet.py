@@ -1,18 +1,14 @@
 """Real gateways and stations go on through an upgrade, a new gateway and a revoked key."""
 
 import os
-import re
-import shutil
-from contextlib import contextmanager
 from itertools import pairwise
-from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 
-import oddspan as package
 from harness import wired_example
 from harness.processes import assert_refused, oddspan, until
+from harness.releases import later_release
 from harness.sites import edit_site
 from harness.wired_example import (
     LINES,
@@ -23,36 +19,14 @@ from harness.wired_example import (
     start_stations,
 )
 from oddspan.launch.ports import Ports
-from oddspan.net.admission import PROTOCOL_VERSION
 from oddspan.net.config import load_cluster
 
 cluster = wired_example.cluster
 
 
-@contextmanager
 def release(folder, ahead):
-    """What starts within is of a later release, whose reports, replies and beats have a new field."""
-    copy = folder / f"release-{ahead}" / "oddspan"
-    if not copy.exists():
-        shutil.copytree(Path(package.__file__).parent, copy)
-        edit(
-            copy / "net/admission.py",
-            f"Final = {PROTOCOL_VERSION}\n",
-            f"Final = {PROTOCOL_VERSION + ahead}\n",
-        )
-        for file, names in (
-            ("port/messages.py", ("GatewayToStation", "StationToGateway")),
-            ("log/messages.py", ("Heartbeat",)),
-        ):
-            text = (copy / file).read_text()
-            for name in names:
-                body = re.search(rf"class {name}\(.*?\n(?=\n    def |\n    @|\n\n\S|\Z)", text, re.DOTALL)[0]
-                text = text.replace(
-                    body, f"{body}    news: list[int] = msgspec.field(default_factory=lambda: [1])\n"
-                )
-            (copy / file).write_text(text.replace("\nfrom msgspec", "\nimport msgspec\nfrom msgspec", 1))
-    with patch.dict(os.environ, PYTHONPATH=str(copy.parent)):
-        yield
+    """What starts within is of a later release."""
+    return patch.dict(os.environ, PYTHONPATH=str(later_release(folder, ahead)))
 
 
 @pytest.fixture

@@ -19,6 +19,10 @@ def make_up_a_round(record):
     record.rounds[-1]["tick"] += 1000
 
 
+def call_the_partition_an_upgrade(record):
+    record.faults[-1]["lossless"] = True
+
+
 def misdate_a_round(record):
     record.rounds[-1]["time"] = record.rounds[0]["time"]
 
@@ -31,6 +35,21 @@ def raise_no_late_alarm(record):
     record.events = [event for event in record.events if not event.get("late")]
 
 
+def _end_a_listed_sensors_alarm(record, change):
+    round = next(each for each in record.rounds if each["channels"]["strain"]["threshold"])
+    event = {"alarm": "new", "round": round["round"], "reading": round["channels"]["strain"]["threshold"][0]}
+    for each in "raised", change:
+        record.events.append(event | {"number": len(record.events) + 1, "change": each})
+
+
+def reset_too_soon(record):
+    _end_a_listed_sensors_alarm(record, "reset")
+
+
+def clear_without_a_reset(record):
+    _end_a_listed_sensors_alarm(record, "cleared")
+
+
 def deliver_nothing(record):
     record.history.events["delivery"].clear()
 
@@ -40,9 +59,12 @@ DOCTORS = {
     lose_the_late_verdicts: "kept",
     serve_a_round_as_late_too: "kept",
     make_up_a_round: "took place",
+    call_the_partition_an_upgrade: "lossless",
     misdate_a_round: "time",
     break_the_chain: "one log",
     raise_no_late_alarm: "alarms",
+    reset_too_soon: "reset",
+    clear_without_a_reset: "reset",
     deliver_nothing: "webhook",
 }
 
