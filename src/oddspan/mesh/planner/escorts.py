@@ -56,8 +56,10 @@ class _Watches(NamedTuple):
 _CALM: Final = _Watches((0, 3, 9))
 """A call mostly finds its detour awake since the standing pass."""
 _CALLING: Final = _Watches((0, 3, 9), (0, 1), (0,))
-_FADING: Final = _Watches((0, 1, 2, 3, 5, 7, 9, 12), (0, 1, 3, 5, 8, 12), (0, 2, 4, 6, 9))
-"""Nine messages in ten are under three steps late."""
+_FADING: Final = _Watches(
+    (0, 1, 2, 3, 5, 7, 9, 12, 15), (0, 1, 2, 4, 6, 9, 12, 14), (0, 1, 2, 3, 5, 7, 9, 12)
+)
+"""Nine messages in ten are under three steps late. With fewer, more calls miss the round's end."""
 _FADING_SKIP: Final = _Watches((3, 9), (3,), (6,))
 """A detour that skips a node is for its death, and most fades should leave it asleep."""
 _FADING_AND_CALLING: Final = _Watches(range(16), range(13), range(13))

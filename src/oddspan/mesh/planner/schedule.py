@@ -99,7 +99,7 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
         at not in seats or seats[at].family.tries < 2 for at in np.flatnonzero(forest.parents() >= 0).tolist()
     )
     sweeps = MOST_SWEEPS if cramped * _CRAMPED_PART > graph.size else _sweeps(givens)
-    recount = givens.vague and _is_rough(givens.tries)
+    recount = givens.vague and givens.traffic.fading and _is_rough(givens.tries)
     routes = {
         node: Route(
             seat=seats.get(at),
