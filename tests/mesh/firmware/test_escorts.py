@@ -40,9 +40,9 @@ def unguarded(routes):
     return {node: replace(route, detours=(), watches=()) for node, route in routes.items()}
 
 
-def test_where_links_fade_an_escort_listens_about_twenty_times_a_round(graph):
+def test_where_links_fade_an_escort_listens_about_25_times_a_round(graph):
     watches = [len(each.watches) for each in drafted(graph, FADING).values() if each.watches]
-    assert 12 < np.mean(watches) < 26
+    assert 15 < np.mean(watches) < 35
 
 
 def test_the_watches_of_a_storm_lapse_once_the_trunk_is_calm_again(graph):

@@ -26,8 +26,6 @@ _DISTRUST: Final = 2
 """The power to which tries are raised while only the survey vouches for them."""
 _DOUBT: Final = 3
 """The tries to a sensor that is missing count so many times."""
-_ROUGH_TRIES: Final = 2
-"""Where one link in twenty takes more, links also fail, and the fallback needs more sweeps."""
 _CRAMPED_PART: Final = 50
 """It needs all where the round is too short to give one sensor in so many a seat with a retry."""
 
@@ -99,7 +97,7 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
         at not in seats or seats[at].family.tries < 2 for at in np.flatnonzero(forest.parents() >= 0).tolist()
     )
     sweeps = MOST_SWEEPS if cramped * _CRAMPED_PART > graph.size else _sweeps(givens)
-    recount = givens.vague and givens.traffic.fading and _is_rough(givens.tries)
+    recount = givens.vague and givens.traffic.fading and trunk.is_rough(givens.tries)
     routes = {
         node: Route(
             seat=seats.get(at),
@@ -126,11 +124,7 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
 def _sweeps(givens: Givens) -> int:
     if not givens.measured or givens.traffic.fading or givens.dying:
         return MOST_SWEEPS
-    return ROUGH_SWEEPS if _is_rough(givens.tries) else USUAL_SWEEPS
-
-
-def _is_rough(tries: Floats) -> bool:
-    return bool(20 * np.count_nonzero(tries > _ROUGH_TRIES) > len(tries))
+    return ROUGH_SWEEPS if trunk.is_rough(givens.tries) else USUAL_SWEEPS
 
 
 def _depth_first(tree: dict[int, int], top: int) -> list[int]:

@@ -28,8 +28,10 @@ _HOP_PRICE: Final = 0.2
 """Beside the rise in its ends' prices. With more, a sensor is given a second shift to save a hop."""
 _RISK_POWER: Final = 12
 """A hop that loses 10% each way then costs twelve times as much as a clean one. Each break costs the hubs."""
-_FADING_RISK_POWER: Final = 24
-"""No retry gets through a fade."""
+_FADING_RISK_POWERS: Final = 4, 24
+"""On even links, which differ only by the fades that a census met, and on rough ones. No retry helps."""
+_ROUGH_TRIES: Final = 2
+"""Where one link in twenty takes more, links differ much, and also fail."""
 _GATEWAY_POWER: Final = 0.5
 """Where most of its neighbours are among the worst off, their tries to a gateway wear only to this power, as
 it hears each at once. Those on poorer links then take turns too."""
@@ -82,6 +84,10 @@ class Traffic(NamedTuple):
     def afresh(self) -> "Traffic":
         """As it is expected on a new trunk, which avoids the links that have failed. None avoids fades."""
         return self if self.fading else self._replace(breaks=0)
+
+
+def is_rough(tries: Floats) -> bool:
+    return bool(20 * np.count_nonzero(tries > _ROUGH_TRIES) > len(tries))
 
 
 def usual_bytes(sensors: float) -> float:
@@ -156,7 +162,7 @@ def _hop_costs(graph: Graph, tries: Floats, prices: Floats, duty_uc: Floats, fad
     tops = graph.heads == graph.root
     is_narrow = not fading and 2 * np.sum(prices[graph.tails[tops]] > 1) > tops.sum()
     wearing = np.where(tops & is_narrow, tries**_GATEWAY_POWER, tries)
-    power = _FADING_RISK_POWER if fading else _RISK_POWER
+    power = _FADING_RISK_POWERS[is_rough(tries)] if fading else _RISK_POWER
     risk, wear_risk = np.maximum(1, np.array([tries, wearing]) / usual) ** power
     rise = _rise(duty_uc[graph.tails] * np.minimum(wearing, 4))
     costs: Floats = (prices[graph.tails] + prices[graph.heads]) / 2 * rise * wear_risk + _HOP_PRICE * risk
