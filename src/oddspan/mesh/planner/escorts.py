@@ -62,8 +62,8 @@ _FADING: Final = _Watches(
 """Nine messages in ten are under three steps late. With fewer, more calls miss the round's end."""
 _FADING_SKIP: Final = _Watches((3, 9), (3,), (6,))
 """A detour that skips a node is for its death, and most fades should leave it asleep."""
-_FADING_AND_CALLING: Final = _Watches(range(16), range(13), range(13))
-"""Any wait may then cost the verdict."""
+_FADING_AND_CALLING: Final = _Watches(range(16), range(15), range(13))
+"""Any wait may then cost the verdict. These include all the others."""
 
 
 def late_call(timetable: Timetable) -> int:
