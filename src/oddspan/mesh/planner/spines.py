@@ -23,6 +23,8 @@ _GENTLE: Final = 3
 """Prices rise so many times more slowly than the detector's, as loads are that much greater."""
 _AIR_PRICE: Final = 0.08
 """Added to every price, which keeps ways short where nobody is worn."""
+_CALLING_AIR_PRICE: Final = 3
+"""The same where verdicts need calls, as `classic`'s do. Each hop then costs far more time and charge."""
 _RING_PART: Final = 0.7
 """Where the gateway's neighbours are the worst off, this part of their price is added too. Sparing others
 would take more aggregators, and each one's block lengthens their reports."""
@@ -49,7 +51,7 @@ def spread(
     """Each aggregator's parent, as from `trunk.grow`. Those that were aggregators stay so."""
     if (parents < 0).all():
         return parents
-    ways = _Ways(graph, tries, excess, alive, parents, _timely_slots(graph, traffic))
+    ways = _Ways(graph, tries, excess, alive, parents, traffic)
     for _ in range(_PASSES):
         ways.deal_members()
         for done, node in enumerate(upwards(ways.tree), 1):
@@ -63,9 +65,9 @@ def spread(
 
 
 def _timely_slots(graph: Graph, traffic: Traffic) -> float:
-    """The most that a usual report may take up its way. The standing pass and the usual calls must fit."""
+    """The most that a usual report may take up its way. The standing pass must fit, and one call or two."""
     timetable = graph.timetable
-    call_slots = (timetable.deadline - timetable.fallback_end(MOST_SWEEPS)) / max(1, traffic.passes - 1)
+    call_slots = (timetable.deadline - timetable.fallback_end(MOST_SWEEPS)) / (1 + traffic.calling)
     queue = 2 * graph.value_bytes * graph.size / FRAGMENT_BYTES  # The ways take turns at the gateway.
     return min(timetable.trunk_end - timetable.backups.stop, call_slots / _CALL_SPANS) - queue
 
@@ -98,7 +100,7 @@ class _Ways:
         excess: Floats,
         alive: NDArray[np.bool_],
         parents: Ints,
-        timely: float,
+        traffic: Traffic,
     ) -> None:
         self.tree: Tree = {node: parent for node, parent in enumerate(parents.tolist()) if parent >= 0}
         self._graph, self._tries, self._excess, self._needed = graph, tries, excess, set(self.tree)
@@ -106,9 +108,10 @@ class _Ways:
         self._risk = np.maximum(1, tries / (_FAIR_TRIES * np.percentile(tries, 20))) ** _RISK_POWER
         self._own: Floats = np.zeros(graph.size)
         """The bytes of each one's own cluster."""
-        self._timely = timely
+        self._timely = _timely_slots(graph, traffic)
         ring = graph.heads[graph.edges(graph.root)]
-        self._air_price = _AIR_PRICE + _RING_PART * max(0, float(np.median(price(excess[ring]))) - 1)
+        self._air_price = _CALLING_AIR_PRICE if traffic.calling else _AIR_PRICE
+        self._air_price += _RING_PART * max(0, float(np.median(price(excess[ring]))) - 1)
 
     def deal_members(self) -> None:
         graph, costs = self._graph, np.where(self._usable, self._tries**2, np.inf)
