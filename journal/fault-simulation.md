@@ -227,7 +227,7 @@ The steps are in the order in which they were tried. Runs are single, and any ch
 |---|---|
 | Sensors that keep dropping out and returning are alive, so the gateway orders a census (`dropouts.py`). The pause between two doubles while they do not help | Little: one cut of ten ended whole. The orders could not cross, as a parcel takes six rounds to give up each dead link, and its tries jam any other sender |
 | A sensor that is adrift names who takes its cargo, and parcels seek a blocked sensor by such links and by seats (`tolls.py`). A helper is kept, and is never one whose value the sensor carries. A mesh with a tenth of its sensors strained measures before it plans | Together, seven of ten |
-| A load that returns counts against the step back that it took, and a try after a way's last sweep is no sign of death | One cut went from 792 readings lost after its census to 42. Three sensors had passed one load round for the whole fallback |
+| A load that returns counts against the step back that it took, and a try after a way's last sweep is no sign of death | One cut went from 792 readings lost after its census to 418. Three sensors had passed one load round for the whole fallback |
 | No mend uses a link of over 8 tries, and a census outdates earlier complaints | Nothing measurable |
 | A census clears the parcels' tolls | One cut went from 883 lost in its last 40 rounds to 5 |
 | A sensor that hears a region's hail skips its backups | 14,821 lost against 15,960, but more at the end. Not kept |
@@ -253,4 +253,16 @@ With 12 rounds for the orders of the census, 135 sensors had missed theirs, so o
 | Nine deaths across a strip cost the far side 30 to 50 rounds, and 30 to 35 before | All behind them are missing too, so a mend cannot tell which relays live, and each try takes 12 rounds | "Try telling the dead from the cut off by parcels": 30 to 40 rounds. Parcels to the live ones fail too at times |
 | A moving dead zone costs about 1,800 and 2,700 readings outside it on two strips, and 50 on a third | Where the trunk runs along that edge, the zone takes five hops of it, and all fallback ways of the node before | "Try a last way that leads aside from the best": 1,658, 2,878 and 53 |
 | Round 0 with half of its seats dead is `incomplete` on 8 strips of 16 | Its call leaves in slot 1,760, and the census ends the pass in slot 2,339 | Without a census in round 0 it is 2 of 16, and two more lack about 30 sensors. Starting the census a round later was not built |
-| A chain that loses half of all its links at once is not whole 150 rounds later | Its breaks look like fades, which bar a second census | Nothing. The simulation draws no such fault |
+| A sparse disc that loses 44% of all its links in round 8 still lacks 7 of 113 sensors in round 180 | Parcels find the live links hop by hop, so two censuses each missed part of it | Nothing. Two denser meshes that failed so are now whole after 70 and 108 rounds. The simulation draws no such fault |
+
+### Fresh seeds
+These ran on three successive versions of the new rules, with seeds between 210000 and 237000. No verdict was wrong, and every seed ended whole.
+So did about 100 fresh seeds before the rules, so runs of this length do not show that failures have become rarer.
+`--scaled` gives any site the small clusters and short shifts of a bridge. Without it, a run is too short for a regular change of shift.
+
+| options | seeds | saved rounds | most rounds to recover | CPU-hours for 100,000 rounds |
+|---|---|---|---|---|
+| none | 188 | 9,559 | 74 | 5.2 |
+| `--scaled` | 71 | 4,012 | 36 | 5.1 |
+| `--bridges` | 48 | 2,840 | 18 | 11.5 |
+| harsher mixes: lasting faults, thin strips, or three hosts | 261 | 12,754 | 106 | 4.6 |
