@@ -149,6 +149,8 @@ The second row was kept although the first column is worse: on bridges of three 
 ## Still open
 
 - A sensor holds one dated mend, so the second of two changes of shift is grafted only once the first has begun. If they are under four rounds apart, the ward loses a round or two.
+- Of 36 further returns on the last code, the 24 of whole spans passed, and one of the 12 of a gateway alone left a mesh out for a round. A graft that was dated ahead moved the mesh to
+  the deputy after the return, and the deputy's two passes did not fit that round. The gateway should cancel such a graft before its date, from the top down.
 - A joined trunk of over 700 slots does not fit the round. On four `steel` sites of 2,400 with two gateways, 217 to 901 of the ward were still out after 12 to 18 rounds, and in some rounds
   the deputy lost its own. The twelve rounds after the return lost 16,487 readings, against 28,396 before, and two of the four were not whole by then.
   One of those took 19 rounds. The other still lacked 165 after 29, with a call that ran to the end of every round. That was not traced further.

@@ -211,6 +211,10 @@ RETURNS = {
     "its deputy has grafted its next schedule": ("span", 34, 1, (20, 25.22), (23, 26.38)),
     "its sensors hold that graft": ("gateway", 21, 1, (18, 20.62), (26, 14.33)),
     "both gateways change shift meanwhile": ("gateway", 34, 1, (20, 25.22), (22, 26.38)),
+    "the graft serves only after its return": pytest.param(
+        *("gateway", 320, 2, (19, 13.10), (21, 3.05)),
+        marks=known_issue("a deputy's first round with its ward can need more passes than fit"),
+    ),
     "it holds a trunk that its deputy calls": ("gateway", 13, 1, (25, 20.49), (28, 19.50)),
 }
 
