@@ -48,10 +48,12 @@ class StandIn:
         self._first = self._gateway.begin(0)
         self._started = asyncio.get_running_loop().create_future()
         self._zero_s = float("inf")
-        self._words = asyncio.Queue()
+        self._words, self._latest = asyncio.Queue(), ()
 
     async def live(self, seconds):
-        handler = Handler(StationToHost, self._hear, lambda station: self._report(to=[station]))
+        handler = Handler(
+            StationToHost, self._hear, lambda station: self._report(*self._latest, to=[station])
+        )
         name = host_name(self._row)
         self._endpoint = Endpoint(self._cluster, name, self._site.round_slots, {"station": handler})
         for station in self._cluster.station_names:
@@ -80,6 +82,7 @@ class StandIn:
         return int((time.monotonic() - self._zero_s) * SLOTS_PER_SECOND)
 
     def _report(self, *told, health=None, to=None):
+        self._latest = told or self._latest
         running, reply = self._started.done(), self._reply
         slot, told = self._slot() if running else 0, [structs.replace(a, digest=reply.digest) for a in told]
         report = HostToStation(slot, running, told, health=health, pace=slot, last_loss=reply.last_loss)
