@@ -112,12 +112,9 @@ def _cells(
     spare, widths = _FULL_SENSORS / graph.size, [0] * graph.size
     # Without repeated tries, cells can follow each other, and a listener's stay after one is the next.
     stay, most_step = (_CELL_SLOTS - 1, 1) if fading else (0, _CELL_SLOTS)
-    excess = forest.excess()
     for most in _MOST_CELLS[not fading :]:
         for node, senders in loads.items():
             needed = sum(senders.values()) / _CELL_LOADS
-            if fading and excess[node] < _SPARED_EXCESS:
-                needed = max(needed, min(6, 3 * needed))
             widths[node] = min(most, len(senders), ceil(max(needed, min(_SPARE_CELLS, needed * spare))))
         widths[graph.root] = min(len(loads.get(graph.root, ())), phase.step // 2)
         spans = windows(forest, [each and each + stay for each in widths], phase.step, most_step, rng)
