@@ -77,7 +77,7 @@ The last is only eased. Of 16 strips, round 0 was lost on 5 before the detours s
 
 ## What is left
 - A mended node can still have its new detours before their escorts have the watches. Only the fallback serves it then.
-- Under fades an escort listens about 40 times for each set of watches, so it pays as much as before, and a shared one more.
+- Under fades an escort listens about 40 times for each set of watches, so it pays as much as before, and a shared one more. [A later entry](planned-fades.md) takes that up, with the rain and the storms.
 - The planner takes links of 20 to 30% loss to spare a worn hub, and nothing measures a trunk link that still answers. That is the rest of the rain's cost.
 - The gateway's neighbours off the trunk are nearly all escorts, which costs a calm site charge that it did not pay before.
 - `traffic`'s loss is nearly all one round, in which an aggregator died two slots after it had taken its branch's report. No call was made for that branch,
