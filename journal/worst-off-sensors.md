@@ -49,7 +49,7 @@ The roofline is a leaf that senses vibration, and lasts 20 years. A ring of six 
 | | No branch is grown to a sensor for a poor link that has no better way round | Such a branch ended on that very link, and held the same sensors in every shift. On paper the trunk's mean tries fell from 1.23 to 1.10, and the 20 worst by 5 and 8 | yes |
 | | The best of six trunks, by their true loads | 2 to 9 on paper | no |
 | | Larger clusters; twice the candidates for a parent; a price of 1 for one sensor in 120 | 9, 0 and 29 on paper. The last has half as many poor seats again, and [lost when played](planned-prices.md) | no |
-| | Nobody waits for a dead aggregator once all its children have got round it | A reboot of seven rounds cost each hub above it 25,000 µC of listening. Now only its first round does | yes |
+| | Nobody waits for a dead aggregator once all its children have got round it | A reboot of seven rounds cost each hub above it 25,000 µC of listening. In a small test they now wait only in its first round, and while a mend arrives | yes |
 | | A parent learns how late its child usually is | Not built. I took the idle listening for steady lateness, but it is 10 to 50 between such bursts | |
 | Calls | The plan is not sent again for a silent aggregator that holds it | It went down the whole trunk in each round of a reboot, at about 600 µC a hop | yes |
 | | Listening again after a repeated frame | Not built. Lost acknowledgements cost about 10, and in most cases no repeat is heard | |
