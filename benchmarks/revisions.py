@@ -16,7 +16,7 @@ import numpy as np
 from harness.patches import watched
 from harness.scenes import check, unreached
 from harness.sites import edit_site
-from oddspan.mesh.gateway.post import Post
+from oddspan.mesh.gateway.config_delivery import ConfigDelivery
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_tables
 from oddspan.site.load import load_site
@@ -85,7 +85,7 @@ def measure(kind, sensors, rounds):
             edit_site(folder, folder, **edits("every_zero", folder))
         elif kind != "none":
             edit_site(folder, folder / "revisions" / str(ROUND), **edits(kind, folder))
-        with watched(Post, "letter", lambda post, sensor, number: number) as letters:
+        with watched(ConfigDelivery, "letter", lambda post, sensor, number: number) as letters:
             result = play(load_site(folder), warmup=ROUND + SETTLING)
         for decision in result.decisions:
             check(result.history.sites[decision.revision], decision)

@@ -10,7 +10,7 @@ from oddspan.detect.exact import distances, verdict
 from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
 from oddspan.log.values import values_of
-from oddspan.mesh.gateway.shifts import Ledger
+from oddspan.mesh.gateway.shifts import GatewayFlash
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
 from oddspan.site.model import FaultEvent
@@ -42,7 +42,7 @@ def schedule_of(site, protocol="detector"):
     """The first one: the `Route` of each gateway, and of each sensor with a path to one."""
     installer = Installer(site, settings_for(site, protocol), np.arange(site.sensors + site.gateways))
     flash, gateways = installer.commission(), range(site.sensors, site.sensors + site.gateways)
-    ledgers = (msgspec.msgpack.decode(flash[gateway], type=Ledger) for gateway in gateways)
+    ledgers = (msgspec.msgpack.decode(flash[gateway], type=GatewayFlash) for gateway in gateways)
     return {node: route for ledger in ledgers for node, route in ledger.current.routes.items()}
 
 

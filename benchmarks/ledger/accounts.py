@@ -16,7 +16,7 @@ from oddspan.mesh.timetable import MOST_SWEEPS
 PURPOSES = (
     ("Child.", "own cell"),
     ("Parent.", "children's cells"),
-    ("Porter.", "downlink"),
+    ("Forwarder.", "downlink"),
     ("Census.", "census"),
     ("flood", "beacons"),
     ("scan_", "scans"),
@@ -34,7 +34,7 @@ PURPOSES = (
     ("Upkeep.", "downlink"),
 )
 """The first whose name is part of a generator's counts. Any other step is listed by its generators' names."""
-_ERRANDS = {"Envelopes": "detours", "Offers": "calls", "Porter": "downlink"}
+_TASKS = {"Envelopes": "detours", "Offers": "calls", "Forwarder": "downlink"}
 _KINDS = {frames.DETOUR: "detours", frames.CALL: "calls", frames.PARCEL: "downlink"}
 _EXCHANGES = "Link.follow", "Link.start", "hand_over"
 """Listening in vain within these is a cost of traffic."""
@@ -54,13 +54,13 @@ class Purpose(dict):
 
 
 def _idle_purposes(firmware, phase, slots, own):
-    """`own` are the phase's slots, if it also listens for errands."""
+    """`own` are the phase's slots, if it also listens for tasks."""
     link = firmware.link
     for slot in slots:
         name = phase
         if own is not None and slot not in own:
-            errands = (type(each).__name__ for each in link.errands if slot in each.cells)
-            name = next((_ERRANDS.get(each, each) for each in errands), phase)
+            tasks = (type(each).__name__ for each in link.tasks if slot in each.cells)
+            name = next((_TASKS.get(each, each) for each in tasks), phase)
         if name == "fallback":
             rank, sweeps = firmware.held.fallback.rank, firmware.held.route.sweeps
             if slot not in link.timetable.fallback_cells(rank, sweeps):
@@ -94,7 +94,7 @@ class Accounts:
     def metered(self, steps, node, is_gateway, on_pause, firmware=None):
         """The same steps. `on_pause` is called before each SAMPLE and TELL.
 
-        With a mesh's `firmware`, its errands are told from the phases in which they fall.
+        With a mesh's `firmware`, its tasks are told from the phases in which they fall.
         """
         spent, air_bytes, asking, result = self.charge_uc[node], self.air_bytes, self._asking, None
         busy = ""

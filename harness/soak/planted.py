@@ -13,7 +13,7 @@ from harness.soak import simulation
 from oddspan.log import node as log_node
 from oddspan.mesh.collect import reports
 from oddspan.mesh.collect.cells import Parent
-from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.gateway.contributions import Contributions
 from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.mesh.mac import beacons
 from oddspan.port.hostlink import Heard
@@ -25,24 +25,24 @@ from oddspan.station.evidence import Evaluation
 
 def double_count():
     """The gateway adds a named value to a summary that has already counted it."""
-    answer = Files.answer
+    answer = Contributions.answer
 
     def adding(files, file, queries):
         return answer(files, file._replace(contributors=file.contributors._replace(sensors=set())), queries)
 
-    return patch.object(Files, "answer", adding)
+    return patch.object(Contributions, "answer", adding)
 
 
 def mixed_files():
     """The gateway takes the summaries of different passes to be of the same readings."""
-    add = Files.add
+    add = Contributions.add
 
     def mixing(files, contributors, queries, parts):
         before = files.latest.summaries
         add(files, contributors, queries, parts)
         files.latest.summaries.update(before | files.latest.summaries)
 
-    return patch.object(Files, "add", mixing)
+    return patch.object(Contributions, "add", mixing)
 
 
 def counted_by_both_gateways():

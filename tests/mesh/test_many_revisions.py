@@ -4,7 +4,7 @@ import gc
 import zlib
 
 from harness.sites import edit_site, random_site
-from oddspan.mesh.post.layouts import Layout
+from oddspan.mesh.config.layouts import MeshLayout
 from oddspan.sim.share import Share, Staging
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, SiteRevision
@@ -22,7 +22,7 @@ def test_a_host_starts_after_hundreds_of_resurveys_and_keeps_one_layout(tmp_path
         history = history.then(SiteRevision(number, files))
     share = Share(history.site, Staging("detector"))
     assert sum(map(bool, share.installer.commission().values())) == 26
-    assert sum(isinstance(each, Layout) and each.site in history.sites for each in gc.get_objects()) == 1
+    assert sum(isinstance(each, MeshLayout) and each.site in history.sites for each in gc.get_objects()) == 1
 
 
 def test_sensors_that_were_each_revised_once_all_carry_one_stamp(tmp_path):
@@ -34,5 +34,5 @@ def test_sensors_that_were_each_revised_once_all_carry_one_stamp(tmp_path):
 
         folder = edit_site(site.folder, tmp_path / "edit", sensors=zeroed)
         history = history.then(SiteRevision(number, load_site(folder, need_readings=False).files))
-    expected = Share(history.site, Staging("detector")).installer._edition.expected(range(24))
+    expected = Share(history.site, Staging("detector")).installer._config.expected(range(24))
     assert {(each.valid_from, each.calibration.version) for each in expected.values()} == {(1, 1)}

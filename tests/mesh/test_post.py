@@ -17,10 +17,10 @@ from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.collect import cargo, values
 from oddspan.mesh.collect.reports import Label, Report
-from oddspan.mesh.gateway.absences import Absences
-from oddspan.mesh.gateway.files import Files
-from oddspan.mesh.gateway.post import Post
-from oddspan.mesh.post.letters import Calibration, Letter
+from oddspan.mesh.config.letters import Calibration, Letter
+from oddspan.mesh.gateway.absences import AbsenceTracker
+from oddspan.mesh.gateway.config_delivery import ConfigDelivery
+from oddspan.mesh.gateway.contributions import Contributions
 from oddspan.sim.local import play
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
@@ -87,7 +87,7 @@ def test_the_mesh_is_whole_again_soon_after_links_are_taken_away(tmp_path, kind)
 
 
 def test_the_checks_would_see_an_outdated_reading_that_was_judged(tmp_path):
-    with patch.object(Files, "outdate", lambda *_: None), pytest.raises(BrokenPromise):
+    with patch.object(Contributions, "outdate", lambda *_: None), pytest.raises(BrokenPromise):
         revised(tmp_path, "new_zeros")
 
 
@@ -107,7 +107,7 @@ def test_a_sensor_that_was_away_gets_its_letter_from_a_gateway_that_has_rebooted
 
 def letters():
     """Yields the round in which each is sent."""
-    return watched(Post, "letter", lambda post, sensor, number: number)
+    return watched(ConfigDelivery, "letter", lambda post, sensor, number: number)
 
 
 def test_a_reboot_keeps_the_letter(tmp_path):
@@ -149,13 +149,13 @@ def test_a_new_gateway_gets_its_sensors_with_the_next_schedule(tmp_path):
         gateways=lambda rows: [*rows, rows[0] | {"gateway": "new"}],
         links=far_end,
     )
-    heard, close = {}, Absences.close_round
+    heard, close = {}, AbsenceTracker.close_round
 
     def note(absence, number, sensors, *rest):
         heard[absence.own] = len(sensors)
         close(absence, number, sensors, *rest)
 
-    with patch.object(Absences, "close_round", note):
+    with patch.object(AbsenceTracker, "close_round", note):
         assert play(load_site(tmp_path)).decisions[-1].status == "complete"
     assert min(heard.values()) >= 15
 

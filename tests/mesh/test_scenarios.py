@@ -9,7 +9,7 @@ from harness.known import cases, known_issue
 from harness.patches import rewritten
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
-from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.gateway.contributions import Contributions
 from oddspan.mesh.radio import SCAN_UC
 from oddspan.sim.local import play
 
@@ -245,5 +245,5 @@ def test_a_named_value_is_counted_only_if_no_summary_has_counted_it(tmp_path):
         return len(play(site, events=events).decisions[2].channels[0].threshold)
 
     assert outliers() == site.sensors
-    with rewritten(Files.answer, "key // count not in counted", "True"):
+    with rewritten(Contributions.answer, "key // count not in counted", "True"):
         assert outliers() < site.sensors

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from harness.sites import write_site
-from oddspan.mesh.post.letters import Calibration
+from oddspan.mesh.config.letters import Calibration
 from oddspan.mesh.radio import SAMPLE
 from oddspan.sim.medium import Medium
 from oddspan.sim.world import build_world

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from harness.scenes import check, event, unreached
 from harness.sites import edit_site, write_site
-from oddspan.mesh.gateway.charge import Charge
+from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.wire import Answer, roll_of
 from oddspan.sim.local import play
 from oddspan.site.history import History
@@ -49,12 +49,12 @@ def test_gateways_in_another_order_take_their_sensors_with_them(site):
 
 
 def test_gateways_that_mean_other_sensors_than_the_station_cost_only_coverage(site, monkeypatch):
-    def keeping_its_sensors(charge, *arguments, survey=Charge._survey):
+    def keeping_its_sensors(charge, *arguments, survey=ServedSensors._survey):
         survey(charge, *arguments)
         charge.own = first.setdefault(charge, charge.own)
 
     first = {}
-    monkeypatch.setattr(Charge, "_survey", keeping_its_sensors)
+    monkeypatch.setattr(ServedSensors, "_survey", keeping_its_sensors)
     assert {each.status for each in checked(site)[2:]} == {"refused"}
 
 

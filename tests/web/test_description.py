@@ -12,7 +12,7 @@ from harness.web.fake import decide, served
 from harness.web.helpers import get, http, small_site
 from oddspan.alarms.fetches import Fetches, snapshot_request
 from oddspan.log.fetches import Pieces
-from oddspan.mesh.recorded import Sample, encode_samples
+from oddspan.mesh.recorded import RecordedSample, encode_samples
 from oddspan.telemetry.health import Gauge
 
 ROOT = Path(__file__).parents[2]
@@ -36,7 +36,7 @@ def url(tmp_path_factory):
             snapshot_request(decide(cluster.site, 3), cluster.site, 11, None, True),
             Fetches().history_request(2, 0, cluster.site, 11),
         ):
-            pieces = Pieces(request.id, 11, {request.spans[0]: {2: encode_samples([Sample(7)])}})
+            pieces = Pieces(request.id, 11, {request.spans[0]: {2: encode_samples([RecordedSample(7)])}})
             for note in request, pieces:
                 cluster.save_note(msgspec.msgpack.encode(note), note.id)
         yield cluster.urls[0]

@@ -12,7 +12,7 @@ from harness.web.helpers import eventually, get, http
 from oddspan import Remote, Results, UserError
 from oddspan.alarms.fetches import Fetches, snapshot_request
 from oddspan.log.values import Value
-from oddspan.mesh.recorded import Gap, Sample, Span, encode_samples
+from oddspan.mesh.recorded import NoValue, RecordedSample, RecordedSpan, encode_samples
 from oddspan.report.page import report
 
 wired = pytest.fixture(dashboard.one_station)
@@ -29,11 +29,12 @@ def answer(cluster, value_of, sensors=range(SENSORS)):
 
     def body(span, sensor):
         places = range(span.first, span.first + span.length)
-        return encode_samples([Sample(value_of(sensor, place, span.hourly)) for place in places])
+        return encode_samples([RecordedSample(value_of(sensor, place, span.hourly)) for place in places])
 
     wanted = eventually(lambda: cluster.backends[0].wants)[0].items()
     offer = {
-        code: {each: body(Span.of(code), each) for each in own if each in sensors} for code, own in wanted
+        code: {each: body(RecordedSpan.of(code), each) for each in own if each in sensors}
+        for code, own in wanted
     }
     cluster.backends[0].offered = [offer]
 
@@ -45,7 +46,7 @@ def test_a_snapshot_is_taken_followed_drawn_and_exported_on_the_dashboard(cluste
     send_note(page, "Take a snapshot", "Ship strike")
     answer(cluster, lambda sensor, *_: 1000 + sensor, range(10))
     expect(page.locator("#snapshot-progress")).to_have_attribute("value", "10")
-    answer(cluster, lambda sensor, *_: {30: 100, 31: Gap.RESTARTED}.get(sensor, 1000 + sensor))
+    answer(cluster, lambda sensor, *_: {30: 100, 31: NoValue.RESTARTED}.get(sensor, 1000 + sensor))
     notes = page.locator("#snapshot-notes")
     expect(notes).to_contain_text(re.compile("39 of 40 readings of round 3.*day shift: Ship strike"))
     expect(notes).to_contain_text(re.compile(r"1 recovered from.*1 gone: .*restarted.*\(S31\)"))
@@ -95,11 +96,11 @@ def test_what_cannot_be_fetched_is_refused_and_a_repeat_is_free(cluster):
 
 def test_a_damaged_or_unwanted_reply_is_not_saved(cluster):
     cluster.save(times=2)
-    station, sound = Remote(cluster.urls[0]), encode_samples([Sample(5)])
+    station, sound = Remote(cluster.urls[0]), encode_samples([RecordedSample(5)])
     station.take_snapshot(1)
-    unknown_revision = encode_samples([Sample(5, 3)])
+    unknown_revision = encode_samples([RecordedSample(5, 3)])
     cluster.backends[0].offered = [
-        {Span(1).code: {0: b"", 1: unknown_revision, 2: sound, 99: sound}, 7: {3: sound}}
+        {RecordedSpan(1).code: {0: b"", 1: unknown_revision, 2: sound, 99: sound}, 7: {3: sound}}
     ]
     eventually(lambda: station.snapshot(1).values)
     assert [each.sensor for each in station.snapshot(1).readings if each.reason != "pending"] == ["S2"]
@@ -129,7 +130,7 @@ def test_a_second_history_asks_only_for_what_is_new_unless_the_first_was_given_u
     def asked(number):
         fetches.expire(number, site)
         fetches.take(request := fetches.history_request(3, number, site, number))
-        spans = [*map(Span.of, request.spans)]
+        spans = [*map(RecordedSpan.of, request.spans)]
         return [sum(each.length for each in spans if each.hourly == hourly) for hourly in (False, True)]
 
     assert [asked(30_000), asked(30_130), asked(31_000)] == [[240, 168], [130, 1], [240, 168]]
@@ -139,7 +140,7 @@ def test_a_snapshot_gives_a_sensor_that_has_just_gone_unreached_time_to_come_bac
     cluster.save(values=[Value(sensor, 1, None) for sensor in range(39)], unreached=[(39, 40)])
     station = Remote(cluster.urls[0])
     assert station.take_snapshot().state == "fetching"
-    assert eventually(lambda: cluster.backends[0].wants) == {0: {Span(0).code: [39]}}
+    assert eventually(lambda: cluster.backends[0].wants) == {0: {RecordedSpan(0).code: [39]}}
     cluster.save(unreached=[(39, 40)], times=10)
     assert station.await_snapshot(0).state == "waiting"
     answer(cluster, lambda *_: 7)

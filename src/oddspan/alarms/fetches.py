@@ -18,7 +18,7 @@ from oddspan.mesh.recorded import (
     FETCHING_ROUNDS,
     KEPT_HOURS,
     SPAN_SAMPLES,
-    Span,
+    RecordedSpan,
     decode_samples,
     hour_rounds,
     recent_rounds,
@@ -50,7 +50,7 @@ def _until(round: int, site: Site) -> int:
 def _spans(first: int, stop: int, hourly: bool) -> list[int]:
     """The newest first."""
     ends = range(stop, first, -SPAN_SAMPLES)
-    return [Span(start := max(first, end - SPAN_SAMPLES), end - start, hourly).code for end in ends]
+    return [RecordedSpan(start := max(first, end - SPAN_SAMPLES), end - start, hourly).code for end in ends]
 
 
 def snapshot_request(
@@ -67,7 +67,7 @@ def snapshot_request(
         meshes = (site.members(row).tolist() for row in (home, *site.neighbour_gateways(home)))
         sensors = common(sensors, ranges(islice(chain.from_iterable(meshes), SNAPSHOT_SENSORS)))
     round, known = decision.round, ranges(sensors_with_values(decision), decision.no_reading)
-    spans = [Span(round).code] * recorded
+    spans = [RecordedSpan(round).code] * recorded
     return Request(snapshot_id(round), round, sensors, spans, newest, _until(round, site), known)
 
 
@@ -89,7 +89,9 @@ def _subjects(rise: Rise) -> list[int]:
 
 def _is_legible(code: int, body: bytes, site: Site) -> bool:
     try:
-        return all(each.version <= site.revision for each in decode_samples(body, Span.of(code).length))
+        return all(
+            each.version <= site.revision for each in decode_samples(body, RecordedSpan.of(code).length)
+        )
     except DecodeError:
         return False
 

@@ -28,7 +28,7 @@ from oddspan.log.fetches import Pieces, Request, fetch_in, pieces_of
 from oddspan.log.late import LATE, verdict_of
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
-from oddspan.mesh.recorded import Gap, Sample, Span, decode_samples, hour_rounds
+from oddspan.mesh.recorded import NoValue, RecordedSample, RecordedSpan, decode_samples, hour_rounds
 from oddspan.site.model import Site, within
 
 _USUAL_ROUNDS: Final = 19
@@ -68,8 +68,8 @@ def _regauged(sites: Sequence[Site], sensors: list[int], revisions: tuple[int, i
     return changed
 
 
-def _judged(sample: Sample, is_outdated: bool) -> int | Reason:
-    if isinstance(sample.value, Gap):
+def _judged(sample: RecordedSample, is_outdated: bool) -> int | Reason:
+    if isinstance(sample.value, NoValue):
         return cast(Reason, sample.value.name.lower())
     return "outdated" if is_outdated else sample.value
 
@@ -140,7 +140,7 @@ class FetchViews:
         """What the round itself has saved of a sensor stands, whatever has become of the sensor since."""
         decision, (came, reasons) = self._decision(request.round), self._replies(request)
         site, views = self._sites[decision.revision], self._views.under(decision.revision)
-        sensors, saved, code = [*reasons], values_of(decision), Span(request.round).code
+        sensors, saved, code = [*reasons], values_of(decision), RecordedSpan(request.round).code
         if not request.spans and decision.status != "complete":
             saved = self._late_values(decision) | saved
         if (order := site.order) is not None:
@@ -181,7 +181,7 @@ class FetchViews:
         hour, lacks = hour_rounds(self._sites[0].round_slots), list[Reason]()
         outdated = cache(lambda *revisions: bool(_regauged(self._sites, [sensor], revisions)))
         values: tuple[list[PastValue], list[PastValue]] = [], []
-        for span in sorted(map(Span.of, request.spans)):
+        for span in sorted(map(RecordedSpan.of, request.spans)):
             if not (body := came.get((span.code, sensor))):
                 lacks += [reasons[sensor]] * span.length
                 continue

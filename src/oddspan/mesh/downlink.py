@@ -5,7 +5,7 @@ given it another rank. A *parcel* is a tree of updates, which names the way to e
 its own update, and hands each branch to the next sensor. It tries in six rounds and then gives up: the
 gateway sends again whatever shows no effect.
 
-The downlink is an errand, so it goes on beside a pass that runs late, and neither is given up for the other.
+The downlink is a task, so it goes on beside a pass that runs late, and neither is given up for the other.
 """
 
 from collections.abc import Callable, Sequence
@@ -19,7 +19,7 @@ from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.radio import BROADCAST, Steps
-from oddspan.mesh.routes import NOTICE_BYTES, UNDECIDED, Neighbour, Notice, ScheduleId
+from oddspan.mesh.routes import NOTICE_BYTES, UNDECIDED, Neighbour, ScheduleId, ScheduleNotice
 from oddspan.mesh.timetable import RING_RANKS, USUAL_SWEEPS, Timetable
 
 _TRIES: Final = 5
@@ -158,7 +158,7 @@ class _Held(NamedTuple):
         return self.failures > 1 and link.round % 2 == 1 and not draw(2, link.node, link.round)
 
 
-class Porter:
+class Forwarder:
     """A node's part in the downlink."""
 
     __slots__ = ("_apply", "_busy", "_depth", "_held", "_link", "asleep", "blocked", "cells", "outgoing")
@@ -184,7 +184,7 @@ class Porter:
 
     @property
     def is_open(self) -> bool:
-        return self in self._link.errands
+        return self in self._link.tasks
 
     @property
     def is_idle(self) -> bool:
@@ -204,7 +204,7 @@ class Porter:
         if self.is_open:
             return
         self.cells = self.own_slots(rank)
-        link.errands += (self,)
+        link.tasks += (self,)
         waiting, self._held, self.outgoing = self._held, [], []
         if waiting:
             self._prepare(waiting)
@@ -220,7 +220,7 @@ class Porter:
 
     def finish(self) -> Steps[None]:
         link = self._link
-        yield from link.run_errands(link.timetable.busy_slots)
+        yield from link.run_tasks(link.timetable.busy_slots)
         due = list(zip(self._held, self.outgoing, strict=True))
         if due or self.blocked or self.asleep:
             self._held = [held.after(each) for held, each in due if each.unacknowledged]
@@ -309,13 +309,13 @@ def _slots(link: Link, receiver: Neighbour, busy: bool) -> range:
     return range(cell, min(cell + 1 + _BUSY_BEATS * step * busy, timetable.busy_slots), step)
 
 
-def announce(link: Link, rank: int, notice: Notice) -> Steps[None]:
+def announce(link: Link, rank: int, notice: ScheduleNotice) -> Steps[None]:
     """Each that hears this passes it on, at the time of its rank, until the schedule starts."""
     return link.broadcast(link.timetable.notice_cell(rank), bytes((_NOTICE,)) + notice.encode(link.round))
 
 
-def hear_notice(link: Link, neighbour: Neighbour) -> Steps[Notice | None]:
+def hear_notice(link: Link, neighbour: Neighbour) -> Steps[ScheduleNotice | None]:
     frame = yield from link.listen(neighbour.node, (link.timetable.notice_cell(neighbour.rank),))
     if frame and frame[1:3] == (neighbour.node, BROADCAST) and frame[3][:-NOTICE_BYTES] == bytes((_NOTICE,)):
-        return Notice.decode(frame[3][1:], link.round)
+        return ScheduleNotice.decode(frame[3][1:], link.round)
     return None

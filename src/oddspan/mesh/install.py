@@ -9,13 +9,13 @@ import numpy as np
 from oddspan.mesh.baselines.packed import firmware as packed
 from oddspan.mesh.boot import Unrouted, read_flash
 from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.config.versions import MeshConfig, MeshConfigs
 from oddspan.mesh.gateway.gateway import Gateway
-from oddspan.mesh.gateway.shifts import Ledger, Schedule
+from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule
 from oddspan.mesh.planner import fallback, schedule
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import Wear
-from oddspan.mesh.post.editions import Edition, Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.routes import Flash, Route
 from oddspan.mesh.sensor import Sensor
@@ -42,31 +42,31 @@ class Kit:
         self._sensor: type[Sensor] = packed.PackedSensor if settings.protocol == "packed" else Sensor
         self._gateway: type[Gateway] = packed.PackedGateway if settings.protocol == "packed" else Gateway
 
-    def commission(self, edition: Edition, row: int, only: Set[int] | None = None) -> dict[int, bytes]:
+    def commission(self, config: MeshConfig, row: int, only: Set[int] | None = None) -> dict[int, bytes]:
         """What the installer writes to a gateway and its own sensors, or to `only` some of them.
 
         Those that join a running mesh get no routes, since nobody would expect them in those.
         """
         if only is not None and not only:
             return {}
-        graph = self._surveys.graph(edition.layout, row)
+        graph = self._surveys.graph(config.layout, row)
         nodes, gateway = (
             graph.positions.keys() if only is None else graph.positions.keys() & only,
             graph.addresses[-1],
         )
         everyone, tries = np.ones(graph.size, bool), Estimates(graph).tries()
         if len(nodes) == graph.size:
-            givens = schedule.Givens(
+            givens = schedule.PlannerInputs(
                 tries, everyone, ~everyone, self._settled or Traffic(), {}, 0, bool(self._settled)
             )
             draft = schedule.finish(schedule.draft(graph, Wear(graph), givens))
-            ledger = Ledger(Schedule.of(draft, graph, edition, -1 - edition.revision, 0), draft.fallbacks)
+            ledger = GatewayFlash(Schedule.of(draft, graph, config, -1 - config.revision, 0), draft.fallbacks)
             fallbacks, ledger.measured = ledger.fallbacks, givens.measured
         else:
-            ledger = Ledger(Schedule.none(gateway), {})
+            ledger = GatewayFlash(Schedule.none(gateway), {})
             fallbacks = fallback.choose(graph, tries, Wear(graph).excess(), {})
-        edition.expected(nodes if edition.revision else ())
-        held: dict[int, Flash | Ledger] = {gateway: ledger} if gateway in nodes else {}
+        config.expected(nodes if config.revision else ())
+        held: dict[int, Flash | GatewayFlash] = {gateway: ledger} if gateway in nodes else {}
         for node in nodes - {gateway}:
             at, route = graph.positions[node], ledger.current.routes.get(node, Route())
             held[node] = Flash(
@@ -75,8 +75,8 @@ class Kit:
                 fallbacks[node],
                 route,
                 None,
-                edition.calibration(node),
-                learner=Learner.after(None, edition.learning(node)),
+                config.calibration(node),
+                learner=Learner.after(None, config.learning(node)),
             )
         return {node: msgspec.msgpack.encode(flash) for node, flash in held.items()}
 
@@ -87,6 +87,6 @@ class Kit:
             node, channel, read_flash(flash, Flash), self.timetable, self._kinds, self.settings
         )
 
-    def boot_gateway(self, editions: Editions, row: int, flash: bytes) -> Firmware:
-        ledger = read_flash(flash, Ledger)
-        return self._gateway(editions, self._surveys, row, ledger, self._kinds, self.settings.first_plan)
+    def boot_gateway(self, configs: MeshConfigs, row: int, flash: bytes) -> Firmware:
+        ledger = read_flash(flash, GatewayFlash)
+        return self._gateway(configs, self._surveys, row, ledger, self._kinds, self.settings.first_plan)

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from typing import Final
 
 from oddspan.mesh.collect.carrier import Carrier
-from oddspan.mesh.downlink import Porter
+from oddspan.mesh.downlink import Forwarder
 from oddspan.mesh.mac.link import Link, Outgoing
 
 STATE_BYTES: Final = 16 * 1024
@@ -21,21 +21,21 @@ POOL_BYTES: Final = STATE_BYTES - HISTORY_BYTES - OWN_BYTES
 
 
 class Memory:
-    __slots__ = ("_carrier", "_link", "_porter", "history_bytes")
+    __slots__ = ("_carrier", "_forwarder", "_link", "history_bytes")
 
-    def __init__(self, link: Link, carrier: Carrier, porter: Porter) -> None:
-        self._link, self._carrier, self._porter = link, carrier, porter
+    def __init__(self, link: Link, carrier: Carrier, forwarder: Forwarder) -> None:
+        self._link, self._carrier, self._forwarder = link, carrier, forwarder
         self.history_bytes = 0
         """Short rounds or huge readings can take more than their room while it learns. The pool gives way."""
 
     def make_room(self, wanted: int) -> bool:
         """For so many bytes of unfinished messages. Returns whether it has."""
-        link, cargo, porter = self._link, self._carrier.cargo, self._porter
+        link, cargo, forwarder = self._link, self._carrier.cargo, self._forwarder
         excess = wanted + cargo.size - POOL_BYTES
-        excess += sum(_size(errand.outgoing) for errand in link.errands)
+        excess += sum(_size(task.outgoing) for task in link.tasks)
         excess += max(0, self.history_bytes - HISTORY_BYTES)
-        if not porter.is_open and excess + _size(porter.outgoing) > 0:
-            porter.give_up()
+        if not forwarder.is_open and excess + _size(forwarder.outgoing) > 0:
+            forwarder.give_up()
         return excess <= 0 or cargo.shed_notes(excess)
 
 

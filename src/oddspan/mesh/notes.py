@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.routes import (
-    Cluster,
     Route,
     ScheduleId,
+    SensorCluster,
     read_cluster,
     read_schedule,
     tag_of,
@@ -16,7 +16,7 @@ from oddspan.mesh.routes import (
 )
 
 
-class Trouble(NamedTuple):
+class SeatTrouble(NamedTuple):
     """How its seat serves it. It also shows the gateway a sensor that has missed a schedule."""
 
     schedule: ScheduleId
@@ -31,9 +31,9 @@ class Trouble(NamedTuple):
         return out.to_bytes()
 
     @staticmethod
-    def decode(body: bytes) -> "Trouble":
+    def decode(body: bytes) -> "SeatTrouble":
         source = Reader(body)
-        return Trouble(read_schedule(source), source.number(6), source.number(3))
+        return SeatTrouble(read_schedule(source), source.number(6), source.number(3))
 
 
 def receipt_for(route: Route) -> bytes:
@@ -50,11 +50,11 @@ def decode_neighbours(body: bytes, node: int) -> list[int]:
     return Reader(body).rising(node)
 
 
-class Roster(NamedTuple):
+class ClusterRoster(NamedTuple):
     """What a gateway must know to read an aggregator's labels. It asks, if the schedule is not its own."""
 
     schedule: ScheduleId
-    cluster: Cluster
+    cluster: SensorCluster
 
     def encode(self, node: int) -> bytes:
         out = Writer()
@@ -63,6 +63,6 @@ class Roster(NamedTuple):
         return out.to_bytes()
 
     @staticmethod
-    def decode(body: bytes, node: int) -> "Roster":
+    def decode(body: bytes, node: int) -> "ClusterRoster":
         source = Reader(body)
-        return Roster(read_schedule(source), read_cluster(source, node))
+        return ClusterRoster(read_schedule(source), read_cluster(source, node))

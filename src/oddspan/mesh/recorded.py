@@ -26,7 +26,7 @@ def recent_rounds(round_slots: int) -> int:
     return min(2 * hour_rounds(round_slots), _MOST_RECENT)
 
 
-class Gap(Enum):
+class NoValue(Enum):
     """Why a sensor has no value to give."""
 
     NO_READING = 0
@@ -37,10 +37,10 @@ class Gap(Enum):
     OVERWRITTEN = 3
 
 
-GAPS: Final = len(Gap)
+GAPS: Final = len(NoValue)
 
 
-class Span(NamedTuple):
+class RecordedSpan(NamedTuple):
     """Consecutive rounds or, if `hourly`, hours. Both count from the start of round 0."""
 
     first: int
@@ -52,26 +52,26 @@ class Span(NamedTuple):
         return (2 * self.first + self.hourly) * SPAN_SAMPLES + self.length - 1
 
     @staticmethod
-    def of(code: int) -> "Span":
+    def of(code: int) -> "RecordedSpan":
         place, last = divmod(code, SPAN_SAMPLES)
-        return Span(place // 2, last + 1, bool(place % 2))
+        return RecordedSpan(place // 2, last + 1, bool(place % 2))
 
 
-class Sample(NamedTuple):
-    value: int | Gap
+class RecordedSample(NamedTuple):
+    value: int | NoValue
     """In steps."""
     version: int = 0
     """Of the sensor's calibration. The gateway puts the revision that made that version in its place."""
 
 
-def encode_samples(samples: list[Sample]) -> bytes:
+def encode_samples(samples: list[RecordedSample]) -> bytes:
     """Runs of versions, and then each value as its change since the one before."""
     out, symbols, last = Writer(), [], 0
     for version, run in groupby(each.version for each in samples):
         out.number(version)
         out.fixed(len(list(run)) - 1, (len(samples) - 1).bit_length())
     for value, _ in samples:
-        if isinstance(value, Gap):
+        if isinstance(value, NoValue):
             symbols.append(value.value)
         else:
             symbols.append(GAPS + zigzag(value - last))
@@ -81,7 +81,7 @@ def encode_samples(samples: list[Sample]) -> bytes:
     return out.to_bytes()
 
 
-def decode_samples(body: bytes, length: int) -> list[Sample]:
+def decode_samples(body: bytes, length: int) -> list[RecordedSample]:
     source, versions, samples, last = Reader(body), list[int](), [], 0
     while len(versions) < length:
         versions += [source.number()] * (source.fixed((length - 1).bit_length()) + 1)
@@ -90,5 +90,5 @@ def decode_samples(body: bytes, length: int) -> list[Sample]:
     for version, symbol in zip(versions, [source.number(12), *source.rice(length - 1)], strict=True):
         if symbol >= GAPS:
             last += unzigzag(symbol - GAPS)
-        samples.append(Sample(last if symbol >= GAPS else Gap(symbol), version))
+        samples.append(RecordedSample(last if symbol >= GAPS else NoValue(symbol), version))
     return samples

@@ -17,9 +17,9 @@ from oddspan.mesh.recorded import (
     FETCHING_ROUNDS,
     GAPS,
     KEPT_HOURS,
-    Gap,
-    Sample,
-    Span,
+    NoValue,
+    RecordedSample,
+    RecordedSpan,
     encode_samples,
     hour_rounds,
     recent_rounds,
@@ -37,7 +37,7 @@ _LONG_HOUR_SAMPLES: Final = 40
 _MOST_ORDERS: Final = 32
 _WIDER: Final = {"H": "I", "I": "Q"}
 """Nearly all sensors need two bytes for a reading, and a host holds millions of sensors."""
-_BLANK: Final = Gap.NO_READING.value
+_BLANK: Final = NoValue.NO_READING.value
 
 
 def summons_for(number: int, last: int) -> int:
@@ -81,7 +81,7 @@ class Recorder:
 
     def __init__(self, round_slots: int, archive: Archive) -> None:
         self._hour_rounds = hour_rounds(round_slots)
-        self._ring = array("H", [Gap.RESTARTED.value]) * (recent_rounds(round_slots) + FETCHING_ROUNDS)
+        self._ring = array("H", [NoValue.RESTARTED.value]) * (recent_rounds(round_slots) + FETCHING_ROUNDS)
         self._medians = array(archive.typecode, archive.medians)
         self._hours, self._versions = archive.hours, archive.versions
         self._booted = self._next = self._version = self._turn = -1
@@ -122,10 +122,10 @@ class Recorder:
             self._booted = self._next = number
             hour = number // self._hour_rounds
             del self._medians[max(0, len(self._medians) + hour - self._hours) :]
-            self._add_hours([Gap.RESTARTED.value] * min(hour - self._hours, KEPT_HOURS))
+            self._add_hours([NoValue.RESTARTED.value] * min(hour - self._hours, KEPT_HOURS))
             self._hours = hour
         while self._next < number:
-            self._put(Gap.NO_CLOCK.value)
+            self._put(NoValue.NO_CLOCK.value)
         versions = tuple(each for each in self._versions if each[0] < number)
         if not versions or versions[-1][1] != version:
             versions += ((number if versions else 0, version),)
@@ -154,7 +154,7 @@ class Recorder:
 
     def order(self, codes: Iterable[int]) -> None:
         """A snapshot's single reading goes ahead of long spans."""
-        due = sorted(dict.fromkeys((*self.orders, *codes)), key=lambda code: Span.of(code).length > 1)
+        due = sorted(dict.fromkeys((*self.orders, *codes)), key=lambda code: RecordedSpan.of(code).length > 1)
         self.orders = tuple(due[:_MOST_ORDERS])
 
     def summon(self, summons: int, node: int) -> None:
@@ -167,25 +167,25 @@ class Recorder:
         last, age = divmod(self.summons, 1 << _AGE_BITS)
         if 0 <= self._turn < self._next:
             self._turn = -1
-            self.order([Span(last - age).code])
+            self.order([RecordedSpan(last - age).code])
         if last < self._next:
             self.summons = 0
         if not self.orders:
             return {}
         code, self.orders = self.orders[0], self.orders[1:]
-        first, length, hourly = Span.of(code)
+        first, length, hourly = RecordedSpan.of(code)
         samples = [self._sample(place, hourly) for place in range(first, first + length)]
         return {(FIRST_TOPIC + code, node): encode_samples(samples)}
 
-    def _sample(self, place: int, hourly: bool) -> Sample:
+    def _sample(self, place: int, hourly: bool) -> RecordedSample:
         if hourly:
             age, number = self._hours - place, (place + 1) * self._hour_rounds - 1
-            code = self._medians[-age] if 0 < age <= len(self._medians) else Gap.OVERWRITTEN.value
+            code = self._medians[-age] if 0 < age <= len(self._medians) else NoValue.OVERWRITTEN.value
         elif 0 < self._next - (number := place) <= len(self._ring):
-            code = self._ring[place % len(self._ring)] if place >= self._booted else Gap.RESTARTED.value
+            code = self._ring[place % len(self._ring)] if place >= self._booted else NoValue.RESTARTED.value
         else:
-            code = Gap.OVERWRITTEN.value
+            code = NoValue.OVERWRITTEN.value
         for since, version in reversed(self._versions):
             if since <= number:
-                return Sample(unzigzag(code - GAPS) if code >= GAPS else Gap(code), version)
-        return Sample(Gap.OVERWRITTEN)
+                return RecordedSample(unzigzag(code - GAPS) if code >= GAPS else NoValue(code), version)
+        return RecordedSample(NoValue.OVERWRITTEN)

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.collect.values import SENSOR_BITS, SENSOR_MASK
+from oddspan.mesh.config.letters import Calibration
 from oddspan.mesh.meter import Meter
-from oddspan.mesh.post.letters import Calibration
 from oddspan.mesh.recorder import Archive
 from oddspan.mesh.timetable import USUAL_SWEEPS
 from oddspan.site.learning import Learner
@@ -46,7 +46,7 @@ def read_marks(source: Reader, origin: int) -> frozenset[int]:
     )
 
 
-class Notice(NamedTuple):
+class ScheduleNotice(NamedTuple):
     """That a schedule is about to start."""
 
     tag: int
@@ -56,8 +56,8 @@ class Notice(NamedTuple):
         return bytes((self.tag, min(255, max(0, self.start - number))))
 
     @staticmethod
-    def decode(body: bytes, number: int) -> "Notice":
-        return Notice(body[0], number + body[1])
+    def decode(body: bytes, number: int) -> "ScheduleNotice":
+        return ScheduleNotice(body[0], number + body[1])
 
 
 NOTICE_BYTES: Final = 2
@@ -68,8 +68,8 @@ def tag_of(schedule: ScheduleId) -> int:
     return (schedule[1] + 37 * schedule[0]) % 256
 
 
-def notice_of(schedule: ScheduleId, start: int) -> Notice | None:
-    return None if start == UNDECIDED else Notice(tag_of(schedule), start)
+def notice_of(schedule: ScheduleId, start: int) -> ScheduleNotice | None:
+    return None if start == UNDECIDED else ScheduleNotice(tag_of(schedule), start)
 
 
 class Family(NamedTuple):
@@ -136,7 +136,7 @@ class Branch(NamedTuple):
     """How many slots before its parent it sends, in a pass without stretch."""
 
 
-class Role(NamedTuple):
+class TrunkRole(NamedTuple):
     """A place on the trunk."""
 
     parent: int
@@ -161,7 +161,7 @@ class Detour(NamedTuple):
     """Each escort's first."""
 
 
-class Cluster(NamedTuple):
+class SensorCluster(NamedTuple):
     """What an aggregator counts."""
 
     number: int
@@ -170,14 +170,14 @@ class Cluster(NamedTuple):
     """Those that their values should bear, as the schedule is made."""
 
 
-def write_cluster(out: Writer, cluster: Cluster, node: int) -> None:
+def write_cluster(out: Writer, cluster: SensorCluster, node: int) -> None:
     out.number(cluster.number, 4)
     out.rising(cluster.members, node)
     write_marks(out, cluster.marks, node)
 
 
-def read_cluster(source: Reader, node: int) -> Cluster:
-    return Cluster(source.number(4), frozenset(source.rising(node)), read_marks(source, node))
+def read_cluster(source: Reader, node: int) -> SensorCluster:
+    return SensorCluster(source.number(4), frozenset(source.rising(node)), read_marks(source, node))
 
 
 class Route(Struct, frozen=True, array_like=True):
@@ -189,8 +189,8 @@ class Route(Struct, frozen=True, array_like=True):
     backup: Backup = Backup()
     sweeps: int = USUAL_SWEEPS
     """Of the fallback, in which it listens."""
-    role: Role | None = None
-    cluster: Cluster | None = None
+    role: TrunkRole | None = None
+    cluster: SensorCluster | None = None
     """A sensor with a role and no cluster is a relay, which a mend has put on the trunk."""
     wants_census: bool = False
     """The gateway lacks its last report, so it sends that again once this route serves."""
@@ -226,7 +226,7 @@ class Fallback(NamedTuple):
     ways: tuple[Neighbour, ...]
 
 
-class Links(NamedTuple):
+class CensusLinks(NamedTuple):
     neighbours: tuple[int, ...]
     """Those whose probes a sensor counts."""
     turn: int
@@ -236,7 +236,7 @@ class Links(NamedTuple):
 class Flash(Struct, array_like=True):
     depth: int
     """Its rank as installed, which times its cell in the downlink. So any gateway can write to it."""
-    links: Links
+    links: CensusLinks
     fallback: Fallback
     route: Route
     coming: Route | None = None

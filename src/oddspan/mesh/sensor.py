@@ -12,18 +12,18 @@ from oddspan.mesh.census import Census
 from oddspan.mesh.collect.backups import Backups
 from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
 from oddspan.mesh.collect.carrier import Carrier
-from oddspan.mesh.collect.cells import Child, Parent, Receipt
+from oddspan.mesh.collect.cells import CellReceipt, Child, Parent
 from oddspan.mesh.collect.fallback import Sweeper
 from oddspan.mesh.collect.reports import FIRST_PLAN, UNASKED, Question
 from oddspan.mesh.collect.values import Kinds
-from oddspan.mesh.downlink import Heading, Parcel, Porter
+from oddspan.mesh.config.letters import Letter
+from oddspan.mesh.downlink import Forwarder, Heading, Parcel
 from oddspan.mesh.mac import beacons, detours, frames, ticks
 from oddspan.mesh.mac.beacons import Beacon
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.memory import Memory
-from oddspan.mesh.notes import Roster, Trouble, encode_neighbours, receipt_for
-from oddspan.mesh.post.letters import Letter
+from oddspan.mesh.notes import ClusterRoster, SeatTrouble, encode_neighbours, receipt_for
 from oddspan.mesh.radio import CHARGE, MOTION, RAW, SAMPLE, Steps
 from oddspan.mesh.recorder import Recorder
 from oddspan.mesh.rollcall import RollCall
@@ -32,13 +32,21 @@ from oddspan.mesh.routes import (
     WAKERS,
     Flash,
     Neighbour,
-    Notice,
-    Role,
     Route,
+    ScheduleNotice,
+    TrunkRole,
     notice_of,
 )
 from oddspan.mesh.settings import Settings
-from oddspan.mesh.states import CONFIRMING, PARENT_ONLY, SCANNING, TAKING, Outcome, Standing, State
+from oddspan.mesh.states import (
+    CONFIRMING,
+    PARENT_ONLY,
+    SCANNING,
+    TAKING,
+    Outcome,
+    SensorState,
+    SensorStateMachine,
+)
 from oddspan.mesh.timetable import (
     CENSUS_ROUNDS,
     HELPERS_LANE,
@@ -88,6 +96,7 @@ class Sensor:
         "_dated",
         "_dozing_slots",
         "_first_plan",
+        "_forwarder",
         "_hails",
         "_helper",
         "_kinds",
@@ -95,7 +104,6 @@ class Sensor:
         "_next_plan",
         "_notes",
         "_parent",
-        "_porter",
         "_recorder",
         "_report_round",
         "_roll_call",
@@ -119,14 +127,21 @@ class Sensor:
         kinds: Kinds,
         settings: Settings,
     ) -> None:
-        self.link, self.held, self.standing = Link(node, timetable), flash, Standing(State.ATTACHED)
+        self.link, self.held, self.standing = (
+            Link(node, timetable),
+            flash,
+            SensorStateMachine(SensorState.ATTACHED),
+        )
         self._channel, self._kinds, self._first_plan = channel, kinds, settings.first_plan
         self._parent, self._child = Parent(self.link, kinds.count), Child(self.link, kinds.count)
         self._carrier = Carrier(self.link, kinds)
         self._backups = Backups(self.link, kinds.count, self._parent, self._child)
         self._sweeper = Sweeper(self.link)
-        self._battery, self._porter = Reporter(node, settings), Porter(self.link, flash.depth, self._apply)
-        self._memory = Memory(self.link, self._carrier, self._porter)
+        self._battery, self._forwarder = (
+            Reporter(node, settings),
+            Forwarder(self.link, flash.depth, self._apply),
+        )
+        self._memory = Memory(self.link, self._carrier, self._forwarder)
         self.link.make_room = self._memory.make_room
         self._roll_call = RollCall()
         self._recorder = Recorder(timetable.round_slots, flash.archive)
@@ -164,14 +179,14 @@ class Sensor:
         link, held, standing, start = self.link, self.held, self.standing, slot or 0
         if slot is None:
             self._battery.rebooted()
-            standing.state = State.BLIND
+            standing.state = SensorState.BLIND
             self._carrier.relay.plan = Question(*held.plan) if held.plan else UNASKED
         elif slot:
             link.synced = slot // link.timetable.round_slots
         elif held.route.cluster:
             self._carrier.relay.plan = Question(FIRST_PLAN, [self._first_plan])
         while True:
-            if standing.state is State.BLIND:
+            if standing.state is SensorState.BLIND:
                 blind = beacons.scan_blindly(link, held.fallback.rank, len(held.links.neighbours))
                 yield from self._wake(beacon := (yield from blind))
                 if (held.route.families or held.route.role) and not beacon.spread:  # For its children.
@@ -198,7 +213,7 @@ class Sensor:
                 self._notes |= self._recorder.reply(link.node)
                 self._parent.summons = self._recorder.summons
             revised_uc = calibration.capacity_uc if calibration else 0
-            heard = standing.state is not State.LOST  # A whole mesh's notes would jam its return.
+            heard = standing.state is not SensorState.LOST  # A whole mesh's notes would jam its return.
             if heard and self._battery.has_turn(link.round):
                 motion = yield (MOTION,)
                 if (code := (yield from self._battery.report(revised_uc, motion))) is not None:
@@ -216,7 +231,7 @@ class Sensor:
             cargo = Cargo({link.node * self._kinds.count + kind: value}, self._take_notes(), [])
             receipt = yield from self._use_cells(cargo)
             last = not (self._hails or held.coming or link.timetable.busy_slots < link.timetable.round_slots)
-            quiet = receipt is Receipt.CONFIRMED and self._is_quiet(cargo)
+            quiet = receipt is CellReceipt.CONFIRMED and self._is_quiet(cargo)
             if quiet and not (yield from link.doze(self._dozing_slots or self._plan_doze(), last)):
                 standing.note(Outcome.REACHED)
                 self._bypassing = 0
@@ -231,22 +246,24 @@ class Sensor:
                 yield from ticks.keep_time(link, held.route)
             start = link.base + link.timetable.round_slots
 
-    def _use_cells(self, cargo: Cargo) -> Steps[Receipt]:
+    def _use_cells(self, cargo: Cargo) -> Steps[CellReceipt]:
         route, state = self.held.route, self.standing.state
         self._carrier.open(route, cargo)
         if route.families and state in CONFIRMING:
-            yield from self._parent.collect(route.families, cargo, self._notice(), state is State.RESTING)
-        receipt = Receipt.UNCONFIRMED
+            yield from self._parent.collect(
+                route.families, cargo, self._notice(), state is SensorState.RESTING
+            )
+        receipt = CellReceipt.UNCONFIRMED
         if route.seat:
-            for_time = state is State.LOST or (self._bypassing < _BYPASSING_ROUNDS and not route.role)
-            receipt = yield from self._child.report(route.seat, cargo, for_time, state is State.LOST)
+            for_time = state is SensorState.LOST or (self._bypassing < _BYPASSING_ROUNDS and not route.role)
+            receipt = yield from self._child.report(route.seat, cargo, for_time, state is SensorState.LOST)
             self._heed(self._child.notice)
             if self._child.summons:
                 self._recorder.summon(self._child.summons, self.link.node)
                 self._child.summons = 0
-        if receipt is Receipt.CONFIRMED:
+        if receipt is CellReceipt.CONFIRMED:
             self._helper = None
-        if (route.families or route.role) and state is State.ATTACHED:
+        if (route.families or route.role) and state is SensorState.ATTACHED:
             self._call_roll()
         return receipt
 
@@ -254,35 +271,35 @@ class Sensor:
         """Whether it will only listen in its own slots from here to the downlink, unless it hears a frame."""
         link, route, ways = self.link, self.held.route, self.held.fallback.ways
         has_duties = route.role or route.watches or (ways and not ways[0].rank)
-        is_busy = cargo or link.in_census or self._waking >= link.round or not self._porter.is_idle
-        return self.standing.state is State.ATTACHED and not (has_duties or is_busy)
+        is_busy = cargo or link.in_census or self._waking >= link.round or not self._forwarder.is_idle
+        return self.standing.state is SensorState.ATTACHED and not (has_duties or is_busy)
 
     def _plan_doze(self) -> list[int]:
         """Those slots. Most sensors end most rounds in them, and one step for all spares the simulator."""
         slots = self._backups.slots(self.held.route.backup, self.link.timetable.backups.stop)
-        for phase in self._fallback_cells(), self._porter.own_slots(self.held.fallback.rank):
+        for phase in self._fallback_cells(), self._forwarder.own_slots(self.held.fallback.rank):
             slots += [slot for slot in phase if not slots or slot > slots[-1]]
-        if not (self._backups.is_busy or self._sweeper.is_busy or self._porter.is_busy):
+        if not (self._backups.is_busy or self._sweeper.is_busy or self._forwarder.is_busy):
             self._dozing_slots = slots
         return slots
 
-    def _collect(self, cargo: Cargo, receipt: Receipt) -> Steps[Outcome]:
+    def _collect(self, cargo: Cargo, receipt: CellReceipt) -> Steps[Outcome]:
         """From the backups to the last call."""
         route, carrier, state = self.held.route, self._carrier, self.standing.state
         self._dozing_slots = None
-        if receipt is Receipt.TOLD_TO_REST:
+        if receipt is CellReceipt.TOLD_TO_REST:
             return Outcome.TOLD_TO_REST
         role = route.role if state in CONFIRMING else None
-        if receipt is not Receipt.CONFIRMED and state in PARENT_ONLY and not role:
+        if receipt is not CellReceipt.CONFIRMED and state in PARENT_ONLY and not role:
             return Outcome.MISSED
-        refused = receipt is not Receipt.CONFIRMED and self._child.silent_rounds != 1
+        refused = receipt is not CellReceipt.CONFIRMED and self._child.silent_rounds != 1
         refused &= bool(route.seat)
-        helps = state in TAKING or (state is State.BLOCKED and not refused)
+        helps = state in TAKING or (state is SensorState.BLOCKED and not refused)
         backup = route.backup if helps else route.backup._replace(width=0)
         taken = yield from self._backups.run(backup, route.seat, cargo, carrier.hand_over)
         if role or (route.watches and state not in SCANNING):
             detours.open_round(self.link, route)
-        if role or self._porter.receivers():  # It would else acknowledge a parcel on a beat, and drop it.
+        if role or self._forwarder.receivers():  # It would else acknowledge a parcel on a beat, and drop it.
             self._open_downlink()
         delivered = role is None or (yield from carrier.relay.standing_pass(role, self._fallback_cells()))
         if role and delivered:
@@ -301,7 +318,7 @@ class Sensor:
             return Outcome.REACHED
         if self._misses_its_gateway(cargo):
             return Outcome.TOLD_TO_REST
-        return Outcome.STUCK if taken or receipt is Receipt.CONFIRMED else Outcome.MISSED
+        return Outcome.STUCK if taken or receipt is CellReceipt.CONFIRMED else Outcome.MISSED
 
     def _misses_its_gateway(self, cargo: Cargo) -> bool:
         """The gateway's own cluster has no aggregator to send it to rest, so each of its children does.
@@ -313,12 +330,12 @@ class Sensor:
         unwanted = self.link.node in self._kinds.sensors(cargo.values)
         return silent and unwanted and seat is not None and Neighbour(seat.parent, 0) in ways
 
-    def _serve_calls(self, role: Role | None, forsaken: bool) -> Steps[Outcome | None]:
+    def _serve_calls(self, role: TrunkRole | None, forsaken: bool) -> Steps[Outcome | None]:
         """Returns the round's outcome, if it is an aggregator."""
         link, held, relay = self.link, self.held, self._carrier.relay
         lead = role.lead if role else held.fallback.rank * _CALL_HOP_SLOTS // RING_RANKS
         # One that scans must be free in time for the wake-ups. Any other stays for a late call.
-        calm = self.standing.state is State.ATTACHED
+        calm = self.standing.state is SensorState.ATTACHED
         stays = self._open_downlink() and calm and self._uncalled < _SILENT_GATEWAY_ROUNDS
         cell = link.timetable.downlink_cell(min(held.depth, held.fallback.rank))
         early = link.timetable.downlink - link.timetable.train_slots
@@ -332,7 +349,7 @@ class Sensor:
             return None
         if call:
             if held.route.cluster.number in call.unread:
-                roster = Roster(held.route.schedule, held.route.cluster)
+                roster = ClusterRoster(held.route.schedule, held.route.cluster)
                 self._notes[Topic.CLUSTER, link.node] = roster.encode(link.node)
             return Outcome.TOLD_TO_REST if call.rest else Outcome.REACHED
         if forsaken:
@@ -368,17 +385,21 @@ class Sensor:
         """A parcel that goes against the downlink's order comes in the fallback."""
         for message in messages:
             if message.kind == frames.PARCEL and self._open_downlink():
-                self._porter.take(message)
+                self._forwarder.take(message)
         return self._carrier.unpack(messages)
 
     def _take_notes(self) -> Notes:
         link, child, route = self.link, self._child, self.held.route
         notes, self._notes = self._notes, {}
         unsure = self.held.coming and self._is_adrift and not (link.round + link.node) % _UNTOLD_ROUNDS
-        if self.standing.state is State.LOST:  # Its whole region may rest, which says nothing of its seat.
+        if (
+            self.standing.state is SensorState.LOST
+        ):  # Its whole region may rest, which says nothing of its seat.
             child.rounds = child.failures = 0
         elif child.tells_trouble() or unsure:
-            notes[Topic.TROUBLE, link.node] = Trouble(route.schedule, child.rounds, child.failures).encode()
+            notes[Topic.TROUBLE, link.node] = SeatTrouble(
+                route.schedule, child.rounds, child.failures
+            ).encode()
         if self._sweeper.deaf_rounds >= _DEAF_ROUNDS:
             self._sweeper.deaf_rounds, gateway = 0, [way.node for way in self.held.fallback.ways[:1]]
             notes[Topic.BLOCKED, link.node] = encode_neighbours(gateway, link.node)
@@ -391,24 +412,24 @@ class Sensor:
     def _upkeep(self) -> Steps[None]:
         """The end of the round: the downlink or the census, and beacons."""
         link, state = self.link, self.standing.state
-        if link.in_census and state is not State.LOST:
+        if link.in_census and state is not SensorState.LOST:
             report_round = last_census(link.round, link.census) + CENSUS_ROUNDS + self.held.links.turn
             if not self._census or report_round != self._report_round:
                 self._census, self._report_round = Census(self.held.links.neighbours), report_round
-            yield from link.run_errands(link.end)
+            yield from link.run_tasks(link.end)
             yield from self._census.take_part(link)
             self._unheard = self._census.unheard() if self.held.route.schedule[1] < 0 else self._unheard
         else:
             self._open_downlink()
         if self._waking >= link.round:
             yield from beacons.wake_up(link, self.held.fallback.rank, self._waking_error)
-        if state is State.LOST and beacons.has_drifted(link):
+        if state is SensorState.LOST and beacons.has_drifted(link):
             self.standing.note(Outcome.DRIFTED)
         elif state in SCANNING and (
             beacon := (yield from beacons.scan_in_time(link, self.held.fallback.ways))
         ):
             yield from self._wake(beacon)
-        if self._porter.is_open:
+        if self._forwarder.is_open:
             yield from self._finish_downlink()
         if state not in SCANNING:
             yield from self._send_beacons()
@@ -430,23 +451,23 @@ class Sensor:
 
     def _open_downlink(self) -> bool:
         """Returns whether it takes part in this round's."""
-        if self.standing.state is not State.LOST and not self.link.in_census:
-            self._porter.open(self.held.fallback.rank)
-        return self._porter.is_open
+        if self.standing.state is not SensorState.LOST and not self.link.in_census:
+            self._forwarder.open(self.held.fallback.rank)
+        return self._forwarder.is_open
 
     def _finish_downlink(self) -> Steps[None]:
-        link, porter = self.link, self._porter
-        yield from porter.finish()
-        if porter.blocked:
-            self._notes[Topic.BLOCKED, link.node] = encode_neighbours(porter.blocked, link.node)
-        if porter.asleep:
+        link, forwarder = self.link, self._forwarder
+        yield from forwarder.finish()
+        if forwarder.blocked:
+            self._notes[Topic.BLOCKED, link.node] = encode_neighbours(forwarder.blocked, link.node)
+        if forwarder.asleep:
             self._take_on(Hail(draw(TRAIN_LANES, link.node, link.round), period=1, rounds=1, spread=True))
 
-    def _notice(self) -> Notice | None:
+    def _notice(self) -> ScheduleNotice | None:
         coming = self.held.coming
         return notice_of(coming.schedule, coming.start) if coming and coming.start > self.link.round else None
 
-    def _heed(self, notice: Notice | None) -> None:
+    def _heed(self, notice: ScheduleNotice | None) -> None:
         if notice and (coming := self.held.coming) and notice == notice_of(coming.schedule, notice.start):
             self.held.coming = replace(coming, start=notice.start)
 
@@ -480,7 +501,7 @@ class Sensor:
 
     def _wake(self, beacon: Beacon) -> Steps[None]:
         link, fallback = self.link, self.held.fallback
-        if self.standing.state in (State.LOST, State.BLIND):
+        if self.standing.state in (SensorState.LOST, SensorState.BLIND):
             self._woken = link.round
         self.standing.note(Outcome.BEACON)
         self._child.silent_rounds = self._uncalled = 0

@@ -19,7 +19,7 @@ from enum import Enum
 from typing import Final
 
 
-class State(Enum):
+class SensorState(Enum):
     ATTACHED = 0
     BLOCKED = 1
     UNCALLED = 2
@@ -44,44 +44,44 @@ class Outcome(Enum):
     """Its clock may be so far out that timing a scan by it saves nothing."""
 
 
-TRANSITIONS: Final[dict[tuple[State, Outcome], tuple[int, State]]] = {
+TRANSITIONS: Final[dict[tuple[SensorState, Outcome], tuple[int, SensorState]]] = {
     # In this state, after this outcome:     in so many rounds running, to this state.
-    (State.ATTACHED, Outcome.STUCK): (4, State.BLOCKED),
-    (State.ATTACHED, Outcome.MISSED): (2, State.DETACHED),
-    (State.ATTACHED, Outcome.NO_CALL): (5, State.UNCALLED),
-    (State.ATTACHED, Outcome.TOLD_TO_REST): (1, State.RESTING),
-    (State.BLOCKED, Outcome.REACHED): (6, State.ATTACHED),
-    (State.BLOCKED, Outcome.MISSED): (1, State.DETACHED),
-    (State.BLOCKED, Outcome.TOLD_TO_REST): (1, State.RESTING),
-    (State.UNCALLED, Outcome.REACHED): (1, State.ATTACHED),
-    (State.UNCALLED, Outcome.NO_CALL): (20, State.RESTING),
-    (State.UNCALLED, Outcome.TOLD_TO_REST): (1, State.RESTING),
-    (State.UNCALLED, Outcome.BEACON): (1, State.ATTACHED),
-    (State.DETACHED, Outcome.REACHED): (1, State.ATTACHED),
-    (State.DETACHED, Outcome.MISSED): (6, State.LOST),
-    (State.DETACHED, Outcome.TOLD_TO_REST): (1, State.LOST),
-    (State.DETACHED, Outcome.BEACON): (1, State.ATTACHED),
-    (State.RESTING, Outcome.REACHED): (1, State.ATTACHED),
-    (State.RESTING, Outcome.MISSED): (1, State.LOST),
-    (State.RESTING, Outcome.NO_CALL): (2, State.LOST),
-    (State.RESTING, Outcome.TOLD_TO_REST): (2, State.LOST),
-    (State.LOST, Outcome.REACHED): (1, State.ATTACHED),
-    (State.LOST, Outcome.BEACON): (1, State.ATTACHED),
-    (State.LOST, Outcome.DRIFTED): (1, State.BLIND),
-    (State.BLIND, Outcome.BEACON): (1, State.ATTACHED),
+    (SensorState.ATTACHED, Outcome.STUCK): (4, SensorState.BLOCKED),
+    (SensorState.ATTACHED, Outcome.MISSED): (2, SensorState.DETACHED),
+    (SensorState.ATTACHED, Outcome.NO_CALL): (5, SensorState.UNCALLED),
+    (SensorState.ATTACHED, Outcome.TOLD_TO_REST): (1, SensorState.RESTING),
+    (SensorState.BLOCKED, Outcome.REACHED): (6, SensorState.ATTACHED),
+    (SensorState.BLOCKED, Outcome.MISSED): (1, SensorState.DETACHED),
+    (SensorState.BLOCKED, Outcome.TOLD_TO_REST): (1, SensorState.RESTING),
+    (SensorState.UNCALLED, Outcome.REACHED): (1, SensorState.ATTACHED),
+    (SensorState.UNCALLED, Outcome.NO_CALL): (20, SensorState.RESTING),
+    (SensorState.UNCALLED, Outcome.TOLD_TO_REST): (1, SensorState.RESTING),
+    (SensorState.UNCALLED, Outcome.BEACON): (1, SensorState.ATTACHED),
+    (SensorState.DETACHED, Outcome.REACHED): (1, SensorState.ATTACHED),
+    (SensorState.DETACHED, Outcome.MISSED): (6, SensorState.LOST),
+    (SensorState.DETACHED, Outcome.TOLD_TO_REST): (1, SensorState.LOST),
+    (SensorState.DETACHED, Outcome.BEACON): (1, SensorState.ATTACHED),
+    (SensorState.RESTING, Outcome.REACHED): (1, SensorState.ATTACHED),
+    (SensorState.RESTING, Outcome.MISSED): (1, SensorState.LOST),
+    (SensorState.RESTING, Outcome.NO_CALL): (2, SensorState.LOST),
+    (SensorState.RESTING, Outcome.TOLD_TO_REST): (2, SensorState.LOST),
+    (SensorState.LOST, Outcome.REACHED): (1, SensorState.ATTACHED),
+    (SensorState.LOST, Outcome.BEACON): (1, SensorState.ATTACHED),
+    (SensorState.LOST, Outcome.DRIFTED): (1, SensorState.BLIND),
+    (SensorState.BLIND, Outcome.BEACON): (1, SensorState.ATTACHED),
 }
 """Any other outcome leaves the state as it is. A reboot leads to BLIND."""
 
-CONFIRMING: Final = (State.ATTACHED, State.BLOCKED, State.UNCALLED, State.RESTING)
-TAKING: Final = (State.ATTACHED, State.UNCALLED)
-SCANNING: Final = (State.UNCALLED, State.DETACHED, State.LOST)
-PARENT_ONLY: Final = (State.RESTING, State.LOST)
+CONFIRMING: Final = (SensorState.ATTACHED, SensorState.BLOCKED, SensorState.UNCALLED, SensorState.RESTING)
+TAKING: Final = (SensorState.ATTACHED, SensorState.UNCALLED)
+SCANNING: Final = (SensorState.UNCALLED, SensorState.DETACHED, SensorState.LOST)
+PARENT_ONLY: Final = (SensorState.RESTING, SensorState.LOST)
 
 
-class Standing:
+class SensorStateMachine:
     __slots__ = ("_outcome", "_run", "state")
 
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: SensorState) -> None:
         self.state, self._outcome = state, Outcome.REACHED
         self._run = 0
         """Rounds in this state with the last outcome."""
@@ -89,7 +89,7 @@ class Standing:
     def note(self, outcome: Outcome) -> None:
         self._run = self._run + 1 if outcome is self._outcome else 1
         self._outcome = outcome
-        if outcome is not Outcome.REACHED or self.state is not State.ATTACHED:
+        if outcome is not Outcome.REACHED or self.state is not SensorState.ATTACHED:
             rounds, state = TRANSITIONS.get((self.state, outcome), (0, self.state))
             if state is not self.state and self._run >= rounds:
                 self.state, self._run = state, 0

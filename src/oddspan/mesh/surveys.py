@@ -9,8 +9,8 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
+from oddspan.mesh.config.layouts import MeshLayout, homes_of
 from oddspan.mesh.planner.graph import Graph, Ints
-from oddspan.mesh.post.layouts import Layout, homes_of
 from oddspan.mesh.timetable import RING_RANKS, Timetable
 from oddspan.site.survey import Survey
 
@@ -29,14 +29,14 @@ class Surveys:
         self._places: dict[tuple[int, int], _Places] = {}
         """By a layout's index, and a gateway's row."""
 
-    def graph(self, layout: Layout, row: int) -> Graph:
+    def graph(self, layout: MeshLayout, row: int) -> Graph:
         graph = self._plain(layout, layout.survey(row))
         if layout.index:
             layout.retrace(row, self._places.__contains__, self._place)
             _, graph.ranks, graph.depths = self._places[layout.index, row]
         return graph
 
-    def with_wards(self, layout: Layout, row: int, wards: tuple[int, ...]) -> Graph:
+    def with_wards(self, layout: MeshLayout, row: int, wards: tuple[int, ...]) -> Graph:
         """With all that it can reach of these gateways' meshes. Every sensor keeps its depth.
 
         If the meshes together are much deeper than each, a sweep of the fallback has no time to cross them.
@@ -54,10 +54,10 @@ class Surveys:
         graph.ranks = np.where(graph.keeps_ways | (change <= RING_RANKS), ranks, graph.ranks)
         return graph
 
-    def _plain(self, layout: Layout, survey: Survey) -> Graph:
+    def _plain(self, layout: MeshLayout, survey: Survey) -> Graph:
         return Graph(survey, Timetable.of(self._round_slots, layout.site.timed.extent), self._value_bytes)
 
-    def _place(self, layout: Layout, index: int, row: int) -> None:
+    def _place(self, layout: MeshLayout, index: int, row: int) -> None:
         """Unless it is installed afresh, a sensor keeps its depth, and its rank while that is about right."""
         graph = self._plain(layout, layout.survey(row))
         sensors, ranks, depths = graph.nodes[:-1], graph.ranks, graph.ranks.copy()

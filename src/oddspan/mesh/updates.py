@@ -11,15 +11,15 @@ from oddspan.mesh.downlink import Heading, Parcel
 from oddspan.mesh.routes import (
     Backup,
     Branch,
+    CensusLinks,
     Detour,
     Fallback,
     Family,
-    Links,
     Neighbour,
-    Role,
     Route,
     ScheduleId,
     Seat,
+    TrunkRole,
     Way,
     read_cluster,
     read_schedule,
@@ -52,18 +52,18 @@ class Update(NamedTuple):
     """Another route in the schedule that serves. A cluster without members stands for the one that it has."""
     plan: Question | None = None
     """For one that is about to become an aggregator, so that its first round needs no call."""
-    links: Links | None = None
+    links: CensusLinks | None = None
     letter: bytes | None = None
     census: int | None = None
     """The first round of one that the gateway orders."""
-    brood: "tuple[Nestling, ...]" = ()
+    brood: "tuple[NestedUpdate, ...]" = ()
     """Updates for its children in `route`, in the order of their seats. It hands them on."""
     polite: bool = False
     """The mend is a deputy's, and is refused by a sensor that its own gateway still serves."""
     recast: bool = False
     """The mend gives only a role, and the rest of the route stays. It then takes a quarter of the bytes."""
     fetch: tuple[int, ...] = ()
-    """The codes of the spans of its history that it is to send. A nestling has none."""
+    """The codes of the spans of its history that it is to send. A nested update has none."""
 
     def encode(self, node: int) -> bytes:
         out = Writer()
@@ -85,7 +85,7 @@ class Update(NamedTuple):
         ]
 
 
-class Nestling(NamedTuple):
+class NestedUpdate(NamedTuple):
     """A child's update inside its parent's. Its seat then takes two bits, in place of thirty."""
 
     node: int
@@ -95,12 +95,12 @@ class Nestling(NamedTuple):
 
 
 class _Nest(NamedTuple):
-    """What a nestling's route is written against."""
+    """What a nested update's route is written against."""
 
     parent: int
     route: Route
     before: Seat | None
-    """Of the last nestling."""
+    """Of the last nested update."""
 
     def free(self, family: Family) -> int:
         before = self.before
@@ -152,7 +152,7 @@ def _read_update(source: Reader, heading: Heading, node: int, nest: _Nest | None
             raise DecodeError("a brood is too deep")
         child, deeper = node + source.signed(8), source.signed(6)
         own = _read_update(source, heading, child, _Nest(node, route, before), levels - 1)
-        brood.append(Nestling(child, deeper, own))
+        brood.append(NestedUpdate(child, deeper, own))
         before = own.route.seat if own.route else before
     return update._replace(brood=tuple(brood))
 
@@ -314,7 +314,7 @@ def _read_route(
     )
 
 
-def _write_role(out: Writer, role: Role, node: int) -> None:
+def _write_role(out: Writer, role: TrunkRole, node: int) -> None:
     out.signed(role.parent - node, 8)
     for slots in role.lead, role.gap, role.span:
         out.number(slots, 6)
@@ -326,10 +326,10 @@ def _write_role(out: Writer, role: Role, node: int) -> None:
     out.number(role.turns - 1)
 
 
-def _read_role(source: Reader, node: int) -> Role:
+def _read_role(source: Reader, node: int) -> TrunkRole:
     parent, lead, gap, span = node + source.signed(8), source.number(6), source.number(6), source.number(6)
     children = tuple(Branch(node + source.signed(8), source.number(4)) for _ in range(source.number()))
-    return Role(parent, lead, gap, span, children, source.number(), 1 + source.number())
+    return TrunkRole(parent, lead, gap, span, children, source.number(), 1 + source.number())
 
 
 def _write_mend(out: Writer, route: Route, node: int) -> None:
@@ -352,14 +352,14 @@ def _read_nodes(source: Reader, origin: int, bits: int) -> tuple[int, ...]:
     return tuple(accumulate(steps, initial=origin))[1:]
 
 
-def _write_links(out: Writer, links: Links, node: int) -> None:
+def _write_links(out: Writer, links: CensusLinks, node: int) -> None:
     """A gateway comes last in a list, though a later sensor's address is higher."""
     _write_nodes(out, links.neighbours, node, 4)
     out.number(links.turn, 3)
 
 
-def _read_links(source: Reader, node: int) -> Links:
-    return Links(_read_nodes(source, node, 4), source.number(3))
+def _read_links(source: Reader, node: int) -> CensusLinks:
+    return CensusLinks(_read_nodes(source, node, 4), source.number(3))
 
 
 def _write_fallback(out: Writer, fallback: Fallback, node: int) -> None:

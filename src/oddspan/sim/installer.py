@@ -9,11 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh.baselines import raw
+from oddspan.mesh.config.versions import MeshConfigs
 from oddspan.mesh.install import VALUE_BYTES, Kit
 from oddspan.mesh.planner.graph import HUB_LINKS
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
-from oddspan.mesh.post.editions import Editions
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.settings import Settings
 from oddspan.mesh.surveys import Surveys
@@ -45,10 +45,10 @@ class Installer:
         # Where links fade, only the wary schedule bears a cold start.
         settled = Traffic() if isinstance(site, Excerpt) and not site.burst_slots else None
         kit = Kit(settings, site.timed.extent, self._surveys, settled)
-        self._firmware, self.timing = raw.Kit(settings) if self._raw else kit, kit.timetable
+        self._firmware, self.timing = raw.RawKit(settings) if self._raw else kit, kit.timetable
         """All nodes must share the timing. It is in no letter, so under another all are installed afresh."""
-        self._editions: Editions = before._editions if before else Editions(site)
-        self._edition = self._editions.of(site) if before else self._editions.current
+        self._configs: MeshConfigs = before._configs if before else MeshConfigs(site)
+        self._config = self._configs.of(site) if before else self._configs.current
         self._addresses = site.addresses(nodes).tolist()
         gateways, sensors = nodes[nodes >= site.sensors], nodes[nodes < first.sensors]
         self._row = dict(
@@ -56,12 +56,12 @@ class Installer:
         )
         self._channel = dict(zip(sensors.tolist(), first.channels_of(sensors).tolist(), strict=True))
         """As installed. A later sensor's is in its flash."""
-        self.survey = self._edition.layout.survey
+        self.survey = self._config.layout.survey
         self.homes: list[int] = [row for row in np.unique(site.home_of(nodes)).tolist() if row >= 0]
         for row in self._row.values() if site.revision else ():
             # Now, and not in mid-round: its neighbours' sensors may come as guests.
             if site.in_use([site.sensors + row])[0]:
-                self._edition.expected(self.survey(row).nodes[:-1].tolist())
+                self._config.expected(self.survey(row).nodes[:-1].tolist())
 
     @cached_property
     def fingerprint(self) -> bytes:
@@ -75,12 +75,12 @@ class Installer:
     def commission(self, only: Set[int] | None = None) -> dict[int, bytes]:
         flash: dict[int, bytes] = {}
         for row in self.homes:
-            flash |= self._firmware.commission(self._edition, row, only)
+            flash |= self._firmware.commission(self._config, row, only)
         return {node: flash.get(node, b"") for node in self._addresses if only is None or node in only}
 
     def announce(self) -> None:
         """Tell the running gateways that its revision is in force."""
-        self._editions.current = self._edition
+        self._configs.current = self._config
 
     @property
     def shift_rounds(self) -> int:
@@ -100,5 +100,5 @@ class Installer:
 
     def boot(self, node: int, flash: bytes) -> Firmware:
         if node in self._row:
-            return self._firmware.boot_gateway(self._editions, self._row[node], flash)
+            return self._firmware.boot_gateway(self._configs, self._row[node], flash)
         return self._firmware.boot_sensor(node, self._channel.get(node, 0), flash)

@@ -42,7 +42,7 @@ def test_a_lost_or_stale_reference_never_gives_a_wrong_value(steps):
             assert opened == values or (opened is None and block.base is not None)
 
 
-def test_a_block_is_not_opened_against_another_edition_of_the_last_round():
+def test_a_block_is_not_opened_against_another_config_of_the_last_round():
     sender, gateway = Chain(), Chain()
     gateway.unpack(sender.pack(SENDER, 0, {0: 1, 4: 2}, KINDS, afresh=True), 0, KINDS)
     sender.pack(SENDER, 0, {0: 50, 4: 60}, KINDS, afresh=True)

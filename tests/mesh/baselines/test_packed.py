@@ -13,7 +13,7 @@ from oddspan.mesh.gateway import shifts
 from oddspan.mesh.planner import repairs, spines
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
-from oddspan.mesh.planner.schedule import Givens, draft, finish
+from oddspan.mesh.planner.schedule import PlannerInputs, draft, finish
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.timetable import Timetable
@@ -181,7 +181,11 @@ def test_worn_meshes_keep_their_ways_within_room_and_time(tmp_path, monkeypatch)
     wear, alive = Wear(graph), np.ones(graph.size, bool)
     for seed in range(6):
         made = finish(
-            draft(graph, wear, Givens(Estimates(graph).tries(), alive, ~alive, Traffic(weight=6), {}, seed))
+            draft(
+                graph,
+                wear,
+                PlannerInputs(Estimates(graph).tries(), alive, ~alive, Traffic(weight=6), {}, seed),
+            )
         )
         wear.serve(made.load_uc, shifts.SHIFT_ROUNDS)
         top = made.routes[site.sensors].role

@@ -11,28 +11,28 @@ from oddspan.mesh.collect import cargo, cells
 from oddspan.mesh.collect.cargo import Cargo, Topic
 from oddspan.mesh.collect.feeders import Reach
 from oddspan.mesh.collect.reports import Label, Question, Report
-from oddspan.mesh.collect.trunk import Call, Pass
+from oddspan.mesh.collect.trunk import Call, TrunkPass
 from oddspan.mesh.downlink import Heading, Parcel
 from oddspan.mesh.mac.detours import Envelope
 from oddspan.mesh.routes import (
     Backup,
     Branch,
-    Cluster,
     Detour,
     Fallback,
     Family,
     Neighbour,
-    Notice,
-    Role,
     Route,
+    ScheduleNotice,
     Seat,
+    SensorCluster,
+    TrunkRole,
     Way,
 )
-from oddspan.mesh.updates import Hail, Nestling, Update
+from oddspan.mesh.updates import Hail, NestedUpdate, Update
 
 NODE, KINDS, ROUND = 700, 4, 5000
 HEADING = Heading((1, 4900), 5003)
-ROLE = Role(650, 80, 12, 200, (Branch(731, 11), Branch(690, 23)))
+ROLE = TrunkRole(650, 80, 12, 200, (Branch(731, 11), Branch(690, 23)))
 
 
 def test_an_update():
@@ -44,7 +44,7 @@ def test_an_update():
         Backup(40, 3, 4, (Way(699, 60), Way(701, 9, proxy=True), Way(12, 8, True))),
         8,
         ROLE,
-        Cluster(9, frozenset({3, NODE, 5999})),
+        SensorCluster(9, frozenset({3, NODE, 5999})),
         True,
     )
     fallback = Fallback(200, True, (Neighbour(6000, 0), Neighbour(702, 230)))
@@ -65,11 +65,11 @@ def test_a_child_s_route_takes_half_the_bytes_inside_its_parent_s_update():
         return Route(HEADING.schedule, HEADING.start, seat, families, Backup(), 8)
 
     first, second, low = Family(30, 12, 5), Family(95, 3, 6), Family(4, 1, 6)
-    below = Nestling(650, 40, Update(route(Seat(690, low, 0, 1))))
+    below = NestedUpdate(650, 40, Update(route(Seat(690, low, 0, 1))))
     brood = (
-        Nestling(690, -8, Update(route(Seat(NODE, first, 0, 2), low), letter=b"x", brood=(below,))),
-        Nestling(720, 30, Update(route(Seat(NODE, first, 5, 1)))),
-        Nestling(730, 31, leaf := Update(route(Seat(NODE, second, 0, 1)))),
+        NestedUpdate(690, -8, Update(route(Seat(NODE, first, 0, 2), low), letter=b"x", brood=(below,))),
+        NestedUpdate(720, 30, Update(route(Seat(NODE, first, 5, 1)))),
+        NestedUpdate(730, 31, leaf := Update(route(Seat(NODE, second, 0, 1)))),
     )
     update = Update(route(None, first, second), brood=brood)
     assert Update.decode(update.encode(NODE), HEADING, NODE) == update
@@ -113,13 +113,19 @@ def test_a_late_parcel_s_routes_give_way_only_to_a_schedule_that_is_newer_and_fr
 
 
 def test_a_call():
-    question, times = Question((1, ROUND, 2), [b"ab", b"c"]), Pass(1800, 2100, 5, 7)
+    question, times = Question((1, ROUND, 2), [b"ab", b"c"]), TrunkPass(1800, 2100, 5, 7)
     call = Call(
         3, question, False, times, frozenset({8}), frozenset({731}), lead=80, gap=12, reach=Reach.STRAYS
     )
     call = call._replace(plan=Question((1, ROUND - 1, 0), [b"p"]))
     final = Call(
-        0, None, True, Pass(0, 0, 5), notice=Notice(9, ROUND + 4), unread=frozenset({0, 17}), eager=True
+        0,
+        None,
+        True,
+        TrunkPass(0, 0, 5),
+        notice=ScheduleNotice(9, ROUND + 4),
+        unread=frozenset({0, 17}),
+        eager=True,
     )
     for each in call, final:
         assert Call.decode(each.encode(NODE, ROUND), NODE, ROUND) == each
@@ -163,8 +169,8 @@ def test_changes_mean_nothing_to_a_parent_that_lacks_the_last_round(held):
         lambda body: cargo.decode(body, NODE, KINDS, ROUND),
         lambda body: cells.decode(body, {4: 100, 9: -7}, NODE, KINDS),
         lambda body: census.read_report(body, (1, 2, 3)),
-        lambda body: notes.Roster.decode(body, NODE),
-        notes.Trouble.decode,
+        lambda body: notes.ClusterRoster.decode(body, NODE),
+        notes.SeatTrouble.decode,
         lambda body: Envelope.decode(body, NODE),
     ],
     ids=["update", "parcel", "call", "cargo", "cell", "census", "roster", "trouble", "envelope"],

@@ -6,8 +6,8 @@ from oddspan.mesh.collect.digest import Digest
 from oddspan.mesh.collect.reports import Label, Question, Report, combine
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.gateway.trees import Aggregators
-from oddspan.mesh.notes import Roster
-from oddspan.mesh.routes import Cluster
+from oddspan.mesh.notes import ClusterRoster
+from oddspan.mesh.routes import SensorCluster
 
 SCHEDULE, QUESTION = (0, 20), Question((0, 30, 0), [])
 
@@ -46,7 +46,7 @@ def test_a_second_copy_is_not_merged():
 
 def test_a_label_means_its_members_less_the_missing_and_nothing_if_a_cluster_is_unknown():
     aggregators = Aggregators()
-    aggregators.learn(5, Roster(SCHEDULE, Cluster(0, frozenset({4, 5, 6}))))
+    aggregators.learn(5, ClusterRoster(SCHEDULE, SensorCluster(0, frozenset({4, 5, 6}))))
     assert aggregators.contributors(label(0, missing=[6])).sensors == {4, 5}
     assert aggregators.contributors(label(0, 1)) is None
     assert aggregators.contributors(label(0, schedule=(0, 21))) is None

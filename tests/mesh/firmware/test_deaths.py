@@ -7,7 +7,7 @@ import numpy as np
 from harness.sites import write_site
 from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.fallback import Sweeper
-from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.trunk import Traffic
@@ -94,7 +94,7 @@ def test_a_gateway_is_tried_first_however_long_it_has_been_silent(tmp_path):
 
 
 def test_a_shift_ends_early_though_some_rounds_lose_all_the_strained_sensors(tmp_path):
-    shifts = Shifts(graph := chain(tmp_path), Ledger(Schedule.none(3), {}, measured=True))
+    shifts = Shifts(graph := chain(tmp_path), GatewayFlash(Schedule.none(3), {}, measured=True))
     shifts.ledger.current.graph = graph.fingerprint()
     for number in range(40):
         missing = {} if number % 10 else {1: number, 2: number}

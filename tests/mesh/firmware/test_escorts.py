@@ -27,7 +27,7 @@ def graph(tmp_path_factory):
 
 def drafted(graph, traffic):
     alive = np.ones(graph.size, bool)
-    givens = schedule.Givens(Estimates(graph).tries(), alive, ~alive, traffic, {}, 0)
+    givens = schedule.PlannerInputs(Estimates(graph).tries(), alive, ~alive, traffic, {}, 0)
     return schedule.finish(schedule.draft(graph, Wear(graph), givens)).routes
 
 
@@ -73,29 +73,29 @@ def test_among_sensors_that_are_all_worn_the_worst_off_are_spared(graph):
 
 @pytest.mark.parametrize(("fading", "listens"), [(False, range(80, 120)), (True, range(10, 15))])
 def test_an_escort_that_has_served_stays_awake_for_the_round_unless_links_only_fade(graph, fading, listens):
-    _, errand = errand_of(graph, 5, Route(backup=Backup(fading=fading)))
-    errand.take(Message(4, frames.DETOUR, detours.Envelope(4, (6,), frames.CARGO, b"report").encode(5)))
-    assert len(errand.cells) in listens
+    _, task = task_of(graph, 5, Route(backup=Backup(fading=fading)))
+    task.take(Message(4, frames.DETOUR, detours.Envelope(4, (6,), frames.CARGO, b"report").encode(5)))
+    assert len(task.cells) in listens
 
 
-def errand_of(graph, node, route):
+def task_of(graph, node, route):
     link = Link(node, graph.timetable)
     link.enter(graph.timetable.backups.stop)
     detours.open_round(link, route)
-    return link, link.errands[0]
+    return link, link.tasks[0]
 
 
 def test_a_copy_meets_a_receiver_that_awaits_nothing_more_and_has_only_been_woken(graph):
     for node in range(10, 40):
-        _, escort = errand_of(graph, 5, Route())
+        _, escort = task_of(graph, 5, Route())
         escort.take(Message(4, frames.DETOUR, detours.Envelope(4, (node,), frames.CARGO).encode(5)))
-        link, receiver = errand_of(graph, node, Route())
+        link, receiver = task_of(graph, node, Route())
         link.woken = link.now
         assert set(escort.outgoing[0].slots) & set(receiver.cells)
 
 
 def test_a_receipt_also_tries_the_direct_link_once(graph):
-    _, receiver = errand_of(graph, 6, Route(detours=(Detour(4, (5, 4), (700,)),)))
+    _, receiver = task_of(graph, 6, Route(detours=(Detour(4, (5, 4), (700,)),)))
     receiver.take(Message(5, frames.DETOUR, detours.Envelope(4, (), frames.CARGO, b"report").encode(6)))
     back, direct = receiver.outgoing
     assert (back.to, direct.to, len(direct.slots), direct.tries) == (5, 4, 1, 1)

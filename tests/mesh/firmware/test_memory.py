@@ -85,10 +85,8 @@ def _is_a_view(variable):
 
 def _carried_bytes(link):
     """Of the messages that it offers beside its cargo."""
-    errands = (
-        payload for errand in link.errands for each in errand.outgoing for payload in each.unacknowledged
-    )
-    return sum(map(len, errands))
+    tasks = (payload for task in link.tasks for each in task.outgoing for payload in each.unacknowledged)
+    return sum(map(len, tasks))
 
 
 def peak_bytes(site, *events, protocol="detector", **options):

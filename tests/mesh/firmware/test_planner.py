@@ -8,7 +8,7 @@ import pytest
 from harness.sites import random_site
 from oddspan.mesh.downlink import Heading
 from oddspan.mesh.gateway.broods import Broods
-from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.planner import schedule
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
@@ -29,7 +29,9 @@ def graph(request, tmp_path_factory):
 
 def draft(graph, wear=None, dead=(), seed=0):
     alive = ~np.isin(graph.nodes, dead)
-    givens = schedule.Givens(Estimates(graph).tries(), alive, np.zeros_like(alive), Traffic(), {}, seed)
+    givens = schedule.PlannerInputs(
+        Estimates(graph).tries(), alive, np.zeros_like(alive), Traffic(), {}, seed
+    )
     return schedule.finish(schedule.draft(graph, wear or Wear(graph), givens))
 
 
@@ -99,7 +101,9 @@ def test_a_sensor_that_lacks_its_route_harms_all_below_it(graph):
 def test_a_branch_that_is_lost_for_a_round_keeps_its_part_of_the_next_trunk(tmp_path):
     site = random_site(tmp_path, "strip", SENSORS, degree=12)
     graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
-    shifts = Shifts(graph, Ledger(Schedule((0, 20), 40, {}, {}, graph.fingerprint()), {}, measured=True))
+    shifts = Shifts(
+        graph, GatewayFlash(Schedule((0, 20), 40, {}, {}, graph.fingerprint()), {}, measured=True)
+    )
     missing = dict.fromkeys(range(SENSORS // 3), 100) | {7: 50}
     routes = schedule.finish(shifts._plan(100, missing, Traffic())).routes
     assert sum(bool(routes[node].cluster) for node in missing) > 5
@@ -110,7 +114,9 @@ def test_a_shift_ends_early_for_a_dead_aggregator_but_not_for_one_that_is_cut_of
     site = random_site(tmp_path, "strip", SENSORS, degree=12)
     graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
     routes = draft(graph).routes
-    shifts = Shifts(graph, Ledger(Schedule((0, 20), 40, routes, {}, graph.fingerprint()), {}, measured=True))
+    shifts = Shifts(
+        graph, GatewayFlash(Schedule((0, 20), 40, routes, {}, graph.fingerprint()), {}, measured=True)
+    )
     node = next(node for node, route in routes.items() if route.cluster and len(route.cluster.members) > 9)
     assert shifts._is_bereft(100, {node: 88})
     assert not shifts._is_bereft(100, {node: 95})
@@ -122,7 +128,7 @@ def test_most_routes_travel_in_broods_and_a_third_sending_goes_alone(graph):
     everyone, heading = set(range(SENSORS)), Heading(NO_SCHEDULE, 0)
     for _ in range(2):
         broods.form(planned, everyone, ())
-        heads = everyone - broods.nestlings
+        heads = everyone - broods.nested
         assert len(heads) < SENSORS / 8
         assert broods.note_sent(heads) == everyone
     pending = [
@@ -134,4 +140,4 @@ def test_most_routes_travel_in_broods_and_a_third_sending_goes_alone(graph):
         pending += [(each.to.node, each.update) for each in update.parcels(0)]
     assert len(pending) == SENSORS
     broods.form(planned, everyone, ())
-    assert not broods.nestlings
+    assert not broods.nested

@@ -9,10 +9,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from oddspan.detect.query import HIGHEST
-from oddspan.mesh.collect.trunk import Call, Pass
+from oddspan.mesh.collect.trunk import Call, TrunkPass
 from oddspan.mesh.downlink import Heading
 from oddspan.mesh.memory import HISTORY_BYTES
-from oddspan.mesh.recorded import Gap, Sample, Span, decode_samples, encode_samples
+from oddspan.mesh.recorded import NoValue, RecordedSample, RecordedSpan, decode_samples, encode_samples
 from oddspan.mesh.recorder import FIRST_TOPIC, Archive, Recorder, summons_for
 from oddspan.mesh.updates import Update
 
@@ -29,7 +29,7 @@ def recorded(readings, first=0, archive=None, version=0, slots=SLOTS):
 def samples(recorder, first, stop, hourly=False):
     found = []
     for start in range(first, stop, 40):
-        recorder.order([(span := Span(start, min(40, stop - start), hourly)).code])
+        recorder.order([(span := RecordedSpan(start, min(40, stop - start), hourly)).code])
         found += decode_samples(recorder.reply(7)[FIRST_TOPIC + span.code, 7], span.length)
     return found
 
@@ -44,7 +44,9 @@ def flash(recorder):
 
 @given(
     st.lists(
-        st.builds(Sample, st.integers(-HIGHEST - 1, HIGHEST) | st.sampled_from(Gap), st.integers(0, 3)),
+        st.builds(
+            RecordedSample, st.integers(-HIGHEST - 1, HIGHEST) | st.sampled_from(NoValue), st.integers(0, 3)
+        ),
         min_size=1,
         max_size=40,
     )
@@ -58,10 +60,15 @@ def test_a_recorder_keeps_two_hours_of_readings_and_a_week_of_medians_in_its_roo
     readings = np.random.default_rng(0).integers(-reach, reach, WEEK + 5 * HOUR + 17).tolist()
     readings[-3:], readings[WEEK : WEEK + 50] = [reach, None, -reach], [None] * 50
     recorder, end = recorded(readings), len(readings)
-    assert values(recorder, end - 301, end) == [Gap.OVERWRITTEN, *readings[-300:-2], Gap.NO_READING, -reach]
+    assert values(recorder, end - 301, end) == [
+        NoValue.OVERWRITTEN,
+        *readings[-300:-2],
+        NoValue.NO_READING,
+        -reach,
+    ]
     hours = ([v for v in readings[h * HOUR :][:HOUR] if v is not None] for h in range(5, 173))
     assert values(recorder, 5, 173, hourly=True) == [median_low(hour) for hour in hours]
-    assert values(recorder, 0, 4, hourly=True) == [Gap.OVERWRITTEN] * 4
+    assert values(recorder, 0, 4, hourly=True) == [NoValue.OVERWRITTEN] * 4
     assert recorder.size <= HISTORY_BYTES
 
 
@@ -76,27 +83,27 @@ def test_a_median_is_of_its_whole_hour_whatever_the_round(seconds):
 
 def test_a_reboot_loses_the_readings_and_keeps_the_medians():
     after = recorded([5] * 90, first=4 * HOUR + 40, archive=flash(recorded([3] * (2 * HOUR + 9))))
-    assert values(after, 0, 5, hourly=True) == [3, 3, Gap.RESTARTED, Gap.RESTARTED, 5]
-    assert values(after, 4 * HOUR + 38, 4 * HOUR + 42) == [Gap.RESTARTED, Gap.RESTARTED, 5, 5]
+    assert values(after, 0, 5, hourly=True) == [3, 3, NoValue.RESTARTED, NoValue.RESTARTED, 5]
+    assert values(after, 4 * HOUR + 38, 4 * HOUR + 42) == [NoValue.RESTARTED, NoValue.RESTARTED, 5, 5]
 
 
 def test_rounds_without_the_clock_are_not_mistaken_for_older_readings():
     recorder = recorded([3] * 400)
     recorder.take(410, 4, 0)
-    assert values(recorder, 399, 411) == [3, *[Gap.NO_CLOCK] * 10, 4]
+    assert values(recorder, 399, 411) == [3, *[NoValue.NO_CLOCK] * 10, 4]
 
 
 def test_hours_that_are_played_again_after_a_restore_replace_the_first():
     again = recorded([9] * 2 * HOUR, first=HOUR, archive=flash(recorded([3] * 5 * HOUR)))
-    assert values(again, 0, 4, hourly=True) == [3, 9, 9, Gap.OVERWRITTEN]
+    assert values(again, 0, 4, hourly=True) == [3, 9, 9, NoValue.OVERWRITTEN]
 
 
 def test_a_median_never_mixes_two_calibrations():
     recorder = recorded([500] * (2 * HOUR - 3))
     for number in range(2 * HOUR - 3, 2 * HOUR):
         recorder.take(number, 1, 1)
-    assert samples(recorder, 0, 2, hourly=True) == [Sample(500, 0), Sample(1, 1)]
-    assert samples(recorder, 2 * HOUR - 4, 2 * HOUR - 2) == [Sample(500, 0), Sample(1, 1)]
+    assert samples(recorder, 0, 2, hourly=True) == [RecordedSample(500, 0), RecordedSample(1, 1)]
+    assert samples(recorder, 2 * HOUR - 4, 2 * HOUR - 2) == [RecordedSample(500, 0), RecordedSample(1, 1)]
 
 
 def test_a_summons_that_is_heard_again_and_again_is_answered_once_and_in_turns():
@@ -107,14 +114,14 @@ def test_a_summons_that_is_heard_again_and_again_is_answered_once_and_in_turns()
             recorder.summon(summons_for(12, 29), node)
             recorder.take(number, 0, 0)
             for body in recorder.reply(node).values():
-                assert decode_samples(body, 1) == [Sample(12)]
+                assert decode_samples(body, 1) == [RecordedSample(12)]
                 turns.append(number)
         assert not recorder.summons
     assert (len(turns), set(turns)) == (200, set(range(20, 30)))
 
 
 def test_orders_and_summonses_come_through_their_messages():
-    update = Update(census=9, fetch=(Span(10**7, 40).code, Span(3, 7, True).code))
+    update = Update(census=9, fetch=(RecordedSpan(10**7, 40).code, RecordedSpan(3, 7, True).code))
     assert Update.decode(update.encode(4), Heading((0, 0), 0), 4) == update
-    call = Call(0, None, True, Pass(0, 0, 4), summons=summons_for(10**7, 10**7 + 20))
+    call = Call(0, None, True, TrunkPass(0, 0, 4), summons=summons_for(10**7, 10**7 + 20))
     assert Call.decode(call.encode(4, 9), 4, 9) == call

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from harness.known import known_issue
 from harness.scenes import event, played, power, schedule_of, unreached
 from harness.sites import random_readings, random_site, write_site
-from oddspan.mesh.gateway.dispatch import Dispatch
+from oddspan.mesh.gateway.dispatch import DownlinkDispatch
 from oddspan.mesh.gateway.dropouts import Dropouts
-from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.gateway.tolls import Tolls
 from oddspan.mesh.install import Kit
 from oddspan.mesh.mac.beacons import Beacon
@@ -18,7 +18,7 @@ from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.repairs import reattach
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import Wear
-from oddspan.mesh.routes import Family, Neighbour, Role, Route, Seat
+from oddspan.mesh.routes import Family, Neighbour, Route, Seat, TrunkRole
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.timetable import CENSUS_PERIOD, Timetable
 
@@ -39,7 +39,7 @@ def test_a_parcel_tries_a_link_that_was_measured_dead_before_a_sensor_that_has_l
     graph = graph_of(write_site(tmp_path, np.zeros((1, 3)), [(3, 0), (3, 1), (0, 2), (1, 2)]))
     tries = np.ones(len(graph.heads))
     tries[[graph.edge(0, 2), graph.edge(2, 0)]] = 2500
-    dispatch = Dispatch(graph, (), tries, 0 * tries, Wear(graph), {1: 100}, (), {}, 0, None)
+    dispatch = DownlinkDispatch(graph, (), tries, 0 * tries, Wear(graph), {1: 100}, (), {}, 0, None)
     dispatch.pack({2}, [set()], 1, lambda node: b"update")
     assert dispatch.senders == {0: 3, 2: 0}
 
@@ -102,7 +102,7 @@ def test_a_sensor_that_nobody_tells_of_a_schedules_start_soon_gets_it(tmp_path, 
 
 def test_a_break_in_the_trunk_is_not_mended_with_a_link_that_was_measured_dead(tmp_path):
     graph = graph_of(write_site(tmp_path, np.zeros((1, 2)), [(2, 0), (2, 1), (0, 1)]))
-    tries, roles = np.ones(6), {2: Role(2, 0, 0, 30, ()), 0: Role(2, 30, 30, 30, ())}
+    tries, roles = np.ones(6), {2: TrunkRole(2, 0, 0, 30, ()), 0: TrunkRole(2, 30, 30, 30, ())}
     assert reattach(graph, tries, np.zeros(3), roles, 0, [2], [])[0].parent == 1
     tries[graph.edge(0, 1)] = 16
     assert not reattach(graph, tries, np.zeros(3), roles, 0, [2], [])
@@ -135,7 +135,7 @@ def test_deaths_that_nearly_cut_a_mesh_in_two_cost_the_far_side_under_twelve_rou
 def planning(folder, rounds, missing, **ledger):
     """The gateway of a star whose shift is over, and that gets no receipts."""
     graph = graph_of(random_site(folder, "star", 20))
-    shifts = Shifts(graph, Ledger(Schedule.none(20), {}, measured=True))
+    shifts = Shifts(graph, GatewayFlash(Schedule.none(20), {}, measured=True))
     shifts.ledger.current.graph = graph.fingerprint()
     for number in range(400, 400 + rounds):
         shifts.work(number, missing if number == 400 else {}, 0, Traffic(), Mock())

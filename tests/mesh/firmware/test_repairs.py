@@ -138,15 +138,15 @@ def test_a_schedule_that_loses_an_aggregator_while_it_is_sent_is_made_again(tmp_
     shifts, gateway = firmware[SENSORS].shifts, firmware[SENSORS]
     dead = largest_cluster((first := shifts.ledger.coming).routes)
     for number in range(7, 24):
-        shifts.work(number, {dead: 7}, 0, gateway.collector.traffic, gateway._post.edition)
+        shifts.work(number, {dead: 7}, 0, gateway.collector.traffic, gateway._post.config)
     assert shifts.ledger.coming.name != first.name
     assert not shifts.ledger.coming.routes[dead].cluster
 
 
 def test_a_gateway_that_has_lost_its_flash_measures_before_it_plans(tmp_path, firmware):
-    def afresh(kit, editions, row, flash):
+    def afresh(kit, configs, row, flash):
         flashes.append(flash)
-        return boot(kit, editions, row, flashes[0])
+        return boot(kit, configs, row, flashes[0])
 
     flashes, boot, site = [], Kit.boot_gateway, long_strip(tmp_path, 100)
     routes = installed(site)

@@ -11,7 +11,7 @@ from harness.sites import edit_site, random_site, site_with_hubs
 from harness.soak.checks import check_round
 from harness.soak.scenario import Scenario
 from oddspan.mesh.gateway.collector import Collector
-from oddspan.mesh.gateway.files import Files
+from oddspan.mesh.gateway.contributions import Contributions
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 from tests.mesh.test_new_gateways import moved, twinned
@@ -105,7 +105,7 @@ def test_outdated_readings_cost_a_further_pass_only_in_the_first_round(tmp_path,
 
 
 def test_the_checks_would_see_an_outdated_reading_that_was_judged(tmp_path):
-    with patch.object(Files, "outdate", lambda *_: None), pytest.raises(BrokenPromise):
+    with patch.object(Contributions, "outdate", lambda *_: None), pytest.raises(BrokenPromise):
         revised(tmp_path, "new_zeros")
 
 

@@ -14,9 +14,9 @@ from oddspan.detect.plan import Planner
 from oddspan.mesh import sensor
 from oddspan.mesh.collect.reports import NO_PLAN
 from oddspan.mesh.gateway import shifts
-from oddspan.mesh.gateway.absences import Absences
+from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.collector import Collector
-from oddspan.mesh.gateway.shifts import Ledger
+from oddspan.mesh.gateway.shifts import GatewayFlash
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.planner.estimates import Estimates
@@ -39,7 +39,7 @@ def long_strip(folder, rounds, **more):
 
 def installed(site):
     installer = Installer(site, settings_for(site, "detector"), np.arange(site.sensors + 1))
-    return msgspec.msgpack.decode(installer.commission()[site.sensors], type=Ledger).current.routes
+    return msgspec.msgpack.decode(installer.commission()[site.sensors], type=GatewayFlash).current.routes
 
 
 def schedule_of(firmware):
@@ -212,7 +212,7 @@ def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_150_rounds(tmp_p
 def test_a_sensor_that_nobody_could_hail_so_far_is_hailed_in_every_round(tmp_path):
     site = write_site(tmp_path, np.zeros((1, 3)), [(3, 0), (0, 1), (1, 2)])
     graph = Graph(site.survey(0), Timetable.of(3000, site.extent))
-    absences, tries = Absences(graph), Estimates(graph).tries()
+    absences, tries = AbsenceTracker(graph), Estimates(graph).tries()
     for number in range(101):
         absences.close_round(number, {0} if number < 100 else {0, 1}, None)
         hails = absences.hails(number, tries, np.zeros(graph.size), ())

@@ -10,7 +10,7 @@ from harness.sites import random_site
 from oddspan.mesh import sensor
 from oddspan.mesh.collect.cells import Child
 from oddspan.mesh.collect.relay import Relay
-from oddspan.mesh.gateway.absences import Absences
+from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac.link import Link
@@ -18,7 +18,7 @@ from oddspan.mesh.planner import repairs, trunk
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.schedule import finish
-from oddspan.mesh.routes import Role
+from oddspan.mesh.routes import TrunkRole
 from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS, Timetable
 
 
@@ -146,7 +146,7 @@ def test_a_rested_neighbour_of_the_gateway_takes_its_turn_on_a_poorer_link(graph
 
 
 def test_hails_for_the_long_dead_are_asked_for_together(graph):
-    absences, tries, asked = Absences(graph), Estimates(graph).tries(), []
+    absences, tries, asked = AbsenceTracker(graph), Estimates(graph).tries(), []
     deaths = {node: node // 3 for node in range(10, 120, 15)}
     for number in range(360):
         absences.close_round(number, absences.own - {node for node in deaths if deaths[node] <= number}, None)
@@ -158,7 +158,7 @@ def test_a_mend_at_the_top_takes_the_least_worn_of_the_gateway_s_dear_neighbours
     ring, tries = graph.neighbours(graph.root), Estimates(graph).tries()
     node = max(set(range(graph.root)) - set(ring), key=lambda each: len({*graph.neighbours(each)} & {*ring}))
     top, *others = sorted({*graph.neighbours(node)} & {*ring})
-    roles = {graph.root: Role(graph.root, 0, 0, 30, ()), node: Role(top, 30, 15, 30, ())}
+    roles = {graph.root: TrunkRole(graph.root, 0, 0, 30, ()), node: TrunkRole(top, 30, 15, 30, ())}
     assert len(others) > 1
     for rested in others:
         excess = np.full(graph.size, -4.0)

@@ -21,8 +21,8 @@ from msgspec import Struct
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.mesh.boot import Unrouted
-from oddspan.mesh.gateway import desk
-from oddspan.mesh.post.editions import Edition, Editions
+from oddspan.mesh.config.versions import MeshConfig, MeshConfigs
+from oddspan.mesh.gateway import inbox
 from oddspan.mesh.radio import (
     BEACON_BYTES,
     BROADCAST,
@@ -66,7 +66,7 @@ class Window(Struct, frozen=True, array_like=True):
     """The quiet slots after which a parent that has everything stops: its last ack may have been lost."""
 
 
-class Flash(Struct, frozen=True, array_like=True):
+class RawFlash(Struct, frozen=True, array_like=True):
     index: int
     """Its place in its gateway's survey, by which its readings are labelled."""
     parent: int
@@ -154,7 +154,7 @@ def _commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
     plan[root] = root, Window(survey.gateway, 0, 0, 0, 0, 0, 0)
     flash = {}
     for node, (parent, own) in plan.items():
-        content = Flash(node, plan[parent][1].sender, stride, own, children.get(node, []))
+        content = RawFlash(node, plan[parent][1].sender, stride, own, children.get(node, []))
         flash[own.sender] = msgspec.msgpack.encode(content)
     return flash
 
@@ -162,7 +162,7 @@ def _commission(survey: Survey, settings: Settings) -> dict[int, bytes]:
 class _Node:
     def __init__(self, flash: bytes, settings: Settings) -> None:
         self._saved = flash
-        self._flash = msgspec.msgpack.decode(flash, type=Flash)
+        self._flash = msgspec.msgpack.decode(flash, type=RawFlash)
         self._round_slots = settings.round_slots
 
     def flash(self) -> bytes:
@@ -242,7 +242,7 @@ class _Gateway(_Node):
             def answer(ask: Ask, now: int, heard: _Heard = heard) -> Answer:
                 return self._answer(ask.round, now, ask.queries, heard)
 
-            finish = yield from desk.serve(base, first, self._round_slots - 1, answer)
+            finish = yield from inbox.serve(base, first, self._round_slots - 1, answer)
             plan = [finish.plan] if finish else plan
 
     def _answer(self, round: int, slot: int, queries: list[bytes], heard: _Heard) -> Answer:
@@ -263,17 +263,17 @@ class _Gateway(_Node):
         )
 
 
-class Kit:
+class RawKit:
     """In the place of the detector's."""
 
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
 
-    def commission(self, edition: Edition, row: int, only: Set[int] | None = None) -> dict[int, bytes]:
-        return _commission(edition.layout.survey(row), self._settings)
+    def commission(self, config: MeshConfig, row: int, only: Set[int] | None = None) -> dict[int, bytes]:
+        return _commission(config.layout.survey(row), self._settings)
 
     def boot_sensor(self, node: int, channel: int, flash: bytes) -> Firmware:
         return _Sensor(flash, self._settings) if flash else Unrouted()
 
-    def boot_gateway(self, editions: Editions, row: int, flash: bytes) -> Firmware:
-        return _Gateway(editions.current.layout.survey(row), flash, self._settings)
+    def boot_gateway(self, configs: MeshConfigs, row: int, flash: bytes) -> Firmware:
+        return _Gateway(configs.current.layout.survey(row), flash, self._settings)

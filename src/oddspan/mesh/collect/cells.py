@@ -25,7 +25,7 @@ from oddspan.mesh.mac.hopping import retry_frequency
 from oddspan.mesh.mac.link import FRAGMENT_BYTES, Link
 from oddspan.mesh.radio import BROADCAST, LISTEN, MAX_PAYLOAD, SEND, Frame, Steps
 from oddspan.mesh.recorder import SUMMONS_BYTES
-from oddspan.mesh.routes import NOTICE_BYTES, Family, Notice, Seat
+from oddspan.mesh.routes import NOTICE_BYTES, Family, ScheduleNotice, Seat
 
 CELL_VALUES: Final = 30
 """So many fit a frame in full, with their names."""
@@ -70,7 +70,7 @@ _SUMMONS: Final = 16
 """In a confirmation: it ends with a snapshot's summons."""
 
 
-class Receipt(Enum):
+class CellReceipt(Enum):
     CONFIRMED = 0
     UNCONFIRMED = 1
     TOLD_TO_REST = 2
@@ -180,7 +180,7 @@ class Parent:
         return all(seat.first not in each.get(seat.family, ()) for each in (self.vacant, self._proxied))
 
     def collect(
-        self, families: tuple[Family, ...], cargo: Cargo, notice: Notice | None, rest: bool = False
+        self, families: tuple[Family, ...], cargo: Cargo, notice: ScheduleNotice | None, rest: bool = False
     ) -> Steps[None]:
         link, vacant, proxied = self._link, self.vacant, self._proxied
         told = notice.encode(link.round) if notice else b""
@@ -325,7 +325,7 @@ class Child:
         """In this seat, and those of them in which the first try was not confirmed."""
         self._told = _USUAL_FAILING
         """The part of them that the gateway takes to fail, at most."""
-        self.notice: Notice | None = None
+        self.notice: ScheduleNotice | None = None
         self.summons = 0
         """These two are the last that its parent gave."""
         self.silent_rounds = 0
@@ -349,7 +349,7 @@ class Child:
         cell = slot - seat.family.start
         return cell in seat.covers and not self._lacking >> cell & 1
 
-    def report(self, seat: Seat, cargo: Cargo, for_time: bool, quiet: bool) -> Steps[Receipt]:
+    def report(self, seat: Seat, cargo: Cargo, for_time: bool, quiet: bool) -> Steps[CellReceipt]:
         """Takes out of the cargo what the parent confirms. If `quiet`, it sends only once it hears the
         parent."""
         link, (parent, family, first, _, proxied, covers) = self._link, seat
@@ -358,7 +358,7 @@ class Child:
         self._known, self._round, self.rounds, self._lacking = None, link.round, self.rounds + 1, -1
         load = self.sent = Cargo(dict(sorted(cargo.values.items())), dict(cargo.notes), [])
         payloads, overheard = self._fit(seat, load, known), dict[int, bytes]()
-        count, heard, receipt = len(load.values), False, Receipt.UNCONFIRMED
+        count, heard, receipt = len(load.values), False, CellReceipt.UNCONFIRMED
         tries = min(family.tries, 2 + proxied) if self._retries.are_futile else family.tries
         failures, helped, trying = self.failures, False, True
         for attempt in range(family.tries):
@@ -396,19 +396,19 @@ class Child:
                 if for_time:
                     yield from link.take_time()
                 if said and said[0] & _REST:
-                    receipt, helped = Receipt.TOLD_TO_REST, True
+                    receipt, helped = CellReceipt.TOLD_TO_REST, True
                     break
                 bits = said[1:]
                 if said and said[0] & _SUMMONS:
                     bits, self.summons = bits[:-SUMMONS_BYTES], int.from_bytes(said[-SUMMONS_BYTES:])
                 if len(bits) > NOTICE_BYTES and said[0] & _NOTICE:
-                    self.notice, bits = Notice.decode(bits, link.round), bits[NOTICE_BYTES:]
+                    self.notice, bits = ScheduleNotice.decode(bits, link.round), bits[NOTICE_BYTES:]
                 self._lacking = int.from_bytes(bits)
-                if receipt is Receipt.UNCONFIRMED and not self._lacking >> first & 1:
+                if receipt is CellReceipt.UNCONFIRMED and not self._lacking >> first & 1:
                     cargo.remove(load)
                     # If it has had to leave some out since its first try, the parent may hold either form.
                     self._known, self.sent = load.values if len(load.values) == count else None, None
-                    receipt, trying = Receipt.CONFIRMED, False
+                    receipt, trying = CellReceipt.CONFIRMED, False
                     helped = not (proxied and attempt in PROXY_TRIES)
             self.failures += trying and not attempt
         if self.failures > failures and known_before:

@@ -59,19 +59,19 @@ _MOST_FAILURES: Final = 10
 _LACK: Final = frames.CONFIRMATION | 16
 
 
-class Lack(IntEnum):
+class Shortfall(IntEnum):
     NOBODY = 0
     FEW = 1
     MANY = 2
 
 
-def tell_lack(link: Link, lack: Lack) -> Steps[None]:
+def tell_lack(link: Link, lack: Shortfall) -> Steps[None]:
     return link.broadcast(link.timetable.trunk_end, bytes((_LACK | lack,)))
 
 
 def hear_gateway(link: Link, gateway: int) -> Steps[int | None]:
     """How much it lacks."""
-    yield from link.run_errands(link.timetable.trunk_end)
+    yield from link.run_tasks(link.timetable.trunk_end)
     frame = yield from link.listen(gateway, (link.timetable.trunk_end,))
     if frame and frame[1:3] == (gateway, BROADCAST) and frame[3] and frame[3][0] & ~3 == _LACK:
         return frame[3][0] & 3
@@ -104,8 +104,8 @@ class Sweeper:
         lack = yield from hear_gateway(self._link, gateway)
         self.deaf_rounds = self.deaf_rounds + 1 if lack is None else 0
         if lack is not None:
-            self._busy = self._link.round if lack == Lack.MANY else -1
-            return sweeps * (lack != Lack.NOBODY)
+            self._busy = self._link.round if lack == Shortfall.MANY else -1
+            return sweeps * (lack != Shortfall.NOBODY)
         return sweeps
 
     @property

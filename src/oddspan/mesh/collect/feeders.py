@@ -8,7 +8,7 @@ from enum import IntEnum
 from typing import Final
 
 from oddspan.mesh.collect.reports import Report
-from oddspan.mesh.routes import Branch, Role
+from oddspan.mesh.routes import Branch, TrunkRole
 from oddspan.mesh.timetable import Timetable
 
 _EXCHANGE_SLOTS: Final = 6
@@ -27,7 +27,7 @@ class Reach(IntEnum):
 class Feeders:
     __slots__ = ("_gaps", "_planned", "_strays", "_untimed", "all", "prompt")
 
-    def __init__(self, role: Role | None, timetable: Timetable) -> None:
+    def __init__(self, role: TrunkRole | None, timetable: Timetable) -> None:
         self._planned = role.children if role else ()
         self._gaps, self._untimed = dict(self._planned), timetable.beat + _EXCHANGE_SLOTS
         self._strays: set[object] = set()

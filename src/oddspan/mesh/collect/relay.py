@@ -12,13 +12,13 @@ from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.feeders import Feeders, Reach
 from oddspan.mesh.collect.members import Members
 from oddspan.mesh.collect.reports import UNASKED, Question, strayed
-from oddspan.mesh.collect.trunk import EVEN, Call, Offers, Pass
+from oddspan.mesh.collect.trunk import EVEN, Call, Offers, TrunkPass
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.mac import detours, frames
 from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.radio import Steps
-from oddspan.mesh.routes import Branch, Role, Route
+from oddspan.mesh.routes import Branch, Route, TrunkRole
 from oddspan.mesh.timetable import MOST_SWEEPS
 
 _FINAL_PATIENCE_PART: Final = 4
@@ -45,7 +45,7 @@ class _Turn(NamedTuple):
     to: int
     lead: int
     gap: int
-    times: Pass
+    times: TrunkPass
 
     def dues(self, branches: Iterable[Branch]) -> dict[int, int]:
         return {node: self.times.due(self.lead + gap) for node, gap in branches}
@@ -221,13 +221,13 @@ class Relay:
         early = self.eager and self._route.role is not None
         return self._due or (timetable.trunk_end if early else timetable.fallback_end(self._route.sweeps))
 
-    def standing_pass(self, role: Role, cells: Sequence[int]) -> Steps[bool]:
+    def standing_pass(self, role: TrunkRole, cells: Sequence[int]) -> Steps[bool]:
         """Returns whether its parent took the report. While it awaits a late child it keeps these `cells`."""
         link = self._link
-        link.errands += (self._offers,)
+        link.tasks += (self._offers,)
         start = link.timetable.backups.stop
         end = max(link.timetable.trunk_end, start + role.span)  # A deputy's trunk crosses several meshes.
-        times = Pass.between(start, end, role.span, self.stretch)
+        times = TrunkPass.between(start, end, role.span, self.stretch)
         # The gateway awaits a lacking branch for so long anyway, and giving up splits the pass.
         patience = link.timetable.fallback_end(MOST_SWEEPS) - trunk.late_end(link, times)
         times = times.extended(max(patience * self._is_measured, detours.period(link.timetable)), role.span)
@@ -270,8 +270,8 @@ class Relay:
         until = max(free, max(link.now, trunk.call_due(start, lead)) + soon)
         if not self._route.role:
             until = min(until, max(start, link.now) + timetable.busy_slots // _CARRIER_PATIENCE_PART)
-        if self._offers not in link.errands:
-            link.errands += (self._offers,)
+        if self._offers not in link.tasks:
+            link.tasks += (self._offers,)
         while True:
             if (turn := self._call) and (call := self._last):
                 self._call = None
@@ -287,13 +287,13 @@ class Relay:
             )
             if not (messages := (yield from link.receive(beats, for_time=True))):
                 if self._asked:  # Its answer may still be on offer to its parent.
-                    yield from link.run_errands(link.end)
+                    yield from link.run_tasks(link.end)
                 self._offers.withdraw()
                 return self._last
             self.unpack(messages)
 
-    def send_to_rest(self, role: Role) -> Steps[None]:
-        link, call = self._link, Call(0, None, True, Pass(0, 0, EVEN), rest=True, lead=role.lead)
+    def send_to_rest(self, role: TrunkRole) -> Steps[None]:
+        link, call = self._link, Call(0, None, True, TrunkPass(0, 0, EVEN), rest=True, lead=role.lead)
         patience = link.timetable.busy_slots // _FINAL_PATIENCE_PART
         self._offers.make(link, call, self.feeders.branches(Reach.SILENT), link.now, link.now + patience)
         yield from link.send(*self._offers.outgoing)
@@ -383,7 +383,7 @@ class Relay:
             patience = _STANDING_BEATS * link.timetable.beat * (1 + self._is_measured)
             sent.slots = [each for each in slots if each < slots[0] + patience]
         if not (yield from link.send(sent, for_time=True)) and not self._call:
-            yield from link.run_errands(sent.receipt_due)
+            yield from link.run_tasks(sent.receipt_due)
         taken = sent.is_taken
         self._offers.cells, self._sending = (), None
         if not (taken or self._call or self._asked):

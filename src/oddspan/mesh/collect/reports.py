@@ -15,7 +15,7 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect.digest import Digest
 from oddspan.mesh.collect.values import SENSOR_MASK, Kinds, Values
-from oddspan.mesh.routes import Cluster, ScheduleId, read_marks, write_marks
+from oddspan.mesh.routes import ScheduleId, SensorCluster, read_marks, write_marks
 
 QuestionId = tuple[int, int, int]
 """A gateway's row, the round in which it asked, and the call's number: 0 for a standing plan."""
@@ -66,7 +66,9 @@ def strayed(reports: list[Report], node: int) -> list[Report]:
     return [each._replace(stray=node) if each.stray is None else each for each in reports]
 
 
-def label_of(schedule: ScheduleId, cluster: Cluster, kept: Values, withheld: Values, kinds: Kinds) -> Label:
+def label_of(
+    schedule: ScheduleId, cluster: SensorCluster, kept: Values, withheld: Values, kinds: Kinds
+) -> Label:
     heard, marks = kinds.sensors(kept | withheld), kinds.marks(kept | withheld)
     if cluster.marks:
         unstamped = heard - {mark & SENSOR_MASK for mark in marks}

@@ -19,7 +19,7 @@ from oddspan.mesh.mac import detours, frames
 from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.recorder import SUMMONS_BYTES
-from oddspan.mesh.routes import NOTICE_BYTES, Branch, Notice, Role
+from oddspan.mesh.routes import NOTICE_BYTES, Branch, ScheduleNotice, TrunkRole
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
@@ -38,7 +38,7 @@ _LEAST_BEATS: Final = 12
 """However late a report is, it is offered for so many."""
 
 
-class Pass(NamedTuple):
+class TrunkPass(NamedTuple):
     top: int
     """When the last report is due at the gateway."""
     end: int
@@ -48,7 +48,7 @@ class Pass(NamedTuple):
     """The stretch of the times at which nodes give up."""
 
     @staticmethod
-    def between(start: int, end: int, span: int, stretch: int) -> "Pass":
+    def between(start: int, end: int, span: int, stretch: int) -> "TrunkPass":
         """For a trunk with this greatest lead. Most of the spare time is dealt out along it, as each
         hop may need some."""
         stretch = max(
@@ -60,13 +60,15 @@ class Pass(NamedTuple):
             ),
         )
         top = start + span * stretch // EVEN
-        return Pass(top, max(top, end), stretch, stretch + max(0, end - top) * EVEN * 2 // (3 * span + 1))
+        return TrunkPass(
+            top, max(top, end), stretch, stretch + max(0, end - top) * EVEN * 2 // (3 * span + 1)
+        )
 
-    def extended(self, more: int, span: int) -> "Pass":
+    def extended(self, more: int, span: int) -> "TrunkPass":
         """With more patience, dealt out along the trunk."""
         return self._replace(end=self.end + more, loose=self.loose + more * EVEN * 2 // (3 * span + 1))
 
-    def delayed(self, slots: int) -> "Pass":
+    def delayed(self, slots: int) -> "TrunkPass":
         """For a branch that is called so late. Each of its nodes would else give up before the next could
         answer."""
         spare = self.end - self.top
@@ -88,7 +90,7 @@ class Call(NamedTuple):
     question: Question | None
     """To be answered now. A call that has none and is not final is a *hold*: it lets the trunk sleep."""
     final: bool
-    times: Pass
+    times: TrunkPass
     """Of the replies. The next call is due at its top. A final call has only the standing pass's stretch."""
     forget: frozenset[int] = frozenset()
     """Sensors that the stations want left out."""
@@ -96,7 +98,7 @@ class Call(NamedTuple):
     """If any: the aggregators that have yet to answer this question. The others only relay."""
     rest: bool = False
     """It is final, and comes from the top of the trunk, which finds the gateway silent."""
-    notice: Notice | None = None
+    notice: ScheduleNotice | None = None
     lead: int = 0
     gap: int = 0
     """These two are the receiver's, as in a role."""
@@ -146,18 +148,20 @@ class Call(NamedTuple):
         source = Reader(body)
         final, rest = source.flag(), source.flag()
         notice = (
-            Notice.decode(source.fixed(8 * NOTICE_BYTES).to_bytes(NOTICE_BYTES), number)
+            ScheduleNotice.decode(source.fixed(8 * NOTICE_BYTES).to_bytes(NOTICE_BYTES), number)
             if source.flag()
             else None
         )
         stretch, lead = source.number(2), source.number(6)
         question, plan = (read_question(source, number) if source.flag() else None for _ in range(2))
-        call = Call(0, question, final, Pass(0, 0, stretch), rest=rest, notice=notice, lead=lead, plan=plan)
+        call = Call(
+            0, question, final, TrunkPass(0, 0, stretch), rest=rest, notice=notice, lead=lead, plan=plan
+        )
         if final:
             call = call._replace(unread=frozenset(source.rising()), eager=source.flag())
             return call._replace(summons=source.fixed(8 * SUMMONS_BYTES)) if source.bits_left() > 16 else call
         serial, reach = source.number(), Reach(min(Reach.SILENT, source.fixed(2)))
-        times = Pass(top := source.number(10), top + source.number(8), stretch, source.number(3))
+        times = TrunkPass(top := source.number(10), top + source.number(8), stretch, source.number(3))
         call = call._replace(number=serial, reach=reach, times=times, gap=source.number(4))
         forget, only, outdated = (frozenset(source.rising(sender)) for _ in range(3))
         return call._replace(forget=forget, only=only, outdated=outdated)
@@ -173,7 +177,7 @@ def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
     ]
 
 
-def late_end(link: Link, times: Pass) -> int:
+def late_end(link: Link, times: TrunkPass) -> int:
     """Until then the trunk still carries reports that were late for this pass."""
     return min(link.end, link.timetable.deadline, times.end + LATE_BEATS * link.timetable.beat)
 
@@ -193,7 +197,7 @@ def _thinned(link: Link, beats: Iterable[int], fifths: int) -> list[int]:
     ]
 
 
-def report_beats(link: Link, to: int, role: Role | None, due: int, until: int) -> list[int]:
+def report_beats(link: Link, to: int, role: TrunkRole | None, due: int, until: int) -> list[int]:
     start, beat = max(link.now, due), link.timetable.beat
     beats = beats_of(to, beat, start, min(link.end, max(until, start + _LEAST_BEATS * beat)))
     if not role or role.parent != to:
@@ -204,7 +208,7 @@ def report_beats(link: Link, to: int, role: Role | None, due: int, until: int) -
 
 
 class Offers:
-    """The errand of passing a call on."""
+    """The task of passing a call on."""
 
     __slots__ = ("_hear", "cells", "outgoing")
 

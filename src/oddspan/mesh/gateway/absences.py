@@ -59,7 +59,7 @@ _EXPECTED_ROUNDS: Final = 2
 """A verdict waits for the fallback while it lacks a sensor that was heard so lately."""
 
 
-class Absences:
+class AbsenceTracker:
     def __init__(self, graph: Graph, number: int = 0) -> None:
         self._graph, self._began = graph, number
         self.own = frozenset(graph.addresses[:-1])

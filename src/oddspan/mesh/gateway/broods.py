@@ -11,7 +11,7 @@ from typing import Final
 from oddspan.mesh.gateway.shifts import Schedule
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.routes import NO_SCHEDULE
-from oddspan.mesh.updates import BROOD_LEVELS, Nestling, Update
+from oddspan.mesh.updates import BROOD_LEVELS, NestedUpdate, Update
 
 _MOST_ROUTES: Final = 48
 """In one brood, which then takes about four frames. If no more are due they go singly, which is quicker."""
@@ -25,7 +25,7 @@ class Broods:
         self._schedule, self._sendings = NO_SCHEDULE, Counter[int]()
         self._children: dict[int, list[int]] = {}
         self._nests: dict[int, int] = {}
-        self.nestlings: set[int] = set()
+        self.nested: set[int] = set()
 
     def form(self, schedule: Schedule, owed: Set[int], relays: Container[int]) -> None:
         """This round's, of sensors whose routes are due. Parcels pass the `relays` anyway."""
@@ -45,17 +45,17 @@ class Broods:
                 sizes[parent] += sizes[node]
                 levels[parent] = max(levels[parent], levels[node] + 1)
                 self._children.setdefault(parent, []).append(node)
-        self.nestlings = {node for children in self._children.values() for node in children}
+        self.nested = {node for children in self._children.values() for node in children}
 
     @property
     def members(self) -> set[int]:
         """Their receipts may take a round more for each level."""
-        return self.nestlings | self._children.keys()
+        return self.nested | self._children.keys()
 
     def update(self, node: int, own: Callable[[int], Update]) -> Update:
         """`own` gives each sensor's update without a brood."""
         brood = (
-            Nestling(child, self._depths[child] - self._depths[node], self.update(child, own))
+            NestedUpdate(child, self._depths[child] - self._depths[node], self.update(child, own))
             for child in self._children.get(node, ())
         )
         return own(node)._replace(brood=tuple(brood))

@@ -7,7 +7,7 @@ import numpy as np
 from oddspan.errors import DecodeError
 from oddspan.mesh.census import GRADES
 from oddspan.mesh.gateway.deposits import opened
-from oddspan.mesh.gateway.logbook import Parents, Parting, SeatLoss
+from oddspan.mesh.gateway.logbook import LastHeard, Parents, SeatLoss
 from oddspan.mesh.gateway.shifts import records_in
 from oddspan.mesh.planner.estimates import COUNTS
 from oddspan.mesh.planner.graph import Floats, Ints
@@ -36,7 +36,7 @@ class Chart(NamedTuple):
     parents: dict[int, Parents]
     issued: dict[int, int]
     """The round since which each has had those."""
-    partings: dict[int, Parting]
+    partings: dict[int, LastHeard]
     drain_uc: dict[int, float]
     """What it reckons that each sensor has lately spent in a round."""
     census: int

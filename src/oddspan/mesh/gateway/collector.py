@@ -12,19 +12,19 @@ from oddspan.mesh.collect.cargo import Cargo, Topic
 from oddspan.mesh.collect.cells import Parent
 from oddspan.mesh.collect.feeders import Feeders, Reach
 from oddspan.mesh.collect.reports import Question, QuestionId, Report
-from oddspan.mesh.collect.trunk import EVEN, Call, Offers, Pass
+from oddspan.mesh.collect.trunk import EVEN, Call, Offers, TrunkPass
 from oddspan.mesh.collect.values import Kinds
-from oddspan.mesh.gateway.files import NOBODY, Contributors, Files
+from oddspan.mesh.gateway.contributions import NOBODY, Contributions, Contributors
 from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.mesh.mac import detours, frames
 from oddspan.mesh.mac.hopping import SLOW_BEAT
 from oddspan.mesh.mac.link import FRAGMENT_BYTES, Link, Message
-from oddspan.mesh.notes import Roster
+from oddspan.mesh.notes import ClusterRoster
 from oddspan.mesh.planner import escorts
 from oddspan.mesh.planner.spines import SPINE_BYTES
 from oddspan.mesh.planner.trunk import Traffic, usual_bytes
 from oddspan.mesh.radio import Steps
-from oddspan.mesh.routes import Notice, Role, Route
+from oddspan.mesh.routes import Route, ScheduleNotice, TrunkRole
 from oddspan.mesh.timetable import USUAL_SWEEPS
 
 _FINAL_PATIENCE_PART: Final = 5
@@ -65,10 +65,10 @@ class Collector:
         """A standing plan for which the last round had no time."""
         self._plans: dict[int, QuestionId] = {}
         """The standing plan that each aggregator has last answered."""
-        self.new_files: Callable[[Kinds], Files] = Files
+        self.new_files: Callable[[Kinds], Contributions] = Contributions
         self._open(None)
 
-    def _open(self, role: Role | None) -> None:
+    def _open(self, role: TrunkRole | None) -> None:
         self.feeders, self._offers = Feeders(role, self._link.timetable), Offers()
         self._span = role.span if role else 0
         """As planned."""
@@ -121,7 +121,7 @@ class Collector:
         seat = self._routes[node].seat if node in self._parent.received and node in self._routes else None
         return (seat is not None and self._parent.has_heard(seat)) or self._link.has_heard(node)
 
-    def standing_pass(self, routes: Mapping[int, Route], notice: Notice | None) -> Steps[None]:
+    def standing_pass(self, routes: Mapping[int, Route], notice: ScheduleNotice | None) -> Steps[None]:
         link, timetable, route = self._link, self._link.timetable, routes[self._link.node]
         self._routes = routes
         self._sweeps = route.sweeps
@@ -129,7 +129,7 @@ class Collector:
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
         yield from self._parent.collect(route.families, self.cargo, notice)
         detours.open_round(link, route)
-        link.errands += (self._offers,)
+        link.tasks += (self._offers,)
         yield from self.listen(timetable.backups.stop)
         self._awaited = {child.node for child in self.feeders.branches(Reach.SILENT)}
         self.direct = frozenset(self.cargo.values)
@@ -175,7 +175,7 @@ class Collector:
             for (topic, node), note in cargo.notes.items():
                 with suppress(DecodeError):
                     if topic == Topic.CLUSTER:
-                        self.aggregators.learn(node, Roster.decode(note, node))
+                        self.aggregators.learn(node, ClusterRoster.decode(note, node))
 
     def file(self) -> None:
         """File the last pass's reports, each with those of earlier passes that answer the same question.
@@ -278,7 +278,9 @@ class Collector:
         self._asking = self._number
         question, only = self._pose(queries, unheard)
         end = min(top + patience, self.deadline)
-        times = Pass.between(min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch)
+        times = TrunkPass.between(
+            min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch
+        )
         self.questions[question.name], self._asked = queries, {question.name}
         self.cargo.reports, self._longest, self.unfinished = [], 0, set()
         unwanted = self.files.excluded - self.withheld
@@ -356,7 +358,7 @@ class Collector:
 
     def _offer_hold(self, until: int) -> None:
         link, self._number = self._link, self._number + 1
-        call = Call(self._number, None, False, Pass(until, until, EVEN))
+        call = Call(self._number, None, False, TrunkPass(until, until, EVEN))
         self._offers.make(
             link, call, self.feeders.branches(Reach.SILENT), self.call_due, (link.now + until) // 2
         )
@@ -370,7 +372,7 @@ class Collector:
         kept = (self._plans.get(node) == plan for node in self.aggregators.unheard(self.reports))
         return {each.question for each in answered} == {plan} and all(kept)
 
-    def end(self, plan: Question | None, notice: Notice | None, summons: int) -> Steps[None]:
+    def end(self, plan: Question | None, notice: ScheduleNotice | None, summons: int) -> Steps[None]:
         """The final call, which may bring a new standing plan.
 
         One that would reach only part of the trunk goes with the next round's first call. Two plans in one
@@ -382,7 +384,9 @@ class Collector:
             plan if plan and late and all(each.question != plan.name for each in self.standing) else None
         )
         unread = frozenset[int]().union(*(self.aggregators.unread(each.label) for each in self.reports))
-        call = Call(0, None, True, Pass(0, 0, self.stretch), notice=notice, unread=unread, summons=summons)
+        call = Call(
+            0, None, True, TrunkPass(0, 0, self.stretch), notice=notice, unread=unread, summons=summons
+        )
         call = call._replace(
             eager=self.traffic.calling and not self.traffic.fading, plan=None if self._unsent else plan
         )

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
-from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.routes import UNDECIDED, Fallback
 from oddspan.mesh.wire import Custody, Deposit
 
@@ -24,14 +24,14 @@ _MOST_TURNS: Final = 32
 to so many rounds."""
 
 
-class Routes(NamedTuple):
-    ledger: Ledger
+class DepositedRoutes(NamedTuple):
+    ledger: GatewayFlash
     absent: dict[int, int]
     unheard: list[int]
     """The wards that have never answered it."""
 
 
-class Links(NamedTuple):
+class DepositedLinks(NamedTuple):
     fallbacks: dict[int, Fallback]
     estimates: bytes
     wear: bytes
@@ -39,14 +39,14 @@ class Links(NamedTuple):
 
 
 class _Whole(NamedTuple):
-    links: Links
+    links: DepositedLinks
     edges: int
     """The bytes of so many estimates are laid out by columns, in which they shrink twice as much."""
     schedules: list[Schedule]
 
 
 class _Changes(NamedTuple):
-    routes: Routes
+    routes: DepositedRoutes
     dropped: list[list[int]]
     """For each of its schedules, the nodes that have a route only in the whole deposit."""
 
@@ -59,7 +59,7 @@ def _transposed(data: bytes, rows: int, columns: int) -> bytes:
     return data and np.frombuffer(data, np.uint8).reshape(rows, columns).T.tobytes()
 
 
-def _schedules(ledger: Ledger) -> list[Schedule]:
+def _schedules(ledger: GatewayFlash) -> list[Schedule]:
     return [each for each in (ledger.current, ledger.coming) if each]
 
 
@@ -72,7 +72,7 @@ def _beyond(held: dict[int, T], base: dict[int, T]) -> dict[int, T]:
     return {node: each for node, each in held.items() if base.get(node) != each}
 
 
-def opened(deposit: Deposit) -> tuple[Routes, Links]:
+def opened(deposit: Deposit) -> tuple[DepositedRoutes, DepositedLinks]:
     try:
         routes, dropped = msgspec.msgpack.decode(zlib.decompress(deposit.routes), type=_Changes)
         links, edges, bases = msgspec.msgpack.decode(zlib.decompress(deposit.links), type=_Whole)
@@ -122,10 +122,10 @@ class Depositor:
         ledger = shifts.save()
         self._bases = [replace(s, routes={**s.routes}, load_uc={**s.load_uc}) for s in _schedules(ledger)]
         estimates = _transposed(ledger.estimates, edges := len(shifts.graph.keys), -1)
-        links = Links(ledger.fallbacks, estimates, ledger.wear, ledger.logbook.census)
+        links = DepositedLinks(ledger.fallbacks, estimates, ledger.wear, ledger.logbook.census)
         return _pack(_Whole(links, edges, self._bases))
 
-    def _changes(self, ledger: Ledger, absent: dict[int, int], unheard: list[int]) -> bytes:
+    def _changes(self, ledger: GatewayFlash, absent: dict[int, int], unheard: list[int]) -> bytes:
         coming = replace(ledger.coming) if ledger.coming and ledger.coming.start != UNDECIDED else None
         bare, dropped = replace(ledger, current=replace(ledger.current), coming=coming), []
         bare.fallbacks, bare.estimates, bare.wear, bare.spent = {}, b"", b"", b""
@@ -134,7 +134,7 @@ class Depositor:
             dropped.append(sorted(base.routes.keys() - schedule.routes.keys()))
             schedule.routes = _beyond(schedule.routes, base.routes)
             schedule.load_uc = _beyond(schedule.load_uc, base.load_uc)
-        return _pack(_Changes(Routes(bare, absent, unheard), dropped))
+        return _pack(_Changes(DepositedRoutes(bare, absent, unheard), dropped))
 
     def custody(self, wants: Iterable[int]) -> Custody:
         deposit, self._unsent = self._unsent, None

@@ -49,7 +49,7 @@ _BYTE_UC: Final = 0.66 + 47 / FRAGMENT_BYTES
 _EXCHANGE_UC: Final = 90
 
 
-class Dispatch:
+class DownlinkDispatch:
     """For one round. No two of its parcels pass through one sensor."""
 
     def __init__(

@@ -11,8 +11,8 @@ from typing import Final
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect.cargo import Notes
-from oddspan.mesh.post.editions import Edition
-from oddspan.mesh.recorded import Sample, Span, decode_samples, encode_samples
+from oddspan.mesh.config.versions import MeshConfig
+from oddspan.mesh.recorded import RecordedSample, RecordedSpan, decode_samples, encode_samples
 from oddspan.mesh.recorder import FIRST_TOPIC, summons_for
 from oddspan.mesh.wire import Fetched, Finish
 
@@ -49,15 +49,17 @@ class Fetcher:
         """Its span, and its last round."""
         self._summonses = Counter[int]()
 
-    def take(self, number: int, notes: Notes, edition: Edition) -> Fetched:
+    def take(self, number: int, notes: Notes, config: MeshConfig) -> Fetched:
         """Returns all that has come, with these notes."""
         replies = [(topic, node) for topic, node in notes if topic - FIRST_TOPIC in self._lacking(node)]
-        revisions = edition.revisions(sorted({node for _, node in replies})) if replies else {}
+        revisions = config.revisions(sorted({node for _, node in replies})) if replies else {}
         for topic, node in replies:
             # A version that it does not know yet came from a gateway that learnt of its revision sooner.
             with suppress(DecodeError, LookupError):
-                samples = decode_samples(notes[topic, node], Span.of(code := topic - FIRST_TOPIC).length)
-                dated = [Sample(value, revisions[node][version]) for value, version in samples]
+                samples = decode_samples(
+                    notes[topic, node], RecordedSpan.of(code := topic - FIRST_TOPIC).length
+                )
+                dated = [RecordedSample(value, revisions[node][version]) for value, version in samples]
                 self._came[code, node] = encode_samples(dated)
                 if node in self._ordered:
                     self._ordered[node] = number + _REPLY_ROUNDS, 0
@@ -81,7 +83,9 @@ class Fetcher:
         self._summoned = -1
         lacking = Counter(code for sensor in self._reached(own, missing) for code in self._lacking(sensor))
         for code, count in lacking.items():
-            is_wide = count * _SUMMONS_PART > len(own) and (span := Span.of(code)) == Span(span.first)
+            is_wide = count * _SUMMONS_PART > len(own) and (span := RecordedSpan.of(code)) == RecordedSpan(
+                span.first
+            )
             if is_wide and self._summonses[code] < _MOST_SUMMONSES:
                 self._summonses[code] += 1
                 rounds = _SPREADING_ROUNDS + max(_REPLYING_ROUNDS, len(own) // _ROUND_REPLIES)
@@ -103,7 +107,7 @@ class Fetcher:
         short, long, under_way = list[int](), list[int](), 0
         for sensor in self._reached(own, missing):
             if order := self.order(sensor):
-                is_long = any(Span.of(code).length > 1 for code in order)
+                is_long = any(RecordedSpan.of(code).length > 1 for code in order)
                 if self._ordered.get(sensor, (0, 0))[0] > number:
                     under_way += is_long
                 else:

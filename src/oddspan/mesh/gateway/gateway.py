@@ -12,25 +12,25 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.battery import read_reports
 from oddspan.mesh.census import Census
 from oddspan.mesh.collect.cargo import Topic
-from oddspan.mesh.collect.fallback import Lack, tell_lack
+from oddspan.mesh.collect.fallback import Shortfall, tell_lack
 from oddspan.mesh.collect.reports import FIRST_PLAN, Question
 from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.config.versions import MeshConfigs
 from oddspan.mesh.gateway import strays
-from oddspan.mesh.gateway.absences import Absences
-from oddspan.mesh.gateway.charge import Charge
+from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.collector import PASS_UC, Collector
-from oddspan.mesh.gateway.desk import is_legible
+from oddspan.mesh.gateway.config_delivery import ConfigDelivery
 from oddspan.mesh.gateway.earshot import Earshot
+from oddspan.mesh.gateway.inbox import is_legible
 from oddspan.mesh.gateway.logbook import Logkeeper
 from oddspan.mesh.gateway.mends import Mends
-from oddspan.mesh.gateway.post import Post
-from oddspan.mesh.gateway.shifts import Ledger, Shifts
+from oddspan.mesh.gateway.served import ServedSensors
+from oddspan.mesh.gateway.shifts import GatewayFlash, Shifts
 from oddspan.mesh.gateway.upkeep import Upkeep
 from oddspan.mesh.mac import ticks
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.meter import decode_mean_uc
-from oddspan.mesh.notes import Trouble, decode_neighbours, receipt_for
-from oddspan.mesh.post.editions import Editions
+from oddspan.mesh.notes import SeatTrouble, decode_neighbours, receipt_for
 from oddspan.mesh.radio import MAX_PAYLOAD, TELL, WAIT, Steps
 from oddspan.mesh.surveys import Surveys
 from oddspan.mesh.timetable import CENSUS_ROUNDS, MOST_SWEEPS, last_census
@@ -62,11 +62,17 @@ _CLUSTER_STRAIN: Final = 100
 
 class Gateway:
     def __init__(
-        self, editions: Editions, surveys: Surveys, row: int, ledger: Ledger, kinds: Kinds, first_plan: bytes
+        self,
+        configs: MeshConfigs,
+        surveys: Surveys,
+        row: int,
+        ledger: GatewayFlash,
+        kinds: Kinds,
+        first_plan: bytes,
     ) -> None:
-        self._charge = Charge(surveys, editions.current.layout, row, ledger)
+        self._charge = ServedSensors(surveys, configs.current.layout, row, ledger)
         graph, self._logkeeper = self.shifts.graph, Logkeeper(ledger.logbook)
-        self._editions, self._post = editions, Post(editions.current, kinds)
+        self._configs, self._post = configs, ConfigDelivery(configs.current, kinds)
         self.link = Link(graph.addresses[graph.root], graph.timetable)
         self.link.synced = None
         self._row, self._kinds = graph.row, kinds
@@ -88,7 +94,7 @@ class Gateway:
     def run(self, slot: int | None) -> Steps[None]:
         link = self.link
         link.enter(slot or 0)
-        if slot or self._post.edition.lanes != self._kinds.channels:
+        if slot or self._post.config.lanes != self._kinds.channels:
             self._forget_plans()
         if link.now:
             self._turn()
@@ -119,10 +125,10 @@ class Gateway:
 
     def _follow_revisions(self) -> None:
         """Not before the standing pass: a round's first steps are chosen while the last round still lasts."""
-        old, new = self._post.edition, self._editions.current
+        old, new = self._post.config, self._configs.current
         if new.lanes != old.lanes:
             self._forget_plans()
-        self._post.edition = new
+        self._post.config = new
         if self._charge.follow(new.layout):
             self._look_after(self.absences.since)
         self._post.open(self.link.round)
@@ -130,7 +136,7 @@ class Gateway:
     def _look_after(self, missing: dict[int, int]) -> None:
         """From now on it awaits, hails and writes to the sensors in its charge."""
         graph = self.shifts.graph
-        self.collector.sensors, self.absences = graph.size, Absences(graph, self.link.round)
+        self.collector.sensors, self.absences = graph.size, AbsenceTracker(graph, self.link.round)
         self.absences.since = {node: missing[node] for node in sorted(missing.keys() & self.absences.own)}
         self._upkeep = Upkeep(self.link, self._charge, self.absences)
         self._census: Census | None = None
@@ -181,9 +187,11 @@ class Gateway:
             yield from self._tell_meanwhile(self._standing_queries())
         yield from await_branches(link.timetable.trunk_end)
         yield from collector.listen(link.timetable.trunk_end)
-        lack = Lack.NOBODY if not (left := lacking()) else Lack.FEW if left <= few else Lack.MANY
+        lack = (
+            Shortfall.NOBODY if not (left := lacking()) else Shortfall.FEW if left <= few else Shortfall.MANY
+        )
         # The dead are hailed for ever, and few that come back need the fallback.
-        lack = max(lack, Lack.FEW if self.absences.hailing and link.round % 2 else Lack.NOBODY)
+        lack = max(lack, Shortfall.FEW if self.absences.hailing and link.round % 2 else Shortfall.NOBODY)
         yield from tell_lack(link, lack)
         if collector.eager and collector.feeders.all:
             early = early or (yield from answer_early())
@@ -227,7 +235,7 @@ class Gateway:
 
     @property
     def _gateways(self) -> int:
-        return self._post.edition.layout.site.gateways
+        return self._post.config.layout.site.gateways
 
     def _tell_meanwhile(self, queries: list[bytes]) -> Steps[None]:
         return self._tell(replace(self._answer(queries, last=False), mending=True))
@@ -267,7 +275,7 @@ class Gateway:
         while True:
             if link.now >= (due := link.timetable.downlink - 1):
                 self._open_downlink()
-                chance = link.next_chance(each for errand in link.errands for each in errand.outgoing)
+                chance = link.next_chance(each for task in link.tasks for each in task.outgoing)
                 due = chance[0] if chance else until
             heard: tuple[int, Ask | Finish | None] = yield (
                 WAIT,
@@ -277,7 +285,7 @@ class Gateway:
             link.now, word = heard[0] - link.base, heard[1]
             if word or link.now >= until:
                 return word
-            yield from link.run_errands(link.now + 1)
+            yield from link.run_tasks(link.now + 1)
             if link.now >= link.timetable.round_slots:
                 return None
 
@@ -359,7 +367,7 @@ class Gateway:
                 (node, int.from_bytes(body))
                 for (topic, node), body in collector.cargo.notes.items()
                 if topic == Topic.CHARGE
-                and (node not in files.outdated or self._post.edition.expected([node])[node])
+                and (node not in files.outdated or self._post.config.expected([node])[node])
             ]
         )
         return Answer(
@@ -377,8 +385,8 @@ class Gateway:
             charges=charges,
             motions=motions,
             lines=self._post.lines,
-            fetched=self._post.fetcher.take(link.round, collector.cargo.notes, self._post.edition),
-            revision=self._post.edition.revision,
+            fetched=self._post.fetcher.take(link.round, collector.cargo.notes, self._post.config),
+            revision=self._post.config.revision,
             outdated=len(files.outdated),
             roll=roll_of(heard),
             plan_slots=collector.pass_slots(0) // 2,
@@ -428,7 +436,7 @@ class Gateway:
         shifts.estimates.note_heard(set(filter(collector.has_heard, ring)))
         self._read_notes()
         self._earshot.close_round(collector.has_heard, self.absences.since)
-        self._post.fetcher.take(link.round, collector.cargo.notes, self._post.edition)
+        self._post.fetcher.take(link.round, collector.cargo.notes, self._post.config)
         self._post.fetcher.review(link.round, finish, self.absences.own, self.absences.since)
         if self._charge.may_mend(link.round):
             self._mends.review(
@@ -448,7 +456,7 @@ class Gateway:
             self._look_after(gone)
             return self.absences.close_round(link.round, heard, unreached)
         if self._charge.may_plan(link.round):
-            shifts.work(link.round, missing, strained, traffic, self._post.edition, remarked, guests)
+            shifts.work(link.round, missing, strained, traffic, self._post.config, remarked, guests)
             strays.find(shifts, self.absences.lacking, link.round)
         if shifts.ledger.strays and (coming := shifts.ledger.coming):
             collector.aggregators.expect(coming.routes)
@@ -471,7 +479,7 @@ class Gateway:
                 if topic == Topic.CENSUS:
                     shifts.note_census(node, body)
                 elif topic == Topic.TROUBLE:
-                    shifts.note_trouble(node, trouble := Trouble.decode(body))
+                    shifts.note_trouble(node, trouble := SeatTrouble.decode(body))
                     self._logkeeper.note_trouble(self.link.round, node, trouble)
                 elif topic == Topic.METER:
                     shifts.note_meter(node, decode_mean_uc(body), self.link.round)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.gateway.deposits import opened
-from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.planner.graft import gather_orphans, graft
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.routes import UNDECIDED, Route
@@ -30,7 +30,9 @@ def is_ahead(deposit: Deposit, coming: Schedule) -> bool:
     return False
 
 
-def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number: int) -> dict[int, int]:
+def adopt(
+    ledger: GatewayFlash, deposit: Deposit, mesh: int, sensors: Set[int], number: int
+) -> dict[int, int]:
     """Take over what it says of these sensors of that mesh. Returns since when the missing have been."""
     (theirs, absent, unheard), (fallbacks, estimates, wear, _) = opened(deposit)
     ledger.logbook.partings |= {n: each for n, each in theirs.logbook.partings.items() if n in sensors}
@@ -55,7 +57,7 @@ def adopt(ledger: Ledger, deposit: Deposit, mesh: int, sensors: Set[int], number
     return {node: since for node, since in absent.items() if node in sensors}
 
 
-def _issue(ledger: Ledger, node: int, held: Route, route: Route, number: int) -> None:
+def _issue(ledger: GatewayFlash, node: int, held: Route, route: Route, number: int) -> None:
     number = max(number, held.issued)  # Or a mend that is dated ahead would undo this one.
     ledger.current.routes[node] = route.issued_in(number)
     if route == replace(held, role=route.role, mended=route.mended) and node not in ledger.unmended:
@@ -65,7 +67,7 @@ def _issue(ledger: Ledger, node: int, held: Route, route: Route, number: int) ->
     ledger.unmended.add(node)
 
 
-def _reinstate(ledger: Ledger, theirs: Ledger, changed: Iterable[int], number: int) -> None:
+def _reinstate(ledger: GatewayFlash, theirs: GatewayFlash, changed: Iterable[int], number: int) -> None:
     """Its own schedule still serves, so it need only undo its deputy's mends."""
     routes, end = ledger.current.routes, ledger.coming.start if ledger.coming else UNDECIDED
     for node in sorted(changed):

@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 
 from msgspec import Struct
 
-from oddspan.mesh.notes import Trouble
+from oddspan.mesh.notes import SeatTrouble
 from oddspan.mesh.routes import Route
 
 POOR_LOSS: Final = 1 / 3
@@ -31,7 +31,7 @@ class Parents(NamedTuple):
         return Parents(route.seat.parent if route.seat else None, route.role.parent if route.role else None)
 
 
-class Parting(NamedTuple):
+class LastHeard(NamedTuple):
     """The last round in which a sensor was heard, and the parents that its route had then."""
 
     round: int
@@ -46,7 +46,7 @@ class SeatLoss(NamedTuple):
 
 
 class Logbook(Struct, array_like=True):
-    partings: dict[int, Parting] = {}
+    partings: dict[int, LastHeard] = {}
     """Of the sensors that have not been heard since."""
     seats: dict[tuple[int, int], SeatLoss] = {}
     """By the link's ends, the lower address first. They are all from after the census."""
@@ -69,7 +69,7 @@ class Logkeeper:
     def close_round(self, number: int, heard: Set[int], shift: object, routes: Mapping[int, Route]) -> None:
         book = self._book
         for node in (self._heard - heard) & self._routes.keys():
-            book.partings[node] = Parting(number - 1, Parents.of(self._routes[node]))
+            book.partings[node] = LastHeard(number - 1, Parents.of(self._routes[node]))
         book.partings = {node: each for node, each in book.partings.items() if node not in heard}
         if shift != self._shift:
             self._shift, self._missed = shift, Counter()
@@ -84,7 +84,7 @@ class Logkeeper:
             book.census = first
             book.seats = {ends: each for ends, each in book.seats.items() if each.round > first}
 
-    def note_trouble(self, number: int, node: int, trouble: Trouble) -> None:
+    def note_trouble(self, number: int, node: int, trouble: SeatTrouble) -> None:
         route = self._routes.get(node, Route())
         if not route.seat or route.schedule != trouble.schedule:
             return

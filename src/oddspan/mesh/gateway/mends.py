@@ -18,7 +18,7 @@ from oddspan.mesh.notes import receipt_for
 from oddspan.mesh.planner import escorts, heirs, repairs
 from oddspan.mesh.planner.schedule import finish
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.routes import Role, Route
+from oddspan.mesh.routes import Route, TrunkRole
 
 _SETTLING_ROUNDS: Final = 6
 """A mend gets so long to arrive before the next is tried."""
@@ -89,7 +89,7 @@ class Mends:
                 self._shifts.ledger.unmended.remove(node)
                 self._aggregators.expect({node: self._routes[node]})
 
-    def _roles(self) -> dict[int, Role]:
+    def _roles(self) -> dict[int, TrunkRole]:
         return {node: route.role for node, route in self._routes.items() if route.role}
 
     def _is_settled(self, node: int) -> bool:
@@ -133,7 +133,7 @@ class Mends:
         if node != self._gateway and node in self._shifts.graph.positions:
             self._shifts.ledger.unmended.add(node)
 
-    def _recast(self, changed: dict[int, Role]) -> None:
+    def _recast(self, changed: dict[int, TrunkRole]) -> None:
         """Issue these roles, and all that follows for the rest of the trunk."""
         before = self._roles()
         needed = [node for node in before | changed if self._routes[node].cluster]
@@ -143,7 +143,9 @@ class Mends:
         self._issued |= dict.fromkeys(changed, self._round)
         self.count += 1
 
-    def _reattach(self, node: int, role: Role, sound: Set[int], absent: Mapping[int, int]) -> dict[int, Role]:
+    def _reattach(
+        self, node: int, role: TrunkRole, sound: Set[int], absent: Mapping[int, int]
+    ) -> dict[int, TrunkRole]:
         shifts, roles = self._shifts, self._roles() | {node: role}
         unusable = (absent.keys() | (shifts.graph.positions.keys() - self._routes.keys())) - {node}
         return repairs.reattach(
@@ -203,7 +205,7 @@ class Mends:
             routes |= {node: replace(route, mended=route.mended + 1) for node, route in changed.items()}
             shifts.ledger.owed |= changed.keys() - {self._gateway}
 
-    def _dead_aggregators(self, roles: dict[int, Role], absent: Mapping[int, int]) -> list[int]:
+    def _dead_aggregators(self, roles: dict[int, TrunkRole], absent: Mapping[int, int]) -> list[int]:
         mourned = Counter[int]()
         gone = sum(AWAY_ROUNDS <= self._round - since < _DYING_ROUNDS for since in absent.values())
         for node in roles.keys() & absent.keys():
@@ -219,7 +221,7 @@ class Mends:
         shifts, routes, role = self._shifts, self._routes, self._routes[dead].role
         assert role
         self._issued[dead] = self._round
-        succession = heirs.Succession(shifts.graph, shifts.tries, routes, dead, absent)
+        succession = heirs.ClusterRepair(shifts.graph, shifts.tries, routes, dead, absent)
         for heir in succession.heirs():
             relay = routes[heir].role
             way = {heir: relay} if relay else self._reattach(heir, role._replace(parent=dead), sound, absent)
@@ -245,6 +247,6 @@ class Mends:
         if any(counts.values()):
             worst = max(counts, key=counts.__getitem__)
             self._led[worst] = self._round + _SETTLING_ROUNDS
-            succession = heirs.Succession(shifts.graph, shifts.tries, routes, worst, absent)
+            succession = heirs.ClusterRepair(shifts.graph, shifts.tries, routes, worst, absent)
             for node, route in succession.ways_to(worst).items():
                 self._issue(node, route)

@@ -15,25 +15,25 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from oddspan.mesh import census
+from oddspan.mesh.config.versions import MeshConfig
 from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
 from oddspan.mesh.gateway.tolls import Tolls
-from oddspan.mesh.notes import Trouble
+from oddspan.mesh.notes import SeatTrouble
 from oddspan.mesh.planner import schedule
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
-from oddspan.mesh.planner.schedule import Draft, Givens
+from oddspan.mesh.planner.schedule import PlannerInputs, ScheduleDraft
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS, Wear
-from oddspan.mesh.post.editions import Edition
 from oddspan.mesh.routes import (
     NO_SCHEDULE,
     UNDECIDED,
     Fallback,
-    Notice,
-    Role,
     Route,
     ScheduleId,
+    ScheduleNotice,
+    TrunkRole,
     notice_of,
 )
 from oddspan.mesh.timetable import CENSUS_ROUNDS, RECOUNT_PERIOD
@@ -86,11 +86,16 @@ class Schedule(Struct, array_like=True):
 
     @staticmethod
     def of(
-        draft: Draft, graph: Graph, edition: Edition, made: int, start: int, uncounted: Container[int] = ()
+        draft: ScheduleDraft,
+        graph: Graph,
+        config: MeshConfig,
+        made: int,
+        start: int,
+        uncounted: Container[int] = (),
     ) -> "Schedule":
         name, routes = (graph.row, made), {}
         for node, route in draft.routes.items():
-            cluster = route.cluster and route.cluster._replace(marks=edition.marks(route.cluster.members))
+            cluster = route.cluster and route.cluster._replace(marks=config.marks(route.cluster.members))
             routes[node] = replace(
                 route, schedule=name, start=start, cluster=cluster, wants_census=node in uncounted
             )
@@ -100,7 +105,7 @@ class Schedule(Struct, array_like=True):
     @staticmethod
     def none(gateway: int) -> "Schedule":
         """That of a gateway which is installed in a running mesh."""
-        return Schedule(NO_SCHEDULE, 0, {gateway: Route(role=Role(gateway, 0, 0, 0, ()))}, {}, -1)
+        return Schedule(NO_SCHEDULE, 0, {gateway: Route(role=TrunkRole(gateway, 0, 0, 0, ()))}, {}, -1)
 
     def harm(self, lacking: Iterable[int]) -> int:
         """How many sensors would have no usual way, if these lacked their routes."""
@@ -115,7 +120,7 @@ class Schedule(Struct, array_like=True):
         return len(cut_off)
 
 
-class Ledger(Struct, array_like=True):
+class GatewayFlash(Struct, array_like=True):
     """A gateway's flash."""
 
     current: Schedule
@@ -185,7 +190,7 @@ def _in_region(graph: Graph, missing: NDArray[np.bool_]) -> NDArray[np.bool_]:
 
 
 class Shifts:
-    def __init__(self, graph: Graph, ledger: Ledger) -> None:
+    def __init__(self, graph: Graph, ledger: GatewayFlash) -> None:
         self.graph, self.ledger = graph, ledger
         self.estimates, self.wear = Estimates(graph), Wear(graph)
         _load(ledger.estimates, graph.keys, self.estimates.counts.T)
@@ -206,7 +211,7 @@ class Shifts:
             if ledger.fallbacks[node].rank == graph.ranks[graph.positions[node]]
         }
         self.tries = self.estimates.tries()
-        self._planning: Generator[None, None, Draft] | None = None
+        self._planning: Generator[None, None, ScheduleDraft] | None = None
         self.undeposited = False
         """A start is announced a round after it is set. By then a deputy could learn it from the stations."""
         self.not_before = 0
@@ -228,7 +233,7 @@ class Shifts:
         return self.ledger.coming or self.ledger.current
 
     @property
-    def notice(self) -> Notice | None:
+    def notice(self) -> ScheduleNotice | None:
         """Of its own coming schedule, or else of one whose gateway may have died before it told anyone."""
         schedules = (None if self.undeposited else self.ledger.coming, *self.ledger.adopted)
         return next(filter(None, (notice_of(each.name, each.start) for each in schedules if each)), None)
@@ -243,7 +248,7 @@ class Shifts:
         later = schedule[0] == self.graph.row and schedule[1] > self.latest.name[1]
         return later and all(route.schedule != schedule for route in self.ledger.current.routes.values())
 
-    def save(self) -> Ledger:
+    def save(self) -> GatewayFlash:
         ledger = self.ledger
         ledger.estimates = _dump(self.graph.keys, self.estimates.counts.T)
         ledger.wear = _dump(self.graph.nodes, self.wear.mean_uc)
@@ -278,7 +283,7 @@ class Shifts:
         else:
             self.ledger.owed_links.add(sensor)
 
-    def note_trouble(self, sensor: int, trouble: Trouble) -> None:
+    def note_trouble(self, sensor: int, trouble: SeatTrouble) -> None:
         current, positions = self.ledger.current, self.graph.positions
         if trouble.schedule == self.latest.name != current.name:
             return  # It was a stray, and its parent has yet to begin.
@@ -310,7 +315,7 @@ class Shifts:
         missing: dict[int, int],
         strained: int,
         traffic: Traffic,
-        edition: Edition,
+        config: MeshConfig,
         remarked: int = 0,
         guests: int = 0,
     ) -> None:
@@ -356,7 +361,7 @@ class Shifts:
                     next(self._planning)
         except StopIteration as done:
             self._planning = None
-            self._issue(done.value, number, edition)
+            self._issue(done.value, number, config)
         if (coming := ledger.coming) and coming.start == UNDECIDED:
             owing = [node for node in ledger.owed if number - missing.get(node, number) < AWAY_ROUNDS]
             overdue = max(0, number - coming.name[1] - self._lead)
@@ -464,7 +469,9 @@ class Shifts:
         over = number + self._lead >= self.ledger.current.start + SHIFT_ROUNDS
         return over or self._strained_rounds >= _STRAINED_ROUNDS
 
-    def _plan(self, number: int, missing: dict[int, int], traffic: Traffic) -> Generator[None, None, Draft]:
+    def _plan(
+        self, number: int, missing: dict[int, int], traffic: Traffic
+    ) -> Generator[None, None, ScheduleDraft]:
         ledger, graph, probed = self.ledger, self.graph, np.zeros(self.graph.size, bool)
         if number >= self._reported and ledger.census > max(0, self.latest.name[1]):
             probed = ~np.isin(graph.nodes, list(ledger.unordered))
@@ -483,7 +490,7 @@ class Shifts:
         doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
         dying = self._is_dying(number, missing)
         self._wary = dying or traffic.fading
-        givens = Givens(
+        givens = PlannerInputs(
             self.tries,
             alive,
             doubtful,
@@ -496,7 +503,7 @@ class Shifts:
         )
         return schedule.draft(graph, self.wear.after(self._load_uc, self._lead), givens)
 
-    def _issue(self, draft: Draft, number: int, edition: Edition) -> None:
+    def _issue(self, draft: ScheduleDraft, number: int, config: MeshConfig) -> None:
         ledger = self.ledger
         if self.graph.keeps_ways:
             draft.fallbacks.update(
@@ -505,7 +512,7 @@ class Shifts:
         ledger.owed_fallback |= {
             node for node, new in draft.fallbacks.items() if new != ledger.fallbacks.get(node)
         }
-        ledger.coming = Schedule.of(draft, self.graph, edition, number, UNDECIDED, self.estimates.uncounted())
+        ledger.coming = Schedule.of(draft, self.graph, config, number, UNDECIDED, self.estimates.uncounted())
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
 
     def note_receipts(self, sensors: Set[int]) -> None:

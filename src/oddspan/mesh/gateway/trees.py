@@ -5,16 +5,16 @@ from typing import Final
 
 from oddspan.mesh.collect.reports import Label, Report
 from oddspan.mesh.collect.values import SENSOR_MASK
-from oddspan.mesh.gateway.files import Contributors
-from oddspan.mesh.notes import Roster
-from oddspan.mesh.routes import Cluster, Route, ScheduleId
+from oddspan.mesh.gateway.contributions import Contributors
+from oddspan.mesh.notes import ClusterRoster
+from oddspan.mesh.routes import Route, ScheduleId, SensorCluster
 
 _KEPT_SCHEDULES: Final = 6
 
 
 class Aggregators:
     def __init__(self) -> None:
-        self._rosters: dict[ScheduleId, dict[int, tuple[int, Cluster]]] = {}
+        self._rosters: dict[ScheduleId, dict[int, tuple[int, SensorCluster]]] = {}
         """By schedule and number: each cluster, with its aggregator."""
         self._due: set[tuple[ScheduleId, int]] = set()
         """The clusters that report to it."""
@@ -28,9 +28,9 @@ class Aggregators:
         """Be able to read the labels of these."""
         for node, route in routes.items():
             if route.cluster:
-                self.learn(node, Roster(route.schedule, route.cluster))
+                self.learn(node, ClusterRoster(route.schedule, route.cluster))
 
-    def learn(self, node: int, roster: Roster) -> None:
+    def learn(self, node: int, roster: ClusterRoster) -> None:
         known = self._rosters[roster.schedule] = self._rosters.pop(roster.schedule, {})
         known[roster.cluster.number] = node, roster.cluster
         if len(self._rosters) > _KEPT_SCHEDULES:

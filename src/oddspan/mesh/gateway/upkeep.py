@@ -10,19 +10,19 @@ from msgspec.structs import replace
 from oddspan.mesh.census import Census
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.collect.reports import Question
-from oddspan.mesh.downlink import BUSY_ROUNDS, LATEST_ROUNDS, Heading, Porter, announce, is_cramped
+from oddspan.mesh.downlink import BUSY_ROUNDS, LATEST_ROUNDS, Forwarder, Heading, announce, is_cramped
 from oddspan.mesh.gateway import inward, strays
-from oddspan.mesh.gateway.absences import Absences
+from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.broods import Broods
-from oddspan.mesh.gateway.charge import Charge
-from oddspan.mesh.gateway.dispatch import Dispatch
-from oddspan.mesh.gateway.post import Post
+from oddspan.mesh.gateway.config_delivery import ConfigDelivery
+from oddspan.mesh.gateway.dispatch import DownlinkDispatch
+from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, UPDATES_A_ROUND
 from oddspan.mesh.gateway.tolls import BLOCKED_HOPS
 from oddspan.mesh.mac import beacons
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.radio import Steps
-from oddspan.mesh.routes import UNDECIDED, Cluster, Route
+from oddspan.mesh.routes import UNDECIDED, Route, SensorCluster
 from oddspan.mesh.timetable import HELPERS_LANE, TRAIN_LANES
 from oddspan.mesh.updates import BROOD_LEVELS, Hail, Update
 
@@ -55,9 +55,9 @@ def _has_turn(since: int, number: int) -> bool:
 
 
 class Upkeep:
-    def __init__(self, link: Link, charge: Charge, absences: Absences) -> None:
+    def __init__(self, link: Link, charge: ServedSensors, absences: AbsenceTracker) -> None:
         self._link, self._charge, self._shifts, self._absences = link, charge, charge.shifts, absences
-        self._porter = Porter(link, 0, lambda update, heading: [])
+        self._forwarder = Forwarder(link, 0, lambda update, heading: [])
         self._broods = Broods(charge.shifts.graph)
         self._rush = 0, charge.shifts.tries
         """Until which round rushed parcels find their ways by these tries."""
@@ -69,7 +69,7 @@ class Upkeep:
         """The sensors that it has lately sent long parcels through, and when."""
         under_way = LATEST_ROUNDS if is_cramped(link.timetable) else _URGENT_ROUNDS + 2
         self._senders = deque[dict[int, int]](maxlen=under_way)
-        """As in a Dispatch, for each of the last rounds."""
+        """As in a DownlinkDispatch, for each of the last rounds."""
         self._sent = defaultdict[Topic, dict[int, int]](dict)
         """By the topic of their receipts: the sensors whose updates are on their way, and when those left."""
 
@@ -77,13 +77,15 @@ class Upkeep:
         """Other routes serve from now on, so no new mend need wait for an old one's receipt."""
         self._sent.pop(Topic.MENDED, None)
 
-    def open_downlink(self, plan: Question | None, post: Post) -> None:
+    def open_downlink(self, plan: Question | None, post: ConfigDelivery) -> None:
         """Make up this round's parcels, unless that has been done."""
         self._absences.strays = strays.left(self._shifts)
         self._shifts.doubt_routes(self._absences.long_lost(self._link.round))
-        if self._charge.is_informed(self._link.round) and not (self._porter.is_open or self._link.in_census):
+        if self._charge.is_informed(self._link.round) and not (
+            self._forwarder.is_open or self._link.in_census
+        ):
             self._dispatch(plan, post)
-            self._porter.open(0)
+            self._forwarder.open(0)
 
     def run(self, census: Census | None) -> Steps[None]:
         link, graph, absences = self._link, self._shifts.graph, self._absences
@@ -98,9 +100,9 @@ class Upkeep:
             yield from census.take_part(link)
         elif region:
             yield from beacons.wake_up(link, 0, link.timetable.round_slots)
-        if self._porter.is_open:
-            yield from self._porter.finish()
-            self._shifts.tolls.note_blocked(link.node, self._porter.blocked)
+        if self._forwarder.is_open:
+            yield from self._forwarder.finish()
+            self._shifts.tolls.note_blocked(link.node, self._forwarder.blocked)
         if notice := self._shifts.notice:
             yield from announce(link, 0, notice)
         # Its own trains cost no battery, so its missing neighbours get them in every round.
@@ -171,7 +173,7 @@ class Upkeep:
         if self._is_recast(node):
             return Route(route.schedule, role=route.role, mended=route.mended)
         if route.cluster and node not in self._shifts.ledger.heirs:
-            return replace(route, cluster=Cluster(route.cluster.number, frozenset()))
+            return replace(route, cluster=SensorCluster(route.cluster.number, frozenset()))
         return route
 
     def _mend_adopted(self) -> None:
@@ -184,7 +186,7 @@ class Upkeep:
                 ledger.unmended.add(node)
                 ledger.heirs.update([node] if route.cluster else ())
 
-    def _dispatch(self, plan: Question | None, post: Post) -> None:
+    def _dispatch(self, plan: Question | None, post: ConfigDelivery) -> None:
         link, shifts, absences, ledger = self._link, self._shifts, self._absences, self._shifts.ledger
         graph = shifts.graph
         self._mend_adopted()
@@ -257,13 +259,13 @@ class Upkeep:
                 graph, ranks, tries, waiting, updates, urgent, ledger.current.routes
             )
             heading = heading._replace(deputed=link.round if ledger.wards else None)
-            self._porter.add(heading._replace(rousing=self._charge.is_rousing(link.round)), parcels)
+            self._forwarder.add(heading._replace(rousing=self._charge.is_rousing(link.round)), parcels)
             self._sent[Topic.MENDED] |= dict.fromkeys(rushed, link.round)
             return
         trunk = (node for node, route in ledger.current.routes.items() if route.role)
         engaged = ledger.unmended.union(trunk) if ledger.wards or shifts.displaced - ranked else None
         nests = self._broods.nests(ledger.owed & self._sent[Topic.RECEIPT].keys())
-        dispatch = Dispatch(
+        dispatch = DownlinkDispatch(
             shifts.graph,
             ranked,
             shifts.tries,
@@ -275,7 +277,7 @@ class Upkeep:
             link.round,
             engaged,
         )
-        if backlog := self._porter.receivers():
+        if backlog := self._forwarder.receivers():
             dispatch.avoid(backlog)
         # Outdated readings cost a further pass in each round, so routes wait for their letters.
         first, rest = (letters, owed) if len(letters) <= _FEW_LETTERS else (set[int](), letters)
@@ -283,7 +285,7 @@ class Upkeep:
             rest, fetches = mends, set()
         alone = {*letters, *fetches, *hails, *urgent, *mends, *away, *due}
         (broods := self._broods).form(shifts.latest, routes - alone, self._busy)
-        others = [mends - away.keys(), fetches, rest - broods.nestlings]
+        others = [mends - away.keys(), fetches, rest - broods.nested]
         dispatch.pack(
             {*first, *hails, *(urgent & owed)},
             others,
@@ -299,4 +301,4 @@ class Upkeep:
         strays.note_sent(shifts, routes & packed)
         self._busy |= dict.fromkeys(dispatch.relays(), link.round)
         self._senders[0] = dispatch.senders
-        self._porter.add(heading, dispatch.parcels())
+        self._forwarder.add(heading, dispatch.parcels())

@@ -71,7 +71,7 @@ def wake_up(link: Link, rank: int, error: int) -> Steps[None]:
     """For clocks that are out by up to `error` slots."""
     length = min(link.timetable.train_slots, 2 * error + 3)
     start = _middle(link, rank) - length // 2
-    yield from link.run_errands(start)
+    yield from link.run_tasks(start)
     yield from _send(
         link, range(start, start + length), beacon_frequency(link.node, link.round), _head(rank, _SPREAD)
     )
@@ -128,7 +128,7 @@ def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None
         (middle + (each - count // 2) * length, on) for middle, on in trains for each in range(count)
     )
     for slot, on in scans:
-        yield from link.run_errands(slot)
+        yield from link.run_tasks(slot)
         if link.now <= slot + 1 < timetable.round_slots:
             delay = max(0, slot - link.now)
             heard, link.now = (yield SCAN, delay, 1, on), link.now + delay + 1

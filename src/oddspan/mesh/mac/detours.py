@@ -209,7 +209,7 @@ class Guarded(Outgoing):
 
 
 class Envelopes:
-    """One round's errand of an escort, or of a trunk node."""
+    """One round's task of an escort, or of a trunk node."""
 
     __slots__ = ("_link", "_needed", "_watches", "outgoing")
 
@@ -275,4 +275,4 @@ class Envelopes:
 
 def open_round(link: Link, route: Route) -> None:
     link.detours, link.woken, link.reached = route.detours, 0, {}
-    link.errands += (Envelopes(link, route),)
+    link.tasks += (Envelopes(link, route),)

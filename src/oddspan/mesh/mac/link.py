@@ -5,7 +5,7 @@ has one, it sends the other fragments in a *run*, without any. The receiver answ
 what it lacks, and the next run brings that. The receiver stays a little longer, since its last word may be
 lost and the sender would then turn to another way.
 
-A node is in one phase of the round at a time. A duty that must not wait for that phase to end is an *errand*,
+A node is in one phase of the round at a time. A duty that must not wait for that phase to end is a *task*,
 which the link serves in the slots that the phase leaves free.
 
 Every slot here counts from the start of the present round.
@@ -89,7 +89,7 @@ def _begins_a_detoured_call(payload: bytes) -> bool:
     return [head & frames.KIND for head in heads] == [frames.DETOUR, frames.CALL]
 
 
-class Errand(Protocol):
+class LinkTask(Protocol):
     outgoing: list[Outgoing]
 
     @property
@@ -97,7 +97,7 @@ class Errand(Protocol):
         """The slots in which it listens."""
 
     def take(self, message: Message) -> Message | None:
-        """Returns None if the message was for this errand."""
+        """Returns None if the message was for this task."""
 
 
 class Link:
@@ -111,7 +111,6 @@ class Link:
         "bulky",
         "census",
         "detours",
-        "errands",
         "make_room",
         "node",
         "now",
@@ -119,6 +118,7 @@ class Link:
         "round",
         "stuck",
         "synced",
+        "tasks",
         "timetable",
         "woken",
     )
@@ -134,7 +134,7 @@ class Link:
         self._fragments: dict[tuple[int, int], dict[int, bytes]] = {}
         self._whole: set[tuple[int, int]] = set()
         """These two are by a message's sender and number, so that a repeat is not taken for another."""
-        self.errands: tuple[Errand, ...] = ()
+        self.tasks: tuple[LinkTask, ...] = ()
         """They end with the round."""
         self.detours: tuple[Detour, ...] = ()
         """As in a route."""
@@ -149,14 +149,14 @@ class Link:
         self._heard: Frame | None = None
         """That which ended a doze, until the phase whose slot it came in listens for it."""
         self._inbox: list[Message] = []
-        """What has come in an errand's cell, and was not for it."""
+        """What has come in a task's cell, and was not for it."""
         self.make_room: Callable[[int], bool] | None = None
         """A sensor's, as in memory.py."""
 
     def enter(self, slot: int) -> None:
         """Go to a slot that counts from round 0."""
         self.round, self.now = divmod(slot, self.timetable.round_slots)
-        self.base, self.errands = slot - self.now, ()
+        self.base, self.tasks = slot - self.now, ()
         if self._serials or self._whole or self._fragments:
             self._serials, self._fragments, self._whole = {}, {}, set()
             self._inbox, self.stuck = [], []
@@ -230,7 +230,7 @@ class Link:
         """Each until it is acknowledged or out of slots. Returns whether all are acknowledged."""
         while chance := self.next_chance(messages):
             slot, message = chance
-            yield from self.run_errands(slot)
+            yield from self.run_tasks(slot)
             if slot >= self.now and message.unacknowledged:
                 yield from self.start(message, slot, for_time)
         return not any(each.unacknowledged for each in messages)
@@ -283,26 +283,24 @@ class Link:
 
     def receive(self, slots: Sequence[int], for_time: bool = False) -> Steps[list[Message]]:
         """The messages of the first exchange that completes any. Empty once the slots are over."""
-        return (
-            self._receive_among_errands(slots, for_time) if self.errands else self._receive(slots, for_time)
-        )
+        return self._receive_among_tasks(slots, for_time) if self.tasks else self._receive(slots, for_time)
 
-    def run_errands(self, until: int) -> Steps[None]:
+    def run_tasks(self, until: int) -> Steps[None]:
         """An exchange that begins before that slot may end after it."""
-        while self.errands and (yield from self._exchange((), until, False)):
+        while self.tasks and (yield from self._exchange((), until, False)):
             pass
 
-    def _receive_among_errands(self, slots: Sequence[int], for_time: bool) -> Steps[list[Message]]:
+    def _receive_among_tasks(self, slots: Sequence[int], for_time: bool) -> Steps[list[Message]]:
         while slots and not self._inbox and (yield from self._exchange(slots, slots[-1] + 1, for_time)):
             pass
         messages, self._inbox = self._inbox, []
         return messages
 
     def _exchange(self, slots: Sequence[int], until: int, for_time: bool) -> Steps[bool]:
-        """The next one, in these slots or for an errand. Returns whether there may be more."""
-        chance = self.next_chance(chain(*(errand.outgoing for errand in self.errands)))
+        """The next one, in these slots or for a task. Returns whether there may be more."""
+        chance = self.next_chance(chain(*(task.outgoing for task in self.tasks)))
         end = min(until, chance[0]) if chance else until
-        wanted = chain(slots, *(errand.cells for errand in self.errands))
+        wanted = chain(slots, *(task.cells for task in self.tasks))
         messages = yield from self._receive(
             sorted({each for each in wanted if self.now <= each < end}), for_time
         )
@@ -315,8 +313,8 @@ class Link:
         return True
 
     def _sort(self, message: Message) -> None:
-        for errand in self.errands:
-            if not (left := errand.take(message)):
+        for task in self.tasks:
+            if not (left := task.take(message)):
                 return
             message = left
         self._inbox.append(message)

@@ -10,11 +10,11 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from oddspan.mesh.collect.trunk import EVEN, Pass, call_due
+from oddspan.mesh.collect.trunk import EVEN, TrunkPass, call_due
 from oddspan.mesh.mac.detours import WAKE_SLOTS, period, watch_step
 from oddspan.mesh.planner.graph import Floats, Graph
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.routes import Detour, Role, Route
+from oddspan.mesh.routes import Detour, Route, TrunkRole
 from oddspan.mesh.timetable import MOST_SWEEPS, Timetable
 
 _WAYS: Final = 2
@@ -143,7 +143,7 @@ def _ways(
 
 def _time(
     timetable: Timetable,
-    roles: dict[int, Role],
+    roles: dict[int, TrunkRole],
     neighbours: dict[Way, int],
     held: dict[Way, Detour],
     upward: bool,
@@ -154,7 +154,7 @@ def _time(
     def due(way: Way) -> int:
         role = roles[way[0] if upward else neighbours[way]]
         if upward:
-            return Pass.between(timetable.backups.stop, timetable.trunk_end, role.span, EVEN + 1).due(
+            return TrunkPass.between(timetable.backups.stop, timetable.trunk_end, role.span, EVEN + 1).due(
                 role.lead
             )
         return call_due(late_call(timetable), role.lead)

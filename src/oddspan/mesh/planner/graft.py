@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from oddspan.mesh.planner import trunk
 from oddspan.mesh.planner.graph import Floats, Graph
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.routes import Cluster, Family, Route, ScheduleId, Seat
+from oddspan.mesh.routes import Family, Route, ScheduleId, Seat, SensorCluster
 
 _RISK_POWER: Final = 4
 _KEPT_HOPS: Final = (0.3, 0.7, 1.0)
@@ -62,7 +62,7 @@ def gather_orphans(
             members += children[head]
             for node in members:
                 members += set(children[node]).difference(members)
-            cluster, number = Cluster(number, frozenset([head, *members])), number + 1
+            cluster, number = SensorCluster(number, frozenset([head, *members])), number + 1
             backup = routes[head].backup._replace(ways=())
             changed[head] = replace(changed[head], schedule=name, seat=None, backup=backup, cluster=cluster)
         head = max(orphans, key=lambda each: len(takes(each)), default=root)

@@ -13,7 +13,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra, minimum_spanning_tree
 
 from oddspan.mesh.mac.hopping import draw
-from oddspan.mesh.routes import Links, Neighbour
+from oddspan.mesh.routes import CensusLinks, Neighbour
 from oddspan.mesh.timetable import Timetable
 from oddspan.site.survey import Survey
 
@@ -154,8 +154,8 @@ class Graph:
         parts = self.nodes, self.keys, self.ranks, np.rint(self.surveyed * 1000)
         return zlib.crc32(np.concatenate([part.astype("<i8") for part in parts]).tobytes())
 
-    def links(self, position: int) -> Links:
-        return Links(self.neighbours(position), draw(self.report_rounds, self.addresses[position]))
+    def links(self, position: int) -> CensusLinks:
+        return CensusLinks(self.neighbours(position), draw(self.report_rounds, self.addresses[position]))
 
     @property
     def report_rounds(self) -> int:

@@ -32,7 +32,7 @@ def stranded(routes: Mapping[int, Route], members: Collection[int], gone: Contai
     return sorted(node for node, own in ways if own and all(way.node in gone for way in own))
 
 
-class Succession:
+class ClusterRepair:
     """For the cluster of one aggregator, living or dead."""
 
     def __init__(

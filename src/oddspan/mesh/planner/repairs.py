@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.planner.graph import Floats, Graph
-from oddspan.mesh.routes import Branch, Role
+from oddspan.mesh.routes import Branch, TrunkRole
 
 _MOST_RELAYS: Final = 5
 _WORST_TRIES: Final = 8
@@ -23,11 +23,11 @@ def reattach(
     graph: Graph,
     tries: Floats,
     excess: Floats,
-    roles: dict[int, Role],
+    roles: dict[int, TrunkRole],
     node: int,
     sound: Collection[int],
     absent: Collection[int],
-) -> dict[int, Role]:
+) -> dict[int, TrunkRole]:
     """New roles that lead from `node` to one of the `sound` trunk nodes. Empty if there is no way.
 
     Their lists of children are left to `tidy`.
@@ -54,12 +54,12 @@ def reattach(
     top, hops = roles[way[0]].lead, len(way) - 1
     leads = [top + (role.lead - top) * step // hops for step in range(hops + 1)]
     return {
-        way[step]: Role(way[step - 1], leads[step], leads[step] - leads[step - 1], role.span, ())
+        way[step]: TrunkRole(way[step - 1], leads[step], leads[step] - leads[step - 1], role.span, ())
         for step in range(1, len(way))
     }
 
 
-def tidy(roles: dict[int, Role], needed: Collection[int]) -> dict[int, Role]:
+def tidy(roles: dict[int, TrunkRole], needed: Collection[int]) -> dict[int, TrunkRole]:
     """The roles of the `needed` and of all above them, each listing the children that it is left with."""
     kept, pending = set[int](), list(needed)
     while pending:

@@ -16,7 +16,7 @@ from oddspan.mesh.planner.tolls import TolledForest
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import Wear, lasting
 from oddspan.mesh.radio import IDLE_LISTEN_UC
-from oddspan.mesh.routes import Cluster, Fallback, Route
+from oddspan.mesh.routes import Fallback, Route, SensorCluster
 from oddspan.mesh.timetable import MOST_SWEEPS, ROUGH_SWEEPS, USUAL_SWEEPS
 
 _USELESS_TRIES: Final = 1000
@@ -30,7 +30,7 @@ _CRAMPED_PART: Final = 50
 """It needs all where the round is too short to give one sensor in so many a seat with a retry."""
 
 
-class Draft(NamedTuple):
+class ScheduleDraft(NamedTuple):
     """A schedule that has no name or start yet. Dictionaries are by address."""
 
     routes: dict[int, Route]
@@ -39,7 +39,7 @@ class Draft(NamedTuple):
     """By position."""
 
 
-class Givens(NamedTuple):
+class PlannerInputs(NamedTuple):
     tries: Floats
     alive: NDArray[np.bool_]
     doubtful: NDArray[np.bool_]
@@ -55,7 +55,7 @@ class Givens(NamedTuple):
     """Whether more probes would tell good links from fair ones."""
 
 
-def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Draft]:
+def draft(graph: Graph, wear: Wear, givens: PlannerInputs) -> Generator[None, None, ScheduleDraft]:
     rng, able = np.random.default_rng(givens.seed), givens.alive & ~givens.doubtful
     excess = wear.excess()
     if not givens.measured:
@@ -92,7 +92,7 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
     clusters = {}
     for number, node in enumerate(_depth_first(tree, graph.root)[1:]):
         members = frozenset(graph.nodes[cluster_of == node].tolist())
-        clusters[node] = Cluster(number, members)
+        clusters[node] = SensorCluster(number, members)
     cramped = sum(
         at not in seats or seats[at].family.tries < 2 for at in np.flatnonzero(forest.parents() >= 0).tolist()
     )
@@ -116,12 +116,12 @@ def draft(graph: Graph, wear: Wear, givens: Givens) -> Generator[None, None, Dra
     routes |= yield from escorts.guard(graph, givens.tries, forest.excess(), routes, absent, traffic)
     load += IDLE_LISTEN_UC * np.array([len(each.watches) for each in routes.values()])
     reachable = np.where(givens.alive[graph.heads], tries, _USELESS_TRIES)
-    return Draft(
+    return ScheduleDraft(
         routes, fallback.choose(graph, reachable, np.maximum(excess, wear.ahead), givens.fallbacks), load
     )
 
 
-def _sweeps(givens: Givens) -> int:
+def _sweeps(givens: PlannerInputs) -> int:
     if not givens.measured or givens.traffic.fading or givens.dying:
         return MOST_SWEEPS
     return ROUGH_SWEEPS if trunk.is_rough(givens.tries) else USUAL_SWEEPS

@@ -11,7 +11,7 @@ from oddspan.mesh.mac.link import FRAGMENT_BYTES
 from oddspan.mesh.planner import bulk
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planner.wear import lasting
-from oddspan.mesh.routes import Branch, Role
+from oddspan.mesh.routes import Branch, TrunkRole
 
 CLUSTER_SENSORS: Final = 450
 """The trunk grows until no aggregator is the nearest to more."""
@@ -215,7 +215,7 @@ def _gap(graph: Graph, sensors: float, tries: float = 1.1) -> int:
 
 
 class Timed(NamedTuple):
-    roles: dict[int, Role]
+    roles: dict[int, TrunkRole]
     """By position."""
     load_uc: Floats
 
@@ -249,5 +249,5 @@ def time(
         siblings = sorted(address[each] for each in (children[parents[node]] if node != top else [top]))
         turns = siblings.index(address[node]), len(siblings)
         parent = address[parents.get(node, node)]
-        roles[node] = Role(parent, lead[node], gap[node], height[top], branches, *turns)
+        roles[node] = TrunkRole(parent, lead[node], gap[node], height[top], branches, *turns)
     return Timed(roles, load)

@@ -15,7 +15,7 @@ from oddspan.mesh.baselines.packed import blocks
 from oddspan.mesh.baselines.packed.blocks import Block, Chain
 from oddspan.mesh.collect.digest import Digest, Summaries
 from oddspan.mesh.collect.values import Kinds, Values
-from oddspan.mesh.gateway.files import Contributors, Files
+from oddspan.mesh.gateway.contributions import Contributions, Contributors
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.memory import POOL_BYTES
@@ -97,7 +97,7 @@ class References:
         self.sought = set()
 
 
-class Unpacker(Files):
+class Unpacker(Contributions):
     """To the rest of the gateway, every value seems to have come by name."""
 
     verdict_calls = 0

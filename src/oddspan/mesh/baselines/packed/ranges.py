@@ -1,6 +1,7 @@
 """A range coder for numbers of a known spread.
 
-Writer and Reader have the same methods, each returning the number coded, so one routine can serve both ends.
+Encoder and decoder have the same methods, each returning the number coded, so one routine can serve both
+ends.
 """
 
 from bisect import bisect_right
@@ -51,7 +52,7 @@ class Coder:
         return lowest + self.plain(number - lowest, 1 << shift) if shift else lowest
 
 
-class Writer(Coder):
+class RangeEncoder(Coder):
     def __init__(self) -> None:
         self._low, self._width, self._bytes = 0, 1, 0
 
@@ -70,7 +71,7 @@ class Writer(Coder):
         return (last >> spare << spare).to_bytes(self._bytes).rstrip(b"\0")
 
 
-class Reader(Coder):
+class RangeDecoder(Coder):
     """It ignores the numbers that it is given."""
 
     def __init__(self, data: bytes) -> None:

@@ -8,13 +8,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
+from oddspan.mesh.config.layouts import MeshLayout, homes_of
 from oddspan.mesh.gateway import handover
 from oddspan.mesh.gateway.borders import Borders
 from oddspan.mesh.gateway.deposits import Depositor
-from oddspan.mesh.gateway.shifts import Ledger, Schedule, Shifts
+from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.gateway.wards import Wards
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.post.layouts import Layout, homes_of
 from oddspan.mesh.routes import NO_SCHEDULE, UNDECIDED
 from oddspan.mesh.surveys import Surveys
 from oddspan.mesh.wire import Custody, Mandate
@@ -40,8 +40,8 @@ def _on_a_trunk(shifts: Shifts, absent: Mapping[int, int]) -> frozenset[int]:
     return frozenset(node for node, own in routes.items() if own.role and (own.cluster or node not in unsure))
 
 
-class Charge:
-    def __init__(self, surveys: Surveys, layout: Layout, row: int, ledger: Ledger) -> None:
+class ServedSensors:
+    def __init__(self, surveys: Surveys, layout: MeshLayout, row: int, ledger: GatewayFlash) -> None:
         self._surveys, self._layout, self._row = surveys, layout, row
         self._wards, self._depositor = Wards(ledger.wards, ledger.since), Depositor(row)
         self._informed = -1
@@ -56,7 +56,7 @@ class Charge:
         if self.shifts.resurveyed:
             self._note_newcomers()
 
-    def _survey(self, ledger: Ledger, wards: tuple[int, ...]) -> None:
+    def _survey(self, ledger: GatewayFlash, wards: tuple[int, ...]) -> None:
         site = self._layout.site
         ledger.wards = tuple(each for each in wards if site.in_use([site.sensors + each])[0])
         graph = self._surveys.with_wards(self._layout, self._row, ledger.wards)
@@ -76,7 +76,7 @@ class Charge:
             self._wants |= {row: frozenset(sensors[homes == row].tolist()) for row in rows}
         self._graft_due = True
 
-    def follow(self, layout: Layout) -> bool:
+    def follow(self, layout: MeshLayout) -> bool:
         """Returns whether it is a new survey."""
         if layout is self._layout:
             return False

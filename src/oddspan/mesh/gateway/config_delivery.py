@@ -8,17 +8,17 @@ from typing import Final
 
 from oddspan.mesh.collect.cargo import Notes, Topic
 from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.config.versions import MeshConfig
 from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.fetcher import Fetcher
-from oddspan.mesh.post.editions import Edition
 
 _LETTER_ROUNDS: Final = 5
 """A letter is sent again if it has shown no effect in so many rounds."""
 
 
-class Post:
-    def __init__(self, edition: Edition, kinds: Kinds) -> None:
-        self.edition, self._kinds = edition, kinds
+class ConfigDelivery:
+    def __init__(self, config: MeshConfig, kinds: Kinds) -> None:
+        self.config, self._kinds = config, kinds
         self._screened: set[int] = set()
         self.behind: dict[int, int] = {}
         """The sensors that need a letter, and the version that each holds."""
@@ -34,10 +34,10 @@ class Post:
     def screen(self, collector: Collector) -> None:
         """Have its files leave out each reading that this revision does not allow."""
         files, named = collector.files, self._kinds.marks(collector.cargo.values)
-        if not (self.edition.revision or named or collector.marks or collector.withheld):
+        if not (self.config.revision or named or collector.marks or collector.withheld):
             return
         if fresh := (files.heard_in_any() | collector.present | collector.withheld) - self._screened:
-            outdated, behind = self.edition.screen(fresh, named | collector.marks)
+            outdated, behind = self.config.screen(fresh, named | collector.marks)
             files.outdate(outdated)
             self._screened, self.behind = self._screened | fresh, self.behind | behind
         files.outdate(list(collector.withheld - files.outdated))
@@ -46,7 +46,7 @@ class Post:
         """Long notes come after the round's Answer, so these go with the next round's."""
         found = ((node, body) for (topic, node), body in notes.items() if topic == Topic.LINE and body)
         self.lines = sorted(
-            (node, body[1:]) for node, body in found if body[0] == self.edition.learning(node) % 256
+            (node, body[1:]) for node, body in found if body[0] == self.config.learning(node) % 256
         )
 
     def due(self) -> set[int]:
@@ -54,4 +54,4 @@ class Post:
 
     def letter(self, sensor: int, number: int) -> bytes:
         self._sent[sensor] = number
-        return self.edition.letter(sensor)
+        return self.config.letter(sensor)

@@ -1,4 +1,4 @@
-"""A site's surveys, from revision to revision. A Layout is large, so only those in use are kept."""
+"""A site's surveys, from revision to revision. A layout is large, so only those in use are kept."""
 
 import threading
 from collections.abc import Callable
@@ -17,10 +17,10 @@ def homes_of(site: Site, sensors: Ints) -> Ints:
     return np.where(sensors < site.sensors, site.home_of(sensors.clip(max=site.sensors - 1)), -1)
 
 
-class Layout:
+class MeshLayout:
     """It serves from its site's revision until the next that has another survey."""
 
-    def __init__(self, layouts: "Layouts", index: int) -> None:
+    def __init__(self, layouts: "MeshLayouts", index: int) -> None:
         self.site, self._layouts, self.index = layouts.sites[index], layouts, index
         self.earlier = layouts.sites[index - 1] if index else None
         self._surveys: dict[int, Survey] = {}
@@ -29,7 +29,10 @@ class Layout:
         return self._surveys.get(row) or self._surveys.setdefault(row, self.site.survey(row))
 
     def retrace(
-        self, row: int, done: Callable[[tuple[int, int]], bool], step: Callable[["Layout", int, int], None]
+        self,
+        row: int,
+        done: Callable[[tuple[int, int]], bool],
+        step: Callable[["MeshLayout", int, int], None],
     ) -> None:
         """Take a step for this row, and before that for the rows of earlier surveys that it rests on.
 
@@ -50,12 +53,12 @@ class Layout:
                     step(layout, index, each)
 
 
-class Layouts:
+class MeshLayouts:
     """Of every survey so far, by index."""
 
     def __init__(self) -> None:
         self.sites, self.lock = list[Site](), threading.RLock()
-        self._alive: WeakValueDictionary[int, Layout] = WeakValueDictionary()
+        self._alive: WeakValueDictionary[int, MeshLayout] = WeakValueDictionary()
 
-    def at(self, index: int) -> Layout:
-        return self._alive.get(index) or self._alive.setdefault(index, Layout(self, index))
+    def at(self, index: int) -> MeshLayout:
+        return self._alive.get(index) or self._alive.setdefault(index, MeshLayout(self, index))

@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.mesh.collect.values import SENSOR_BITS, SENSOR_MASK
-from oddspan.mesh.post.layouts import Layout, Layouts
-from oddspan.mesh.post.letters import Calibration, Letter
+from oddspan.mesh.config.layouts import MeshLayout, MeshLayouts
+from oddspan.mesh.config.letters import Calibration, Letter
 from oddspan.site.model import Site
 
 
@@ -24,8 +24,8 @@ class Expected(NamedTuple):
     """A reading that carries an earlier version was taken under an outdated `Site.gauging`."""
 
 
-class Edition:
-    def __init__(self, site: Site, layout: Layout) -> None:
+class MeshConfig:
+    def __init__(self, site: Site, layout: MeshLayout) -> None:
         self.revision, self.lanes, self.layout = site.revision, site.lane_count, layout
         self._site = site
         self._expected: dict[int, Expected | None] = {}
@@ -106,16 +106,16 @@ class Edition:
         return dict(zip(sensors.tolist(), map(Expected, calibrations, valid_from.tolist()), strict=True))
 
 
-class Editions:
+class MeshConfigs:
     """The gateways of one process share this. Whoever learns of revisions sets `current`, between rounds."""
 
     def __init__(self, site: Site) -> None:
-        self._layouts, self._seen = Layouts(), 0
+        self._layouts, self._seen = MeshLayouts(), 0
         self.current = self.of(site)
 
-    def of(self, site: Site) -> Edition:
+    def of(self, site: Site) -> MeshConfig:
         later, surveys = site.lineage()[self._seen :], self._layouts.sites
         surveys += [each for each in later if each.resurveyed]
         self._seen += len(later)
         index = bisect_right(surveys, site.revision, key=lambda each: each.revision) - 1
-        return Edition(site, self._layouts.at(index))
+        return MeshConfig(site, self._layouts.at(index))

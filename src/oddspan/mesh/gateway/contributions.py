@@ -24,7 +24,7 @@ class Contributors(NamedTuple):
 NOBODY: Final = Contributors(frozenset(), frozenset())
 
 
-class File(NamedTuple):
+class Contribution(NamedTuple):
     contributors: Contributors
     summaries: dict[bytes, list[Summary]]
     """By query, one for each branch."""
@@ -36,13 +36,13 @@ class File(NamedTuple):
         return next((at for at, query in enumerate(queries) if query not in self.summaries), len(queries))
 
 
-class Files:
+class Contributions:
     verdict_calls = 1
     """Time is kept for so many, as the stations may ask what no file answers."""
 
     def __init__(self, kinds: Kinds) -> None:
         self._kinds = kinds
-        self._files = [File(NOBODY, {})]
+        self._files = [Contribution(NOBODY, {})]
         self.latest = self._files[0]
         """That of the last pass."""
         self.named: Values = {}
@@ -69,13 +69,14 @@ class Files:
             for row, query in enumerate(queries)
         }
         self.latest = next(
-            (each for each in self._files if each.contributors == contributors), File(contributors, {})
+            (each for each in self._files if each.contributors == contributors),
+            Contribution(contributors, {}),
         )
         self.latest.summaries.update(decoded)
         if not any(self.latest is each for each in self._files):
             self._files.append(self.latest)
 
-    def heard(self, file: File) -> frozenset[int]:
+    def heard(self, file: Contribution) -> frozenset[int]:
         return file.contributors.sensors.union(
             self._kinds.sensors(self.values()) - self.excluded, self.outdated
         )
@@ -83,7 +84,7 @@ class Files:
     def heard_in_any(self) -> frozenset[int]:
         return frozenset[int]().union(*map(self.heard, self._files))
 
-    def best(self, queries: list[bytes]) -> File:
+    def best(self, queries: list[bytes]) -> Contribution:
         """The fullest file that answers them all, unless it lacks most of what the fullest of any has."""
         files = [file for file in self._files if self.excluded.isdisjoint(file.contributors.sensors)]
         sizes = [len(self.heard(file)) for file in files]
@@ -93,7 +94,7 @@ class Files:
         ]
         return files[ranks.index(max(ranks))]
 
-    def answer(self, file: File, queries: list[bytes]) -> tuple[list[bytes], set[int]]:
+    def answer(self, file: Contribution, queries: list[bytes]) -> tuple[list[bytes], set[int]]:
         """The summaries for the station, and the sensors without a reading."""
         count, counted = self._kinds.count, file.contributors.sensors
         named = {
