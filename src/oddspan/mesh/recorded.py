@@ -4,6 +4,8 @@ from enum import Enum
 from itertools import groupby
 from typing import Final, NamedTuple
 
+from msgspec import Struct
+
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
 from oddspan.mesh.radio import SLOTS_PER_SECOND
@@ -92,3 +94,14 @@ def decode_samples(body: bytes, length: int) -> list[RecordedSample]:
             last += unzigzag(symbol - GAPS)
         samples.append(RecordedSample(last if symbol >= GAPS else NoValue(symbol), version))
     return samples
+
+
+class Archive(Struct, frozen=True, array_like=True):
+    """The part of a sensor's history that is in flash."""
+
+    hours: int = 0
+    """The hour after that of the last median."""
+    typecode: str = "H"
+    medians: bytes = b""
+    versions: tuple[tuple[int, int], ...] = ()
+    """Of its calibration, each after the first round in which it served."""

@@ -9,14 +9,13 @@ from array import array
 from collections.abc import Iterable, Sequence
 from typing import Final
 
-from msgspec import Struct
-
 from oddspan.detect.bits import unzigzag, zigzag
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.recorded import (
     FETCHING_ROUNDS,
     GAPS,
     KEPT_HOURS,
+    Archive,
     NoValue,
     RecordedSample,
     RecordedSpan,
@@ -48,17 +47,6 @@ def summons_for(number: int, last: int) -> int:
 def _median(codes: Sequence[int]) -> int:
     values = sorted([unzigzag(code - GAPS) for code in codes if code >= GAPS])
     return GAPS + zigzag(values[(len(values) - 1) // 2]) if values else codes[-1]
-
-
-class Archive(Struct, frozen=True, array_like=True):
-    """The part that is in flash."""
-
-    hours: int = 0
-    """The hour after that of the last median."""
-    typecode: str = "H"
-    medians: bytes = b""
-    versions: tuple[tuple[int, int], ...] = ()
-    """Of its calibration, each after the first round in which it served."""
 
 
 class Recorder:

@@ -6,10 +6,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from oddspan.detect.bits import Reader, Writer
-from oddspan.mesh.collect.values import SENSOR_BITS, SENSOR_MASK
 from oddspan.mesh.config.letters import Calibration
+from oddspan.mesh.marks import SENSOR_BITS, SENSOR_MASK
 from oddspan.mesh.meter import Meter
-from oddspan.mesh.recorder import Archive
+from oddspan.mesh.recorded import Archive
 from oddspan.mesh.timetable import USUAL_SWEEPS
 from oddspan.site.learning import Learner
 

@@ -12,8 +12,15 @@ from oddspan.detect.query import HIGHEST
 from oddspan.mesh.collect.trunk import Call, TrunkPass
 from oddspan.mesh.downlink import Heading
 from oddspan.mesh.memory import HISTORY_BYTES
-from oddspan.mesh.recorded import NoValue, RecordedSample, RecordedSpan, decode_samples, encode_samples
-from oddspan.mesh.recorder import FIRST_TOPIC, Archive, Recorder, summons_for
+from oddspan.mesh.recorded import (
+    Archive,
+    NoValue,
+    RecordedSample,
+    RecordedSpan,
+    decode_samples,
+    encode_samples,
+)
+from oddspan.mesh.recorder import FIRST_TOPIC, Recorder, summons_for
 from oddspan.mesh.updates import Update
 
 SLOTS, HOUR, WEEK = 3000, 120, 168 * 120

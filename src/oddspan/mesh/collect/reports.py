@@ -14,7 +14,8 @@ from typing import Final, NamedTuple
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect.digest import Digest
-from oddspan.mesh.collect.values import SENSOR_MASK, Kinds, Values
+from oddspan.mesh.collect.values import Kinds, Values
+from oddspan.mesh.marks import SENSOR_MASK
 from oddspan.mesh.routes import ScheduleId, SensorCluster, read_marks, write_marks
 
 QuestionId = tuple[int, int, int]

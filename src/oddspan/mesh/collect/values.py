@@ -12,15 +12,13 @@ from typing import Final
 
 from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.errors import DecodeError
+from oddspan.mesh.marks import SENSOR_BITS
 
 Values = dict[int, int]
 """By key."""
 
 _WIDTH_BITS: Final = 5
 _WIDTH: Final = (1 << _WIDTH_BITS) - 1
-SENSOR_BITS: Final = 26
-"""A *mark* is a sensor's number, with its version above these bits."""
-SENSOR_MASK: Final = (1 << SENSOR_BITS) - 1
 _STAMP_SHIFT: Final = 34
 _STAMPED: Final = 1 << _STAMP_SHIFT - 1
 """Every stamped value is above this, and no other."""

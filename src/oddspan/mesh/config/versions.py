@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.mesh.collect.values import SENSOR_BITS, SENSOR_MASK
 from oddspan.mesh.config.layouts import MeshLayout, MeshLayouts
 from oddspan.mesh.config.letters import Calibration, Letter
+from oddspan.mesh.marks import SENSOR_BITS, SENSOR_MASK
 from oddspan.site.model import Site
 
 

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 from typing import Final
 
 from oddspan.mesh.collect.reports import Label, Report
-from oddspan.mesh.collect.values import SENSOR_MASK
 from oddspan.mesh.gateway.contributions import Contributors
+from oddspan.mesh.marks import SENSOR_MASK
 from oddspan.mesh.notes import ClusterRoster
 from oddspan.mesh.routes import Route, ScheduleId, SensorCluster
 
