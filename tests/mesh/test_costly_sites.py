@@ -7,15 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from harness.known import known_issue
+from harness.mesh.radio_cost import THREE_YEARS_UC, bridge, coverage, share_of_raw
+from harness.mesh.revisions import revised, touched
 from harness.scenes import played, power, routes_of, unreached, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from tests.mesh.test_hard_sites import bridge, coverage, share_of_raw
-from tests.mesh.test_limits import THREE_YEARS_UC
-from tests.mesh.test_post import revised, touched
 
 
 @known_issue("among 500 neighbours the census makes the first rounds dear")

@@ -4,12 +4,11 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue
+from harness.mesh.radio_cost import THREE_YEARS_UC, share_of_raw
 from harness.scenes import played
 from harness.sites import random_site
 from harness.workloads import WORKLOADS
 from oddspan.telemetry.life import projected_uc
-from tests.mesh.test_hard_sites import share_of_raw
-from tests.mesh.test_limits import THREE_YEARS_UC
 
 
 def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, degree=14):

@@ -4,29 +4,15 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue
+from harness.mesh.radio_cost import bridge, coverage, share_of_raw
 from harness.scenes import event, played, power, routes_of, unreached, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
 from oddspan.sim.local import play
-from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 STORM = {3: 0.25, 5: 0.7, 8: 0.25, 11: 0.5, 13: 0.7, 15: 0.25, 18: 0.7, 21: 0.25}
 """Every link's loss, from these rounds on."""
-
-
-def bridge(folder, sensors, rounds):
-    write_generated(folder / "bridge", Bridge(1, sensors, rounds, 1))
-    return load_site(folder / "bridge")
-
-
-def share_of_raw(radio):
-    return sum(row.air_bytes for row in radio) / sum(row.raw_bytes for row in radio)
-
-
-def coverage(site, decisions):
-    return 1 - np.mean([len(unreached(decision)) for decision in decisions]) / site.sensors
 
 
 def test_links_that_follow_distance_are_covered_for_under_a_fifth_of_raw(tmp_path):

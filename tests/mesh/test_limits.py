@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue
+from harness.mesh.radio_cost import THREE_YEARS_UC
 from harness.patches import booted
 from harness.scenes import event, played, routes_of, unreached
 from harness.sites import random_site
@@ -18,9 +19,6 @@ from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.site.survey import Extent
-
-THREE_YEARS_UC = 2283
-"""A round's charge at which a battery lasts that long."""
 
 
 @known_issue("a round of the census takes a third of raw")

@@ -1,10 +1,10 @@
 """Letters that have far to go."""
 
+from harness.mesh.revisions import grid
 from harness.scenes import event
 from harness.sites import edit_site
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from tests.mesh.test_new_gateways import grid
 
 
 def test_two_revisions_lose_no_sensor_at_the_far_end_of_a_deep_mesh(tmp_path):

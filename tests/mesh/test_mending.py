@@ -1,10 +1,10 @@
 """Where the repair after the death of a relay or gateway falls short, though the survey is right."""
 
 from harness.known import known_issue
+from harness.mesh.radio_cost import THREE_YEARS_UC
 from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_site
 from oddspan.telemetry.life import projected_uc
-from tests.mesh.test_limits import THREE_YEARS_UC
 
 
 @known_issue("the fallback cannot always carry all of a dead aggregator's cluster")

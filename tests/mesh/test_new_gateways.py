@@ -2,25 +2,13 @@
 
 import pytest
 
+from harness.mesh.revisions import grid, moved, renamed, twinned
 from harness.scenes import power
-from harness.sites import edit_site, random_readings, random_site, write_site
+from harness.sites import edit_site, random_site
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 
 CHANGE, ROUNDS = 5, 45
-
-
-def renamed(rows):
-    return [{column: "G1" if cell == "G0" else cell for column, cell in row.items()} for row in rows]
-
-
-def twinned(rows):
-    return rows + [row for row in renamed(rows) if row not in rows]
-
-
-def moved(rows):
-    kept = [row for row in rows if "G0" not in row.values()]
-    return kept + [rows[0] | {"a": f"S{sensor}", "b": "G0"} for sensor in range(8)]
 
 
 def statuses(folder, shape, sensors, where, dies=False, **edits):
@@ -49,19 +37,6 @@ def test_the_only_gateway_is_joined_again_at_the_other_end_of_the_deck(tmp_path)
 @pytest.mark.parametrize("where", [".", "revisions/2", "revisions/8"])
 def test_a_gateway_that_stands_by_takes_over_from_a_dead_one(tmp_path, where):
     assert_back_for_good(statuses(tmp_path, "strip", 60, where, True, gateways=twinned, links=twinned))
-
-
-def grid(folder, places, rounds, *gateways):
-    """Each hears those within 25 m."""
-    write_site(
-        folder,
-        random_readings(len(places), rounds),
-        [],
-        gateways=len(gateways),
-        positions=[*places, *gateways],
-    )
-    (folder / "links.csv").unlink()
-    edit_site(folder, folder, toml={"[channels": "[radio]\nrange_m = 25\nloss = 0.02\n[channels"})
 
 
 @pytest.mark.parametrize("second", [75, 77, 85])

@@ -10,11 +10,10 @@ from hypothesis import strategies as st
 
 from harness.known import cases, known_issue
 from harness.log.stations import BrokenPromise
+from harness.mesh.revisions import AT_THE_STATIONS, BY_LETTER, revised, touched
 from harness.patches import watched
 from harness.scenes import event, power, unreached
 from harness.sites import edit_site, random_mesh, random_readings, write_site
-from harness.soak.checks import check_round
-from harness.soak.scenario import Scenario
 from oddspan.mesh.collect import cargo, values
 from oddspan.mesh.collect.reports import Label, Report
 from oddspan.mesh.config.letters import Calibration, Letter
@@ -26,38 +25,7 @@ from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 
-CALM = {"shape": "strip", "sensors": 90, "gateways": 1, "degree": 8, "loss": 0.02, "scale": 10}
-CALM |= {"mesh_faults": 0, "wrong_survey": 0, "capacity_mah": None, "burst_slots": None, "round_seconds": 30}
-CALM |= {"stormy_rounds": 6, "short_shifts": False, "revisions": 1}
 PROMISED_ROUNDS = 10
-AT_THE_STATIONS = "new_query", "sort_roster"
-BY_LETTER = "new_zeros", "new_season", "new_resolution", "add_channel"
-
-
-def revised(folder, kind, seed=1, events=lambda site, scenario: [], fixed=(), **options):
-    """A site with one revision of this kind, played until 14 rounds after it. Every round is checked."""
-    scenario = Scenario(seed, **CALM | {"revision_kinds": [kind], **dict(fixed)})
-    site, first = scenario.write(folder), scenario.script.plans[1].round
-    assert scenario.script.plans[1].kinds
-    with scenario.as_if_large():
-        result = play(site, rounds=first + 14, events=events(site, scenario), **options)
-    for decision in result.decisions:
-        check_round(scenario, decision)
-        assert decision.revision == (decision.round >= first)
-    return scenario, result, result.decisions[first:]
-
-
-def touched(scenario):
-    """The sensors whose readings mean something else, and the new ones."""
-
-    def gauges(plan):
-        resolution = {name: query["resolution"] for name, query in plan.channels.items()}
-        return {
-            (plan.numbers[s], plan.zero[s], plan.channel[s], resolution[plan.channel[s]]) for s in plan.roster
-        }
-
-    before, after = map(gauges, scenario.script.plans)
-    return {sensor for sensor, *_ in after - before}
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ MESHES = {
 
 
 @pytest.mark.parametrize("case", MESHES)
-def test_the_mesh_recovers(case):
+def test_a_hard_mesh_recovers_from_a_storm_of_faults(case):
     result = simulate(list(MESHES).index(case), **STORM | MESHES[case])
     assert result.statuses["complete"] and result.statuses["partial"]
 

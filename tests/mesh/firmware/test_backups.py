@@ -5,11 +5,10 @@ from unittest.mock import patch
 
 import pytest
 
-from harness.scenes import event
+from harness.mesh.trunks import SENSORS, cut, installed, long_strip, named, no_new_schedule
+from harness.scenes import event, played
 from oddspan.mesh.collect.carrier import Carrier
 from oddspan.mesh.mac.hopping import retry_frequency
-from tests.mesh.firmware.test_repairs import named, no_new_schedule
-from tests.mesh.firmware.test_rounds import SENSORS, cut, installed, long_strip, played
 
 
 @pytest.fixture

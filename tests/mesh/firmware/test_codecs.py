@@ -35,7 +35,7 @@ HEADING = Heading((1, 4900), 5003)
 ROLE = TrunkRole(650, 80, 12, 200, (Branch(731, 11), Branch(690, 23)))
 
 
-def test_an_update():
+def test_an_update_decodes_as_it_was_encoded():
     route = Route(
         HEADING.schedule,
         HEADING.start,
@@ -94,7 +94,7 @@ def test_receipts_for_one_schedule_take_under_a_byte_each():
     assert cargo.decode(body, NODE, KINDS, ROUND).notes == sent.notes
 
 
-def test_a_parcel():
+def test_a_parcel_decodes_as_it_was_encoded():
     below = [Parcel(Neighbour(2, 90), b"\0ab", []), Parcel(Neighbour(900, 30), b"c", [])]
     parcel = Parcel(Neighbour(NODE, 40), b"", [Parcel(Neighbour(720, 70), b"d" * 300, below)])
     assert downlink.decode(downlink.encode(HEADING, parcel, ROUND), parcel.to, ROUND) == (HEADING, parcel)
@@ -112,7 +112,7 @@ def test_a_late_parcel_s_routes_give_way_only_to_a_schedule_that_is_newer_and_fr
     assert not any(HEADING.is_overtaken(*each) for each in [((1, 4900), 4910), ((2, 4903), 4950)])
 
 
-def test_a_call():
+def test_a_call_decodes_as_it_was_encoded():
     question, times = Question((1, ROUND, 2), [b"ab", b"c"]), TrunkPass(1800, 2100, 5, 7)
     call = Call(
         3, question, False, times, frozenset({8}), frozenset({731}), lead=80, gap=12, reach=Reach.STRAYS
@@ -131,7 +131,7 @@ def test_a_call():
         assert Call.decode(each.encode(NODE, ROUND), NODE, ROUND) == each
 
 
-def test_cargo():
+def test_cargo_decodes_as_it_was_encoded():
     label = Label((0, -1), frozenset({2, 3, 7}), frozenset({40}), frozenset({41, 900}))
     sent = Cargo(
         {12: -5, 2801: 2**30},
@@ -146,7 +146,7 @@ def test_cargo():
     "held", [{4: 100, 9: -7}, {4: 103, 9: 2**30}, {4: 100}, {1: 0, 4: 99, 9: -7}, {2: 5}], ids=str
 )
 @pytest.mark.parametrize("known", [None, {4: 100}, {4: 100, 9: -7}], ids=str)
-def test_a_cell(held, known):
+def test_a_cell_decodes_as_it_was_encoded(held, known):
     assert cells.decode(cells.encode(held, {}, known, NODE, KINDS), known, NODE, KINDS)[0] == held
 
 

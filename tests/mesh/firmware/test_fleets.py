@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import numpy as np
 
+from harness.mesh.trunks import SENSORS, cut, installed, long_strip, no_new_schedule
 from harness.paced import played_by_the_clock
 from harness.scenes import event, schedule_of, unreached
 from harness.sites import random_site
@@ -16,8 +17,6 @@ from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.station.deputies import Deputies
-from tests.mesh.firmware.test_repairs import no_new_schedule
-from tests.mesh.firmware.test_rounds import SENSORS, cut, installed, long_strip
 
 
 def test_among_many_gateways_a_lost_sensor_delays_no_verdict_and_whole_deposits_take_turns(tmp_path):

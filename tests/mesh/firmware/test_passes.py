@@ -7,15 +7,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.scenes import event, power, unreached
+from harness.mesh.trunks import SENSORS, busiest_aggregator, cut, installed, long_strip, no_new_schedule
+from harness.scenes import event, played, power, unreached
 from oddspan.detect.plan import Planner
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.downlink import Heading
 from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.updates import Update
-from tests.mesh.firmware.test_repairs import no_new_schedule
-from tests.mesh.firmware.test_rounds import SENSORS, busiest_aggregator, cut, installed, long_strip, played
 
 EXACT = {"complete", "partial"}
 

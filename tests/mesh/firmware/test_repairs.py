@@ -4,29 +4,11 @@ from unittest.mock import patch
 
 import numpy as np
 
-from harness.scenes import event, power, unreached
+from harness.mesh.trunks import SENSORS, cut, installed, long_strip, named, no_new_schedule, schedule_of
+from harness.scenes import event, played, power, unreached
 from oddspan.detect.plan import Planner
 from oddspan.mesh.gateway.gateway import Gateway
-from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.install import Kit
-from tests.mesh.firmware.test_rounds import (
-    SENSORS,
-    cut,
-    installed,
-    long_strip,
-    played,
-    schedule_of,
-)
-
-
-def no_new_schedule():
-    return patch.object(Shifts, "_is_due", return_value=False)
-
-
-def named(firmware):
-    """How many values of the last round came past their aggregators."""
-    collector = firmware[SENSORS].collector
-    return len(collector.cargo.values) - len(collector.direct)
 
 
 def largest_cluster(routes):

@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from harness.log.stations import BrokenPromise
+from harness.mesh.revisions import AT_THE_STATIONS, BY_LETTER, CALM, moved, touched, twinned
 from harness.patches import watched
 from harness.scenes import power, unreached
 from harness.sites import edit_site, random_site, site_with_hubs
@@ -14,8 +15,6 @@ from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.contributions import Contributions
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from tests.mesh.test_new_gateways import moved, twinned
-from tests.mesh.test_post import AT_THE_STATIONS, BY_LETTER, CALM, touched
 
 DEEP = CALM | {"sensors": 300, "degree": 12, "loss": 0.05}
 """Enough for a trunk."""

@@ -4,10 +4,11 @@ import random
 from collections import deque
 from unittest.mock import patch
 
-import msgspec
 import numpy as np
 import pytest
 
+from harness.mesh.revisions import renamed
+from harness.mesh.trunks import SENSORS, busiest_aggregator, cut, installed, long_strip, schedule_of
 from harness.scenes import event, played, power, unreached
 from harness.sites import edit_site, random_site, write_site
 from oddspan.detect.plan import Planner
@@ -16,50 +17,20 @@ from oddspan.mesh.collect.reports import NO_PLAN
 from oddspan.mesh.gateway import shifts
 from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.collector import Collector
-from oddspan.mesh.gateway.shifts import GatewayFlash
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.routes import UNDECIDED
 from oddspan.mesh.timetable import Timetable
-from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
-from oddspan.station.setup import settings_for
-from tests.mesh.test_new_gateways import renamed
-
-SENSORS = 400
-
-
-def long_strip(folder, rounds, **more):
-    """Deep enough for a trunk."""
-    return random_site(folder, "strip", SENSORS, rounds=rounds, degree=12, **more)
-
-
-def installed(site):
-    installer = Installer(site, settings_for(site, "detector"), np.arange(site.sensors + 1))
-    return msgspec.msgpack.decode(installer.commission()[site.sensors], type=GatewayFlash).current.routes
-
-
-def schedule_of(firmware):
-    return firmware[SENSORS].shifts.ledger.current
-
-
-def cut(site, number, a, b):
-    return event(site, number, 0, "link_loss", a, b, 1.0)
 
 
 def busiest_parent(routes):
     """That is no aggregator."""
     parents = [node for node, route in routes.items() if route.families and not route.role]
     return max(parents, key=lambda node: routes[node].families[0].cells)
-
-
-def busiest_aggregator(routes):
-    """That is not the gateway's neighbour."""
-    inner = [node for node, route in routes.items() if route.cluster and route.role.parent != SENSORS]
-    return min(inner, key=lambda node: routes[node].role.lead)
 
 
 @pytest.mark.parametrize(
@@ -219,7 +190,7 @@ def test_a_sensor_that_nobody_could_hail_so_far_is_hailed_in_every_round(tmp_pat
     assert [(helper, hail.period) for helper, hail in hails] == [(1, 1)]
 
 
-def test_fades_of_which_it_is_told_nothing_cost_few_readings(tmp_path):
+def test_fades_of_which_the_planner_is_told_nothing_cost_few_readings(tmp_path):
     decisions = played(long_strip(tmp_path, 40, loss=0.1, burst_slots=200)).decisions[5:]
     exact = [decision for decision in decisions if decision.status in ("complete", "partial")]
     assert sum(decision.covered for decision in exact) > 0.99 * SENSORS * len(decisions)

@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from harness.known import known_issue
+from harness.mesh.revisions import grid, twinned
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
 from oddspan.mesh.routes import Neighbour
@@ -16,7 +17,6 @@ from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.station.turns import Turns
-from tests.mesh.test_new_gateways import grid, twinned
 
 SLOW_GRAFT = known_issue("a deputy has no time to graft the second of two changes of shift")
 
