@@ -1,6 +1,6 @@
 # Layout and names
 
-At e8101b7 the product had about 67,000 lines, against an aim of 46,000. Once grown trees had gone, 104 class names were still used twice or more:
+At e8101b7 the product had 73,000 lines of Python, and after this work 68,600, against an aim of 46,000. Nearly all of that fall is grown trees. Once grown trees had gone, 104 class names were still used twice or more:
 `Part`, `Roster`, `Span`, `State`, `Links` and `Event` four times each. Test modules imported each other's helpers, and `site/` imported in a circle.
 A review of 0.3.0 had found 80 such names, so advice alone had not held. Each of the three is now checked by `lint` or by `tests/test_names.py`.
 
