@@ -110,3 +110,21 @@ The two conductor's tests of when a mending gateway is asked, and those of a par
 The ledger's quick day went with its test. Among tests newer than 18c0ca65, `test_a_cold_round_asks_for_no_histogram_that_it_already_has` first lost its limit of three passes.
 Then c3e95279 took its file off the model gateways, and replaced it with `test_no_refinement_asks_for_a_histogram_that_is_known_already`, without saying so. Another model checked that on 212311f8.
 Both old forms pass there, so the change hides no failure. With the fix in `refinements` undone they still pass, and only the successor fails. The successor does not play a whole cold round of 16 meshes.
+
+## Four tests that rested on one seed
+
+They flipped just before the release, under changes that had nothing to do with them. Each is now a known issue. It makes its old assertion on the old seed and then on more, and stops at the first failure.
+
+| test | earlier code | the release | cause |
+|---|---|---|---|
+| Over 45 of 60 rebooted sensors are covered in their first whole round | Seeds 0 to 7 at aaf97baa: 47, 43, 42, 44, 43, 44, 46, 43 | 44, 42, 45, 46, 39, 45, 45, 43 | See below |
+| A revision on a wrong survey | Failed on 4 of 6 seeds | Fails on 3 of 6 | On seed 0 a relay's seat and all four of its fallback ways are dead by its census. Its family hangs on its backups until the first measured schedule |
+| A gateway's outage on a wrong survey | Seed 0 passed and failed by turns | Of seeds 0 to 14, seed 3 loses 64 sensors in round 12 | Not traced again |
+| Under 10 sensors lack their letters after a storm | Seeds 0 to 5 at 88e0cb0c: 4, 13, 2, 21, 7, 15 | 14, 1, 4, 6, 3, 4 | That commit shortened the lag, and was wrong to remove the mark. The tail was not traced |
+
+The reboot's test flipped at 2ec5a285, which adds a bit to each route. The ticks and the hand-back were suspected, but seven seeds miss the same sensors at 507ff935 as at aaf97baa.
+Four of seed 0's 16 misses were off only between two readings, so no parent had yet missed them. For most others, the list of trains shows a parent that had spent its hails, or two that hailed in one lane.
+A cure for either would also act in every fade. Scanning twice as often in the first blind round acts only after a reboot. It gave 45, 46, 48, 47, 46 and 47 on seeds 0 to 5,
+but raised seed 0's charge from 5,775 to 8,845 µC a reboot and still failed there, so it was not kept.
+
+The reboot's charge and the return of all stay in a test that passes. Two cases with looser limits, 60% and 30 sensors, pass beside the known issues, which would else hide anything worse.

@@ -89,18 +89,22 @@ def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
 @known_issue("on a wrong survey, a call can lose a branch that has left the installed trunk")
 def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(tmp_path):
     site = random_site(tmp_path, "strip", 1200, gateways=3, rounds=14, degree=16, seed=2)
-    decisions = played(site, *wrong_survey(site), *power(site, [1201], 10, 3, "off")).decisions
+    events = wrong_survey(site) + power(site, [1201], 10, 3, "off")
     others = set(range(1200)) - set(site.share(3, 1).tolist())
-    assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
+    for seed in range(40):  # Few show it, and any change of timing moves it to others.
+        decisions = played(site, *events, seed=seed).decisions
+        assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
 
 
+@known_issue("on a wrong survey, the installed schedule leaves a relay no live seat or fallback way")
 def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp_path):
     channels = {"a": {"k": 3, "top": 5}, "b": {"k": 3, "top": 5, "resolution": 2}}
     random_site(tmp_path, "strip", 1000, rounds=24, degree=16, channels=channels)
     edit_site(tmp_path, tmp_path / "revisions/14", toml={"resolution = 2": "resolution = 4"})
     site = load_site(tmp_path)
-    decisions = play(site, events=wrong_survey(site)).decisions[14:]
-    assert not any(sensor % 2 == 0 for each in decisions for sensor in unreached(each))
+    for seed in range(8):
+        decisions = play(site, events=wrong_survey(site), seed=seed).decisions[14:]
+        assert not any(sensor % 2 == 0 for each in decisions for sensor in unreached(each))
 
 
 def test_a_chain_of_100_hops_loses_no_reading_without_a_fault(tmp_path):

@@ -4,8 +4,10 @@ from unittest.mock import patch
 
 import numpy as np
 
+from harness.known import known_issue
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, named, no_new_schedule, schedule_of
 from harness.scenes import event, played, power, unreached
+from harness.sites import site_with_hubs
 from oddspan.detect.plan import Planner
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.install import Kit
@@ -141,3 +143,15 @@ def test_a_gateway_that_has_lost_its_flash_measures_before_it_plans(tmp_path, fi
     assert dead.isdisjoint(frozenset((node, seat.parent)) for node, seat in seats.items())
     assert sum(each.covered for each in result.decisions[40:]) > 0.995 * SENSORS * 60
     assert result.decisions[-1].status == "complete"
+
+
+@known_issue("a dead hub's children keep their seats until the shift ends, and their backups can fail")
+def test_dead_hubs_cost_only_their_own_readings_from_two_rounds_on(tmp_path, firmware):
+    """Those with the largest branches in the first measured schedule die: too few to end its shift."""
+    site = site_with_hubs(tmp_path, 1500, 70)
+    played(site, rounds=16)
+    routes = (schedule := firmware[1500].shifts.latest).routes
+    hubs = [node for node, each in routes.items() if each.seat and not each.role and routes[each.parent].role]
+    dead = set(sorted(hubs, key=lambda node: -schedule.harm([node]))[:11])
+    decisions = played(site, *power(site, dead, 40, 0, "off")).decisions
+    assert sum(len(unreached(each) - dead) for each in decisions[42:]) == 0
