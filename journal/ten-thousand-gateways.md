@@ -89,8 +89,59 @@ would cost the batteries more than a rare second pass, so it was left.
 |---|---|---|
 | The second query | Redraft a hurried plan once a bucket is wider than a recent deciding distance. The review had compared only the zones | None in 39 warm rounds at 10,000, where the same seed had one in round 7. Summaries grew from 421 to 821 bytes in round 6, and to 720 in round 8 before. It was not kept, as the planner's risk has since come to cover this |
 | Memory, with a client that polls | Nothing | 188 MiB at round 10,000, 197 at 20,000, 206 at 25,000 and 210 at 50,000. Five threads' heaps held 68 MB. The stations that nobody polled had 130 MiB |
-| | One heap for all threads, and 8,192 cached times in place of 65,536, measured only together | 165 MiB at round 10,000, and 167 at 20,000. The run was not taken to 50,000 |
+| | One heap for all threads, and 8,192 cached times in place of 65,536, measured only together | 165 MiB at round 10,000, and 167 at 20,000. A later run had 173 MiB at round 10,000, 177 at 30,000 and 180 at 50,000. That is 0.2 KB a round, or 180 KB a revision. It comes in small steps that do not keep to the revisions, and was not traced |
 | `Port.answer` | Rows only for the sensors that it is given | 60 to 4.9 ms, on a site of 1,800,000 |
 | Keys | 64 threads, so that syncs overlap | 425 a second before and 417 after on an idle disk. Beside a writer, 165 and 215 before, and 447 and 495 after. The 17 a second were not seen again |
 | Catching up on 428 MB | Chunks of 8 MB in place of 1 | 10 and 11 s against 13, starts included. Not kept: on a slow link such a chunk holds up the beats. Commits are a third of the stations' busy time |
 | A simulated sensor's 27 KB | Nothing | Cores, not memory, limit how many meshes a machine holds |
+
+## Deposits and deputies
+
+The models made no deposits, which hid two costs. They now make them, in the firmware's sizes and turns.
+
+**Memory.** At half a megabyte a mesh, each station would have held 4 to 7 GB.
+
+| option | result |
+|---|---|
+| Only the leader keeps them | Rejected. A new leader would lack them for 32 rounds, and it would save the leader nothing |
+| Files in the station's folder | Rejected. They would need clearing after a crash, and keeping out of backups |
+| A mapped file | Rejected. A full disk would kill the process |
+| SQLite's nameless temporary database, written by a thread of its own | Chosen, beyond the first 50 gateways. With 1,000 meshes, 595 MB became 359. With 10,000, a station stays at 2.2 GB |
+
+**Naming a deputy** reads the absent mesh's links, which took 40 ms. So the 100 dead hosts of the benchmark would have held a verdict up for 4 s, and a region's outage
+for minutes. It now happens after the verdict has gone to the log, only for meshes that a live gateway can reach, and for at most 100 new ones in a round.
+The round in which that work is done took 22 CPU-seconds, and was still saved after 14.7 s.
+
+## Back under 15 s
+
+With the planned firmware's times, some mesh among 10,000 always lacks a branch. The verdict waited for it until 13.8 s, and was saved after 15.5 s on a busy machine.
+We guessed that the conductor's last step was the cost. It takes 0.35 s. Saving and serving take about one more, amid 10,000 replies. So the wait now ends a second sooner
+at that size, and a tenth of a second sooner at 1,000. On a simulated clock, that alone moved the decision from 14.1 to 13.1 s. The price is any branch that comes within that second.
+
+| idle machine, one run each | before the two changes below: 16 cores, seed 94 | after: 8 cores, seed 102 |
+|---|---|---|
+| cold rounds | 5, of which 3 were `incomplete` | 5, all exact |
+| warm rounds of one query | 11, saved after 13.4 to 14.4 s | 15, saved after 13.5 to 14.9 s |
+| warm rounds of two | 2, saved after 20.7 and 20.9 s | none |
+| the leader's CPU-s a round | 11.9 | 12.9 |
+
+The seeds differ, so the table does not prove either change.
+
+**A fleet without a plan is asked the plan,** even if its one pass leaves no slack. The rule had supposed that a plan's replies are longer than a refinement's.
+Here they were 480 bytes against 801, and the refinement failed three times in four.
+
+**A fleet's plan names all its values.** Both second queries went to three gateways or fewer, for a few bytes. Most likely a top-ten reading had come as a value without its name.
+Such values are about 2,000 in the whole site, so naming them costs a mesh 2 or 3 bytes.
+
+| 1,000 models, 98 warm rounds for each seed | second queries |
+|---|---|
+| As before | none, on two seeds |
+| All values named | one, on those two. The wider names made the plan look safe for longer, so it was renewed too late |
+| The same, but reviews judge the plan without its spare names. Chosen | none on those two, and one on four more |
+
+So at 1,000 no gain could be shown, and second queries still happen. It was kept because it only adds names to the plan that would have gone out anyway.
+
+| still misses | why | what would be next |
+|---|---|---|
+| Five cold rounds | Each ends after 21.8 s, too late for its plan to go out before the census | A gateway keeps the plan that it was asked, or that comes during its census |
+| 12.9 CPU-s a round, where it was 8.8 | The machines differ, and 128 MB of deposits now come in each of the first 32 rounds. The two were not measured apart | A run of over 32 rounds |

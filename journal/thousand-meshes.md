@@ -36,7 +36,7 @@ All figures are single runs. The model gateways had kept grown trees' times, and
 
 Telling early was not extended to few gateways. Their station waits for every sensor anyway, and a query that is planned without a late branch may need another.
 
-## The three runs
+## The first three runs
 
 They took 63, 38 and 72 core-hours. The seeds were 61, 73 and 83, and the planner and the firmware changed in between, so few differences have one cause. No verdict was wrong.
 
@@ -57,11 +57,32 @@ They took 63, 38 and 72 core-hours. The seeds were 61, 73 and 83, and the planne
 - **A large site's history was one round too short to show any drift,** so plans wore out: two second queries in 46 rounds of models, and none with twelve rounds kept. A test of the crowds' edges added nothing.
 - **A straggler whose first Answer was a mending one never got the query.** Among 10,000 models that left rounds 1 to 3 `incomplete`, and none after the change. It came after the third run.
 
+## The fourth run
+
+It took 78 core-hours with the 10,000 models beside it, on seed 101, at "Let stand-ins repeat their last Answer to a station that connects".
+The firmware had changed too, so only the memory has one cause: [deposits are on disk](ten-thousand-gateways.md#deposits-and-deputies).
+
+| | third | fourth |
+|---|---|---|
+| cold rounds | 3, of 20 to 22 s | 1, of 18.8 s |
+| later rounds, median and worst | 12.6 and 20.8 s | 12.8 and 16.8 s |
+| later rounds with a second query | 1 | 0 |
+| the loss of power | 26.7 s, `incomplete` | 23.4 s, exact, with every live mesh |
+| the busiest station's CPU-s a round | 1.8 | 1.6 |
+| its peak memory | 595 MB | 359 MB |
+| the most sensors that live meshes lacked | 1,818 | 6,086 |
+
+- **The loss of power proves less than it seems.** That round needed no second query, and there would have been no time for one. The stations took 5 s to start,
+  the pair formed at 20 s, and the last host was back at the leader at 20.6 s. Under the old rule the verdict would have waited until 27.3 s.
+- **Deputies set the median.** It was 10.4 s until the hosts died. For three or four rounds after that, two of the ten deputies lacked nearly all their own sensors at 11.4 s.
+  They mostly had them by 13 s. From round 10 on, branches behind rebooted relays were as late.
+- **The worst round also lost a mesh.** In those deputies' first round the sensors came only at 16.7 and 16.9 s. Together they were over a thousandth of the site, so the verdict waited.
+  Once the first had come, the second's 5,993 were just under a thousandth, and the verdict went without them.
+
 ## What still misses
 
 | target | now | what would be next |
 |---|---|---|
-| Median 10 s | 12.6 s. The slowest of 1,000 sound standing passes ends at 9.6 to 10 s | A trunk that gets round a rebooted relay within its pass |
-| Worst 15 s | 20.8 s, with a second query | A trunk that is always eager in a large fleet would end it at 14.6 s. Its price in charge was not measured |
-| None `incomplete` | One, after the loss of power | Save which hosts were down, so that a restarted station does not wait for them |
-| 15 s at 10,000 | 15.3 to 17.4 s, and five cold rounds | End the wait for branches sooner by the time that saving takes. Let a gateway keep the plan of a Finish that comes during its census |
+| Median 10 s | 12.8 s | Not waiting for branches would give about 11.5 s, as those meshes first answer then, and would leave out thousands of sensors in most rounds. So the cure is in the firmware: a trunk that gets round a rebooted relay within its pass, and a deputy that collects its own mesh first |
+| Worst 15 s | 16.8 s, and about 20.8 with a second query | The same deputy. A trunk that could be called at 11.4 s would end a second query at 14.6 s. It was not built, as every relay would listen in every round for a query that comes in one of hundreds |
+| 1.5 CPU-s a round | 1.6. With models it was 1.5, and 1.7 once they made deposits | The profile is flat: the desk takes 45%, the sockets 37% and the replica 15% |
