@@ -81,8 +81,11 @@ class Share:
     def revised(self, site: Site, number: int) -> tuple["Share", WorldChange]:
         """Under a later revision, and what becomes of the medium when that round begins."""
         share = Share(site, self._staging, self)
-        afresh = site.installed_after(self.site.revision)
-        if share.installer.timing != self.installer.timing:
-            afresh = frozenset(share.world.nodes) - share.world.retired
-        world = share.with_flash(share.installer.commission(afresh))
+        if share.installer.timing == self.installer.timing:
+            flash = share.installer.commission(site.installed_after(self.site.revision))
+        else:
+            # Other hosts' nodes are installed too, so even a cut mesh gets a whole schedule.
+            everyone = share.installer.commission()
+            flash = {node: each for node, each in everyone.items() if node not in share.world.retired}
+        world = share.with_flash(flash)
         return share, WorldChange(number, world, share.around, share.installer.announce)
