@@ -144,7 +144,8 @@ class Outage:
         if self.speed == 1 and max(took_s, default=0) > self.pace_s:
             yield "host", f"a round was served {max(took_s):.1f} s after its readings"
         during = self._served(self.start + IN_FLIGHT_S, self.end)
-        self.figures["others_lacking"] = max(((~self._reached(n) & ~own).sum() for n in during), default=None)
+        missed = ((self.truth.mask(self.history.rounds[n]["unreached"]) & ~own).sum() for n in during)
+        self.figures["others_lacking"] = max(missed, default=None)
         # Simulated time stands still while no host at all is up.
         if not during and not own.all() and self.end - self.start - IN_FLIGHT_S >= 2 * self.pace_s:
             yield "host", "no round was served while it was away, not even a refused one"
