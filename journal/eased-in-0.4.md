@@ -111,9 +111,9 @@ The ledger's quick day went with its test. Among tests newer than 18c0ca65, `tes
 Then c3e95279 took its file off the model gateways, and replaced it with `test_no_refinement_asks_for_a_histogram_that_is_known_already`, without saying so. Another model checked that on 212311f8.
 Both old forms pass there, so the change hides no failure. With the fix in `refinements` undone they still pass, and only the successor fails. The successor does not play a whole cold round of 16 meshes.
 
-## Four tests that rested on one seed
+## Five tests that rested on one seed
 
-They flipped just before the release, under changes that had nothing to do with them. Each is now a known issue. It makes its old assertion on the old seed and then on more, and stops at the first failure.
+They flipped just before the release, but earlier code fails them too on other seeds. Each is now a known issue. It makes its old assertion on the old seed and then on more, and stops at the first failure.
 
 | test | earlier code | the release | cause |
 |---|---|---|---|
@@ -121,6 +121,7 @@ They flipped just before the release, under changes that had nothing to do with 
 | A revision on a wrong survey | Failed on 4 of 6 seeds | Fails on 3 of 6 | On seed 0 a relay's seat and all four of its fallback ways are dead by its census. Its family hangs on its backups until the first measured schedule |
 | A gateway's outage on a wrong survey | Seed 0 passed and failed by turns | Of seeds 0 to 14, seed 3 loses 64 sensors in round 12 | Not traced again |
 | Under 10 sensors lack their letters after a storm | Seeds 0 to 5 at 88e0cb0c: 4, 13, 2, 21, 7, 15 | 14, 1, 4, 6, 3, 4 | That commit shortened the lag, and was wrong to remove the mark. The tail was not traced |
+| A bridge with a wrong survey is 95% covered in its sixth round | At ab36afc6, seed 7 lacks 1,537 of 6,000, and seeds 0 to 5 pass. Seed 0 lacks 766 two rounds later | Of seeds 0 to 7, seed 0 lacks 1,553 and seed 7 lacks 1,532 | Seed 0 flipped after d7be8cb4. Not traced |
 
 The reboot's test flipped at 2ec5a285, which adds a bit to each route. The ticks and the hand-back were suspected, but seven seeds miss the same sensors at 507ff935 as at aaf97baa.
 Four of seed 0's 16 misses were off only between two readings, so no parent had yet missed them. For most others, the list of trains shows a parent that had spent its hails, or two that hailed in one lane.

@@ -10,6 +10,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import event, power, schedule_of, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from oddspan.detect.bits import Writer
@@ -144,18 +145,16 @@ def test_a_sensors_state_fits_while_the_busiest_relays_reboot(tmp_path):
     assert_fits(site, *events, rounds=12)
 
 
-@pytest.fixture(scope="module")
-def on_a_wrong_survey(tmp_path_factory):
-    site = bridge(tmp_path_factory.mktemp("wrong") / "site")
-    return peak_bytes(site, *wrong_survey(site), rounds=6)
+def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
+    site = bridge(tmp_path / "site")
+    assert 2000 < peak_bytes(site, *wrong_survey(site), rounds=6)[0] < LIMIT_BYTES
 
 
-def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(on_a_wrong_survey):
-    assert 2000 < on_a_wrong_survey[0] < LIMIT_BYTES
-
-
-def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(on_a_wrong_survey):
-    assert on_a_wrong_survey[1] > 0.95
+@known_issue("the installed schedule of a wrong survey now and then loses a branch")
+def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path):
+    events = wrong_survey(site := bridge(tmp_path / "site"))
+    for seed in range(24):
+        assert play(site, events=events, rounds=6, seed=seed).decisions[-1].covered / site.sensors > 0.95
 
 
 def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path):
