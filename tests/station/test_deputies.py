@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from harness.log.stores import no_file_may_grow
 from harness.processes import until
 from harness.sites import random_site
 from oddspan.mesh.wire import Answer, Custody, Deposit, Finish
@@ -114,6 +115,13 @@ def test_deposits_stay_in_memory_while_the_scratch_file_has_no_room(fleet, caplo
     deposit_all(deputies, fleet, 0)
     assert all(deputies.holding(row).deposit.links == links_of(row) for row in range(500))
     assert caplog.text.count("deposits stay in memory") == 1
+
+
+def test_no_deposit_is_lost_to_a_scratch_disk_that_is_full_from_the_start(fleet):
+    with no_file_may_grow():
+        deposit_all(deputies := Deputies(), fleet, 0)
+        held = [deputies.holding(row).deposit for row in range(500)]
+    assert [row for row, each in enumerate(held) if not each or each.links != links_of(row)] == []
 
 
 def test_a_deposit_that_the_scratch_file_has_damaged_is_asked_for_again(fleet):

@@ -30,6 +30,8 @@ class SpillFile:
     def __init__(self) -> None:
         self._db = sqlite3.connect("", isolation_level=None, check_same_thread=False)
         weakref.finalize(self, self._db.close).atexit = False
+        # A temporary database commits to its cache, which a full disk can then make unreadable.
+        self._db.execute("PRAGMA cache_size = 1")
         self._lock, self._writer = threading.Lock(), ThreadPoolExecutor(1, "spill")
         self._vacant = deque[int | None]()
         self._trouble = Trouble("the scratch file for deposits can be written again")
