@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from harness.known import known_issue
 from harness.patches import booted
 from harness.scenes import played, power, routes_of, subtree, unreached
 from harness.sites import random_site
@@ -47,6 +48,20 @@ def test_a_mesh_that_reboots_finds_the_clock_in_rounds_of_any_length(tmp_path, r
     decisions = played(site, *events).decisions
     assert decisions[4].status == "refused"
     assert [decision.status for decision in decisions[-10:]] == ["complete"] * 10
+
+
+@pytest.mark.parametrize("seed", [3, 5])
+def test_a_gateway_carries_on_when_an_exchange_takes_the_last_slot_of_a_round(tmp_path, seed):
+    site = random_site(tmp_path, "disc", 25, rounds=30, degree=24, round_seconds=1, loss=0.3, seed=seed)
+    decisions = played(site, *power(site, [3, 12], 1, 0, "off")).decisions
+    assert {3, 12} in map(unreached, decisions[20:])
+
+
+@known_issue("a round of a few seconds is too short for a trunk")
+@pytest.mark.parametrize(("shape", "sensors", "degree"), [("chain", 10, 2), ("disc", 100, 8)])
+def test_a_mesh_of_several_hops_is_covered_in_rounds_of_a_second(tmp_path, shape, sensors, degree):
+    site = random_site(tmp_path, shape, sensors, rounds=40, degree=degree, round_seconds=1)
+    assert set(statuses(site)) == {"complete"}
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from harness.log.stations import BrokenPromise
-from harness.mesh.revisions import AT_THE_STATIONS, BY_LETTER, CALM, moved, touched, twinned
+from harness.mesh.revisions import AT_THE_STATIONS, BY_LETTER, CALM, grid, moved, touched, twinned
 from harness.patches import watched
 from harness.scenes import power, unreached
 from harness.sites import edit_site, random_site, site_with_hubs
@@ -52,6 +52,30 @@ def test_a_revision_takes_effect_within_25_rounds_and_costs_no_sensor_that_it_do
 def test_the_mesh_is_whole_again_after_its_links_or_gateways_have_changed(tmp_path, kind, seed):
     _, decisions = revised(tmp_path, kind, seed, rounds=60)
     assert {each.status for each in decisions[50:]} == {"complete"}
+
+
+@pytest.mark.parametrize("sensors", [6, 12, 30])
+def test_a_new_sensor_can_replace_the_only_relay_of_those_behind_it(tmp_path, sensors):
+    def without(name):
+        return lambda rows: [row for row in rows if row["sensor"] != name]
+
+    grid(tmp_path, [*((20 * (each + 1), 0, 0) for each in range(sensors)), (40, 1, 0)], 60, (0, 0, 0))
+    edit_site(tmp_path, tmp_path / "revisions/10", sensors=without("S1"))
+    edit_site(tmp_path, tmp_path, sensors=without(f"S{sensors}"))
+    decisions = play(load_site(tmp_path)).decisions
+    assert {(each.status, each.covered) for each in decisions[50:]} == {("complete", sensors)}
+
+
+@pytest.mark.parametrize("retired", [17, 22])
+def test_a_power_cut_after_two_handovers_stops_no_gateway(tmp_path, retired):
+    """Clusters of two gateways' schedules then list the same sensors."""
+    places = [(20 * each, 0, 0) for each in range(1, 13)]
+    grid(tmp_path, places, 80, (0, 0, 0), (260, 0, 0), (89, 11, 0))
+    edit_site(tmp_path, tmp_path / "revisions/4")
+    edit_site(tmp_path, tmp_path / f"revisions/{retired}", gateways=lambda rows: rows[1:2])
+    site = load_site(edit_site(tmp_path, tmp_path, gateways=lambda rows: rows[:2]))
+    events = power(site, range(12), retired + 2, 0, "off") + power(site, range(12), 36, 0, "on")
+    assert play(site, events=events).decisions[-1].status == "complete"
 
 
 def test_the_sensors_of_a_retired_gateway_are_all_taken_in_within_50_rounds(tmp_path):

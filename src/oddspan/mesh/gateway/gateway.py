@@ -229,9 +229,10 @@ class Gateway:
 
     def _tell(self, answer: Answer) -> Steps[None]:
         link = self.link
-        answer = replace(answer, custody=self._charge.custody(link.round))
-        self.collector.is_asked = self._is_asked if answer.mending else None
-        yield TELL, link.base + min(link.now, link.timetable.round_slots - 1), answer
+        in_time = link.now < link.timetable.round_slots  # An exchange can take a short round's last slot.
+        self.collector.is_asked = self._is_asked if answer.mending and in_time else None
+        if in_time:
+            yield TELL, link.base + link.now, replace(answer, custody=self._charge.custody(link.round))
 
     @property
     def _gateways(self) -> int:

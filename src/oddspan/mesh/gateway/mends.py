@@ -108,13 +108,16 @@ class Mends:
             if cluster := self._routes[node].cluster:
                 for member in cluster.members & absent.keys() - {node}:
                     if absent[member] >= absent[node]:
-                        del left[member]
+                        left.pop(member, None)  # After a handover, two clusters can list it.
         return left
 
     def _way_up(self, node: int) -> list[int]:
-        """The relays above it, and then the aggregator to which they lead."""
+        """The relays above it, and then the aggregator to which they lead.
+
+        A graft may lead through a new sensor. The way ends below that one, as it has no route yet.
+        """
         way = [node]
-        while (role := self._routes[way[-1]].role) and role.parent not in way:
+        while (role := self._routes[way[-1]].role) and role.parent in self._routes and role.parent not in way:
             way.append(role.parent)
             if self._routes[role.parent].cluster:
                 break
