@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known import known_issue
 from harness.soak.simulation import simulate
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
@@ -30,6 +31,12 @@ def test_the_mesh_recovers_from_faults_that_once_kept_sensors_out(seed):
 
 def test_the_mesh_is_whole_again_after_lasting_faults():
     assert simulate(72123, protocol="detector").statuses["complete"]
+
+
+@known_issue("sensors are still out 150 rounds after the last fault")
+def test_a_thin_mesh_and_one_in_long_rounds_are_whole_again_after_a_storm_of_faults():
+    assert simulate(800079).statuses["complete"]
+    assert simulate(810270, scaled=True).statuses["complete"]
 
 
 def test_a_rebooted_sensor_with_one_working_link_rejoins():

@@ -106,7 +106,7 @@ def run(
     seed: Annotated[int, _seed] = 0,
     hosts: Annotated[int, _hosts] = 1,
     protocol: Annotated[
-        ProtocolName, typer.Option(help="Ours, which `planned` also names, or a baseline.")
+        ProtocolName, typer.Option(help="The detector, which `planned` also names, or a rival.")
     ] = ProtocolName.detector,
     warmup: Annotated[
         int | None,

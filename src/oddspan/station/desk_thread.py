@@ -47,7 +47,6 @@ class DeskThread(Worker):
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._sighted = FIRST_CLOCK, (-1, False)
         """The clock and the stage of the last sighting."""
-        self._epoch_s = 0.0
         """The wall clock's lead over the steady one, at the last sighting."""
         self._stepped_s = self._resumed_s = -math.inf
         """When it last took a step, and when it last did after a pause."""
@@ -79,7 +78,7 @@ class DeskThread(Worker):
         reached, (clock_id, sighted) = stage(report.slot, self._round_slots), self._sighted
         if not report.began or (report.clock_id == clock_id and reached <= sighted):
             return
-        self._sighted, self._epoch_s = (report.clock_id, reached), wall_s() - steady_s()
+        self._sighted = report.clock_id, reached
         age_ms, peer_ms = report.began
         sightings = Sightings(
             RoundName(report.clock_id, reached[0]),

@@ -1,7 +1,6 @@
 """A host: one share of the mesh on its own medium, with sockets to its radio neighbours and the stations."""
 
 import asyncio
-import logging
 import time
 from abc import ABC, abstractmethod
 from pathlib import Path
@@ -25,8 +24,6 @@ from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.telemetry.health import Gauge, HostHealth, single_parents
-
-log = logging.getLogger(__name__)
 
 SLICE_SLOTS: Final = 50
 SLICE_S: Final = 0.05
