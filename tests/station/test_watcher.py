@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.known import known_issue
 from harness.scenes import played
 from harness.sites import edit_site, random_site, with_cells, write_site
 from harness.station.rounds import EACH, STEPS, paced, three_gateways
@@ -175,6 +176,24 @@ def test_a_new_leader_asks_for_a_pin_that_the_mesh_never_heard_of(mesh, tmp_path
         (True, 2),
         (True, 1),
     ]
+
+
+def test_a_pin_keeps_its_value_if_that_came_by_name_among_more_than_a_round_saves(mesh):
+    mesh.conductor.watcher.told = Wanted((1500,), frozenset([1500]), frozenset([1500]))
+    saved = values_of(paced(mesh, steps=10_000 + 6.0 * np.arange(3 * EACH))[0])
+    assert 400 < len(saved) < 500 and 1499 not in saved
+    assert 1500 in saved
+
+
+@known_issue("a further pass could reopen the verdict, so a late round fetches no value")
+def test_a_pin_that_the_mesh_has_forgotten_has_its_value_though_the_answers_come_late(mesh):
+    mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
+    old = mesh.gateways[0].plan
+    paced(mesh)
+    for gateway in mesh.gateways:
+        gateway.plan = old
+    decision = paced(mesh, before=lambda: [setattr(each, "slot", 2500) for each in mesh.gateways])[0]
+    assert decision.status != "complete" or 5 in values_of(decision)
 
 
 def test_a_station_that_has_not_been_told_yet_keeps_watching_those_whom_the_mesh_watches(mesh, tmp_path):

@@ -403,7 +403,8 @@ class Conductor:
             decision = refused(this.number, reason, self._roster.sensors, len(self._channels), slot)
         elif evaluation:
             unfinished = "the round ended with readings still in doubt"
-            decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc)
+            wanted = self.watcher.told.sensors if self.watcher and self.watcher.told else ()
+            decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc, wanted)
             if self._strategy is CLASSIC:  # It watches nobody, so no alarm may wait for a value.
                 decision = structs.replace(decision, values=b"")
             self._full_rolls = evaluation.beyond.large_groups

@@ -46,8 +46,11 @@ def bands(histogram: ChannelHistogram, channels: int) -> list[Band]:
     return [Band(*row) for row in zip(*(column.tolist() for column in columns), strict=True)]
 
 
-def kept_values(findings: Sequence[ChannelBounds]) -> list[Value]:
-    """The watched readings, and the furthest out of those that came by name. None is in a verdict's lists."""
+def kept_values(findings: Sequence[ChannelBounds], wanted: Sequence[int]) -> list[Value]:
+    """The watched readings, and the furthest out of those that came by name. None is in a verdict's lists.
+
+    The `wanted` count as watched, as the mesh may not have heard of them yet.
+    """
     kept: dict[int, Value] = {}
     for finding in findings:
         histogram, verdict = finding.histogram, finding.verdict
@@ -55,9 +58,8 @@ def kept_values(findings: Sequence[ChannelBounds]) -> list[Value]:
         for entry in *verdict.threshold, *verdict.top:
             readings.pop(entry.sensor, None)
         values = list(map(Value, readings, readings.values(), finding.distances(list(readings.values()))))
-        values.sort(
-            key=lambda each: (each.sensor not in histogram.watched, -(each.distance or 0), each.sensor)
-        )
-        most = len(readings.keys() & histogram.watched) + MOST_UNWATCHED // len(findings)
+        watched = readings.keys() & {*histogram.watched, *wanted}
+        values.sort(key=lambda each: (each.sensor not in watched, -(each.distance or 0), each.sensor))
+        most = len(watched) + MOST_UNWATCHED // len(findings)
         kept.update((each.sensor, each) for each in values[:most])
     return list(kept.values())
