@@ -176,7 +176,44 @@ The model that wrote those rules had also corrected them. Another then read the 
 | 4, in a94a9804 | **It asked more than the manual, but the delay is real.** Rule 3 of `alarms/limits.py` ends the wait after `off_rounds`, but `rules.py` skips limits in a refused round. The alarm is active meanwhile and the page comes later, so no guarantee is broken. The manual now states the delay. Raising it in a refused round would be better | For further sensors, yes: only refused rounds are excused. But both forms give a channel's first alarm at `low` or `high` the same slack, though that is promised at once |
 | 5, before db97fc0f | Yes. The manual already said that a feed's snapshots are whole, and the rule forbade late values | Yes. Every value must be true, and in the end each station must have them all |
 
+## The last check, on the one firmware
+
+A model that wrote none of the product's code ran each row, at a load of 18 to 84. It made the two fixes below, which no other model has reviewed.
+**No verdict or value was wrong, and nothing confirmed was lost. Three runs failed, and all three still would.**
+
+The storms had judged neither a rolling upgrade nor their operators' resets, and now judge both. The printed cost of a lost host had counted gateways and relays, so the 3 sensors above were none.
+`relays` is as before, but which nine were relays had not been recorded. They are now the 101st, 251st and 401st of each span. `spans` has seed 9710, and `big` 9711. Meshes had 10 followers.
+
+| run | seed | commit | rounds | result |
+|---|---|---|---|---|
+| `relays middle_host failover --speed 6` | 9621 | 367b37f0 | 119 | Passed. Its 41 steady rounds sent at most 19.3% of raw |
+| `relays hosts --speed 8` | 9626 | 367b37f0 | 97 | Passed. But so did e8101b75, which lacks the fixes, so this replay does not prove them |
+| `big failover one_host`, in real time | 9712 | 367b37f0 | 23 | Passed. Its slowest round without a host took 25.4 s |
+| `spans revisions growth gateways restore --speed 8` | 9715 | 367b37f0 | 162, then 213 | **Failed** (1, 2). With the fix, only (2) |
+| `relays partitions long_partitions outages disks --speed 6` | 9714 | 367b37f0 | 169 | **Failed** (3) |
+| `upkeep late_station no_host full_disks new_zeros` | 9713 | 367b37f0 | 134 | **Failed** (4), also with the fix |
+| `storms storm by_turns wrong_clocks storm two_clocks missed_revision without_one wrong_clocks --faketime` | 9701 | b5cd6a2f | 246 | Passed |
+| `storms rolling storm rolling by_turns rolling --gateways 3 --clients 20` | 9703 | 8369522a | 98 | Passed |
+| `storms storm two_clocks storm --upgrade-from` 0.3.0 | 9704 | 8369522a | 103 | Passed |
+| `storms storm by_turns rolling storm wrong_clocks --restore --faketime --gateways 3` | 9705 | 8369522a | 177 | Passed |
+| `storms wrong_clocks storm --repeat 3 --faketime` | 9707 | 6caefe18 | 228 | Passed |
+| `storms rolling storm two_clocks --faketime` | 9708 | 00e4c9ee | 58 | Passed |
+| `feed_faults`, for 240 and 100 s | 9702, 9709 | b5cd6a2f, 00e4c9ee | 340 | Passed |
+| The same, patched to empty a station's disk 14 times | 9706 | 8369522a | 240 | Passed |
+
+The storms held 187 faults, 104 late verdicts and 299 resets. With a mesh, saving stopped for at most 1.9 s at the loss of one station.
+
+1. **A cut mesh was installed without a schedule.** Retiring a gateway deepened the mesh, so every node was installed afresh. Each host took its own nodes for newcomers to a running mesh,
+   and at least 150 of 1,502 sensors lacked in each of the next 32 rounds. One process did not show it, which gave the cause away. The mesh is now whole after four rounds.
+   Test: `test_a_mesh_that_is_cut_across_hosts_gets_a_schedule_when_a_revision_installs_it_afresh`.
+2. **The rule for snapshots does not know of that reboot.** Every complaint of the repeat is of a `restarted` for a round before it, and was read after it. So the product is right. The rule was left as it is.
+3. **Four of 45 steady rounds sent 23% to 25% of raw.** An outage had delayed one snapshot into the next. A snapshot that begins during another's summons is ordered from each sensor singly, which one process shows too.
+   Letting it wait for its own summons cured that there, but was too slow for `test_readings_keep_the_baseline_of_their_own_round`. It is a known issue.
+4. **Pinned sensors lacked their value in six exact rounds, and in seven of the repeat,** all around outages. One cause is fixed: a value that came by name spared the fetch, and the cap of 400 then dropped it.
+   Another is a known issue: the first round after a reboot ends at 25 s, with no time to fetch. The repeat's other six gaps were not traced.
+   A gateway takes no new plan while it announces a schedule, so a new pin may need a further pass in every round. That is only a guess.
+
 ## Not covered
 
-Several machines, power loss, wrong clocks, partitions between hosts, a next download, the `after_` scenarios on one gateway, and any commit after those named.
+Several machines, power loss, wrong clocks with a mesh, partitions between hosts, a next download, the `after_` scenarios on one gateway, and any commit after those named.
 [Real gateways](promise-check-real-gateways.md) were checked apart.
