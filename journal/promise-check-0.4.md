@@ -178,7 +178,7 @@ The model that wrote those rules had also corrected them. Another then read the 
 
 ## The last check, on the one firmware
 
-A model that wrote none of the product's code ran each row, at a load of 18 to 84. It made the two fixes below, which no other model has reviewed.
+A model that wrote none of the product's code ran each row, at a load of 18 to 99. It made the two fixes below, which no other model has reviewed.
 **No verdict or value was wrong, and nothing confirmed was lost. Three runs failed, and all three still would.**
 
 The storms had judged neither a rolling upgrade nor their operators' resets, and now judge both. The printed cost of a lost host had counted gateways and relays, so the 3 sensors above were none.
