@@ -47,7 +47,6 @@ class DeskThread(Worker):
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._sighted = FIRST_CLOCK, (-1, False)
         """The clock and the stage of the last sighting."""
-        """The wall clock's lead over the steady one, at the last sighting."""
         self._stepped_s = self._resumed_s = -math.inf
         """When it last took a step, and when it last did after a pause."""
         self._reports: deque[tuple[int, GatewayToStation | None, float, float]] = deque()
