@@ -33,9 +33,10 @@ def values(body):
 
 def breaches(history, truth, faults):
     for kind, rule in ("snapshot", _snapshot), ("history", _history):
-        for body in {event["hash"]: body for event, body in reads(history, kind)}.values():
+        latest_first = sorted(reads(history, kind), key=lambda read: -read[0]["t"])
+        for read_s, body in {event["hash"]: (event["t"], body) for event, body in latest_first}.values():
             if body["round"] in history.rounds:
-                for text in (*rule(body, history, truth, faults), *_state(body)):
+                for text in (*rule(body, read_s, history, truth, faults), *_state(body)):
                     yield "fetched", f"the {kind} of round {body['round']} {text}"
         yield from (("fetched", text) for text in _kept(history, kind))
 
@@ -51,10 +52,18 @@ def _state(body):
         yield f"is {body['state']}, and lacks values for the reasons {sorted(reasons)}"
 
 
-def _may_have_restarted(number, history, truth, faults):
-    """Only with its host, unless the site has events. Or it has not been heard since its first start."""
-    earlier = [round for each, round in history.rounds.items() if each <= number]
-    heard = np.any([truth.of(each).in_use & ~truth.mask(each["unreached"]) for each in earlier], axis=0)
+def _may_have_restarted(number, read_s, history, truth, faults):
+    """Only with its host, unless the site has events. Or it was unheard from its last install up to then.
+
+    That is so of every sensor, if all were installed afresh between that round and the time `read_s`.
+    """
+    begun = history.newest_before(read_s) + BEGUN_ROUNDS
+    revision = max((round["revision"] for each, round in history.rounds.items() if each <= begun), default=0)
+    installed = max((each for each in truth.reinstalls if each <= revision), default=0)
+    earlier = [each for n, each in history.rounds.items() if n <= number and each["revision"] >= installed]
+    heard = truth.mask(())
+    for each in earlier:
+        heard |= truth.of(each).in_use & ~truth.mask(each["unreached"])
     mask = ~heard | truth.eventful
     for fault in faults:
         if fault.get("hosts") and number <= history.newest_before(fault["end"]) + REJOIN_ROUNDS:
@@ -62,7 +71,7 @@ def _may_have_restarted(number, history, truth, faults):
     return mask
 
 
-def _snapshot(body, history, truth, faults):
+def _snapshot(body, read_s, history, truth, faults):
     number, rows = body["round"], body["readings"]
     round = history.rounds[number]
     terms, unreached = truth.of(round), {*round["unreached"]}
@@ -75,7 +84,7 @@ def _snapshot(body, history, truth, faults):
     said = tuple(body[key] for key in ("sensors", "values", "recovered", "revision"))
     if said != counted or lacking != {each["reason"]: each["count"] for each in body["lacking"]}:
         yield f"counts {said} and {body['lacking']}, but has {counted} and {dict(lacking)}"
-    restarted = _may_have_restarted(number, history, truth, faults)
+    restarted = _may_have_restarted(number, read_s, history, truth, faults)
     for row in rows:
         sensor, reason = terms.number[row["sensor"]], row["reason"]
         is_founded = {
@@ -92,7 +101,7 @@ def _snapshot(body, history, truth, faults):
             yield f"gives an untrue reason: {row}"
 
 
-def _history(body, history, truth, faults):
+def _history(body, read_s, history, truth, faults):
     sensor, numbers = truth.number[body["sensor"]], [each["round"] for each in body["readings"]]
     if numbers != sorted({*numbers}) or max(numbers, default=0) > body["round"]:
         yield f"has the rounds {numbers}"

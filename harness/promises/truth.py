@@ -5,6 +5,7 @@ import csv
 import json
 import math
 import tomllib
+from collections import defaultdict
 from fractions import Fraction
 
 import numpy as np
@@ -13,6 +14,8 @@ import polars as pl
 EXACT = ("complete", "partial")
 LIMITS = {"low_low": -1, "low": -1, "high": 1, "high_high": 1}
 FILES = "site.toml", "sensors.csv", "gateways.csv", "links.csv"
+SPARE_HOPS = 6
+"""A revision that deepens the mesh by more has every node installed afresh."""
 
 
 def kth_gaps(values, k):
@@ -49,9 +52,14 @@ class Truth:
         self.under = {0: self}
         """The truth under each revision."""
         self._take_terms(folder)
+        self.reinstalls, installed_hops = [], revised and _hops(folder)
+        """The revisions that reboot every sensor."""
         for number, files in enumerate(revised, 1):
             self.under[number] = copy.copy(self)
             self.under[number]._take_terms(files)
+            if (hops := _hops(files)) > installed_hops + SPARE_HOPS:
+                self.reinstalls.append(number)
+                installed_hops = hops
 
     def _by_round(self, table, rounds):
         table = table.filter(pl.col("sensor").is_in(self.names), pl.col("round") < rounds)
@@ -214,6 +222,19 @@ def _roster(folder, name="sensors.csv"):
 def _nodes(folder):
     gateways = [row["gateway"] for row in _roster(folder, "gateways.csv")]
     return [row["sensor"] for row in _roster(folder)] + gateways
+
+
+def _hops(folder):
+    """From the furthest sensor to a gateway. The product weighs links by their loss, and this does not."""
+    near = defaultdict(set)
+    for link in _roster(folder, "links.csv"):
+        near[link["a"]].add(link["b"])
+        near[link["b"]].add(link["a"])
+    ring = {row["gateway"] for row in _roster(folder, "gateways.csv")}
+    left, hops = {row["sensor"] for row in _roster(folder)}, 0
+    while ring := left & {other for node in ring for other in near[node]}:
+        left, hops = left - ring, hops + 1
+    return hops
 
 
 def _steps(value, resolution):

@@ -812,6 +812,21 @@ def test_a_true_snapshot_and_history_pass(truth):
     assert broken(truth, run) == {}
 
 
+@pytest.mark.parametrize(
+    ("hops", "first", "is_true"),
+    [(8, 10, True), (7, 10, False), (8, 5, False), (8, 19, False)],
+    ids=["since that round", "only 6 hops deeper", "heard since", "after the snapshot was read"],
+)
+def test_a_revision_explains_a_restart_only_if_it_reinstalled_since(folder, tmp_path, hops, first, is_true):
+    deeper = shutil.copytree(folder, tmp_path / "deeper")
+    links = (f"S{n},{f'S{n - 1}' if 0 < n < hops else 'G0'},0\n" for n in range(len(READINGS)))
+    (deeper / "links.csv").write_text("a,b,loss\n" + "".join(links))
+    snapshot(run := Run(), S0=(None, "restarted"))
+    for round in run.rounds[first:]:
+        round["revision"] = 1
+    assert list(broken(Truth(folder, revised=[deeper]), run)) == ([] if is_true else ["fetched"])
+
+
 def test_a_relay_is_in_no_count_and_only_a_relay_can_be_lost(folder, tmp_path):
     roster = shutil.copytree(folder, tmp_path / "site") / "sensors.csv"
     roster.write_text(roster.read_text().replace("S0,strain", "S0,relay"))
