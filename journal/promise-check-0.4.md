@@ -178,8 +178,8 @@ The model that wrote those rules had also corrected them. Another then read the 
 
 ## The last check, on the one firmware
 
-A model that wrote none of the product's code ran each row, at a load of 18 to 99. It made the two fixes below, which no other model has reviewed.
-**No verdict or value was wrong, and nothing confirmed was lost. Three runs failed, and all three still would.**
+A model that wrote none of the product's code ran each row, at a load of 18 to 99. It made the two fixes below, which [another model reviewed](#a-review-of-the-last-check).
+**No verdict or value was wrong, and nothing confirmed was lost. Three runs failed, and two still would.**
 
 The storms had judged neither a rolling upgrade nor their operators' resets, and now judge both. The printed cost of a lost host had counted gateways and relays, so the 3 sensors above were none.
 `relays` is as before, but which nine were relays had not been recorded. They are now the 101st, 251st and 401st of each span. `spans` has seed 9710, and `big` 9711. Meshes had 10 followers.
@@ -206,12 +206,31 @@ The storms held 187 faults, 104 late verdicts and 299 resets. With a mesh, savin
 1. **A cut mesh was installed without a schedule.** Retiring a gateway deepened the mesh, so every node was installed afresh. Each host took its own nodes for newcomers to a running mesh,
    and at least 150 of 1,502 sensors lacked in each of the next 32 rounds. One process did not show it, which gave the cause away. The mesh is now whole after four rounds.
    Test: `test_a_mesh_that_is_cut_across_hosts_gets_a_schedule_when_a_revision_installs_it_afresh`.
-2. **The rule for snapshots does not know of that reboot.** Every complaint of the repeat is of a `restarted` for a round before it, and was read after it. So the product is right. The rule was left as it is.
+2. **The rule for snapshots does not know of that reboot.** Every complaint of the repeat is of a `restarted` for a round before it, and was read after it. So the product is right. The rule was replaced afterwards.
 3. **Four of 45 steady rounds sent 23% to 25% of raw.** An outage had delayed one snapshot into the next. A snapshot that begins during another's summons is ordered from each sensor singly, which one process shows too.
    Letting it wait for its own summons cured that there, but was too slow for `test_readings_keep_the_baseline_of_their_own_round`. It is a known issue.
 4. **Pinned sensors lacked their value in six exact rounds, and in seven of the repeat,** all around outages. One cause is fixed: a value that came by name spared the fetch, and the cap of 400 then dropped it.
-   Another is a known issue: the first round after a reboot ends at 25 s, with no time to fetch. The repeat's other six gaps were not traced.
-   A gateway takes no new plan while it announces a schedule, so a new pin may need a further pass in every round. That is only a guess.
+   Another is a known issue: the first round after a reboot ends at 25 s, with no time to fetch. The repeat's other six gaps are traced below.
+
+### A review of the last check
+
+A model that wrote none of them read the fixes 16cf6563, d086f71e, 98a4d717 and 7b8ecb3c, and the changed tests of 1166c307 and aae874aa. It found none wrong.
+Those tests keep their old assertions and seeds. But the three on a wrong survey have no looser case that passes, so their marks would hide anything worse.
+
+**The rule of (2) was wrong.** The runbook says that a mesh over 6 hops deeper is installed again, and `restarted` covers any reboot since the round.
+The checker now counts hops from each revision's own files. It excuses a sensor only if such a revision had begun when the snapshot was first read, and the sensor was not heard under it by the snapshot's round.
+Both records of the repeat of seed 9715 were judged again, and pass. The run was not played again, and no other model has reviewed the new rule.
+Test: `test_a_revision_explains_a_restart_only_if_it_reinstalled_since`.
+
+**The six gaps of (4) have two causes,** and neither was fixed.
+
+| gaps | the saved rounds | cause |
+|---|---|---|
+| S165, in rounds 27, 30, 31, 32 and 36 | The standing plan has 266 bytes from round 25 to 36. Three of the five ended after one pass, at 9 s. The others spent their second pass on the verdict | A gateway takes no new plan while it announces a schedule. The station fetches a value only with time for two passes, and this mesh had time for one |
+| S384, in round 56 | The host was paused 2 s after the pin was sent. Rounds 54 and 55 are `incomplete`. Round 56 has a plan of their size, and ended at 21 s after two passes | It fits the known issue of a late round on an old plan. It was not played again |
+
+The first has nothing to do with outages, as had been thought. In one process and without a fault, the same site's gateway refused the plan with the pin for as long as it announced a schedule, and no round had time for two passes.
+Fetching with the last pass could reopen a verdict, and taking the plan would change what the radios do. So it is a known issue. Test: `test_a_sensor_that_is_pinned_while_a_schedule_is_announced_has_its_values`.
 
 ## Not covered
 

@@ -196,6 +196,23 @@ def test_a_pin_that_the_mesh_has_forgotten_has_its_value_though_the_answers_come
     assert decision.status != "complete" or 5 in values_of(decision)
 
 
+@known_issue("a gateway takes no new plan while it announces a schedule, and a fetch needs two passes' time")
+def test_a_sensor_that_is_pinned_while_a_schedule_is_announced_has_its_values(tmp_path, monkeypatch):
+    readings = np.random.default_rng(0).integers(1000, 1200, (32, SENSORS))
+    readings[:, 5] = 1100
+    site = random_site(tmp_path, sensors=SENSORS, readings=readings, channels=CHANNELS)
+    review = Watcher.review
+
+    def pin_from_round_18(watcher, decision, *rest):
+        if decision.round >= 18:
+            watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
+        review(watcher, decision, *rest)
+
+    monkeypatch.setattr(Watcher, "review", pin_from_round_18)
+    whole = [each for each in played(site).decisions[20:] if each.status == "complete"]
+    assert [each.round for each in whole if 5 not in values_of(each)] == []
+
+
 def test_a_station_that_has_not_been_told_yet_keeps_watching_those_whom_the_mesh_watches(mesh, tmp_path):
     mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
     paced(mesh)
