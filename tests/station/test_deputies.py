@@ -13,6 +13,7 @@ from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 from oddspan.station.deputies import Deputies
+from oddspan.station.spill import Spilled, SpillFile
 
 
 @pytest.fixture(scope="module")
@@ -122,6 +123,21 @@ def test_no_deposit_is_lost_to_a_scratch_disk_that_is_full_from_the_start(fleet)
         deposit_all(deputies := Deputies(), fleet, 0)
         held = [deputies.holding(row).deposit for row in range(500)]
     assert [row for row, each in enumerate(held) if not each or each.links != links_of(row)] == []
+
+
+@pytest.mark.parametrize("size", [1000, 5000, 9000])
+def test_the_first_small_deposits_can_be_read_while_the_scratch_disk_is_full(size):
+    spill, sent = SpillFile(), [bytes([each]) * size for each in range(30)]
+    values = [Spilled(data) for data in sent]
+    with no_file_may_grow():
+        for value in values:
+            spill.move(value)
+        spill._writer.submit(int).result()
+        found = [spill.read(value) for value in values]
+    assert found == sent
+    spill.move(values[-1])
+    spill._writer.submit(int).result()
+    assert (values[-1].data, spill.read(values[-1])) == (None, sent[-1])
 
 
 def test_a_deposit_that_the_scratch_file_has_damaged_is_asked_for_again(fleet):

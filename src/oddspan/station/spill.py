@@ -57,7 +57,8 @@ class SpillFile:
         row = self._vacant.popleft() if self._vacant else None, value.data
         try:
             with self._lock:
-                self._db.execute("CREATE TABLE IF NOT EXISTS kept (data BLOB)")
+                # No commit reaches the disk until the cache has overflowed once. This first row sees to that.
+                self._db.execute("CREATE TABLE IF NOT EXISTS kept AS SELECT zeroblob(65536) AS data")
                 value.row = self._db.execute("REPLACE INTO kept (rowid, data) VALUES (?, ?)", row).lastrowid
         except sqlite3.Error as error:
             self._vacant.append(row[0])
