@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from harness.known import known_issue
 from harness.log.stations import BrokenPromise
 from harness.mesh.revisions import AT_THE_STATIONS, BY_LETTER, CALM, grid, moved, touched, twinned
 from harness.patches import watched
@@ -76,6 +77,26 @@ def test_a_power_cut_after_two_handovers_stops_no_gateway(tmp_path, retired):
     site = load_site(edit_site(tmp_path, tmp_path, gateways=lambda rows: rows[:2]))
     events = power(site, range(12), retired + 2, 0, "off") + power(site, range(12), 36, 0, "on")
     assert play(site, events=events).decisions[-1].status == "complete"
+
+
+@known_issue("on poor links, a sensor that is moved after an outage and new gateways can stay out for hours")
+def test_a_sensor_that_is_moved_on_poor_links_is_back_within_an_hour(tmp_path):
+    def thinned(rows):
+        places = {5: {"x": 124, "y": 1}, 12: {"x": 105, "y": 14}}
+        return [rows[each] | places.get(each, {}) for each in (0, 2, 4, 5, 6, 8, 10, 11, 12, 13)]
+
+    pairs = [(20 * (each // 2 + 1), each % 2, 0) for each in range(14)]
+    grid(tmp_path, pairs, 33 + 120, (0, 0, 0), (42, 16, 0), (48, 1, 0))
+    poor = {"range_m = 25\nloss = 0.02": "range_m = 30\nloss = 0.3\nburst_slots = 100"}
+    edit_site(tmp_path, tmp_path, toml=poor)
+    edit_site(tmp_path, tmp_path / "revisions/3", gateways=lambda rows: rows[::2])
+    edit_site(tmp_path, tmp_path / "revisions/15", gateways=lambda rows: rows[1:])
+    edit_site(tmp_path / "revisions/15", tmp_path / "revisions/33", sensors=thinned)
+    site = load_site(edit_site(tmp_path, tmp_path, gateways=lambda rows: rows[:1]))
+    events = power(site, [14], 2, 22.22, "off") + power(site, [5], 6, 2.36, "off")
+    events += power(site, [5], 14, 0, "on")
+    decisions = play(site, seed=5048, events=events).decisions
+    assert any(5 not in unreached(each) for each in decisions[33:])
 
 
 def test_the_sensors_of_a_retired_gateway_are_all_taken_in_within_50_rounds(tmp_path):
