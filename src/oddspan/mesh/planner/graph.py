@@ -117,7 +117,10 @@ class Graph:
 
     def needed(self, costs: Floats) -> NDArray[np.bool_]:
         """The edges of the cheapest spanning tree. Any way round one has an edge that is no better."""
-        tree = minimum_spanning_tree(self._matrix(costs))
+        matrix = self._matrix(costs)
+        # SciPy 1.15 takes only 32-bit indices here.
+        matrix.indices, matrix.indptr = matrix.indices.astype(np.int32), matrix.indptr.astype(np.int32)
+        tree = minimum_spanning_tree(matrix)
         taken: NDArray[np.bool_] = np.isin(
             self.tails * self.size + self.heads, np.dot((self.size, 1), tree.nonzero())
         )
