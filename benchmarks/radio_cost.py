@@ -1,6 +1,6 @@
-"""The docs' tables and plots of radio cost, for all four protocols. Every verdict is checked.
+"""Tables and plots of radio cost, for all four protocols. Every verdict is checked.
 
-    python -m benchmarks.radio_cost [SITE...] [--jobs 8] [--plots docs]
+    python -m benchmarks.radio_cost [SITE...] [--jobs 8] [--plots FOLDER]
 
 Without a site it plays the built-in bridge. It prints Markdown, and draws bytes by purpose, charge by hop,
 and life against the size of one span of the built-in bridge. By default it plays a day, as a shorter run
@@ -234,7 +234,7 @@ def main():
     parser.add_argument("--every-round", action="store_true")
     parser.add_argument("--seed", type=int, default=301, help="of the losses, and of the built-in bridge")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--plots", type=Path, default=Path(__file__).parent.parent / "docs")
+    parser.add_argument("--plots", type=Path, default=Path())
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
 

@@ -266,3 +266,7 @@ So did about 100 fresh seeds before the rules, so runs of this length do not sho
 | `--scaled` | 71 | 4,012 | 36 | 5.1 |
 | `--bridges` | 48 | 2,840 | 18 | 11.5 |
 | harsher mixes: lasting faults, thin strips, or three hosts | 261 | 12,754 | 106 | 4.6 |
+
+### The release's run
+Of the first 1,373 seeds from 800000, from 810000 with `--scaled` and from 820000 with `--bridges`, which played 73,000 rounds, three failed: 800079, 810270 and 810620.
+So the bar of 100,000 rounds that all end whole is missed. None is traced. The first two are a known issue's test.

@@ -71,3 +71,46 @@ Traces of `hot` and `field`, with 1,500 sensors and 100 rounds, passed the indep
 
 `packed` was played for a day on seed 7101, on the firmware of the first table's "after". On `steady` it gave 0.9985, 12.9% and 3.8 years, against 5.05 years on grown trees.
 On `steel` it collapsed: 0.66, 113% and 0.85 years. So it is not yet the strongest rival that this firmware could give, and no ratio to it should be claimed.
+
+## The days of 0.4.0
+
+These are single runs of f1d7c9ce, on further unseen seeds. After it the firmware changed only by renames and fixes of crashes. No verdict was wrong, and no change had a day by itself.
+The table above lacks `fades` on seed 7201, which gave 0.9985, 19.2% and 2.2 years.
+
+| site | seed | coverage | of raw | years | rounds not exact | verdict, p99 |
+|---|---|---|---|---|---|---|
+| `traffic` | 7311 | 0.9998 | 16.7% | 5.6 | 0 | 20 s |
+| `traffic` | 7312 | 0.9994 | 16.2% | 4.2 | 0 | 20 s |
+| `traffic` | 7313 | 0.9999 | 16.2% | 6.1 | 0 | 20 s |
+| `hot` | 7311 | 0.9970 | 19.0% | 4.2 | 6 | 24 s |
+| `hot` | 7312 | 0.9977 | 18.4% | 3.8 | 5 | 24 s |
+| `steel` | 7311 | 0.9893 | 18.4% | 4.6 | 2 | 21 s |
+| `field` | 7311 | 0.9999 | 14.2% | 7.4 | 0 | 21 s |
+| `field` | 7312 | 0.9998 | 14.3% | 7.7 | 1 | 21 s |
+| `steady` | 7311 | 1 | 10.8% | 12.5 | 0 | 18 s |
+| `drift` | 7311 | 1 | 12.0% | 7.3 | 0 | 21 s |
+| `fades` | 7311 | 0.9962 | 18.3% | 3.7 | 8 | 25 s |
+| `steel-fades` | 7311 | 0.9958 | 21.3% | 3.3 | 8 | 23 s |
+| `field-fades` | 7311 | 0.9993 | 17.8% | 4.1 | 1 | 24 s |
+| `faults` | 7311 | 0.9996 | 11.8% | 4.9 | 0 | 21 s |
+| `decay` | 7311 | 0.9995 | 15.2% | 3.5 | 0 | 20 s |
+| `storms` | 7311 | 0.9178 | 33.3% | 1.7 | 62 | 30 s |
+| `storms-2` | 7311 | 0.9399 | 19.8% | 2.3 | 22 | 30 s |
+| `outage` | 7311 | 0.9999 | 13.8% | 6.0 | 241 | 30 s |
+| `outage-2` | 7311 | 0.9955 | 11.4% | 3.7 | 0 | 22 s |
+
+`field` and `steady` gained life. `traffic` and `hot` did not, and `traffic` 7312 is the shortest of its last six days. `storms` looks worse, but that is its seed: e8101b75 gives 0.893, 33.4% and 1.6 years on it.
+
+**`steel` lost 1% of its readings.** It was sound until the rain. From round 2,167 to 2,197 most rounds lacked about 1,720 sensors. From 2,272 to 2,353 they lacked 300 to 1,400,
+and hundreds again from about 2,630 to 2,740. Our guess is schedules that were planned from what was measured in the rain. It is not traced, and has no test yet.
+
+`packed` played ab36afc6, which lacks the last changes to the planner, so the ratios may flatter the detector a little. It no longer collapses.
+
+| site | seed | coverage | of raw | years | rounds not exact | verdict, p99 |
+|---|---|---|---|---|---|---|
+| `traffic` | 7311 | 0.9998 | 20.6% | 3.9 | 0 | 16 s |
+| `traffic` | 7312 | 0.9996 | 19.3% | 3.4 | 0 | 16 s |
+| `traffic` | 7313 | 0.9998 | 20.2% | 4.6 | 0 | 16 s |
+| `steady` | 7311 | 1 | 12.3% | 4.3 | 0 | 14 s |
+
+The manual's tables of four protocols, of unlike sites and of outages were of grown trees. They were removed and not measured again; docs/measurements.md at e8101b75 has them.

@@ -82,6 +82,10 @@ All processes of `oddspan run` on `steel`, as the difference between runs of 140
 We feared that the arenas, which cure waiting for memory, would gain only on a busy machine. The last row meets the target of 0.6 on an idle one,
 though it cannot say which change gave what. The aim of 0.4 is missed.
 
+**The release misses that target.** a2307191 took 0.89, 0.85 and 0.86 against 0.93, 0.92 and 0.95, or 0.93 times, in turn on an idle EPYC. That was seed 7321, over rounds 20 to 119.
+The start and the first 20 rounds took 35 against 47. The seed, the rounds and the firmware all differ from the row above, and we did not find which of them matters.
+The modules were compiled, and a profile of a later hour showed no new hot spot.
+
 ## What is left
 
 A sensor still has about four turns a round: its sample, its confirmation, and as a parent its children's frames and its broadcast. The radio could take the
