@@ -1,0 +1,37 @@
+"""A `feed.sqlite` of 36f3acb1 opens with its unsaved and held records, and keeps its session at the broker.
+
+The archive holds a site of eight hangers, and the folder of an `oddspan up` that followed a file and a topic.
+`served.json` has the 15 rounds that it had saved, and its session's name. Its keys and logs were taken out.
+
+Records 11 and 12, a line and a message, are held for dates that have two meanings. Records 15 to 19 have
+verdicts that no pair has saved. Records 20 to 24 of the file, and the message of record 25, came when no
+station was up. The file is gone, so the spool has the only copy of them all.
+"""
+
+import json
+from datetime import UTC, datetime
+
+import pytest
+
+from harness.feeds import MOSQUITTO, Fed, Logger, Mosquitto, wired_site
+from harness.processes import oddspan, until
+from harness.upgrade.archives import holds, unpack
+from oddspan.site.load import load_site
+
+
+@pytest.mark.skipif(not MOSQUITTO, reason="needs mosquitto")
+def test_a_feed_of_36f3acb1_goes_on_with_its_unsaved_and_held_records(processes, tmp_path):
+    served = json.loads((unpack("36f3acb1.feed.tar.xz", tmp_path) / "served.json").read_text())
+    site, broker = load_site(tmp_path / "site", live=True), Mosquitto(processes, tmp_path)
+    logger = Logger(site, datetime(2026, 3, 2, 8, tzinfo=UTC).timestamp())
+    broker.begin_session(served["session"], "bridge/#")
+    broker.publish([("bridge/all", logger.header + logger.lines([26]))])
+    fed = Fed(processes, site, "--feed", f"mqtt://127.0.0.1:{broker.port}/bridge/#")
+    readable = {record: [8] for record in range(27) if record not in (11, 12)}
+    until(lambda: logger.covered(fed.verdicts()) == readable)
+    assert holds(fed.get("rounds", limit=15), served["rounds"])
+    until(lambda: "set date_order" in (fed.status["warning"] or ""))
+    wired_site(tmp_path / "revised", more='[readings]\ndate_order = "dmy"')
+    assert oddspan("revise", tmp_path / "revised", "--to", fed.url, "--yes").returncode == 0
+    assert fed.await_records(logger, 27) == {record: [8] for record in range(27)}
+    assert [each["tick"] for each in fed.get("late")] in ([11, 12], [12, 11])
