@@ -7,7 +7,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import known_issue
+from harness.known import known_issue, symptom
 from harness.patches import booted, watched
 from harness.scenes import event, played, routes_of
 from harness.sites import random_site
@@ -113,5 +113,5 @@ def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path
     shifts = []
     with patch.object(Meters, "__init__", worn), booted() as sensors:
         played(site, event(site, changed, 1, "battery_change", fresh), rounds=within + 120, on_decision=note)
-    assert True in shifts[:within]
-    assert all(shifts[shifts.index(True) :])
+    with symptom():
+        assert True in shifts[:within] and all(shifts[shifts.index(True) :])

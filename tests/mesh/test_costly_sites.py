@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue
+from harness.known import known_issue, symptom
 from harness.mesh.radio_cost import THREE_YEARS_UC, bridge, coverage, share_of_raw
 from harness.mesh.revisions import revised, touched
 from harness.scenes import played, power, routes_of, unreached, wrong_survey
@@ -21,12 +21,14 @@ from oddspan.site.load import load_site
 def test_the_median_sensor_of_a_dense_mesh_lasts_three_years(tmp_path):
     """The median, as shifts cannot relieve half of the sensors."""
     meters = played(random_site(tmp_path, "disc", 3000, rounds=6, degree=500), warmup=2).meters
-    assert np.median(meters.total_uc / meters.rounds) < THREE_YEARS_UC
+    with symptom():
+        assert np.median(meters.total_uc / meters.rounds) < THREE_YEARS_UC
 
 
 @known_issue("every sensor is heard in every round, which is much of raw in a shallow mesh")
 def test_links_that_follow_distance_stay_under_a_fifth_of_raw_with_two_gateways(tmp_path):
-    assert share_of_raw(played(site_with_hubs(tmp_path, 800, 40, gateways=2)).radio[20:]) < 0.2
+    with symptom():
+        assert share_of_raw(played(site_with_hubs(tmp_path, 800, 40, gateways=2)).radio[20:]) < 0.2
 
 
 def forty_channels(folder, rounds=6):
@@ -46,14 +48,16 @@ def test_forty_channels_lose_no_reading_in_a_deep_mesh(tmp_path):
 @known_issue("long reports from a deep mesh can come after the gateway has stopped waiting")
 def test_forty_channels_lose_no_reading_through_a_change_of_tree(tmp_path):
     site = forty_channels(tmp_path, 32)
-    assert coverage(site, played(site).decisions[2:]) >= 0.99
+    with symptom():
+        assert coverage(site, played(site).decisions[2:]) >= 0.99
 
 
 @known_issue("the installed schedule follows a wrong survey until the first measured one starts")
 def test_no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey(tmp_path):
     site = bridge(tmp_path, 6000, 22)
     decisions = played(site, *wrong_survey(site), rounds=4).decisions
-    assert max(len(unreached(each)) for each in decisions[1:]) <= site.sensors // 100
+    with symptom():
+        assert max(len(unreached(each)) for each in decisions[1:]) <= site.sensors // 100
 
 
 @known_issue("the installed schedule follows a wrong survey until the first measured one starts")
@@ -62,7 +66,8 @@ def test_relays_that_die_on_a_wrong_survey_cost_only_their_own_readings(tmp_path
     relays, events = sorted(routes_of(site)[site.sensors].children)[:6], wrong_survey(site)
     for place, relay in enumerate(relays):
         events += power(site, [relay], 8 + 2 * place, 1, "off")
-    assert all(unreached(each) <= {*relays} for each in played(site, *events, rounds=16).decisions[8:])
+    with symptom():
+        assert all(unreached(each) <= {*relays} for each in played(site, *events, rounds=16).decisions[8:])
 
 
 def test_fades_that_a_revision_brings_soon_cost_little_coverage(tmp_path):

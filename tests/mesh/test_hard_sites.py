@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from harness.known import known_issue
+from harness.known import cases, known_issue, symptom
 from harness.mesh.radio_cost import bridge, coverage, share_of_raw
 from harness.scenes import event, played, power, routes_of, unreached, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
@@ -56,14 +56,19 @@ def test_evenly_spread_readings_are_decided_in_a_deep_mesh(tmp_path):
     assert played(site).decisions[-1].status == "complete"
 
 
-@known_issue("under fades, the installed schedule of a wrong survey now and then loses a branch")
-def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path):
+FADED_BRANCH = known_issue(
+    "under fades, the installed schedule of a wrong survey now and then loses a branch"
+)
+
+
+@pytest.mark.parametrize("seed", cases(range(12), FADED_BRANCH, 1, 7, 8))
+def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path, seed):
     site = random_site(tmp_path, "strip", 700, rounds=16, degree=14, burst_slots=500)
     links, rng = site.links(np.arange(site.sensors)), np.random.default_rng(0)
     losses = rng.choice([0.05, 0.4, 1], len(links.a), p=[0.7, 0.2, 0.1]).tolist()
     ends = zip(links.a.tolist(), links.b.tolist(), losses, strict=True)
     events = [event(site, 0, 0, "link_loss", a, b, loss) for a, b, loss in ends]
-    for seed in range(12):
+    with symptom():
         assert coverage(site, played(site, *events, seed=seed).decisions[8:]) >= 0.99
 
 
@@ -73,12 +78,14 @@ def test_no_round_passes_a_fifth_of_raw_on_a_wrong_survey_while_relays_reboot(tm
     events = wrong_survey(site)
     for place, node in enumerate(sorted(routes_of(site)[site.sensors].children)[:3]):
         events += power(site, [node], 10 + 3 * place, 9, "off") + power(site, [node], 12 + 3 * place, 9, "on")
-    assert max(share_of_raw([row]) for row in played(site, *events).radio[10:]) < 0.2
+    with symptom():
+        assert max(share_of_raw([row]) for row in played(site, *events).radio[10:]) < 0.2
 
 
 @known_issue("every sensor is heard in every round, which is most of raw where each is one hop away")
 def test_a_star_stays_under_a_fifth_of_raw(tmp_path):
-    assert share_of_raw(played(random_site(tmp_path, "star", 200, rounds=8)).radio[4:]) < 0.2
+    with symptom():
+        assert share_of_raw(played(random_site(tmp_path, "star", 200, rounds=8)).radio[4:]) < 0.2
 
 
 def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
@@ -86,24 +93,32 @@ def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
     assert share_of_raw(played(site, *power(site, [800], 5, 7, "off")).radio[10:]) < 0.2
 
 
-@known_issue("on a wrong survey, a call can lose a branch that has left the installed trunk")
-def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(tmp_path):
+STRAY_BRANCH = known_issue("on a wrong survey, a call can lose a branch that has left the installed trunk")
+
+
+@pytest.mark.parametrize("seed", cases(range(40), STRAY_BRANCH, 3))
+def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(
+    tmp_path, seed
+):
     site = random_site(tmp_path, "strip", 1200, gateways=3, rounds=14, degree=16, seed=2)
     events = wrong_survey(site) + power(site, [1201], 10, 3, "off")
     others = set(range(1200)) - set(site.share(3, 1).tolist())
-    for seed in range(40):  # Few show it, and any change of timing moves it to others.
-        decisions = played(site, *events, seed=seed).decisions
+    decisions = played(site, *events, seed=seed).decisions
+    with symptom():
         assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
 
 
-@known_issue("on a wrong survey, the installed schedule leaves a relay no live seat or fallback way")
-def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp_path):
+NO_WAY = known_issue("on a wrong survey, the installed schedule leaves a relay no live seat or fallback way")
+
+
+@pytest.mark.parametrize("seed", cases(range(8), NO_WAY, 0, 1, 2, 5))
+def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp_path, seed):
     channels = {"a": {"k": 3, "top": 5}, "b": {"k": 3, "top": 5, "resolution": 2}}
     random_site(tmp_path, "strip", 1000, rounds=24, degree=16, channels=channels)
     edit_site(tmp_path, tmp_path / "revisions/14", toml={"resolution = 2": "resolution = 4"})
     site = load_site(tmp_path)
-    for seed in range(8):
-        decisions = play(site, events=wrong_survey(site), seed=seed).decisions[14:]
+    decisions = play(site, events=wrong_survey(site), seed=seed).decisions[14:]
+    with symptom():
         assert not any(sensor % 2 == 0 for each in decisions for sensor in unreached(each))
 
 

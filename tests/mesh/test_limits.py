@@ -1,11 +1,12 @@
 """What the firmware may cost, and what it must survive."""
 
 import random
+from itertools import product
 
 import numpy as np
 import pytest
 
-from harness.known import known_issue
+from harness.known import cases, known_issue, symptom
 from harness.mesh.radio_cost import THREE_YEARS_UC
 from harness.patches import booted
 from harness.scenes import event, played, routes_of, unreached
@@ -29,8 +30,8 @@ def test_every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent
     result = played(load_site(tmp_path / "site"))
     assert [decision.status for decision in result.decisions] == ["complete"] * rounds
     shares = np.array([row.air_bytes / row.raw_bytes for row in result.radio])
-    assert shares.max() < 0.2
-    assert shares[warmup:].mean() < 0.12
+    with symptom():
+        assert shares.max() < 0.2 and shares[warmup:].mean() < 0.12
 
 
 def test_the_worst_off_sensor_lasts_six_years_over_two_shifts(tmp_path):
@@ -46,7 +47,8 @@ def test_the_worst_off_sensor_lasts_six_years_over_two_shifts(tmp_path):
 def test_the_bridges_first_rounds_stay_under_a_tenth_of_raw(tmp_path):
     write_generated(tmp_path / "site", Bridge(spans=1, rounds=14, seed=3))
     radio = played(load_site(tmp_path / "site")).radio[6:]
-    assert np.mean([row.air_bytes / row.raw_bytes for row in radio]) < 0.1
+    with symptom():
+        assert np.mean([row.air_bytes / row.raw_bytes for row in radio]) < 0.1
 
 
 @pytest.mark.parametrize("sensors", [pytest.param(200, marks=known_issue("it spends a tenth more")), 600])
@@ -54,7 +56,8 @@ def test_a_small_bridge_lasts_as_long_as_under_packed(tmp_path, sensors):
     write_generated(tmp_path / "site", Bridge(1, sensors, 20, 5))
     site = load_site(tmp_path / "site")
     ours, rival = (played(site, protocol=each, warmup=4).meters.total_uc for each in ("detector", "packed"))
-    assert ours.max() < 1.02 * rival.max()
+    with symptom():
+        assert ours.max() < 1.02 * rival.max()
 
 
 def reboot(site, node, slot, seconds=2):
@@ -104,16 +107,20 @@ def test_a_reboot_costs_under_10_000_uc_until_its_first_reading_and_every_sensor
     assert not unreached(result.decisions[-1])
 
 
+COLLISIONS = known_issue("among many reboots, hails collide or run out")
+
+
 @pytest.mark.parametrize(
-    ("share", "seeds"),
-    [(0.6, 1), pytest.param(0.75, 6, marks=known_issue("among many reboots, hails collide or run out"))],
+    ("share", "seed"),
+    [(0.6, 0), *cases(product([0.75], range(6)), COLLISIONS, *product([0.75], [0, 1, 2, 4, 5]))],
 )
-def test_a_rebooted_sensor_is_usually_covered_in_its_first_whole_round(tmp_path, share, seeds):
+def test_a_rebooted_sensor_is_usually_covered_in_its_first_whole_round(tmp_path, share, seed):
     """The lower share guards against worse while the promised one fails."""
     site, _, reboots = scattered_reboots(tmp_path, 38)
-    for seed in range(seeds):
-        decisions = played(site, *(each for pair in reboots for each in pair), seed=seed).decisions
-        covered = [on.a not in unreached(decisions[on.slot // site.round_slots + 1]) for _, on in reboots]
+    decisions = played(site, *(each for pair in reboots for each in pair), seed=seed).decisions
+    covered = [on.a not in unreached(decisions[on.slot // site.round_slots + 1]) for _, on in reboots]
+    assert np.mean(covered) > 0.6
+    with symptom():
         assert np.mean(covered) > share
 
 

@@ -1,8 +1,10 @@
 """Letters that have far to go."""
 
+from itertools import product
+
 import pytest
 
-from harness.known import known_issue
+from harness.known import cases, known_issue, symptom
 from harness.mesh.revisions import grid
 from harness.scenes import event
 from harness.sites import edit_site
@@ -34,11 +36,13 @@ def test_long_letters_reach_the_far_end_of_a_deep_mesh(tmp_path):
     assert play(load_site(tmp_path)).decisions[-1].unreached == []
 
 
+LAGGING = known_issue("the last letters lag after a storm")
+
+
 @pytest.mark.parametrize(
-    ("limit", "seeds"),
-    [(30, 1), pytest.param(10, 16, marks=known_issue("the last letters lag after a storm"))],
+    ("limit", "seed"), [(30, 0), *cases(product([10], range(16)), LAGGING, *product([10], [0, 8, 9, 11]))]
 )
-def test_the_post_regains_its_pace_after_a_storm(tmp_path, limit, seeds):
+def test_the_post_regains_its_pace_after_a_storm(tmp_path, limit, seed):
     """The higher limit guards against worse while the promised one fails."""
     grid(tmp_path, [(n // 20 * 10, n % 20 * 10, 0) for n in range(1000)], 26, (250, 95, 0))
     edit_site(tmp_path, tmp_path, toml={"loss = 0.02": "loss = 0.05\nburst_slots = 200"})
@@ -49,6 +53,6 @@ def test_the_post_regains_its_pace_after_a_storm(tmp_path, limit, seeds):
     )
     site = load_site(tmp_path)
     storm = [event(site, 4, 0, "link_loss", value=0.6), event(site, 10, 0, "link_loss", value=0.05)]
-    for seed in range(seeds):
-        last = play(site, events=storm, seed=seed).decisions[-1]
+    last = play(site, events=storm, seed=seed).decisions[-1]
+    with symptom():
         assert sum(stop - start for start, stop in last.unreached) < limit

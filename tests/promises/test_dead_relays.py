@@ -5,7 +5,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from harness.known import known_issue
+from harness.known import known_issue, symptom
 from harness.scenes import event, played, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.detect.plan import Drafter
@@ -85,6 +85,6 @@ def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_re
     monkeypatch.setattr(Drafter, "direct", lambda self, *_: self.survey(6, -99))
     monkeypatch.setattr(Drafter, "two_pass", lambda self: [])
     *_, before, during = among_many_doubts(tmp_path, second)
-    if len(before.explanation.passes) < 2:
-        pytest.fail("its rounds need no second pass")
-    assert during.status in EXACT
+    assert len(before.explanation.passes) >= 2
+    with symptom():
+        assert during.status in EXACT

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness.known import known_issue
+from harness.known import known_issue, symptom
+from harness.log.stations import BrokenPromise
 from harness.soak.simulation import simulate
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
@@ -34,9 +35,10 @@ def test_the_mesh_is_whole_again_after_lasting_faults():
 
 
 @known_issue("sensors are still out 150 rounds after the last fault")
-def test_a_thin_mesh_and_one_in_long_rounds_are_whole_again_after_a_storm_of_faults():
-    assert simulate(800079).statuses["complete"]
-    assert simulate(810270, scaled=True).statuses["complete"]
+@pytest.mark.parametrize(("seed", "scaled"), [(800079, False), (810270, True), (810620, True)])
+def test_a_thin_mesh_and_one_in_long_rounds_are_whole_again_after_a_storm_of_faults(seed, scaled):
+    with symptom(BrokenPromise, "rounds are not complete"):
+        assert simulate(seed, scaled=scaled).statuses["complete"]
 
 
 def test_a_rebooted_sensor_with_one_working_link_rejoins():

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from harness.known import known_issue
+from harness.known import known_issue, symptom
 from harness.scenes import played
 from harness.sites import edit_site, random_site, with_cells, write_site
 from harness.station.rounds import EACH, STEPS, paced, three_gateways
@@ -193,7 +193,8 @@ def test_a_pin_that_the_mesh_has_forgotten_has_its_value_though_the_answers_come
     for gateway in mesh.gateways:
         gateway.plan = old
     decision = paced(mesh, before=lambda: [setattr(each, "slot", 2500) for each in mesh.gateways])[0]
-    assert decision.status != "complete" or 5 in values_of(decision)
+    with symptom():
+        assert decision.status != "complete" or 5 in values_of(decision)
 
 
 @known_issue("a gateway takes no new plan while it announces a schedule, and a fetch needs two passes' time")
@@ -210,7 +211,8 @@ def test_a_sensor_that_is_pinned_while_a_schedule_is_announced_has_its_values(tm
 
     monkeypatch.setattr(Watcher, "review", pin_from_round_18)
     whole = [each for each in played(site).decisions[20:] if each.status == "complete"]
-    assert [each.round for each in whole if 5 not in values_of(each)] == []
+    with symptom():
+        assert [each.round for each in whole if 5 not in values_of(each)] == []
 
 
 def test_a_station_that_has_not_been_told_yet_keeps_watching_those_whom_the_mesh_watches(mesh, tmp_path):

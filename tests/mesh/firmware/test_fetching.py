@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness.fetching import Scene, reasons
-from harness.known import known_issue
+from harness.known import known_issue, symptom
 from harness.scenes import event, power, unreached, wrong_survey
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.alarms.fetches import BUDGETS
@@ -61,14 +61,16 @@ def test_a_snapshot_keeps_a_small_bridge_under_a_fifth_of_raw(tmp_path, seed):
 def test_overlapping_snapshots_keep_a_small_bridge_under_a_fifth_of_raw(tmp_path):
     write_generated(tmp_path / "site", Bridge(spans=1, sensors_per_span=500, rounds=44, seed=1))
     scene = Scene(load_site(tmp_path / "site")).play({24: snapshot_of(23), 32: snapshot_of(31)})
-    assert max(row.air_bytes / row.raw_bytes for row in scene.played.radio[24:]) < 0.2
+    with symptom():
+        assert max(row.air_bytes / row.raw_bytes for row in scene.played.radio[24:]) < 0.2
 
 
 @known_issue("its replies share the standing pass")
 def test_a_snapshot_delays_no_verdict(tmp_path):
     site = site_of(tmp_path, calm(600, 20), loss=0)
     usual, fetching = (Scene(site).play(wishes).decisions for wishes in ({}, {7: snapshot_of(6)}))
-    assert max(b.decided_slot - a.decided_slot for a, b in zip(usual, fetching, strict=True)) <= 0
+    with symptom():
+        assert max(b.decided_slot - a.decided_slot for a, b in zip(usual, fetching, strict=True)) <= 0
 
 
 @known_issue("a summons goes only by way of the parents, and the orders that follow it are slow")
@@ -76,7 +78,8 @@ def test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes(tmp_p
     site = site_of(tmp_path, calm(1200, 32))
     scene = Scene(site).play({11: snapshot_of(10)}, *wrong_survey(site))
     away = {site.names[node] for each in scene.decisions[10:] for node in unreached(each)}
-    assert not reasons(scene.snapshots()[0]).keys() - away
+    with symptom():
+        assert not reasons(scene.snapshots()[0]).keys() - away
 
 
 def test_a_snapshot_recovers_the_unreached_and_says_why_the_rest_are_gone(tmp_path):

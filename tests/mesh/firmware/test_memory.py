@@ -10,8 +10,8 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import known_issue
-from harness.scenes import event, power, schedule_of, wrong_survey
+from harness.known import cases, known_issue, symptom
+from harness.scenes import event, played, power, schedule_of, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from oddspan.detect.bits import Writer
 from oddspan.mesh.collect import cargo as cargoes
@@ -150,11 +150,14 @@ def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
     assert 2000 < peak_bytes(site, *wrong_survey(site), rounds=6)[0] < LIMIT_BYTES
 
 
-@known_issue("the installed schedule of a wrong survey now and then loses a branch")
-def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path):
+LOST_BRANCH = known_issue("the installed schedule of a wrong survey now and then loses a branch")
+
+
+@pytest.mark.parametrize("seed", cases(range(24), LOST_BRANCH, 0, 7, 15, 18, 19))
+def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path, seed):
     events = wrong_survey(site := bridge(tmp_path / "site"))
-    for seed in range(24):
-        assert play(site, events=events, rounds=6, seed=seed).decisions[-1].covered / site.sensors > 0.95
+    with symptom():
+        assert played(site, *events, rounds=6, seed=seed).decisions[-1].covered / site.sensors > 0.95
 
 
 def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path):

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import known_issue
+from harness.known import cases, known_issue, symptom
 from harness.scenes import event, played, power, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.cargo import Topic
@@ -79,13 +79,18 @@ def test_a_mesh_that_has_rested_for_long_wakes_with_no_backlog_of_notes(tmp_path
     assert not any(Topic.TROUBLE in each for each in notes[182:])
 
 
-@known_issue("a start that few sensors were told of leaves the rest on the old schedule")
-def test_a_mesh_is_on_one_schedule_20_rounds_after_an_outage_that_cut_an_announcement(tmp_path, firmware):
+HALF_TOLD = known_issue("a start that few sensors were told of leaves the rest on the old schedule")
+
+
+@pytest.mark.parametrize("ahead", cases([12, 11, 10, 9], HALF_TOLD, 11))
+def test_a_mesh_is_on_one_schedule_20_rounds_after_an_outage_that_cut_an_announcement(
+    tmp_path, firmware, ahead
+):
     site = random_site(tmp_path, "strip", 130, rounds=130, degree=14)
     played(site, rounds=18)
-    start = firmware[130].shifts.ledger.coming.start
-    for death in range(start - 12, start - 8):
-        events = power(site, [130], death, 0, "off") + power(site, [130], death + 12, 0, "on")
-        played(site, *events, rounds=death + 12 + 20)
-        held = {firmware[node].held.route.schedule for node in range(130)}
+    death = firmware[130].shifts.ledger.coming.start - ahead
+    events = power(site, [130], death, 0, "off") + power(site, [130], death + 12, 0, "on")
+    played(site, *events, rounds=death + 12 + 20)
+    held = {firmware[node].held.route.schedule for node in range(130)}
+    with symptom():
         assert held == {firmware[130].shifts.ledger.current.name}

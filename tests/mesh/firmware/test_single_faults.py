@@ -1,11 +1,12 @@
 """One fault at a time, on links that are otherwise perfect."""
 
+from itertools import product
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 
-from harness.known import known_issue
+from harness.known import cases, known_issue, symptom
 from harness.patches import booted
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
@@ -87,9 +88,10 @@ def test_a_link_of_the_trunk_that_dies_in_mid_round_costs_nothing(site, tree, ho
 def test_an_aggregator_that_hears_only_its_own_branch_costs_nothing(site, tree, relays):
     middle = relays["middle"]
     outside = neighbours(site, middle) - set(subtree(tree, middle))
-    assert not any(
-        lost(site, *(event(site, 2, 0, "link_loss", middle, each, 1.0) for each in outside), rounds=3)
-    )
+    with symptom():
+        assert not any(
+            lost(site, *(event(site, 2, 0, "link_loss", middle, each, 1.0) for each in outside), rounds=3)
+        )
 
 
 def test_a_forwarder_that_only_one_neighbour_of_its_own_choice_cannot_hear_costs_nothing(site, tree, relays):
@@ -104,23 +106,30 @@ def test_an_aggregator_that_dies_with_its_members_values_costs_only_its_own_read
     """It has confirmed them, and its own report has yet to get through."""
     end = relays["end"]
     events = cut(site, tree, end), event(site, 2, 6.3, "sensor_off", end)
-    assert lost(site, *events, rounds=3)[2] == {end}
+    with symptom():
+        assert lost(site, *events, rounds=3)[2] == {end}
 
 
 LONG_CALL = known_issue("a call that retraces many stray reports outlasts a round of the census")
 
 
-@pytest.mark.parametrize("seeds", [[0], pytest.param(range(1, 8), marks=LONG_CALL)], ids=["0", "1-7"])
-@pytest.mark.parametrize(("shape", "degree"), [("disc", 16), ("strip", 14)])
-def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(
-    tmp_path_factory, shape, degree, seeds
-):
-    for seed in seeds:
-        site = random_site(tmp_path_factory.mktemp("half"), shape, SENSORS, degree=degree, loss=0, seed=seed)
-        tree = routes_of(site)
-        deaths = [
-            event(site, 0, 0, "link_loss", node, tree[node].parent, 1.0) for node in range(0, SENSORS, 2)
-        ]
+DEGREES = {"disc": 16, "strip": 14}
+
+
+@pytest.mark.parametrize(
+    ("shape", "seed"),
+    cases(
+        product(DEGREES, range(8)),
+        LONG_CALL,
+        *product(["disc"], [3, 7]),
+        *product(["strip"], [1, 2, 3, 4, 5, 7]),
+    ),
+)
+def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(tmp_path, shape, seed):
+    site = random_site(tmp_path, shape, SENSORS, degree=DEGREES[shape], loss=0, seed=seed)
+    tree = routes_of(site)
+    deaths = [event(site, 0, 0, "link_loss", node, tree[node].parent, 1.0) for node in range(0, SENSORS, 2)]
+    with symptom():
         assert len(lost(site, *deaths, rounds=1)[0]) <= SENSORS // 100
 
 

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from harness.known import known_issue
+from harness.known import known_issue, symptom
 from harness.mesh.revisions import grid, twinned
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
@@ -227,8 +227,9 @@ def test_a_mesh_that_is_back_from_a_power_cut_stays(tmp_path, lost, seed, row, o
     nodes = site.share(3, row).tolist() if lost == "span" else [site.sensors + row]
     events = power(site, nodes, *off, "off") + power(site, nodes, *on, "on")
     lacking = list(map(unreached, played(site, *events, seed=seed, rounds=on[0] + 9).decisions[on[0] :]))
-    assert max(len(now - before) for before, now in pairwise(lacking)) <= site.sensors // 100
     assert not lacking[-1]
+    with symptom():
+        assert max(len(now - before) for before, now in pairwise(lacking)) <= site.sensors // 100
 
 
 @pytest.mark.parametrize("seed", [613, 611, 612])
@@ -246,10 +247,13 @@ def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tm
     played(site, rounds=18)
     start = firmware[400].shifts.ledger.coming.start
     counts = missing(site, *away(site, 400, start - ahead))
-    assert counts[start - ahead] > 100 and not any(counts[start:])
+    assert counts[start - ahead] > 100
+    with symptom():
+        assert not any(counts[start:])
 
 
 @known_issue("a trunk through two deep meshes does not fit the round")
 def test_a_distant_deputy_serves_all_of_its_ward_within_eight_rounds(tmp_path):
     site = random_site(tmp_path, "strip", 1900, gateways=2, rounds=19, degree=14)
-    assert max(missing(site, *power(site, [1901], 8, 8, "off"))[16:]) <= 1900 // 100
+    with symptom():
+        assert max(missing(site, *power(site, [1901], 8, 8, "off"))[16:]) <= 1900 // 100
