@@ -33,6 +33,8 @@ _LINES: Final = 64
 
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
+LACKS_RECORDS: Final = "some records of this time had not reached the feed"
+"""The reason of a `partial` verdict which a fuller one may yet follow."""
 
 ChannelVerdict = StepVerdict
 Status = Literal["complete", "partial", "incomplete", "refused"]
