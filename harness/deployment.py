@@ -10,7 +10,8 @@ HOST = "host-0"
 
 
 class Deployment:
-    def __init__(self, folder, processes, site, stations="abc", speed=60):
+    def __init__(self, folder, processes, site, stations="abc", speed=60, settings=None):
+        """`settings` has further lines for some stations' entries in the cluster file, by name."""
         self.processes, self.stations, self.running = processes, stations, {}
         self.file = folder / "cluster.toml"
         ports = processes.enter_context(Ports())
@@ -18,7 +19,8 @@ class Deployment:
         def address():
             return f'"{ports.prefer("127.0.0.1")}"'
 
-        entries = (f'{{name = "{name}", address = {address()}, http = {address()}}}' for name in stations)
+        more = {name: "".join(f", {line}" for line in (settings or {}).get(name, ())) for name in stations}
+        entries = (f'{{name = "{n}", address = {address()}, http = {address()}{more[n]}}}' for n in stations)
         self.file.write_text(
             f'site = "{site.folder}"\nspeed = {speed}\nstations = [{", ".join(entries)}]\n'
             f"hosts.addresses = [{address()}]\n"

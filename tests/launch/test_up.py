@@ -157,3 +157,9 @@ def test_https_is_served_with_the_certificate_that_is_given(site, tmp_path, proc
     trust = tls_context(tmp_path / "https", "localhost", server=False)
     assert cluster["a"]["url"].startswith("https://127.0.0.1:")
     assert httpx.get(f"{cluster['a']['url']}/api/status", verify=trust, trust_env=False).json()["saving"]
+
+
+def test_only_its_owner_can_read_the_logins_that_up_writes_down(site, tmp_path, processes):
+    processes.up(site, tmp_path / "data", "--no-spare", "--webhook", "http://pager:secret@127.0.0.1:1/hook")
+    file = tmp_path / "data" / "cluster.toml"
+    assert "secret" in file.read_text() and file.stat().st_mode & 0o077 == 0

@@ -16,7 +16,7 @@ from harness.web.fake import served
 from harness.web.helpers import bridge, eventually, http, self_signed, small_site, stream
 from oddspan.alarms.index import AlarmIndex
 from oddspan.client import StationSource
-from oddspan.web import acceptor, pages, server
+from oddspan.web import acceptor, connection, pages
 from oddspan.web.service import WebService
 
 ASK = b"GET /api/rounds?limit=1000 HTTP/1.1\r\nHost: localhost\r\n"
@@ -40,7 +40,7 @@ def test_over_https_an_answer_may_take_longer_than_a_request_may(tmp_path, monke
         with trust.wrap_socket(narrow(cluster), server_hostname="127.0.0.1") as client:
             client.sendall(ASK + ending)
             (answer := HTTPResponse(client)).begin()
-            monkeypatch.setattr(server, "REQUEST_S", 0.01)
+            monkeypatch.setattr(connection, "REQUEST_S", 0.01)
             body = b""
             while piece := answer.read(65_536):
                 body += piece

@@ -21,6 +21,7 @@ from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
 from oddspan.log.record import is_placeholder
+from oddspan.runtime.tasks import started
 
 Role = Literal["viewer", "operator", "administrator"]
 ROLES: Final[tuple[Role, ...]] = ("viewer", "operator", "administrator")
@@ -102,7 +103,7 @@ class Users:
             async with asyncio.timeout(READ_TIMEOUT_S):
                 while self._read_at is None or self._read_at[0] != wanted[0] or self._read_at[1] < wanted[1]:
                     if self._reading is None or self._reading.done():
-                        self._reading = asyncio.create_task(self._read())
+                        self._reading = started(self._read())
                     await asyncio.shield(self._reading)
                     wanted = self._watch.status.log, min(wanted[1], self._watch.status.notes)
         except TimeoutError:

@@ -99,7 +99,7 @@ def launched(
     if not (folder / "site.txt").exists():
         write_whole(folder / "site.txt", f"{site.fingerprint}\n".encode())
     make_keys(folder / cluster.keys, cluster.names)
-    write_whole(cluster_file, msgspec.toml.encode(cluster))
+    write_whole(cluster_file, msgspec.toml.encode(cluster), 0o600)  # Its URLs may hold logins.
     cluster = load_cluster(cluster_file)
     token = token_for(cluster, cluster.stations[0].name)
 

@@ -13,13 +13,13 @@ import os
 import secrets
 import ssl
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
 from oddspan.errors import UserError
 from oddspan.net.config import Cluster, role_of
 from oddspan.runtime.files import write_whole
+from oddspan.runtime.threads import Threads
 
 if TYPE_CHECKING:
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -64,7 +64,7 @@ def make_keys(folder: Path, names: Iterable[str]) -> list[str]:
         write_whole(own / "identity.pem", _pem(key) + _certificate(name, key, authority), _PRIVATE)
 
     made = [name for name in names if not (folder / name / "identity.pem").exists()]
-    with ThreadPoolExecutor(_WRITERS) as pool:
+    with Threads("keys", _WRITERS) as pool:
         list(pool.map(make, made))
     return made
 

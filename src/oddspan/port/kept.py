@@ -5,7 +5,6 @@ import logging
 import math
 import time
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, Generic, TypeVar
@@ -17,6 +16,7 @@ from oddspan.port.messages import Notice, StationToGateway
 from oddspan.port.names import FIRST_CLOCK, Names, RoundName, Tick
 from oddspan.port.revisions import slim
 from oddspan.runtime.files import write_whole
+from oddspan.runtime.threads import Threads
 from oddspan.site.history import History, SiteRevision
 
 log = logging.getLogger(__name__)
@@ -50,7 +50,7 @@ class _Kept(Generic[_Held]):
 
     def __init__(self, path: Path, kind: type[_Held]) -> None:
         self._path, self._type = path, kind
-        self._held, self._writer = self._load(), ThreadPoolExecutor(1, path.name)
+        self._held, self._writer = self._load(), Threads(path.name)
         self._retry_s = math.inf
         self._failing = False
 
@@ -74,7 +74,7 @@ class _Kept(Generic[_Held]):
 
     def _store(self, content: _Held) -> None:
         self._retry_s = math.inf
-        self._writer.submit(self._write, content)
+        self._writer.later(self._write, content)
 
     def _write(self, content: _Held) -> None:
         if content is not self._held:  # A later one is waiting.

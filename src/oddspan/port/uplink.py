@@ -13,6 +13,7 @@ from oddspan.errors import DecodeError
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.transport import Endpoint, Handler, beats_of, stretch
 from oddspan.port.messages import REPORT_S, GatewayToStation, StationToGateway
+from oddspan.runtime.tasks import background
 
 
 class Uplink:
@@ -28,14 +29,14 @@ class Uplink:
         self._caller = asyncio.get_running_loop()
         self._closing = asyncio.Event()
         self._opened: Future[None] = Future()
-        self._thread = threading.Thread(target=lambda: asyncio.run(self._run()), name="uplink", daemon=True)
+        self._thread = threading.Thread(target=lambda: asyncio.run(self._live()), name="uplink", daemon=True)
 
     async def open(self) -> None:
         self._thread.start()
         await asyncio.shield(asyncio.wrap_future(self._opened))
 
     async def close(self) -> None:
-        self._loop.call_soon_threadsafe(self._closing.set)
+        _soon(self._loop, self._closing.set)
         await asyncio.to_thread(self._thread.join)
 
     def send(self, report: GatewayToStation, stations: Sequence[str] = ()) -> None:
@@ -43,8 +44,15 @@ class Uplink:
         self.running = report.running
         _soon(self._loop, self._endpoint.send_all, stations or self._cluster.station_names, report)
 
-    async def _run(self) -> None:
+    async def _live(self) -> None:
+        """Failures go to the caller's loop. A program must not live on without a connection or its beat."""
         self._loop = asyncio.get_running_loop()
+        self._loop.set_exception_handler(
+            lambda _, context: _soon(self._caller, self._caller.call_exception_handler, context)
+        )
+        await asyncio.wait([background(self._run())])
+
+    async def _run(self) -> None:
         handler = Handler(
             self._handler.message_type,
             lambda station, reply: _soon(self._caller, self._deliver, station, reply),

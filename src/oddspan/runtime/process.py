@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, Final
 
+from oddspan.runtime.threads import PooledLoop
+
 log = logging.getLogger(__name__)
 
 _M_ARENA_MAX: Final = -8
@@ -18,14 +20,16 @@ OPEN_FILES: Final = 65_536
 def run_process(name: str, main: Callable[[], Awaitable[None]]) -> None:
     """Run `main` until it returns, or until SIGTERM or SIGINT cancels it.
 
-    An exception in any callback or task ends the process too. The others can replace a process that is dead,
-    but not one that answers heartbeats and no longer works.
+    An exception in a callback or a `background` task ends the process too. The others can replace a process
+    that is dead, but not one that answers heartbeats and no longer works. An exception on a connection ends
+    only that connection, and one in a library's task is only logged.
     """
     logging.basicConfig(format=f"%(asctime)s {name} %(levelname)s %(message)s")
     logging.getLogger("oddspan").setLevel(logging.INFO)
     raise_open_file_limit()
     _share_one_heap()
-    asyncio.run(_supervise(main))
+    with asyncio.Runner(loop_factory=PooledLoop) as runner:
+        runner.run(_supervise(main))
 
 
 async def together(*parts: Coroutine[Any, Any, None]) -> None:
@@ -62,11 +66,13 @@ async def _supervise(main: Callable[[], Awaitable[None]]) -> None:
 
     def on_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         error = context.get("exception")
-        if error is None or (isinstance(error, OSError) and context.keys() & {"transport", "socket"}):
-            log.warning("%s: %s", context["message"], error)
-        else:
+        if error and "handle" in context:
             failures.append(error)
             stop()
+        elif error is None or isinstance(error, OSError):
+            log.warning("%s: %s", context["message"], error)
+        else:
+            log.error("%s; carrying on", context["message"], exc_info=error)
 
     loop.set_exception_handler(on_exception)
     for number in (signal.SIGTERM, signal.SIGINT):

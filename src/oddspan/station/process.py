@@ -24,6 +24,7 @@ from oddspan.net.config import Address, Cluster, Role
 from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import run_process, together
+from oddspan.runtime.tasks import started
 from oddspan.site.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
@@ -60,7 +61,7 @@ async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | Non
                 cluster.site, need_readings=False, live=bool(cluster.gateways), lenient=True
             )
             try:
-                return await asyncio.create_task(_serve(cluster, name, folder, listen, site))
+                return await started(_serve(cluster, name, folder, listen, site))
             except LogExchanged as exchange:
                 log.warning("%s no longer holds all that this station has served; starting afresh", folder)
                 if exchange.same_digests:

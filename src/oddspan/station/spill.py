@@ -9,9 +9,9 @@ import threading
 import weakref
 import zlib
 from collections import deque
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+from oddspan.runtime.threads import Threads
 from oddspan.runtime.trouble import Trouble
 
 
@@ -32,13 +32,13 @@ class SpillFile:
         weakref.finalize(self, self._db.close).atexit = False
         # A temporary database commits to its cache, which a full disk can then make unreadable.
         self._db.execute("PRAGMA cache_size = 1")
-        self._lock, self._writer = threading.Lock(), ThreadPoolExecutor(1, "spill")
+        self._lock, self._writer = threading.Lock(), Threads("spill")
         self._vacant = deque[int | None]()
         self._trouble = Trouble("the scratch file for deposits can be written again")
 
     def move(self, value: Spilled) -> None:
         """Out of memory, soon."""
-        self._writer.submit(self._write, weakref.ref(value))
+        self._writer.later(self._write, weakref.ref(value))
 
     def read(self, value: Spilled) -> bytes | None:
         """None if the file has lost it."""

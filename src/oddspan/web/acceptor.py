@@ -1,4 +1,4 @@
-"""Lets HTTP clients in, as long as that leaves the station files for its store and its peers.
+"""Lets HTTP clients in, as long as that leaves the station memory, and files for its store and its peers.
 
 asyncio's own server accepts until no file is left, and then logs every try.
 """
@@ -7,15 +7,16 @@ import asyncio
 import logging
 import resource
 import socket
-import sys
-from collections.abc import Callable, Coroutine, Sized
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any, Final
 
 from oddspan.runtime.tasks import background
+from oddspan.web.clients import Clients
 
 log = logging.getLogger(__name__)
 
+MOST_CLIENTS: Final = 4096
 _SHARE_OF_FILES: Final = 0.75
 _AT_ONCE: Final = 256
 _RETRY_S: Final = 0.1
@@ -23,19 +24,21 @@ _RETRY_S: Final = 0.1
 
 def most_clients() -> int:
     files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-    return sys.maxsize if files == resource.RLIM_INFINITY else int(files * _SHARE_OF_FILES)
+    return (
+        MOST_CLIENTS if files == resource.RLIM_INFINITY else min(MOST_CLIENTS, int(files * _SHARE_OF_FILES))
+    )
 
 
 class Acceptor:
-    """`admit` makes a client one of the `connections`. It is open until it is closed."""
+    """`admit` makes a socket one of the `clients`. It is open until it is closed."""
 
     def __init__(
         self,
         listener: socket.socket,
         admit: Callable[[socket.socket], Coroutine[Any, Any, object]],
-        connections: Sized,
+        clients: Clients,
     ) -> None:
-        self._listener, self._admit, self._connections = listener, admit, connections
+        self._listener, self._admit, self._clients = listener, admit, clients
         self._entering: set[asyncio.Task[None]] = set()
         self._loop = asyncio.get_running_loop()
         self._crowded = False
@@ -55,6 +58,8 @@ class Acceptor:
 
     def _accept(self) -> None:
         for _ in range(_AT_ONCE):
+            if not self._clients.askers.make_room(len(self._entering) + 1):
+                return self._watch_after(_RETRY_S)
             try:
                 client, _ = self._listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
@@ -62,18 +67,18 @@ class Acceptor:
             except OSError as error:
                 self._tell(error.strerror or str(error))
                 return self._watch_after(_RETRY_S)
-            clients, most = len(self._connections) + len(self._entering), most_clients()
-            if clients >= most:
+            clients, most = len(self._clients.open) + len(self._entering), most_clients()
+            if clients >= most and not self._clients.drop_one():
                 # At once, so that it moves on to another station.
                 client.close()
-                self._tell(f"{most:,} are as many as the limit on open files allows")
+                self._tell(f"{most:,} are as many as its memory and its limit on open files allow")
                 continue
             self._crowded &= clients > most // 2
             self._entering.add(task := background(self._enter(client)))
             task.add_done_callback(self._entering.discard)
 
     async def _enter(self, client: socket.socket) -> None:
-        with suppress(OSError):  # It has left, or its TLS handshake has failed.
+        with suppress(OSError):  # It has left.
             await self._admit(client)
 
     def _tell(self, cause: str) -> None:

@@ -29,9 +29,9 @@ from oddspan.web import (
     routes_users,
     routes_works,
 )
+from oddspan.web.allowance import Allowance
 from oddspan.web.guard import Guard, origins
 from oddspan.web.mistakes import in_words
-from oddspan.web.pages import InPieces
 from oddspan.web.parameters import require_known_parameters
 from oddspan.web.service import WebService, answer, unavailable
 from oddspan.web.stopping import Stopping
@@ -68,8 +68,8 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
             503: {"model": Problem, "description": "This station cannot answer now; try another"},
         },
     )
-    app.state.service, app.state.held_bytes = service, 0
-    for routes in (
+    app.state.service = service
+    parts = (
         routes_rounds,
         routes_alarms,
         routes_trends,
@@ -79,8 +79,9 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         routes_users,
         routes_site,
         routes_mesh,
-    ):
-        app.include_router(routes.router)
+    )
+    for part in parts:
+        app.include_router(part.router)
     app.mount("/static", StaticFiles(directory=STATIC))
 
     async def dashboard(_: Request) -> Response:
@@ -103,7 +104,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         return answer(Problem(in_words(error.errors())), 422)
 
     stations = origins(options.stations.values())
-    app.add_middleware(InPieces)
+    app.add_middleware(Allowance, routes=[route for part in parts for route in part.router.routes])
     app.add_middleware(Stopping)
     app.add_middleware(Guard, stations=stations, station=service)
     app.add_middleware(

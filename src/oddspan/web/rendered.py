@@ -16,6 +16,7 @@ from oddspan.api.long import Body
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
 from oddspan.log.record import RoundRecord
+from oddspan.runtime.tasks import started
 from oddspan.web.turns import in_turn
 
 PAGE_BYTES: Final = 8 * 2**20
@@ -25,6 +26,8 @@ CACHE_ROUNDS: Final = 1024
 """A whole page. By its bytes alone, a cache of small rounds would go on growing for months."""
 KEEP_ALIVE_S: Final = 2.0
 _STREAM_ROUNDS: Final = 32
+_STREAM_BYTES: Final = 256 * 1024
+"""A stream's page, which it holds for as long as its client stalls."""
 _READ_ROUNDS: Final = 250
 """Each read opens the store and changes threads. Other readers of history wait until it is rendered."""
 WRITE_BYTES: Final = 64 * 1024
@@ -38,25 +41,25 @@ class RenderedRounds:
         self._render = render
         self._cache: OrderedDict[int, Body] = OrderedDict()
         self._cache_bytes = 0
-        self._rendering: dict[tuple[int, int], asyncio.Task[list[Body]]] = {}
+        self._rendering: dict[tuple[int, int, int], asyncio.Task[list[Body]]] = {}
         self._readers: Counter[asyncio.Task[list[Body]]] = Counter()
         self.clients = 0
         self._newest = asyncio.Lock()
         self._older = asyncio.Lock()
 
-    async def page(self, first: int, limit: int) -> list[Body]:
+    async def page(self, first: int, limit: int, most_bytes: int = PAGE_BYTES) -> list[Body]:
         """Saved rounds from `first` on. Empty only if that round is not saved."""
         page: list[Body] = []
         size = 0
         stop = min(first + limit, self._watch.rounds)
-        while (number := first + len(page)) < stop and size < PAGE_BYTES:
+        while (number := first + len(page)) < stop and size < most_bytes:
             if number in self._cache:
                 self._cache.move_to_end(number)
                 more = [self._cache[number]]
             else:
-                more = await self._fetch(number, min(stop - number, _READ_ROUNDS))
+                more = await self._fetch(number, min(stop - number, _READ_ROUNDS), most_bytes)
             for body in more:
-                if size < PAGE_BYTES:
+                if size < most_bytes:
                     page.append(body)
                     size += size_of(body)
         return page
@@ -70,7 +73,7 @@ class RenderedRounds:
             written = clock()
             while self._watch.serving:
                 if first < self._watch.rounds:
-                    page = asyncio.ensure_future(self.page(first, _STREAM_ROUNDS))
+                    page = started(self.page(first, _STREAM_ROUNDS, _STREAM_BYTES))
                     try:
                         # It may wait behind readers of history, and the client must not give up meanwhile.
                         while not (await asyncio.wait([page], timeout=KEEP_ALIVE_S))[0]:
@@ -96,10 +99,10 @@ class RenderedRounds:
         finally:
             self.clients -= 1
 
-    async def _fetch(self, first: int, limit: int) -> list[Body]:
-        key = (first, limit)
+    async def _fetch(self, first: int, limit: int, most_bytes: int) -> list[Body]:
+        key = (first, limit, most_bytes)
         if key not in self._rendering:
-            self._rendering[key] = asyncio.create_task(self._fill(first, limit))
+            self._rendering[key] = started(self._fill(*key))
         task = self._rendering[key]
         self._readers[task] += 1
         try:
@@ -110,12 +113,12 @@ class RenderedRounds:
                 del self._readers[task], self._rendering[key]
                 task.cancel()
 
-    async def _fill(self, first: int, limit: int) -> list[Body]:
+    async def _fill(self, first: int, limit: int, most_bytes: int) -> list[Body]:
         newest = first + _STREAM_ROUNDS >= self._watch.rounds
         async with self._newest if newest else self._older:
             if first in self._cache:
                 return [self._cache[first]]
-            bodies = await (asyncio.to_thread if newest else in_turn)(self._read, first, limit)
+            bodies = await (asyncio.to_thread if newest else in_turn)(self._read, first, limit, most_bytes)
             for number, body in enumerate(bodies, first):
                 self._cache_bytes += size_of(body) - size_of(self._cache.pop(number, b""))
                 self._cache[number] = body
@@ -123,13 +126,13 @@ class RenderedRounds:
                 self._cache_bytes -= size_of(self._cache.popitem(last=False)[1])
             return bodies
 
-    def _read(self, first: int, limit: int) -> list[Body]:
+    def _read(self, first: int, limit: int, most_bytes: int) -> list[Body]:
         bodies = []
         size = 0
         for entry in self._backend.rounds(first, limit):
             bodies.append(self._render(entry))
             size += size_of(bodies[-1])
-            if size >= PAGE_BYTES:
+            if size >= most_bytes:
                 break
         if not bodies:
             raise Unavailable(f"this station cannot read round {first} now")

@@ -4,91 +4,49 @@ import asyncio
 import re
 import socket
 import ssl
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Final
 from urllib.parse import urlsplit
 
-import h11
 import uvicorn
-from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
 from oddspan.net.outbound import is_loopback
-from oddspan.runtime.tasks import background
+from oddspan.runtime.tasks import background, started
 from oddspan.runtime.trouble import Trouble
 from oddspan.web.acceptor import Acceptor
 from oddspan.web.app import create_app
+from oddspan.web.clients import Clients
+from oddspan.web.connection import HttpConnection
 
 MIN_TOKEN: Final = 16
-REQUEST_S: Final = 30.0
-"""A client has this long to send a whole request."""
-UNREAD_S: Final = 300.0
-"""A client that takes nothing of an answer for this long is gone. If it follows a stream, it can resume."""
 RENEWAL_S: Final = 10.0
 """The certificate is read again this often."""
 _BACKLOG: Final = 4096
 """When a station dies, all its clients arrive at the next one together."""
 
 
-class _HttpConnection(H11Protocol):
-    """Uvicorn itself waits for ever, unless a connection is idle after an answer."""
-
-    _timer: asyncio.TimerHandle | None = None
-
-    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        super().connection_made(transport)
-        self._limit(REQUEST_S, self._drop_if_asking)
-
-    def on_response_complete(self) -> None:
-        if not self.flow.write_paused:
-            self._limit(REQUEST_S, self._drop_if_asking)
-        super().on_response_complete()
-
-    def pause_writing(self) -> None:
-        super().pause_writing()
-        self._limit(UNREAD_S, self.transport.abort)
-
-    def resume_writing(self) -> None:
-        super().resume_writing()
-        self._limit(REQUEST_S, self._drop_if_asking)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        if self._timer:
-            self._timer.cancel()
-        super().connection_lost(exc)
-
-    def _limit(self, seconds: float, then: Callable[[], None]) -> None:
-        if self._timer:
-            self._timer.cancel()
-        self._timer = self.loop.call_later(seconds, then)
-
-    def _drop_if_asking(self) -> None:
-        if self.cycle is None:
-            self.transport.abort()
-        elif self.transport.is_closing() or self.conn.their_state in (h11.IDLE, h11.SEND_BODY):
-            # The end of an answer may still wait beneath TLS, where `pause_writing` does not tell of it.
-            self._limit(UNREAD_S, self.transport.abort)
-            if not self.transport.is_closing():
-                self.transport.close()
-
-
 class _Server(uvicorn.Server):
     def __init__(self, config: uvicorn.Config, listener: socket.socket, options: WebOptions) -> None:
         super().__init__(config)
-        self._listener, self._options = listener, options
+        self._listener, self._options, self._clients = listener, options, Clients()
         self._tls = _tls(options.certificate, options.key) if options.certificate else None
 
     async def main_loop(self) -> None:
-        with closing(Acceptor(self._listener, self._admit, self.server_state.connections)):
+        with closing(Acceptor(self._listener, self._admit, self._clients)):
             renewing = background(self._renew())
             try:
                 await super().main_loop()
             finally:
                 renewing.cancel()
+
+    async def on_tick(self, counter: int) -> bool:
+        self._clients.readers.make_room(0)
+        return await super().on_tick(counter)
 
     async def _renew(self) -> None:
         certificate, key = self._options.certificate, self._options.key
@@ -102,12 +60,7 @@ class _Server(uvicorn.Server):
                 trouble.report(str(error), "the earlier one is served meanwhile")
 
     async def _admit(self, client: socket.socket) -> None:
-        await asyncio.get_running_loop().connect_accepted_socket(
-            lambda: _HttpConnection(self.config, self.server_state, self.lifespan.state),
-            client,
-            ssl=self._tls,
-            ssl_shutdown_timeout=UNREAD_S if self._tls else None,
-        )
+        await HttpConnection(self.config, self.server_state, self._clients).serve(client, self._tls)
 
     @contextmanager
     def capture_signals(self) -> Iterator[None]:
@@ -128,14 +81,15 @@ async def serve(
             ws="none",
             lifespan="on",
             log_config=None,
-            log_level="warning",
+            # Its warnings are of bad requests, with which anybody could fill the log.
+            log_level="error",
             # It would record the tokens in streams' URLs.
             access_log=False,
             server_header=False,
             timeout_graceful_shutdown=1,
         )
         server = _Server(config, listener, options)
-        serving = asyncio.create_task(server.serve([]))
+        serving = started(server.serve([]))
         try:
             await asyncio.shield(serving)
         finally:

@@ -31,6 +31,7 @@ from oddspan.telemetry.health import HostHealth
 from oddspan.web.previews import Previews
 from oddspan.web.rendered import RenderedRounds
 from oddspan.web.sensor_values import SensorValues
+from oddspan.web.turns import out_of_turn
 
 T = TypeVar("T")
 
@@ -95,7 +96,7 @@ class WebService:
         if rounds <= self.watch.rounds:
             return
         try:
-            async with asyncio.timeout(CATCH_UP_S):
+            async with out_of_turn(), asyncio.timeout(CATCH_UP_S):
                 rounds = min(rounds, await self.backend.most_saved())
                 while self.watch.rounds < rounds:
                     await self.watch.changed.wait()

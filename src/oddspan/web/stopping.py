@@ -6,6 +6,7 @@ from typing import Final
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from oddspan.runtime.tasks import started
 from oddspan.web.access import READING
 from oddspan.web.service import unavailable
 
@@ -56,7 +57,7 @@ class Stopping:
 
         try:
             async with asyncio.timeout(None) as patience:
-                listening = asyncio.create_task(listen())
+                listening = started(listen())
                 try:
                     await self._app(scope, messages.get, send)
                 finally:

@@ -1,19 +1,62 @@
-"""The one thread in which the log's past is decoded for clients.
+"""How requests take turns: at their route, and in the one thread that decodes the past for clients.
 
 However many of them ask, the rounds then compete with a single thread for the interpreter. Work comes in
 short slices, so clients take turns, and a slice whose client has left is dropped before it begins.
 """
 
 import asyncio
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from contextvars import ContextVar
 from typing import Final, TypeVar, TypeVarTuple
+
+from oddspan.runtime.threads import Threads
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
-_THREAD: Final = ThreadPoolExecutor(1, "past")
+_THREAD: Final = Threads("past")
 
 
 async def in_turn(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
     return await asyncio.get_running_loop().run_in_executor(_THREAD, work, *arguments)
+
+
+class Turn:
+    """A request's hold on one of the few places of its route, until its answer begins."""
+
+    def __init__(self, places: asyncio.Semaphore) -> None:
+        self._places, self.is_held = places, False
+
+    async def __aenter__(self) -> None:
+        _turn.set(self)
+        await self.take()
+
+    async def __aexit__(self, *_: object) -> None:
+        self.end()
+
+    async def take(self) -> None:
+        self.is_held = await self._places.acquire()
+
+    def end(self) -> None:
+        if self.is_held:
+            self.is_held = False
+            self._places.release()
+
+
+_turn: Final = ContextVar[Turn | None]("turn", default=None)
+
+
+@asynccontextmanager
+async def out_of_turn() -> AsyncIterator[None]:
+    """For a wait on other stations, which the requests behind this one must not have to sit out as well."""
+    if (turn := _turn.get()) is None or not turn.is_held:
+        yield
+        return
+    turn.end()
+    try:
+        yield
+    except Exception:
+        await turn.take()
+        raise
+    await turn.take()

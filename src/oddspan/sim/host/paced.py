@@ -40,6 +40,7 @@ from oddspan.port.hostlink import Heard, HostToStation, Mark, Plays, StationToHo
 from oddspan.port.kept import KeptRevisions
 from oddspan.port.messages import NEVER, REPORT_S, Words, stage
 from oddspan.port.revisions import lent
+from oddspan.runtime.tasks import background
 from oddspan.runtime.trouble import Trouble
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
@@ -462,7 +463,7 @@ class PacedHost(Host):
         if due and (self._saving is None or self._saving.done()):
             self._saved_s = now_s
             saving = asyncio.to_thread(self._checkpoints.save, self._snapshot())
-            self._saving = asyncio.ensure_future(saving)
+            self._saving = background(saving)
 
     def _grant(self) -> int | None:
         if voice := self._client.voice:
