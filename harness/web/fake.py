@@ -134,7 +134,7 @@ class Log:
         self.entries, self.notes, self.pending, self.health = [], [], [], []
         self.id, self.tip = secrets.token_hex(8), LogHead()
         self.saving, self.leader = True, "a"
-        self.late = ()
+        self.late, self.last_loss = (), 0
         self.holding = lambda mesh: Holding()
         self.listeners = []
         self._lock = threading.RLock()
@@ -316,6 +316,9 @@ class FakeBackend:
         while self.frozen:
             await asyncio.sleep(0.01)
         return self.log.tip.rounds
+
+    def last_loss(self):
+        return self.log.last_loss
 
     def clock_error_s(self):
         return 0

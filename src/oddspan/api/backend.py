@@ -108,6 +108,12 @@ class Backend(Protocol):
         It may need another station's answer. The caller cancels this when it has waited enough.
         """
 
+    def last_loss(self) -> int | None:
+        """A mark of the last time that the log went on without its end, or 0 if it never has.
+
+        None if the station cannot tell: its store is not open, or is a backup that has not caught up.
+        """
+
     def clock_error_s(self) -> float:
         """How far ahead this machine's clock is, if the others have outvoted it. For any thread."""
 

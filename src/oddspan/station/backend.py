@@ -203,6 +203,10 @@ class StationBackend:
         self._pair.wake()
         return await asyncio.wrap_future(bound)
 
+    def last_loss(self) -> int | None:
+        status = self._replica_node.status
+        return status.last_loss if status.notes and not status.lost else None
+
     def clock_error_s(self) -> float:
         return self._clocks.error_s()
 
