@@ -1,5 +1,7 @@
 """A site that cannot alarm looks like a sound one, so everything that shows it must say so."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -89,3 +91,18 @@ def test_check_predicts_nothing_for_wired_sensors(pytestconfig, capsys):
     sites.check(pytestconfig.rootpath / "examples/wired/site")
     said = capsys.readouterr().out
     assert "No trial is played for Logger" in said and "batter" not in said and "covered" not in said
+
+
+@pytest.mark.parametrize(
+    ("query", "words"),
+    [
+        ({"high_high": 2000}, ["on any reading", "by high_high"]),
+        ({"low": -2500, "high": 1999}, ["by low"]),
+        ({"threshold": 5, "high_high": 2500}, ["by high_high"]),
+        ({"low": -1999}, []),
+    ],
+)
+def test_a_limit_that_lies_outside_the_range_cannot_alarm(tmp_path, capsys, query, words):
+    channels = {"strain": {"k": 2, "range": [-2000, 2000], **query}}
+    sites.check(random_site(tmp_path, "star", 8, channels=channels).folder, quick=True)
+    assert re.findall(r"cannot alarm ([\w ]+):", capsys.readouterr().out) == words

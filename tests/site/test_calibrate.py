@@ -1,5 +1,6 @@
 """`oddspan calibrate`, and the settings that it and `tune` give for another season."""
 
+import re
 import shutil
 
 import numpy as np
@@ -121,6 +122,57 @@ def test_a_period_without_temperatures_takes_no_slope_away(calibrated, failed):
     site = load_site(site.folder)
     for old, new in zip(before, (site.zeros(ALL), site.per_kelvin(ALL)), strict=True):
         assert (old[failed] == new[failed]).all() and new[failed].all()
+
+
+@pytest.mark.parametrize("had_slopes", [True, False])
+def test_one_drifting_thermometer_on_a_calm_day_changes_no_other_slope(calibrated, tmp_path, had_slopes):
+    hangers = Hangers(swing_k=0.5)
+    hangers.celsius[:, 7] += np.linspace(0, 7, len(hangers.celsius))
+    hangers.write(tmp_path)
+    had = hangers.per_kelvin.round(3) * had_slopes
+    edit_site(tmp_path, tmp_path, sensors=with_cells("per_kelvin", **{f"S{n}": had[n] for n in ALL}))
+    site, said = calibrated(None)
+    assert (site.per_kelvin(ALL) == had)[ALL != 7].all()
+    assert line(said, "check their thermometers").partition(": ")[2].startswith("S7 (")
+
+
+def test_no_scatter_is_given_about_lines_that_were_not_written(calibrated):
+    assert "scatter by" not in calibrated(Hangers(swing_k=0.5))[1]
+
+
+def test_a_gauge_that_never_moved_is_named_though_only_lorries_move_its_twins(calibrated):
+    hangers = Hangers()
+    hangers.strain[:] = 600
+    hangers.strain[::40, ALL != 5] += 20
+    assert line(calibrated(hangers)[1], "Stood still").endswith(": S5.")
+
+
+def test_a_changed_slope_counts_among_the_moves_of_a_new_baseline(calibrated, tmp_path):
+    site, _ = calibrated(hangers := Hangers())
+    zeros, middle = site.zeros(ALL), np.median(hangers.celsius[:, 9])
+    edit_site(tmp_path, tmp_path, sensors=with_cells("zero", S1=zeros[1] + 1, S9=zeros[9] + 2 * middle))
+    edit_site(tmp_path, tmp_path, sensors=with_cells("per_kelvin", S9=site.per_kelvin(ALL)[9] - 2))
+    name, move = re.search(r"most at: (\w+) \((\S+)\)", calibrated(None)[1]).groups()
+    swing = np.abs(hangers.celsius[:, 9] - middle).max()
+    assert name == "S9" and abs(float(move)) == pytest.approx(2 * swing, rel=0.15)
+
+
+def test_a_gauge_that_a_revision_replaces_is_fitted_to_its_own_readings(calibrated, tmp_path):
+    hangers = Hangers(rounds=4 * 2880)
+    hangers.strain[2880:, 3] += 500
+    hangers.write(tmp_path)
+    edit_site(tmp_path, tmp_path / "revisions/2880", sensors=with_cells("zero", S3=500))
+    assert error_at(8, calibrated(None)[0], hangers)[3] < 1
+
+
+def test_limits_that_tune_wrote_for_raw_values_do_not_outlast_the_baselines(calibrated, tmp_path, capsys):
+    Hangers().write(tmp_path)
+    tuning.tune(tmp_path, out=tmp_path / "site.toml")
+    assert "every sound gauge will now read about 0, which is beyond low" in calibrated(None)[1]
+    tuning.tune(tmp_path, out=tmp_path / "site.toml")
+    said, (channel,) = capsys.readouterr().out, load_site(tmp_path).channels
+    assert "--out drops low_low" in said and "It raises no alarm" in said
+    assert len(channel.limits) == 4 and all(limit.overshoot(0) < 0 for limit in channel.limits)
 
 
 def test_temperatures_on_another_clock_are_suspected(calibrated):

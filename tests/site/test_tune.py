@@ -251,6 +251,21 @@ def test_check_refuses_a_k_at_which_one_fault_flags_every_sensor(tmp_path):
     assert "3 faults would" in random_site(tmp_path / "13", "star", 13, channels=channels).check()[0]
 
 
+def test_a_pair_of_sensors_is_refused_a_threshold_and_is_suggested_none(tmp_path, capsys):
+    site = random_site(tmp_path / "own", "star", 2, channels={"strain": {"k": 1, "threshold": 20}})
+    with pytest.raises(UserError, match=r"one fault would .* use limits"):
+        sites.check(site.folder, quick=True)
+    site = random_site(tmp_path / "none", "star", 2, channels={"strain": {"k": 1, "high": 10**6}})
+    tuning.tune(site.folder, out=site.folder / "site.toml")
+    assert load_site(site.folder).channels[0].threshold_steps is None
+    assert "that takes 3 sensors" in capsys.readouterr().out
+
+
+def test_heights_follow_a_delay_of_any_length():
+    loaded = np.where(np.arange(400)[:, None] < [59, 60], 50.0, 0.0)
+    assert heights(loaded, 60).tolist() == [0, 50]
+
+
 @pytest.mark.parametrize("k", [1, 3])
 def test_the_change_that_is_caught_is_what_brute_force_finds(k):
     others = np.sort(np.random.default_rng(k).integers(0, 150, 30)).astype(float)
@@ -263,7 +278,15 @@ def test_a_sample_is_stretches_of_rounds_that_reach_the_end(tmp_path):
     sites.new(tmp_path, sensors=100, rounds=1000, generated=True)
     site = load_site(tmp_path)
     assert sample_rounds(site, 5000) == list(range(1000))
-    assert sample_rounds(site, 120) == [*range(440, 500), *range(940, 1000)]
+    first, *_ = sample = sample_rounds(site, 120)
+    assert first <= 440 and sample == [*range(first, first + 60), *range(940, 1000)]
+
+
+@pytest.mark.parametrize("share", [2, 3, 4, 12])
+def test_a_sample_keeps_step_with_no_timetable(tmp_path, share):
+    sites.new(tmp_path, sensors=100, rounds=(rounds := 14 * 2880), generated=True)
+    minutes = {number // 2 % 60 for number in sample_rounds(load_site(tmp_path), rounds // share)}
+    assert len(minutes) == 60
 
 
 def test_hourly_records_are_tuned_in_their_own_time(site_with, clean, capsys):
@@ -279,11 +302,11 @@ def test_hourly_records_are_tuned_in_their_own_time(site_with, clean, capsys):
 
 @pytest.mark.parametrize("rounds", [1, 3])
 @pytest.mark.parametrize(
-    "readings", [[[5.0] * 30], [[1.0, 9.0]], [[1.0, np.nan]], [[-(2.0**31), 0, 2.0**31 - 1]]]
+    "readings", [[[5.0] * 30], [[1.0, 9.0, np.nan]], [[1.0, np.nan, np.nan]], [[-(2.0**31), 0, 2.0**31 - 1]]]
 )
 def test_degenerate_channels_get_a_suggestion_if_they_have_two_readings(tmp_path, readings, rounds):
     result = tuned(tmp_path, np.array(readings * rounds))
-    if np.isnan(readings).any():
+    if np.isfinite(readings).sum() < 2:
         assert result is None
     else:
         assert result.suggestion.false_alarms == 0
@@ -299,7 +322,7 @@ def test_the_command_names_the_cracked_hangers_and_a_threshold_to_paste(tmp_path
 
 def test_on_a_new_bridge_the_suggestions_flag_the_cracked_hangers_and_nothing_else(tmp_path, capsys):
     sites.new(tmp_path, generated=True)
-    tuning.tune(tmp_path, rounds=8)
+    tuning.tune(tmp_path)
     site, said = load_site(tmp_path), capsys.readouterr().out
     assert said.count("Suggested: ") == len(site.channels)
     (flagged,) = re.findall(r"It flags (.*), and no other sensor", said)

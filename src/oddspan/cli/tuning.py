@@ -1,7 +1,7 @@
 """Commands that choose a site's baselines and settings from its readings."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final
 
@@ -17,8 +17,10 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
     from oddspan.detect.limits import Limits
+    from oddspan.launch.backtest import SensorsInAlarm
     from oddspan.results import Results
     from oddspan.site.calibrate import Fit
+    from oddspan.site.history import History
     from oddspan.site.lines import Lines
     from oddspan.site.model import Site
     from oddspan.site.settings import Channel
@@ -162,10 +164,17 @@ def _fit_lines(fit: "Fit", site: "Site") -> Iterator[str]:
         yield f"{len(fit.sensors):,} with a zero only, as they have no temperatures."
     else:
         yield from _heat_lines(fit)
-        narrow = np.flatnonzero(~cold & ~fit.sloped & fit.sloped.any())
-        yield from named(
-            "Given the median per_kelvin, as they spanned too few K", narrow, fit.lines.span_k, ".1f"
-        )
+        if 2 * fit.sloped.sum() > (~cold).sum():
+            groups = {
+                "Given the median per_kelvin, as they spanned too few K": fit.borrowed,
+                "Kept their per_kelvin, as they spanned too few K": ~cold & ~fit.sloped & ~fit.borrowed,
+            }
+        else:
+            groups = {
+                "Only these got a new per_kelvin, so check their thermometers, which spanned": fit.sloped
+            }
+        for words, chosen in groups.items():
+            yield from named(words, np.flatnonzero(chosen), fit.lines.span_k, ".1f")
         if names := listed(fit.sensors[cold].tolist(), site.names, NAMED):
             yield f"Warning: these have no temperatures, and will stand out as the heat changes: {names}."
         lacking = np.flatnonzero((fit.per_kelvin != 0) & (fit.lines.lacking > LACKING_SHARE))
@@ -178,10 +187,15 @@ def _fit_lines(fit: "Fit", site: "Site") -> Iterator[str]:
     level = fit.level - np.median(fit.level)
     yield from named("Already stand out among their twins, by so much", fit.odd_levels, level, "+.4g")
     yield from named("Unlike their twins in per_kelvin", fit.odd_slopes, fit.per_kelvin, ".3g")
-    if site.zeros(fit.sensors).any():
-        moved = np.argsort(-np.abs(fit.level), kind="stable")[:MOVED]
-        yield from named("The new baselines move values most at", moved, -fit.level, "+.3g")
-    if fit.channel.limits:
+    if site.zeros(fit.sensors).any() or site.per_kelvin(fit.sensors).any():
+        moved = np.argsort(-np.abs(fit.moves), kind="stable")[:MOVED]
+        yield from named("The new baselines move values most at", moved, fit.moves, "+.3g")
+    if passed := tuple(limit for limit in fit.channel.limits if limit.overshoot(0) > 0):
+        yield (
+            f"Warning: every sound gauge will now read about 0, which is beyond "
+            f"{_limit_words(fit.channel, passed)}. `oddspan tune --out` replaces the limits that it wrote."
+        )
+    elif fit.channel.limits:
         yield "Its limits will apply to values with these baselines subtracted, so check them."
 
 
@@ -191,17 +205,24 @@ def _heat_lines(fit: "Fit") -> Iterator[str]:
     from oddspan.site.calibrate import GOOD_SPAN_K, LEAST_SPAN_K
 
     lines = fit.lines.where(warm := ~np.isnan(fit.lines.span_k))
-    low, high, scatter, raw_scatter = np.median(
-        [lines.low_c, lines.high_c, lines.scatter, lines.raw_scatter], 1
-    )
+    low, high = np.median([lines.low_c, lines.high_c], 1)
     slope = f"The median per_kelvin is {np.median(fit.per_kelvin[warm]):.3g}."
     yield f"{warm.sum():,} with temperatures, from {low:.1f} to {high:.1f} °C. {slope}"
-    yield f"Their medians scatter by {scatter:.2g} about the baselines, and by {raw_scatter:.3g} without."
     too_little = f"Warning: the temperatures spanned too little, {high - low:.1f} K,"
     again = f"Calibrate again once they span {GOOD_SPAN_K} K."
-    if not fit.sloped.any():
-        yield f"{too_little} so only the zeros were fitted: a slope needs {LEAST_SPAN_K} K. {again}"
-    elif high - low < GOOD_SPAN_K:
+    if 2 * fit.sloped.sum() <= warm.sum():
+        whose = f" for {warm.sum() - fit.sloped.sum():,} of them" * bool(fit.sloped.any())
+        yield f"{too_little} so only the zeros were fitted{whose}: a slope needs {LEAST_SPAN_K} K. {again}"
+        return
+    # The scatter is about a gauge's own line, so it says nothing of another slope.
+    scatter, raw_scatter = np.median([fit.lines.scatter[fit.sloped], fit.lines.raw_scatter[fit.sloped]], 1)
+    whose = (
+        "Their medians"
+        if fit.sloped[warm].all()
+        else f"The medians of the {fit.sloped.sum():,} that gave a slope"
+    )
+    yield f"{whose} scatter by {scatter:.2g} about the baselines, and by {raw_scatter:.3g} without."
+    if high - low < GOOD_SPAN_K:
         yield f"{too_little} to trust the slopes in another season. {again}"
     elif scatter > max(raw_scatter / 2, fit.channel.resolution):
         yield "Warning: the temperatures explain little. Are they these gauges' own, and on the same clock?"
@@ -211,8 +232,9 @@ def tune(
     folder: SiteFolder,
     out: Annotated[Path | None, typer.Option(help="Write site.toml here, with the suggestions.")] = None,
     rounds: Annotated[
-        int, typer.Option(min=1, help="The most rounds to play, spread over the site.")
-    ] = 20_160,
+        int | None,
+        typer.Option(min=1, help="The most rounds from which to choose the settings. Default: all that fit."),
+    ] = None,
     sound_from: SoundFrom = None,
     sound_to: SoundTo = None,
     delay_minutes: Annotated[
@@ -222,30 +244,39 @@ def tune(
     """Suggest thresholds, a delay and limits, and show the false alarms and the changes that are caught."""
     from rich.console import Console
 
+    from oddspan.launch.backtest import alarmed_sensors
+    from oddspan.runtime.files import written_whole
     from oddspan.site import tune as tuning
-    from oddspan.site.advised import write_advice
+    from oddspan.site.advised import advised_files
+    from oddspan.site.alarming import warning_lines
+    from oddspan.site.history import History
     from oddspan.site.load import load_site
 
-    with Console(stderr=True).status("Measuring distances"):
+    with Console(stderr=True).status("Measuring distances") as status:
         site = load_site(folder)
         if out:
             _require_fit_for(out, folder, "site.toml")
-        notices = site.check()
+        notices, record = site.check(), tuning.record_of(site)
         sample = judged = tuning.sample_rounds(site, rounds)
         if sound := _sound_rounds(site, sound_from, sound_to, sample[-1]):
             sample = sorted({*sample, *tuning.sample_rounds(site, rounds, sound)})
             judged = [number for number in sample if number in sound]
         advice = tuning.tune(site, sample, sound, tuning.delays_within(site, len(judged), 60 * delay_minutes))
+        status.update("Backtesting the suggestions")
+        advised = History.played(site, advised_files(site, advice))
+        alarmed = alarmed_sensors(advised, len(record))
     for notice in notices:
         print(f"Note: {notice}")
-    hours, days = len(sample) * site.interval_s / 3600, len(judged) * site.interval_s / tuning.DAY_S
+    hours = len(sample) * site.interval_s / 3600
     print(f"Rounds played: {len(sample):,}, or {hours:,.1f} hours. A * marks the query in site.toml.")
+    if len(sample) < len(record):
+        print(f"The tables go by that sample, and the alarms below them by all {len(record):,} rounds.")
+    for number in (number for number, paths in site.script.items() if "site.toml" in paths):
+        print(f"From round {number:,} on, revisions/{number}/site.toml holds in place of the suggestions.")
     if sound:
-        print(f"Suggestions go by the sound rounds {sound[0]:,} to {sound[-1]:,}: {days * 24:,.1f} hours.")
-    if days < tuning.LIMIT_DAYS:
-        print("That is less than a day, so the suggestions may be too low for its warmest or busiest hours.")
-        print("For the same reason no limits are suggested.")
-    if not sound:
+        hours = len(judged) * site.interval_s / 3600
+        print(f"Suggestions go by the sound rounds {sound[0]:,} to {sound[-1]:,}: {hours:,.1f} hours.")
+    else:
         print("Slight damage that was there from the start passes for healthy, and lifts the suggestion.")
         print("If you know when the structure was sound, say so with --sound-from and --sound-to.")
     if site.thermometers and "compensated" not in site.values_are:
@@ -254,23 +285,71 @@ def tune(
         )
     if len(advice.thresholds_steps) > 1:
         print("", *_delay_lines(advice, site), sep="\n")
-    for channel, are, result, limits in zip(
-        site.channels, site.values_are, advice.tunings, advice.limits, strict=True
-    ):
-        print(_heading(channel, are))
-        if result is None:
-            print("  No round that was played has two readings, so only limits can raise an alarm here.")
-        else:
-            print(*_outlier_lines(result), "", *_alarm_lines(result, site.names, days), sep="\n")
-        if limits:
-            print(f"  Suggested limits, for {are} values: {_limit_words(channel, limits)}")
-            if are != "compensated":
-                print("  If the seasons move these values, widen the limits by as much.")
-            if channel.limits not in ((), limits):
-                print(f"  site.toml has {_limit_words(channel, channel.limits)}, which --out keeps.")
+    for index, channel in enumerate(site.channels):
+        print(_heading(channel, site.values_are[index]))
+        print(*_advice_lines(advice, site, advised.sites[0], index), sep="\n")
+        print(*_backtest_lines(alarmed, advised, index, advice.tunings[index]), sep="\n")
+    for warning in warning_lines(advised.sites):
+        print(warning)
     if out:
-        write_advice(site, advice, out)
+        with written_whole(out) as scratch:
+            scratch.write_bytes(advised.revisions[0].files.content("site.toml"))
         print(f"\nWrote {out}")
+
+
+def _advice_lines(advice: "Advice", site: "Site", advised: "Site", index: int) -> Iterator[str]:
+    from oddspan.site.settings import LEAST_PEERS
+    from oddspan.site.tune import LIMIT_DAYS
+
+    channel, are, days = site.channels[index], site.values_are[index], advice.days[index]
+    if result := advice.tunings[index]:
+        yield from (*_outlier_lines(result), "", *_alarm_lines(result, days))
+    elif site.channel_sizes[channel.name] < LEAST_PEERS:
+        yield f"  No threshold is suggested, as that takes {LEAST_PEERS} sensors."
+    else:
+        yield "  No threshold is suggested, as no round that the suggestions go by has two readings."
+    if days < LIMIT_DAYS:
+        yield f"  Its readings cover {24 * days:,.1f} hours. That is less than a day, so"
+        yield "  no limits are suggested, and any threshold may be too low for the warmest or busiest hours."
+    if limits := advice.limits[index]:
+        yield f"  Suggested limits, for {are} values: {_limit_words(channel, limits)}"
+        if are != "compensated":
+            yield "  If the seasons move these values, widen the limits by as much."
+    written = advised.channels[index].limits
+    if kept := tuple(each for each in channel.limits if each in written and each not in limits):
+        yield f"  site.toml has {_limit_words(channel, kept)}, which --out keeps."
+    if dropped := tuple(each for each in channel.limits if each not in written):
+        yield f"  --out drops {_limit_words(channel, dropped)}: they were not for {are} values."
+
+
+def _backtest_lines(
+    alarmed: "dict[str, SensorsInAlarm]", advised: "History", index: int, result: "Tuning | None"
+) -> Iterator[str]:
+    """What the settings raise as they are written, over the whole record."""
+    from oddspan.site.tune import members_of
+
+    names, odd = advised.site.names, result.odd if result else []
+    members = set(members_of(advised.sites, advised.sites[0].lanes[index]).tolist())
+    rank = {sensor: place for place, sensor in enumerate(odd)}
+    found = {
+        kind: sorted(own, key=lambda sensor: (rank.get(sensor, len(odd)), sensor))
+        for kind, each in alarmed.items()
+        if (own := each.numbers & members)
+    }
+    if not found:
+        yield "  It raises no alarm."
+    elif flagged := found.get("outlier"):
+        yield f"  It flags {listed(flagged, names)}, and no other sensor."
+    else:
+        yield "  It flags no outlier."
+    for kind, sensors in found.items():
+        if kind != "outlier":
+            count = (
+                f"{'at least ' * (not alarmed[kind].exact)}{len(sensors):,} of its {len(members):,} sensors"
+            )
+            yield f"  Warning: {kind} alarms rise on {count}: {listed(sensors, names)}."
+    if missed := [sensor for sensor in odd if sensor not in found.get("outlier", ())]:
+        yield f"  Odd, but without an outlier's alarm: {listed(missed, names)}."
 
 
 def _sound_rounds(site: "Site", start: str | None, end: str | None, last: int) -> range | None:
@@ -334,7 +413,7 @@ def _outlier_lines(result: "Tuning") -> Iterator[str]:
     return _aligned(rows)
 
 
-def _alarm_lines(result: "Tuning", names: Sequence[str], days: float) -> Iterator[str]:
+def _alarm_lines(result: "Tuning", days: float) -> Iterator[str]:
     channel, suggestion = result.channel, result.suggestion
     rows = [["k", "threshold ", "false alarms a day", "catches a rise of", "a fall of", "odd sensors caught"]]
     rows += [
@@ -350,9 +429,3 @@ def _alarm_lines(result: "Tuning", names: Sequence[str], days: float) -> Iterato
     ]
     yield from _aligned(rows)
     yield f"  Suggested: k = {suggestion.k}, threshold = {channel.in_units(suggestion.threshold_steps)}"
-    if suggestion.caught:
-        yield f"  It flags {listed(suggestion.caught, names)}, and no other sensor."
-    else:
-        yield "  It raises no alarm."
-    if missed := [sensor for sensor in result.odd if sensor not in suggestion.caught]:
-        yield f"  Odd, but without an alarm in these rounds: {listed(missed, names)}."

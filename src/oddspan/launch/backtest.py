@@ -4,17 +4,21 @@ The rounds go into a scratch log, so the stations' own code raises the alarms an
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import closing
+from dataclasses import dataclass, field
 from itertools import islice
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Final, TypeVar
 
+import msgspec
 import numpy as np
 from msgspec import structs
 
 from oddspan.alarms.index import AlarmIndex
+from oddspan.api.models import Event
 from oddspan.api.times import readings_ms
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
@@ -24,7 +28,7 @@ from oddspan.feed.judge import CentralJudge, Floats
 from oddspan.launch.run import START_TIME, publish
 from oddspan.launch.summary import summarize
 from oddspan.log.database import StoreError
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, members
 from oddspan.log.record import Identity, LogHead, LogRecord, Note, RoundRecord
 from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
@@ -47,18 +51,43 @@ def backtest(site: Site, out: Path, rounds: int, progress: Callable[[int], None]
     """Returns the summary. `progress` is told how many rounds are judged."""
     history = History.played(site)
     history.require_sound_k()
-    history = history.first(bisect_right([*site.script], rounds - 1) + 1)
     with exclusive(out), TemporaryDirectory(prefix=".backtest-", dir=out) as scratch:
-        folder, results = Path(scratch, "log"), Path(scratch, "results")
-        try:
-            with closing(Store(folder)) as store:
-                log = _Log(store, history)
-                summary = summarize(history, log.play(rounds, progress))
-        except StoreError as error:
-            raise UserError(f"cannot write in {out}: {error}") from None
-        write_run(StoreSource(folder, site, log.index), results)
+        results = Path(scratch, "results")
+        summary, source = _played(history, rounds, Path(scratch), progress)
+        write_run(source, results)
         publish(results, out)
     return summary
+
+
+def alarmed_sensors(history: History, rounds: int) -> dict[str, "SensorsInAlarm"]:
+    """For each kind of alarm that rises in a backtest, the sensors of its rises."""
+    found: dict[str, SensorsInAlarm] = defaultdict(SensorsInAlarm)
+    with TemporaryDirectory(prefix="oddspan-backtest-") as scratch:
+        for line in _played(history, rounds, Path(scratch), lambda _: None)[1].events():
+            if (event := msgspec.json.decode(line, type=Event)).change == "raised":
+                found[event.kind].numbers.update(members(event.sensors.ranges))
+                found[event.kind].exact &= event.sensors.exact
+    return found
+
+
+@dataclass
+class SensorsInAlarm:
+    numbers: set[int] = field(default_factory=set)
+    exact: bool = True
+    """Otherwise there are more, as an event holds only a sample of very many."""
+
+
+def _played(
+    history: History, rounds: int, scratch: Path, progress: Callable[[int], None]
+) -> tuple[str, StoreSource]:
+    history = history.first(bisect_right([*history.local.script], rounds - 1) + 1)
+    try:
+        with closing(Store(scratch / "log")) as store:
+            log = _Log(store, history)
+            summary = summarize(history, log.play(rounds, progress))
+    except StoreError as error:
+        raise UserError(f"cannot write in {scratch.parent}: {error}") from None
+    return summary, StoreSource(scratch / "log", history.local, log.index)
 
 
 class _Log:
@@ -81,9 +110,8 @@ class _Log:
         return [*islice(self._notes.values(), first, first + limit)]
 
     def play(self, rounds: int, progress: Callable[[int], None]) -> Iterator[Decision]:
-        starts, watched = [each.scripted or 0 for each in self._history.revisions], tuple[int, ...]()
-        wired, explained = WiredSensors(), with_histograms(range(rounds))
-        for revision, site in enumerate(self._history.sites):
+        wired, explained, watched = WiredSensors(), with_histograms(range(rounds)), tuple[int, ...]()
+        for revision, (site, numbers) in enumerate(self._history.spells(range(rounds))):
             for note_id, body in notes_of(self._history.revisions[revision]):
                 if note_id not in self._notes:
                     self._notes[note_id] = self._append(self._tip.next_note(note_id, body))
@@ -91,9 +119,7 @@ class _Log:
             wired.revise(site, sensors[site.in_use(sensors)])
             raw = site.values(sensors)
             celsius = site.temperatures(sensors) if wired.is_learning else no_readings(site.sensors)
-            for number, steps, distance in _rows(
-                site, judge, range(starts[revision], [*starts, rounds][revision + 1])
-            ):
+            for number, steps, distance in _rows(site, judge, numbers):
                 decision = structs.replace(
                     judge.decision(number, steps, distance, watched, explained=number in explained),
                     time_ms=readings_ms(site, number),

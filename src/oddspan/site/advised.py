@@ -1,36 +1,47 @@
-"""Writing the settings that `tune` advises into a site.toml."""
+"""The site.toml that `tune` advises."""
 
+import zlib
 from collections.abc import Iterator
-from pathlib import Path
-from typing import Any
+from typing import Any, Final
 
 from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
-from oddspan.runtime.files import written_whole
+from oddspan.site.files import SiteFiles
 from oddspan.site.model import Site
 from oddspan.site.tune import Advice
 
+FITTED_TO: Final = "# by oddspan tune, for "
+"""It goes on with the kind of values. A limit means nothing for another kind."""
 
-def write_advice(site: Site, advice: Advice, path: Path) -> None:
-    """The site's site.toml with these settings. Its comments, its limits and its other settings stay."""
+
+def advised_files(site: Site, advice: Advice) -> SiteFiles:
+    """The site's own, with these settings. Comments, other settings and limits that still hold stay."""
     import tomlkit
 
     def own_key(table: Any, key: str) -> str:
         return next((each for each in table if each.lower() == key), key)
 
     document = tomlkit.parse(site.files.content("site.toml").decode("utf-8-sig"))
-    for channel, tuning, fixed in zip(site.channels, advice.tunings, advice.limits, strict=True):
-        added = _beside(channel.limits, fixed)
-        values: dict[str, str] = {name: channel.in_units(steps) for name, steps in added}
+    tables: Any = document[own_key(document, "channels")]
+    for channel, are, tuning, suggested in zip(
+        site.channels, site.values_are, advice.tunings, advice.limits, strict=True
+    ):
+        table, remark, kept = tables[channel.name], f"{FITTED_TO}{are} values", []
         if best := tuning and tuning.suggestion:
-            values = {"k": str(best.k), "threshold": channel.in_units(best.threshold_steps)} | values
-        table: Any = document[own_key(document, "channels")]
-        for key, value in values.items():
-            table[channel.name][own_key(table[channel.name], key)] = tomlkit.value(value)
+            table[own_key(table, "k")] = best.k
+            table[own_key(table, "threshold")] = tomlkit.value(channel.in_units(best.threshold_steps))
+        for limit in channel.limits:
+            comment = table[key := own_key(table, limit.name)].trivia.comment
+            if comment.startswith(FITTED_TO) and not comment.startswith(remark):
+                del table[key]
+            else:
+                kept.append(limit)
+        for name, steps in _beside(tuple(kept), suggested):
+            table[name] = tomlkit.value(channel.in_units(steps)).comment(remark)
     if advice.on_rounds != site.alarms.on_rounds:
         alarms = document.setdefault(own_key(document, "alarms"), {})
         alarms[own_key(alarms, "on_rounds")] = advice.on_rounds
-    with written_whole(path) as scratch:
-        scratch.write_bytes(tomlkit.dumps(document).encode())
+    toml = zlib.compress(tomlkit.dumps(document).encode())
+    return SiteFiles(site.files.folder_name, site.files.packed | {"site.toml": toml})
 
 
 def _beside(own: Limits, suggested: Limits) -> Iterator[Limit]:

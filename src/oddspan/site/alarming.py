@@ -7,7 +7,12 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Final, NamedTuple
 
+import numpy as np
+
+from oddspan.detect.limits import LimitName, Limits
 from oddspan.site.model import Site
+from oddspan.site.temperatures import RANGE_C
+from oddspan.site.values import baselines
 
 _NAMED: Final = 6
 
@@ -20,6 +25,9 @@ class Criteria(NamedTuple):
     k: int
     has_threshold: bool
     has_limit: bool
+    """One that a reading can pass."""
+    dead_limits: tuple[LimitName, ...] = ()
+    """Those that none can, as a value beyond them is outside the channel's `range`."""
 
     @property
     def too_small(self) -> bool:
@@ -31,19 +39,34 @@ class Criteria(NamedTuple):
         """Why none of its readings can raise an alarm. None if they can."""
         if self.has_limit:
             return None
+        limit = "limit within its range" if self.dead_limits else "limit"
         if not self.has_threshold:
-            return "site.toml sets no threshold and no limit"
+            return f"site.toml sets no threshold and no {limit}"
         return (
-            f"there are too few sensors for k = {self.k}, and there is no limit" if self.too_small else None
+            f"there are too few sensors for k = {self.k}, and there is no {limit}" if self.too_small else None
         )
 
 
 def criteria_of(site: Site) -> list[Criteria]:
-    sizes = site.channel_sizes
-    return [
-        Criteria(each.name, sizes[each.name], each.k, each.threshold_steps is not None, bool(each.limits))
-        for each in site.channels
-    ]
+    found = []
+    for index, each in enumerate(site.channels):
+        live, size = passable(site, index, each.limits), site.channel_sizes[each.name]
+        dead = tuple(limit.name for limit in each.limits if limit not in live)
+        found.append(Criteria(each.name, size, each.k, each.threshold_steps is not None, bool(live), dead))
+    return found
+
+
+def passable(site: Site, index: int, limits: Limits) -> Limits:
+    """Those that some sensor of this channel can pass with a value within its `range`."""
+    channel = site.channels[index]
+    if not (limits and channel.range and site.channel_sizes[channel.name]):
+        return limits
+    sensors = np.flatnonzero((site.channel_of == index) & site.measures(np.arange(site.sensors)))
+    subtracted = np.array(
+        [baselines(site.zeros(sensors), site.per_kelvin(sensors), each) for each in RANGE_C]
+    )
+    ends = np.rint(np.subtract(channel.range, [subtracted.max(), subtracted.min()]) / channel.resolution)
+    return tuple(limit for limit in limits if any(limit.overshoot(end) > 0 for end in ends))
 
 
 def cannot_alarm(criteria: Iterable[Criteria]) -> list[str]:
@@ -59,7 +82,12 @@ def cannot_alarm(criteria: Iterable[Criteria]) -> list[str]:
         channels = f"{'channel' if len(names) == 1 else 'channels'} {listed}"
         return f"this site ({channels})" if len(names) == len(read) else channels
 
-    return [f"{subject(names)} cannot alarm on any reading: {why}" for why, names in hindered.items()]
+    return [f"{subject(names)} cannot alarm on any reading: {why}" for why, names in hindered.items()] + [
+        f"channel {each.channel} cannot alarm by {name}: a value beyond it is outside the channel's range, "
+        "and so is no reading"
+        for each in read
+        for name in each.dead_limits
+    ]
 
 
 def cannot_alarm_under(revisions: Mapping[int, Sequence[Criteria]]) -> list[str]:

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 from scipy.special import stdtrit
 
 from oddspan.detect.exact import kth_gaps
@@ -14,6 +14,7 @@ from oddspan.site import limits
 from oddspan.site.formats.roster import find_per_kelvin
 from oddspan.site.formats.table import Table
 from oddspan.site.formats.writing import write_csv
+from oddspan.site.history import History
 from oddspan.site.lines import Floats, Lines, fit_lines, medians
 from oddspan.site.model import Channel, Site
 from oddspan.site.settings import usual_k
@@ -48,6 +49,12 @@ class Fit:
     per_kelvin: Floats
     level: Floats
     """What each reads at the channel's middle temperature, under the baseline that it had."""
+    moves: Floats
+    """The most that the new baseline changes its values, over the temperatures that it had."""
+    swing: Floats
+    """How much it moved: 0 only if it never did, and NaN if that is not known."""
+    borrowed: NDArray[np.bool_]
+    """Whether it got its twins' slope."""
     unread: Sensors
 
     @property
@@ -64,8 +71,8 @@ class Fit:
     @property
     def still(self) -> Sensors:
         """Those that did not move while their twins did. No `stuck` alarm rises for one that never has."""
-        scatter = self.lines.raw_scatter
-        return np.compress((scatter == 0) & (np.median(scatter) >= self.channel.resolution), self.sensors)
+        twins_moved = 2 * np.count_nonzero(self.swing >= self.channel.resolution) >= len(self.swing)
+        return np.compress((self.swing == 0) & twins_moved, self.sensors)
 
     @property
     def odd_levels(self) -> Sensors:
@@ -87,34 +94,56 @@ def calibrate(site: Site, rounds: range, channels: list[int]) -> list[Fit]:
     readers, hours = (site.values(sensors), site.temperatures(sensors)), []
     # What is beyond 32 bits of steps is no reading, and could overflow a square.
     most = 2**32 * site.resolutions(sensors) + np.abs(site.zeros(sensors))
+    ends, (low, high) = _first_regauged(site, sensors, rounds), np.full((2, len(sensors)), np.nan)
     for start in range(0, len(rounds), size):
-        values, celsius = (np.array([*map(read, rounds[start : start + size])]) for read in readers)
-        hours.append(medians(np.where(np.abs(values) < most, values, np.nan), celsius))
-    return fits_of(site, sensors, fit_lines(np.array(hours)))
+        numbers = rounds[start : start + size]
+        values, celsius = (np.array([*map(read, numbers)]) for read in readers)
+        values = np.where((np.abs(values) < most) & (np.array(numbers)[:, None] < ends), values, np.nan)
+        low, high = np.fmin(low, np.fmin.reduce(values)), np.fmax(high, np.fmax.reduce(values))
+        hours.append(medians(values, celsius))
+    readings = np.array(hours)[:, -1].sum(0)
+    return fits_of(site, sensors, fit_lines(np.array(hours)), np.where(readings > 1, high - low, np.nan))
 
 
-def fits_of(site: Site, sensors: Sensors, lines: Lines) -> list[Fit]:
-    """One for each channel of these sensors."""
-    channel_of = site.channel_of[sensors]
+def _first_regauged(site: Site, sensors: Sensors, rounds: range) -> NDArray[np.int64]:
+    """For each, the round in which `revisions/` first changes its baseline. It may then be another gauge."""
+    ends = np.full(len(sensors), rounds.stop)
+    for revised, own in History.played(site).spells(rounds)[:0:-1]:
+        if rounds.start < own.start < rounds.stop:
+            ends[revised.regauged(sensors)] = own.start
+    return ends
+
+
+def fits_of(site: Site, sensors: Sensors, lines: Lines, swing: Floats | None = None) -> list[Fit]:
+    """One for each channel of these sensors. Without a `swing`, it goes by that of their medians."""
+    channel_of, swing = site.channel_of[sensors], lines.raw_scatter if swing is None else swing
     return [
-        _fit(site, site.channels[index], sensors[channel_of == index], lines.where(channel_of == index))
+        _fit(site, site.channels[index], sensors[own], lines.where(own), swing[own])
         for index in np.unique(channel_of).tolist()
+        for own in [channel_of == index]
     ]
 
 
-def _fit(site: Site, channel: Channel, sensors: Sensors, lines: Lines) -> Fit:
+def _fit(site: Site, channel: Channel, sensors: Sensors, lines: Lines, swing: Floats) -> Fit:
     # Without temperatures, the readings of a sensor that has a slope say nothing of its baseline.
     read = ~np.isnan(lines.level) & ~(np.isnan(lines.span_k) & (site.per_kelvin(sensors) != 0))
     unread, sensors, lines = sensors[~read], sensors[read], lines.where(read)
-    sloped, warm = lines.span_k >= LEAST_SPAN_K, ~np.isnan(lines.span_k)
-    # Its twins' slope is nearer to the truth than none. Without a thermometer it can use none.
-    otherwise = np.median(lines.per_kelvin[sloped]) if sloped.any() else site.per_kelvin(sensors)
+    sloped, warm, had = lines.span_k >= LEAST_SPAN_K, ~np.isnan(lines.span_k), site.per_kelvin(sensors)
+    # Its twins' slope is nearer to the truth than none, if most of them have one. A few may have only failed.
+    borrowed = warm & ~sloped & (had == 0) & (2 * sloped.sum() > warm.sum())
+    slope = np.where(sloped, lines.per_kelvin, np.median(lines.per_kelvin[sloped]) if sloped.any() else 0)
     digits = -math.floor(math.log10(channel.resolution))
-    slope = np.where(sloped, lines.per_kelvin, np.where(warm, otherwise, 0)).round(digits + 2)
+    slope = np.where(sloped | borrowed, slope.round(digits + 2), had)
     zero = (lines.level - baselines(0, slope, lines.middle_c)).round(digits + 1)
-    middle = np.median(lines.middle_c[warm]) if warm.any() else 0
-    level = zero + slope * middle - baselines(site.zeros(sensors), site.per_kelvin(sensors), middle)
-    return Fit(channel, sensors, lines, zero, slope, level, unread)
+
+    def excess(celsius: ArrayLike) -> Floats:
+        """Of the new baseline over the old."""
+        return baselines(zero - site.zeros(sensors), slope - had, celsius)
+
+    level = excess(np.median(lines.middle_c[warm]) if warm.any() else 0)
+    coldest, warmest = -excess(lines.low_c), -excess(lines.high_c)
+    moves = np.where(np.abs(coldest) > np.abs(warmest), coldest, warmest)
+    return Fit(channel, sensors, lines, zero, slope, level, moves, swing[read], borrowed, unread)
 
 
 def standing_out(values: Floats, least_spread: float) -> Sensors:

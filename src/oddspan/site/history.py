@@ -63,9 +63,9 @@ class History:
         return cls(local, (first,), (site,), (_digest(site.fingerprint.encode(), first),))
 
     @classmethod
-    def played(cls, local: Site) -> Self:
-        """The folder, followed by all of its `revisions/`."""
-        history = cls.begin(local)
+    def played(cls, local: Site, files: SiteFiles | None = None) -> Self:
+        """The folder, or these files in place of its own, followed by all of its `revisions/`."""
+        history = cls.begin(local, SiteRevision(0, files) if files else None)
         while revision := history.next_scripted():
             history = history.then(revision)
             if isinstance(site := history.site, RevisedSite):
@@ -108,6 +108,14 @@ class History:
     def has(self, revision: int, digest: bytes) -> bool:
         """Whether a peer's revision is this one's of that number. With no digest, the peer vouches for it."""
         return revision < len(self.digests) and digest in (b"", self.digests[revision])
+
+    def spells(self, rounds: range) -> list[tuple[Site, range]]:
+        """Of a played folder: the site under each revision, with those of these rounds that it judges."""
+        starts = [max(each.scripted or 0, rounds.start) for each in self.revisions]
+        return [
+            (site, range(start, min(stop, rounds.stop)))
+            for site, (start, stop) in zip(self.sites, pairwise([*starts, rounds.stop]), strict=True)
+        ]
 
     def first(self, count: int) -> Self:
         return type(self)(self.local, self.revisions[:count], self.sites[:count], self.digests[:count])

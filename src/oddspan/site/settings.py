@@ -22,6 +22,8 @@ CALENDARS: Final = {"unix": ("s", 0), "unix_ms": ("ms", 0), "excel": ("d", 25_56
 """Dates as numbers: each one's unit, and its number for the start of 1970."""
 USUAL_K: Final = 10
 READINGS_PER_K: Final = 20
+LEAST_PEERS: Final = 3
+"""Of two sensors that disagree, each is as far out as the other."""
 NO_TIMES: Final = "none"
 _MARKER_SIZES: Final = (999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 32_767, 99_999, 999_999)
 _OF_ONE_SIGN: Final = (-999.25, -32_768, 65_535)
@@ -52,12 +54,15 @@ class Channel:
 
     def crowding(self, sensors: int) -> str | None:
         """Why k is too great for so many sensors: a healthy one's k-th nearest would be a faulty one."""
-        if self.threshold_steps is None or not 1 < self.k < sensors <= 2 * self.k:
+        if self.threshold_steps is None or not self.k < sensors <= 2 * self.k:
             return None
         faults = "one fault" if sensors == self.k + 1 else f"{sensors - self.k} faults"
+        cure = (
+            f"set k = {usual_k(sensors)}" if sensors >= LEAST_PEERS else "use limits in place of a threshold"
+        )
         return (
             f"channel {self.name} has k = {self.k} for {sensors} sensors, so {faults} would raise an alarm "
-            f"on every one; set k = {usual_k(sensors)}"
+            f"on every one; {cure}"
         )
 
     def in_units(self, steps: int) -> str:

@@ -3,15 +3,10 @@
 A timer gains two for a round at or over the threshold, loses one for a round under it, and holds for NaN.
 """
 
-from typing import Final
-
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.site.distances import Table
-
-LONGEST_DELAY_ROUNDS: Final = 30
-"""Heights take time in proportion to `on_rounds`. Beyond this they are a shorter delay's, so higher."""
 
 
 def heights(table: Table, on_rounds: int) -> NDArray[np.float64]:
@@ -19,7 +14,7 @@ def heights(table: Table, on_rounds: int) -> NDArray[np.float64]:
 
     Row c of `reached` is the highest threshold at which the timer now stands at c - 1 or more.
     """
-    full = 2 * min(on_rounds, LONGEST_DELAY_ROUNDS, len(table))
+    full = 2 * min(on_rounds, len(table))
     reached, stepped = np.zeros((2, full + 3, table.shape[1]), table.dtype)
     reached[:2] = stepped[:2] = np.inf
     height = np.zeros(table.shape[1], table.dtype)

@@ -12,7 +12,8 @@ A longer delay lets lorries pass, and so lowers the heights. The shortest that g
 """
 
 import math
-from collections.abc import Sequence
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Final, NamedTuple
@@ -21,9 +22,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
+from oddspan.site.alarming import passable
 from oddspan.site.distances import Table, distance_table, least_changes
+from oddspan.site.due import slow_stretches
+from oddspan.site.history import History
 from oddspan.site.model import Channel, Site
-from oddspan.site.settings import usual_k
+from oddspan.site.settings import LEAST_PEERS, usual_k
 from oddspan.site.timers import alarms, heights
 
 KS: Final = (1, 2, 3, 5, 10, 20, 50)
@@ -38,7 +42,7 @@ HEADROOM: Final = 1.25
 ODD_SHARE: Final = 0.01
 """The edge lies this far down the ranking, or ten places if that is more, but never over a fifth."""
 SAMPLE_READINGS: Final = 40_000_000
-"""A large site is played in fewer rounds."""
+"""A larger record is sampled, as it would not fit in memory."""
 STRETCH_ROUNDS: Final = 60
 """Alarms need rounds that follow each other, so a sample is made of stretches."""
 GLANCE_ROUNDS: Final = 60
@@ -96,9 +100,11 @@ class Advice:
     thresholds_steps: dict[int, list[int | None]]
     """For each delay that was tried, the threshold that it would need in each channel."""
     tunings: list[Tuning | None]
-    """By channel. None if it has no round with two readings, or none among the sound ones."""
+    """By channel. None for a pair of sensors, or if no round that it goes by has two readings."""
     limits: list[Limits]
     """By channel. Empty if it has readings for less than a day."""
+    days: list[float]
+    """By channel, for how long it has readings in the rounds that it goes by."""
 
 
 class _Suggestion(NamedTuple):
@@ -109,12 +115,22 @@ class _Suggestion(NamedTuple):
     threshold: int
 
 
-def sample_rounds(site: Site, wanted: int, within: range | None = None) -> list[int]:
-    """All the readings, or a day of endless ones; or else stretches spread evenly up to their end."""
-    within = within or range(int(DAY_S / site.round_seconds) if site.endless else site.rounds)
-    count = min(wanted, len(within), max(SAMPLE_READINGS // site.sensors, 1))
-    stretch = np.arange(count) * max(count // STRETCH_ROUNDS, 1) // count + 1
-    return [within[at] for at in np.arange(count) + (len(within) - count) * stretch // stretch[-1]]
+def record_of(site: Site) -> range:
+    """All the rounds that have readings, or a day of endless ones."""
+    return range(int(DAY_S / site.round_seconds) if site.endless else site.rounds)
+
+
+def sample_rounds(site: Site, wanted: int | None = None, within: range | None = None) -> list[int]:
+    """All the rounds, or else stretches of them, the last of which reaches the end.
+
+    The stretches lie at uneven distances, so that they keep step with no timetable.
+    """
+    within = within or record_of(site)
+    count = min(wanted or len(within), len(within), max(SAMPLE_READINGS // site.sensors, 1))
+    stretches = max(count // STRETCH_ROUNDS, 1)
+    shares = (np.arange(stretches) + np.append(np.random.default_rng(0).random(stretches - 1), 1)) / stretches
+    skipped = ((len(within) - count) * shares).astype(np.int64)
+    return [within[at] for at in np.arange(count) + skipped[np.arange(count) * stretches // count]]
 
 
 def delays_within(site: Site, rounds: int, longest_s: float) -> list[int]:
@@ -127,7 +143,7 @@ def tune(site: Site, rounds: list[int], sound: range | None = None, delays: Sequ
     """The `delays` rise. Without any it keeps the site's."""
     delays = delays or [site.alarms.on_rounds]
     is_sound = np.array([number in sound for number in rounds]) if sound else None
-    tuners = [_Tuner(site, index, steps, is_sound) for index, steps in enumerate(_steps(site, rounds))]
+    tuners = [_Tuner(site, index, *own, is_sound) for index, own in enumerate(_steps(site, rounds))]
     tried = {delay: [tuner.suggestion(delay) for tuner in tuners] for delay in delays}
     healthy = np.array([[each.healthy for each in tried[delay] if each] for delay in delays])
     delay = delays[int((healthy < DELAY_GAIN * healthy[-1]).all(axis=1).argmax())]
@@ -137,29 +153,59 @@ def tune(site: Site, rounds: list[int], sound: range | None = None, delays: Sequ
         {each: [own.threshold if own else None for own in found] for each, found in tried.items()},
         [tuner.tuning(delay, own) if own else None for tuner, own in chosen],
         [tuner.limits(delay, own) for tuner, own in chosen],
+        [tuner.days for tuner in tuners],
     )
 
 
-def _steps(site: Site, rounds: list[int]) -> list[Table]:
-    """By channel. Single precision halves the time, and is exact for all but the widest converters."""
-    read, order = site.readings(np.arange(site.sensors)), np.argsort(site.channel_of, kind="stable")
-    order = order[site.measures(order)]
-    table: Table = np.empty((len(rounds), len(order)), np.float32)
-    for row, steps in enumerate(map(read, rounds)):
-        if table.dtype == np.float32 and (np.abs(steps) > 2**23).any():
-            table = table.astype(np.float64)
-        table[row] = steps[order]
-    return np.split(table, np.cumsum(list(site.channel_sizes.values()))[:-1], axis=1)
+def _steps(site: Site, rounds: list[int]) -> list[tuple[NDArray[np.int64], Table]]:
+    """By channel: the sensors that it has under any revision, and their readings while they are in it.
+
+    Single precision halves the time, and is exact for all but the widest converters.
+    """
+    spells = History.played(site).spells(range(rounds[-1] + 1))
+    sensors = [members_of([revised for revised, _ in spells], lane) for lane in site.lanes]
+    tables: list[Table] = [np.full((len(rounds), len(each)), np.nan, np.float32) for each in sensors]
+    for revised, numbers in spells:
+        read = revised.readings(np.arange(revised.sensors))
+        own = [members_of([revised], lane) for lane in site.lanes]
+        columns = [np.searchsorted(every, each) for every, each in zip(sensors, own, strict=True)]
+        scales = [
+            revised.resolutions(each) / channel.resolution
+            for each, channel in zip(own, site.channels, strict=True)
+        ]
+        for row in range(bisect_left(rounds, numbers.start), bisect_left(rounds, numbers.stop)):
+            read_now = read(rounds[row])
+            for index, table in enumerate(tables):
+                steps = np.rint(read_now[own[index]] * scales[index])
+                if table.dtype == np.float32 and (np.abs(steps) > 2**23).any():
+                    tables[index] = table.astype(np.float64)
+                tables[index][row, columns[index]] = steps
+    return list(zip(sensors, tables, strict=True))
+
+
+def members_of(sites: Iterable[Site], lane: int) -> NDArray[np.int64]:
+    """The sensors that a channel has under any of these revisions."""
+    found = np.empty(0, np.int64)
+    for site in sites:
+        sensors = np.arange(site.sensors)
+        found = np.union1d(found, sensors[site.measures(sensors) & (site.lanes_of(sensors) == lane)])
+    return found
 
 
 class _Tuner:
     """One channel. `sound` says which rows of `steps` are known to be so."""
 
-    def __init__(self, site: Site, channel: int, steps: Table, sound: NDArray[np.bool_] | None) -> None:
-        self._site, self._channel = site, site.channels[channel]
-        self._sensors = np.flatnonzero(site.channel_of == channel)
-        self._days = (len(steps) if sound is None else sound.sum()) * site.interval_s / DAY_S
+    def __init__(
+        self,
+        site: Site,
+        index: int,
+        sensors: NDArray[np.int64],
+        steps: Table,
+        sound: NDArray[np.bool_] | None,
+    ) -> None:
+        self._site, self._index, self._channel, self._sensors = site, index, site.channels[index], sensors
         counts = np.count_nonzero(~np.isnan(steps), axis=1)
+        self.days = _days_read(site, sensors, (counts if sound is None else counts[sound]) > 0)
         self._most = int(counts.max(initial=0, where=True if sound is None else sound))
         # A round with no distance says nothing of any outlier.
         rows = slice(None) if (judged := counts >= min(self._most, 2)).all() else judged
@@ -188,14 +234,14 @@ class _Tuner:
 
     @cached_property
     def _heat_error(self) -> float:
-        per_kelvin = np.median(np.abs(self._site.per_kelvin(self._sensors)))
-        return float(THERMOMETER_K * per_kelvin / self._channel.resolution)
+        slopes = np.abs(self._site.per_kelvin(np.flatnonzero(self._site.channel_of == self._index)))
+        return float(THERMOMETER_K * np.median(slopes) / self._channel.resolution) if len(slopes) else 0
 
     def _known_sound(self, table: Table) -> Table:
         return table if self._sound is None or self._sound.all() else table[self._sound]
 
     def suggestion(self, delay: int) -> _Suggestion | None:
-        if self._most < 2:
+        if self._most < 2 or len(self._sensors) < LEAST_PEERS:
             return None
         distance, resolution = self._distance, self._channel.resolution
         height, least = heights(distance, delay), max(self._grain, self._heat_error)
@@ -266,7 +312,7 @@ class _Tuner:
         if suggestion and self._sound is None:
             steps = steps.take(np.delete(np.arange(steps.shape[1]), suggestion.odd), axis=1)
         some = steps[:: len(steps) // GLANCE_ROUNDS + 1]
-        if self._days < LIMIT_DAYS or np.isnan(some).all():
+        if self.days < LIMIT_DAYS or np.isnan(some).all():
             return ()
         centre, resolution, found = round(float(np.nanmedian(some))), self._channel.resolution, {}
         least = LIMIT_THRESHOLDS * (suggestion.threshold if suggestion else self._grain)
@@ -277,7 +323,19 @@ class _Tuner:
             for name, reach in (narrow, lasting), (wide, LIMIT_ROOM * max(float(np.nanmax(off)), lasting)):
                 grain = max(10.0 ** math.floor(math.log10(reach * resolution / 4)) / resolution, 1)
                 found[name] = sign * round(math.ceil((sign * centre + reach) / grain) * grain)
-        return tuple(Limit(name, found[name]) for name in LIMIT_NAMES)
+        return passable(self._site, self._index, tuple(Limit(name, found[name]) for name in LIMIT_NAMES))
+
+
+def _days_read(site: Site, sensors: NDArray[np.int64], read: NDArray[np.bool_]) -> float:
+    """A round with readings stands for the time until the next, unless that is long enough for an alarm."""
+    paces = (
+        pace for start, stop, pace in slow_stretches(site) if ((start <= sensors) & (sensors < stop)).any()
+    )
+    pace = max(paces, default=1)
+    waits = np.diff(np.flatnonzero(read), append=len(read))
+    return float(
+        np.where(waits <= pace * site.alarms.unreached_rounds, waits, pace).sum() * site.interval_s / DAY_S
+    )
 
 
 def _mean_outliers(distance: Table, limit: int) -> float:

@@ -1,0 +1,152 @@
+"""What `tune` says of a site whose truth is known, against a backtest of the file that it wrote."""
+
+import re
+from collections import defaultdict
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+
+from oddspan import Results
+from oddspan.cli import tuning
+from oddspan.launch.backtest import backtest
+from oddspan.log.decision import members
+from oddspan.site.load import load_site
+
+STEP_S, DAY, SIZE = 600, 144, 20
+CHANNELS = "hangers", "deck"
+NAMES = [f"{channel[0].upper()}{number}" for channel in CHANNELS for number in range(SIZE)]
+
+
+def write(folder, readings, query="", toml=""):
+    """A row for each round. One without any reading is left out of the file."""
+    channels = "".join(
+        f"[channels.{name}]\nresolution = 0.1\nk = 1\nthreshold = 0.3\n{query}" for name in CHANNELS
+    )
+    (folder / "site.toml").write_text(f"{channels}[readings]\ninterval_seconds = {STEP_S}\n{toml}")
+    (folder / "gateways.csv").write_text("gateway,x,y,z\nG,0,5,0\n")
+    write_roster(folder)
+    with (folder / "readings.csv").open("w") as file:
+        print("time", *NAMES, sep=",", file=file)
+        for number in np.flatnonzero(np.isfinite(readings).any(axis=1)).tolist():
+            time = datetime(2027, 3, 1, tzinfo=UTC) + timedelta(seconds=STEP_S * number)
+            cells = (f"{each:.2f}".replace("nan", "") for each in readings[number])
+            print(time.isoformat(), *cells, sep=",", file=file)
+
+
+def write_roster(folder, **zeros):
+    folder.mkdir(parents=True, exist_ok=True)
+    rows = (
+        f"{name},{CHANNELS[n // SIZE]},{5 * n},0,0,{zeros.get(name, 0)}\n" for n, name in enumerate(NAMES)
+    )
+    (folder / "sensors.csv").write_text("sensor,channel,x,y,z,zero\n" + "".join(rows))
+
+
+def noise(rounds, seed=0):
+    return np.random.default_rng(seed).normal(0, 1, (rounds, len(NAMES)))
+
+
+@pytest.fixture
+def tuned(tmp_path, capsys):
+    def run(**options):
+        """What it says of each channel."""
+        tuning.tune(tmp_path, out=tmp_path / "site.toml", **options)
+        return re.split(r"\n(?:hangers|deck) \(.*\n", capsys.readouterr().out)[1:]
+
+    return run
+
+
+def backtested(folder):
+    """By channel and kind, the names of the sensors whose alarms rose."""
+    site, found = load_site(folder), [defaultdict(set), defaultdict(set)]
+    backtest(site, folder / ".out", site.rounds, lambda _: None)
+    for event in Results(folder / ".out").events():
+        for sensor in members(event.sensors.ranges) if event.change == "raised" else ():
+            found[sensor // SIZE][event.kind].add(NAMES[sensor])
+    return found
+
+
+def claims(said):
+    """By kind, the names that it gives and how many there are in all."""
+    lists = {"outlier": re.findall(r"It flags (.*), and no other", said)}
+    lists |= {kind: [names] for kind, names in re.findall(r"(\w+) alarms rise on .*: (.*)\.", said)}
+    for kind, found in lists.items():
+        for names, more in (re.fullmatch(r"(.*?)(?: and (\d+) more)?", each).groups("0") for each in found):
+            yield kind, set(names.split(", ")), names.count(",") + 1 + int(more)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_every_alarm_that_it_names_or_denies_is_that_of_a_backtest(tmp_path, tuned, seed):
+    rng, readings = np.random.default_rng(seed), noise(rounds := 4 * DAY, seed)
+    broken, timetabled, dead, stuck, replaced = rng.choice(len(NAMES), 5, replace=False).tolist()
+    when, has = rng.integers(DAY, 3 * DAY, 5).tolist(), rng.random(8) < 0.5
+    readings[when[0] :, broken] -= 40 * has[0]
+    readings[np.arange(rounds) % DAY < 5, timetabled] += 30 * has[1]
+    if has[2]:
+        readings[when[1] :, dead] = np.nan
+    if has[3]:
+        readings[when[2] :, stuck] = 0.1
+    if has[4]:
+        readings[when[3] :, replaced] += 500
+        write_roster(tmp_path / f"revisions/{when[3]}", **{NAMES[replaced]: 500})
+    if has[5]:
+        readings[when[4] : when[4] + 40] = np.nan
+    if has[6]:
+        readings[np.arange(rounds) % 3 > 0, SIZE:] = np.nan
+    write(
+        tmp_path,
+        readings,
+        "low = -1.5\n" * int(has[7]),
+        f"due_seconds = {{deck = {3 * STEP_S}}}" * int(has[6]),
+    )
+    for said, true in zip(tuned(rounds=[None, DAY][seed % 2]), backtested(tmp_path), strict=True):
+        assert {kind: count for kind, _, count in claims(said)} == {
+            kind: len(own) for kind, own in true.items()
+        }
+        assert all(names <= true[kind] for kind, names, _ in claims(said))
+        assert ("It raises no alarm" in said) == (not true)
+        assert NAMES[replaced] not in true.get("outlier", ()) or seed % 2 or not has[4]
+
+
+def false_alarms_a_day(said):
+    return float(re.search(r"0\.3\* +([\d,.]+)", said)[1].replace(",", ""))
+
+
+def test_a_gap_is_not_time_that_was_judged(tmp_path, tuned):
+    write(tmp_path, readings := noise(DAY // 2))
+    whole = tuned()[0]
+    write(tmp_path, np.insert(readings, [DAY // 4] * 3 * DAY, np.nan, axis=0))
+    parted = tuned()[0]
+    assert false_alarms_a_day(parted) == false_alarms_a_day(whole) > 0
+    assert "cover 12.0 hours" in parted and "Suggested limits" not in parted
+
+
+def test_a_slow_loggers_readings_cover_the_time_between_them(tmp_path, tuned):
+    readings = noise(DAY // 2)
+    readings[np.arange(len(readings)) % 12 > 0, SIZE:] = np.nan
+    write(tmp_path, readings, toml=f"due_seconds = {{deck = {12 * STEP_S}}}")
+    assert ["cover 12.0 hours" in said for said in tuned()] == [True, True]
+
+
+def test_a_replaced_gauge_is_judged_by_its_revised_zero(tmp_path, tuned):
+    readings = noise(2 * DAY)
+    readings[DAY:, 3] += 500
+    write(tmp_path, readings)
+    write_roster(tmp_path / f"revisions/{DAY}", H3=500)
+    said = tuned()[0]
+    assert "It raises no alarm" in said and "H3" not in said and "0 of 0" in said
+
+
+def test_a_channel_that_begins_after_the_sound_period_is_not_said_to_have_no_readings(tmp_path, tuned):
+    readings = noise(2 * DAY) / 100
+    readings[:DAY, SIZE:] = np.nan
+    readings[DAY + 50 :, SIZE + 3] += 50
+    write(tmp_path, readings)
+    said = tuned(sound_to="100")[1]
+    assert "no round that the suggestions go by" in said and "It flags D3, and no other" in said
+
+
+def test_no_limit_is_suggested_that_lies_outside_the_range(tmp_path, tuned):
+    write(tmp_path, noise(2 * DAY).clip(-5, 5), "range = [-1000, 5]\n")
+    tuned()
+    assert [limit.name for limit in load_site(tmp_path).channels[0].limits] == ["low_low", "low"]
