@@ -30,7 +30,8 @@ def test_one_path_means_that_one_lost_link_or_relay_cuts_the_sensor_off(site_wit
 
 
 def test_check_describes_a_mesh_that_has_no_readings_yet(site_with, clean, capsys):
-    folder = site_with(links_csv=clean["links.csv"] + "Süd 2,G,0.1\nV4,G,1\n").folder
+    toml = clean["site.toml"].replace("threshold", "high")  # A pair is refused a threshold.
+    folder = site_with(site_toml=toml, links_csv=clean["links.csv"] + "Süd 2,G,0.1\nV4,G,1\n").folder
     (folder / "readings.csv").unlink()
     sites.check(folder)
     said = capsys.readouterr().out

@@ -324,6 +324,6 @@ def test_on_a_new_bridge_the_suggestions_flag_the_cracked_hangers_and_nothing_el
     sites.new(tmp_path, generated=True)
     tuning.tune(tmp_path)
     site, said = load_site(tmp_path), capsys.readouterr().out
-    assert said.count("Suggested: ") == len(site.channels)
+    assert said.count("Suggested: k") == len(site.channels)
     (flagged,) = re.findall(r"It flags (.*), and no other sensor", said)
     assert set(flagged.split(", ")) == {site.names[crack.sensor] for crack in site.cracks}

@@ -147,6 +147,6 @@ def test_a_channel_that_begins_after_the_sound_period_is_not_said_to_have_no_rea
 
 
 def test_no_limit_is_suggested_that_lies_outside_the_range(tmp_path, tuned):
-    write(tmp_path, noise(2 * DAY).clip(-5, 5), "range = [-1000, 5]\n")
+    write(tmp_path, noise(2 * DAY).clip(-3, 3), "range = [-1000, 3]\n")
     tuned()
     assert [limit.name for limit in load_site(tmp_path).channels[0].limits] == ["low_low", "low"]

@@ -14,7 +14,8 @@ def criteria_in(revision: Revision, counts: Mapping[str, int] | None) -> dict[st
             counts[each.name] if counts else None,
             each.k,
             each.threshold is not None,
-            bool(each.limits),
+            len(each.limits) > len(dead := revision.dead_limits.get(each.name, ())),
+            tuple(dead),
         )
         for each in revision.channels
     }

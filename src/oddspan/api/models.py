@@ -233,7 +233,8 @@ class Revision:
     first 1,000 of the `ended_count` that it has ended so far. Both are null while the station works out its
     alarms. `ended_sensors` names the sensor of each outlier among those ids.
     `channel_sensors` counts the sensors of each channel. It closed the period of learning of those that have
-    `learned`, which are given by number.
+    `learned`, which are given by number. Each of `slow` is a range of sensors and the rounds between their
+    due readings. `dead_limits` has the limits that lie outside their channel's range.
     """
 
     revision: int
@@ -249,6 +250,8 @@ class Revision:
     ended_sensors: dict[str, str] = field(default_factory=dict)
     channel_sensors: dict[str, int] = field(default_factory=dict)
     learned: list[tuple[int, int]] = field(default_factory=list)
+    slow: list[tuple[int, int, int]] = field(default_factory=list)
+    dead_limits: dict[str, list[LimitName]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -37,6 +37,8 @@ class RevisionViews:
             channels=site.channels,
             channel_sensors=site.channel_sensors,
             learned=site.learned,
+            slow=site.slow,
+            dead_limits=site.dead_limits,
             operator=revision.operator,
             ended_alarms=None if ended is None else shown,
             ended_count=None if ended is None else len(ended),

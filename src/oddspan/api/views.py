@@ -16,12 +16,14 @@ from oddspan.api.long import Body
 from oddspan.api.rosters import Rosters
 from oddspan.api.times import Times, unix_ms
 from oddspan.detect import spans
+from oddspan.detect.limits import LimitName
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.late import verdict_of
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
 from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.site import alarming
+from oddspan.site.due import slow_stretches
 from oddspan.site.history import History
 from oddspan.site.learning import read_line
 from oddspan.site.load import Site
@@ -195,6 +197,16 @@ class Views:
             return []
         sensors = np.arange(before.sensors)
         return ranges_of(before.learning(sensors) & ~site.learning(sensors) & site.in_use(sensors))
+
+    @property
+    def slow(self) -> list[tuple[int, int, int]]:
+        return slow_stretches(self._site)
+
+    @cached_property
+    def dead_limits(self) -> dict[str, list[LimitName]]:
+        return {
+            each.channel: [*each.dead_limits] for each in alarming.criteria_of(self._site) if each.dead_limits
+        }
 
     @cached_property
     def cannot_alarm(self) -> tuple[str, ...]:

@@ -10,11 +10,12 @@ from typing import Final, NamedTuple
 
 from oddspan.api.intervals import seconds
 from oddspan.api.models import Alarm, Event, Period, Place, Round, Works
-from oddspan.report.listings import Listing, Listings
+from oddspan.report.listings import Listing, Listings, Overshoot
 from oddspan.report.losses import ReportRoster
 
 _GRAVER_KINDS: Final = {"limit": 2, "outlier": 1}
 """An engineer has set a limit as a danger, while an outlier is only unusual."""
+_NAMED: Final = 20
 ACTING_ROUNDS: Final = 2
 """An action bears one of the last so many rounds before the next that is saved."""
 
@@ -36,22 +37,38 @@ class Case:
     listing: Listing | None = None
     """Of an outlier's active alarm, the period's last."""
     still_listed: bool = False
+    overshoot: float = 0
+    """Of a limit's active alarm, by how many thresholds it is passed at the period's end."""
+    resettable: bool | None = None
+    """Known only if the period reaches the present."""
 
     @property
     def awaits_reset(self) -> Event | None:
         """If it is active only because nobody has reset it, the event that says why."""
+        since = max(self.rises[-1].round, self.listing.round if self.listing else 0)
         hidden = [
-            each for each in self.events if each.change == "hidden" and each.number > self.rises[-1].number
+            each
+            for each in self.events
+            if each.change == "hidden" and each.number > self.rises[-1].number
+            if self.resettable or each.round >= since
         ]
-        return hidden[-1] if hidden and not (self.cleared or self.still_listed) else None
+        holds = not (self.cleared or self.still_listed) and self.resettable is not False
+        return hidden[-1] if hidden and holds else None
 
     @property
     def about_readings(self) -> bool:
         return self.worst.kind in _GRAVER_KINDS
 
     @property
+    def slight(self) -> bool:
+        """A limit that is passed by less than makes an outlier, or no longer, ranks with the outliers."""
+        return self.worst.kind == "limit" and not self.cleared and self.overshoot < 1
+
+    @property
     def thresholds(self) -> float:
         """How far out an outlier last lay, in multiples of d. Without a listing, its severity tells."""
+        if self.slight:
+            return self.overshoot
         return self.listing.thresholds if self.listing else 2.0 ** (self.shown.severity - 1)
 
     @cached_property
@@ -120,10 +137,8 @@ class Case:
         return list({each.action: each for each in self.events if each.action}.values())
 
 
-def cases(
-    events: Iterable[Event], rounds: range, selected: Sequence[int], start_s: float, listings: Listings
-) -> list[Case]:
-    """The gravest first. `events` must have the period's alarms from their first rise to the period's end.
+def cases(events: Iterable[Event], rounds: range, selected: Sequence[int], start_s: float) -> list[Case]:
+    """`events` must have the period's alarms from their first rise to the period's end.
 
     `selected` are the period's own among `rounds`. The others lie outside it, where the log's times go back.
     """
@@ -140,17 +155,53 @@ def cases(
         stands = not any(each.change == "cleared" for each in own)
         if stands or (_lies_in(own[-1], rounds, start_s) and not passed):
             by_subject[own[0].kind, own[0].reading.sensor if own[0].reading else alarm] += own
-    found = [Case(sorted(own, key=lambda each: each.number)) for own in by_subject.values()]
-    for case in found:
-        if (reading := case.worst.reading) and not case.cleared:
-            case.listing, case.still_listed = (
-                listings.latest.get(reading.sensor),
-                reading.sensor in listings.lasting,
-            )
+    return [Case(sorted(own, key=lambda each: each.number)) for own in by_subject.values()]
+
+
+def at_the_end(
+    found: list[Case],
+    now: Iterable[Alarm],
+    listings: Listings,
+    last_heard: Round | None,
+    roster: ReportRoster,
+) -> list[Case]:
+    """Tells the active ones how they stand at the period's end, and returns all with the gravest first.
+
+    There are alarms `now` only if the period reaches the present.
+    """
+    listed, beyond = {each.id: each for each in now if not each.cleared}, dict(listings.beyond)
+    active = sorted((case for case in found if not case.cleared), key=lambda case: -case.since.number)
+    for case in active:
+        if alarm := listed.get(case.since.alarm):
+            case.resettable = alarm.resettable
+        if reading := case.worst.reading:
+            case.listing = listings.latest.get(reading.sensor)
+            case.still_listed = reading.sensor in listings.lasting
         elif case.worst.kind == "limit":
-            is_named = not listings.beyond.keys().isdisjoint(case.latest.sensors.names)
-            case.still_listed = is_named or case.latest.channel in listings.beyond.values()
+            _take_beyond(case, active, beyond, roster)
+        else:
+            case.wanting = _wanting(case.since, alarm, last_heard, roster)
     return sorted(found, key=_gravity)
+
+
+def _take_beyond(case: Case, active: list[Case], beyond: dict[str, Overshoot], roster: ReportRoster) -> None:
+    """A channel's newest alarm has all that are beyond its limits, but for those of its older alarms."""
+
+    def raised_by(each: Case) -> set[str]:
+        return {place.name for rise in each.rises for place in roster.within(rise.sensors.ranges)}
+
+    channel, own = case.latest.channel, raised_by(case)
+    older = (each for each in active if each.worst.kind == "limit" and each.since.number < case.since.number)
+    theirs = set[str]().union(*map(raised_by, older))
+    names = [
+        name
+        for name, over in beyond.items()
+        if name in own or (over.channel == channel and name not in theirs)
+    ]
+    names.sort(key=lambda name: -beyond[name].thresholds)
+    case.overshoot = max([beyond.pop(name).thresholds for name in names], default=0)
+    case.still_listed, shown = bool(names), names[:_NAMED]
+    case.wanting = Group(len(names), shown, [roster.places[name] for name in shown if name in roster.places])
 
 
 def acted_s(event: Event, stop: int) -> float:
@@ -171,13 +222,13 @@ def _gravity(case: Case) -> tuple[float | str, ...]:
 
     Among equals the order is the dashboard's: new, standing, shelved, and then the newest first.
     """
-    kind = _GRAVER_KINDS.get(case.worst.kind, 0)
+    kind = _GRAVER_KINDS.get(case.worst.kind, 0) - case.slight
     doubt = bool(case.cleared), not kind, bool(case.awaits_reset), case.uncertain
     heed = case.shelved, case.acknowledged
     return *doubt, -kind, -case.thresholds, *heed, -case.since.round, case.since.alarm
 
 
-def wanting(
+def _wanting(
     rise: Event, listed: Alarm | None, last_heard: Round | None, roster: ReportRoster
 ) -> Group | None:
     """The sensors that keep a shared alarm active. It is `listed` only if the period reaches the present."""

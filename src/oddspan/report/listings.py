@@ -1,9 +1,10 @@
 """How far out each outlier last lay. An alarm's events tell only of the moments at which it rose."""
 
 from collections.abc import Iterable
+from math import inf
 from typing import NamedTuple
 
-from oddspan.api.models import ChannelInfo, Revision, Round
+from oddspan.api.models import Breach, ChannelInfo, Revision, Round
 
 
 class Listing(NamedTuple):
@@ -19,10 +20,22 @@ class Listing(NamedTuple):
         return self.distance / (self.settings.threshold or self.settings.resolution)
 
 
+class Overshoot(NamedTuple):
+    channel: str
+    thresholds: float
+    """Of the furthest reading beyond the limit. Infinite without a d, and for the wider limits."""
+
+
 def beyond_limits(verdict: Round) -> dict[str, str]:
     """Each such sensor's channel."""
     channels = verdict.channels.items()
     return {sensor: name for name, channel in channels for each in channel.beyond for sensor in each.sensors}
+
+
+def _thresholds(breach: Breach, settings: ChannelInfo) -> float:
+    if breach.limit in ("low", "high") and settings.threshold and breach.furthest:
+        return abs(breach.furthest[0].value - settings.limits[breach.limit]) / settings.threshold
+    return inf
 
 
 class Listings:
@@ -33,8 +46,8 @@ class Listings:
         self.latest: dict[str, Listing] = {}
         self.lasting: set[str] = set()
         """The sensors that no verdict since their latest listing has shown to be ordinary."""
-        self.beyond: dict[str, str] = {}
-        """Those that none has shown to be back within its limits, each with its channel."""
+        self.beyond: dict[str, Overshoot] = {}
+        """Those that none has shown to be back within their limits."""
         self.first_beyond: dict[str, str] = {}
         """When each sensor first passed a limit, the earliest first."""
 
@@ -56,10 +69,14 @@ class Listings:
                 for name in self.lasting
                 if name in missing or self.latest[name].settings.name in unjudged
             }
-            self.beyond = {name: channel for name, channel in self.beyond.items() if name in missing}
+            self.beyond = {name: own for name, own in self.beyond.items() if name in missing}
         listed = self.of(verdict)
-        for sensor, channel in beyond_limits(verdict).items():
-            self.beyond[sensor] = channel
+        for name, channel in verdict.channels.items():
+            settings = self._settings[verdict.revision, name]
+            # The wider limit comes last, and so stays.
+            for breach in sorted(channel.beyond, key=lambda each: len(each.limit)):
+                self.beyond |= dict.fromkeys(breach.sensors, Overshoot(name, _thresholds(breach, settings)))
+        for sensor in beyond_limits(verdict):
             self.first_beyond.setdefault(sensor, verdict.time)
         self.latest |= listed
         self.lasting.update(listed)

@@ -4,9 +4,9 @@ Each round is judged by itself. Damage goes unseen in a blind round, however soo
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import lru_cache
-from itertools import compress
+from itertools import compress, pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -23,15 +23,29 @@ _FEW_SHARE: Final = 0.25
 """So many dead sensors are no part of the structure, unless they are over this share of a small channel."""
 _STRETCH: Final = 100
 """Sensors in a row along the structure. Half of them are a part, however many more the site has."""
+_APART_SHARE: Final = 0.25
+"""Missing sensors lie apart if so much of a stretch lies between them."""
+_MOST_STRETCHES: Final = 3
+"""More are given as one box."""
 _UNKNOWN: Final = None
 """The channel of a sensor that the layout lacks, as that is a sample, or as an earlier version kept none."""
 
 
 class SensorGroup(NamedTuple):
-    """Some sensors. `places` are those that are known."""
+    """Some sensors. The places that are known come in `stretches`, which lie apart along the structure."""
 
     sensors: int
-    places: list[Place]
+    stretches: list[list[Place]]
+
+
+class Shortfall(NamedTuple):
+    """Of an exact round."""
+
+    missing: int
+    """The sensors whose reading is due and has not come."""
+    covered_share: float
+    resting: frozenset[str]
+    """The channels that have no reading, and owe none."""
 
 
 class ReportRoster:
@@ -53,6 +67,10 @@ class ReportRoster:
         self.whole = not self.sizes[_UNKNOWN]
         counts = revision.channel_sensors or (Counter(self.channels.values()) if self.whole else None)
         self.criteria = criteria_in(revision, counts)
+        self.paces = {
+            place.name: pace for start, stop, pace in revision.slow for place in self.within([(start, stop)])
+        }
+        """The rounds between due readings, of the sensors that are not due in every round."""
         self.blind_part: Callable[[tuple[str, ...]], frozenset[str]] = lru_cache(1)(self._blind_part)
         """An outage lacks the same thousands of sensors in round after round."""
 
@@ -61,8 +79,23 @@ class ReportRoster:
         cuts = np.searchsorted([place.number for place in places], ranges).tolist()
         return [place for start, stop in cuts for place in places[start:stop]]
 
+    def stretches(self, names: Iterable[str]) -> list[list[str]]:
+        """Those with a known place, in the order of the structure, and parted where they lie apart."""
+        along = sorted(filter(self.ranks.__contains__, names), key=self.ranks.__getitem__)
+        steps = np.diff([self.ranks[name] for name in along])
+        cuts = (np.flatnonzero(steps > max(_APART_SHARE * min(_STRETCH, len(self.ranks)), _FEW)) + 1).tolist()
+        return [along[start:stop] for start, stop in pairwise([0, *cuts, len(along)]) if along]
+
     def _blind_part(self, missing: tuple[str, ...]) -> frozenset[str]:
-        """Those of a round's missing sensors that are much of their channel, or most of a stretch."""
+        """The missing sensors of each stretch that is blind by itself, or else those that are so together."""
+        if not (together := self._too_many(missing)):
+            return together
+        parts = [each for each in self.stretches(missing) if self._too_many(each)]
+        rest = set(missing).difference(*parts)
+        return self._too_many(rest).union(*parts)
+
+    def _too_many(self, missing: Collection[str]) -> frozenset[str]:
+        """Those that are much of their channel, or most of a stretch."""
         by_channel: dict[str | None, list[str]] = defaultdict(list)
         for name in missing:
             by_channel[self.channels.get(name, _UNKNOWN)].append(name)
@@ -104,15 +137,18 @@ class Losses:
         self.last_heard: Round | None = None
         """The last round that was not refused."""
         self._exact = 0
+        self._last_read: dict[str, int] = {}
+        """By slow sensor, the round of its last reading. Without one, it is the round before its first."""
         self._due = Counter[str]()
         self._revision = self._credited = 0
-        self._blind = set[int]()
+        self._blind: dict[int, int] = {}
+        """The rounds that lack a part, each with its revision."""
         self._in_part: dict[str, tuple[int, Place | None]] = {}
         """The sensors of the part that is blind now, each with the round since which it has been in it."""
         self._parts: dict[range, dict[str, Place | None]] = defaultdict(dict)
         """The sensors that have left it, by the rounds in which they were in it."""
 
-    def take(self, round: Round, time_s: float) -> None:
+    def take(self, round: Round, time_s: float) -> Shortfall:
         if round.revision != self._revision:
             self._credit()
             self._revision = round.revision
@@ -120,17 +156,34 @@ class Losses:
         self.criteria[round.revision] = roster.criteria
         self.last_heard = self.last_heard if round.status == "refused" else round
         if round.status not in ("complete", "partial"):
-            return
-        missing = (*round.unreached, *round.no_reading)
+            return Shortfall(0, 0, frozenset())
+        missing, shortfall = self._overdue(round, roster)
         self.missing_since_s = {name: self.missing_since_s.get(name, time_s) for name in missing}
         self.missed.update(missing)
         self._exact += 1
         if part := roster.blind_part(missing) if missing else frozenset():
-            self._blind.add(round.round)
+            self._blind[round.round] = round.revision
         self._leave_part(self._in_part.keys() - part, round.round)
         self._in_part |= {
             name: (round.round, roster.places.get(name)) for name in part - self._in_part.keys()
         }
+        return shortfall
+
+    def _overdue(self, round: Round, roster: ReportRoster) -> tuple[tuple[str, ...], Shortfall]:
+        """A slow sensor's reading is spread over the rounds up to its next, so that all weigh alike."""
+        lacking, paces = (*round.unreached, *round.no_reading), roster.paces
+        unread = paces.keys() & lacking if paces else set()
+        self._last_read = {
+            name: self._last_read.get(name, round.round - 1) if name in unread else round.round
+            for name in paces
+        }
+        resting = {name for name in unread if round.round - self._last_read[name] < paces[name]}
+        missing = tuple(name for name in lacking if name not in resting)
+        due = round.covered + len(lacking) - sum(1 - 1 / pace for pace in paces.values())
+        missed = sum(1 / paces.get(name, 1) for name in missing)
+        counts = Counter(roster.channels[name] for name in resting)
+        idle = frozenset(channel for channel, count in counts.items() if count == roster.sizes[channel])
+        return missing, Shortfall(len(missing), max(0, 1 - missed / due) if due else 0, idle)
 
     def close(self) -> None:
         self._credit()
@@ -145,7 +198,11 @@ class Losses:
         for lasted, sensors in self._parts.items():
             if lasted.start < rounds.stop and rounds.start < lasted.stop:
                 lost |= sensors
-        return SensorGroup(len(lost), [place for place in lost.values() if place])
+        known = {name: place for name, place in lost.items() if place}
+        stretches = self.roster(self._blind[rounds.start]).stretches(known)
+        if len(stretches) > _MOST_STRETCHES or sum(map(len, stretches)) < len(known):
+            stretches = [[*known]]
+        return SensorGroup(len(lost), [[known[name] for name in each] for each in stretches])
 
     def _leave_part(self, names: set[str], round: int) -> None:
         for name in names:

@@ -12,7 +12,7 @@ from oddspan.api.intervals import RoundTime, after_standstills, intervals_s, sec
 from oddspan.api.models import PLAYED_OUT, ChannelInfo, Overview, Place, Revision, RoundValues
 from oddspan.api.trends import sampled
 from oddspan.errors import UserError
-from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, cases, wanting, works_in
+from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, at_the_end, cases, works_in
 from oddspan.report.late import late_runs
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
@@ -87,12 +87,9 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         raise UserError(_NO_ROUND)
     earlier = results.events(range(rounds.stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
     events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
-    found = cases(events, rounds, selected, service.start_s, listings)
-    if shared := [case for case in found if not (case.cleared or case.about_readings)]:
-        now = results.alarms() if rounds.stop == whole.stop else ()
-        listed, roster = {each.id: each for each in now if not each.cleared}, losses.roster(last.revision)
-        for case in shared:
-            case.wanting = wanting(case.since, listed.get(case.since.alarm), losses.last_heard, roster)
+    found = cases(events, rounds, selected, service.start_s)
+    now = results.alarms() if found and rounds.stop == whole.stop else ()
+    found = at_the_end(found, now, listings, losses.last_heard, losses.roster(last.revision))
     outliers = [case for case in found if case.worst.reading]
     values = lru_cache(1)(lambda span: list(results.round_values(span)))
     usual_s = service.last_interval_s

@@ -72,6 +72,7 @@ class _Tally(NamedTuple):
     reason: str | None
     covered: int
     missing: int
+    covered_share: float
     revision: int
     too_few: tuple[str, ...]
 
@@ -105,8 +106,7 @@ class Availability:
         """`losses` is filled on the way."""
         tallies = []
         for each in rounds:
-            tallies.append(_tally(each))
-            losses.take(each, tallies[-1].time_s)
+            tallies.append(_tally(each, losses))
         times_s = [each.time_s for each in tallies]
         round_times = [RoundTime(each.round, each.time_s) for each in tallies]
         own_s, before, next_s, stated = intervals(round_times or [period.before])
@@ -126,10 +126,7 @@ class Availability:
             start_s = max(stood_s, period.since_s or stood_s)
 
         lacks = [_lack(each, losses) for each in tallies]
-        shares = [
-            (not lack, each.exact * each.covered / max(1, each.covered + each.missing))
-            for each, lack in zip(tallies, lacks, strict=True)
-        ]
+        shares = [(not lack, each.covered_share) for each, lack in zip(tallies, lacks, strict=True)]
         totals_s = np.cumsum([(0, 0), *(np.reshape(shares, (-1, 2)) * (ends_s - starts_s)[:, None])], axis=0)
         # After its newest round, a station knows by itself whether it stands still.
         known = [*stated[: len(tallies)], stated[-1] or next_s is None]
@@ -184,11 +181,13 @@ class Availability:
         return list(map(Slice, *(each.tolist() for each in columns)))
 
 
-def _tally(round: Round) -> _Tally:
-    counts = round.covered, len(round.unreached) + len(round.no_reading)
-    too_few = tuple(name for name, verdict in round.channels.items() if verdict.too_few)
-    head = round.round, seconds(round.time), round.status, round.reason
-    return _Tally(*head, *counts, round.revision, too_few)
+def _tally(round: Round, losses: Losses) -> _Tally:
+    missing, share, resting = losses.take(round, time_s := seconds(round.time))
+    too_few = tuple(
+        name for name, verdict in round.channels.items() if verdict.too_few and name not in resting
+    )
+    head = round.round, time_s, round.status, round.reason
+    return _Tally(*head, round.covered, missing, share, round.revision, too_few)
 
 
 def _lack(tally: _Tally, losses: Losses) -> tuple[Lack, tuple[str, ...]] | None:

@@ -76,6 +76,13 @@ class RecordBookmarks:
         """Whether its first so many records have that running checksum."""
         return count <= len(self) and int(self._running[count - 1]) == running
 
+    def is_known_by(self, count: int) -> bool:
+        """Whether its first so many records could be no others: they have dates, or one never recurs."""
+        if self.zone(0) is not None:
+            return True
+        _, firsts, counts = np.unique(self._checksums, return_index=True, return_counts=True)
+        return bool((firsts[counts == 1] < count).any())
+
     def like(self, mark: Bookmark) -> list[int]:
         """The records that have the values of the bookmark's."""
         found: list[int] = np.flatnonzero(self._checksums == mark.checksum).tolist()
@@ -88,7 +95,7 @@ class RecordBookmarks:
     def next_after(self, mark: Bookmark) -> int | None:
         """The record to go on with, or None if the operator must say."""
         if self.begins_with(mark.count, mark.running) and self._is_at(mark.count - 1, mark):
-            return mark.count
+            return mark.count if self.is_known_by(mark.count) else None
         alike = self.like(mark)
         if len(alike) == 1 and self._is_at(alike[0], mark):
             return alike[0] + 1

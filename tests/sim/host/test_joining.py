@@ -10,6 +10,7 @@ import pytest
 from msgspec import msgpack, structs
 
 from harness.downloads import DAY, STEP, Rig, answer, live, write_download
+from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from oddspan.api.times import unix_ms
 from oddspan.log.decision import Decision
@@ -131,6 +132,21 @@ def test_a_download_that_is_not_in_doubt_goes_on_unasked_whatever_first_round_sa
             id="the readings repeat",
         ),
         pytest.param(file(range(9), None), file(range(9, 20), None), id="a file without dates is replaced"),
+        pytest.param(
+            file(range(9), None, value=lambda _: 1),
+            file(range(9, 20), None, value=lambda _: 1),
+            id="stuck gauges without dates have a longer next download",
+        ),
+        pytest.param(
+            file(range(9), None, value=lambda id: id % 3),
+            file(range(9, 22), None, value=lambda id: id % 3),
+            id="readings without dates repeat",
+        ),
+        pytest.param(
+            file(range(9), None, value=lambda id: id % 3),
+            file(range(22), None, value=lambda id: id % 3),
+            id="readings without dates repeat, and the file has grown",
+        ),
     ],
 )
 def test_a_download_in_doubt_is_asked_about_and_an_offered_answer_plays_each_record_once(
@@ -314,3 +330,12 @@ def test_loggers_lives_show_a_planted_bug(tmp_path, bug):
     with PLANTED[bug], pytest.raises(BrokenPromise):
         for seed in range(400):
             live(seed, tmp_path)
+
+
+@known_issue("it equals a true next download in every byte")
+def test_the_last_file_with_later_times_and_other_values_is_not_played_again(tmp_path):
+    rig = after(tmp_path, file(range(9)))
+    site, _ = file(range(9), lambda id: plain(id + 72), value=lambda id: 1.5 * id + 0.25)(tmp_path / "second")
+    question = rig.place(site)
+    with symptom():
+        assert question

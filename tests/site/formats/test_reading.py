@@ -195,7 +195,12 @@ def test_check_tells_of_what_is_allowed_but_probably_unmeant(site_with, clean):
         sensors_csv=clean["sensors.csv"].replace("zero", "offset") + "V5,vibration,0,0,0\n",
         events_csv="round,second,action,a,b,value\n3,0,link_loss,H1,V4,1\n",
     ).check()
-    wanted = ["column 'offset'", "no path to a gateway: 1 (V5)", "no sensor has a reading: 1 of 3"]
+    wanted = [
+        "column 'offset'",
+        "no path to a gateway: 1 (V5)",
+        "use limits",
+        "no sensor has a reading: 1 of 3",
+    ]
     wanted += ["no reading in any round: 1 (V5)", "never apply: 1", "such as H1 and V4"]
     assert len(notices) == len(wanted)
     assert all(words in notice for words, notice in zip(wanted, notices, strict=True))

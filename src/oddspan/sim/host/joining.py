@@ -76,6 +76,8 @@ class Joining:
         # A lone station may have played further records than the pair has heard of.
         if self._end.marked_by == placing.number and not self.has_played_part():
             return False
+        if len(records) > file.records and not records.is_known_by(file.records):
+            return False
         return records.begins_with(file.records, file.checksum) and dating == file.datings[-1][1]
 
     def has_played_part(self) -> bool:

@@ -1,0 +1,89 @@
+"""The report describes each alarm and each gap as it stood, and counts only readings that were due."""
+
+import re
+
+import numpy as np
+import pytest
+
+from harness.sites import write_site
+from harness.web.reports import words
+from oddspan.launch.backtest import backtest
+from oddspan.site.load import load_site
+
+QUERY = {"k": 2, "threshold": 10}
+
+
+def backtested(folder, readings, channels=None, toml="", **more):
+    sensors = readings.shape[1]
+    links = [(sensor, sensors) for sensor in range(sensors)]
+    write_site(folder / "site", readings, links, channels=channels or {"strain": QUERY}, **more)
+    with (folder / "site/site.toml").open("a") as settings:
+        settings.write(toml)
+    backtest(load_site(folder / "site"), folder / "out", len(readings), lambda _: None)
+    return folder / "out"
+
+
+def time_of(out, number):
+    return re.search(r'"time":"(.*?)"', (out / "rounds.jsonl").read_text().splitlines()[number])[1]
+
+
+@pytest.mark.parametrize("after", [0, 30], ids=["up to now", "a past period"])
+def test_an_outlier_that_came_back_after_it_was_resettable_is_not_said_to_await_a_reset(tmp_path, after):
+    readings = np.zeros((100 + after, 20))
+    readings[5:10, 3] = readings[40:99, 3] = 200
+    readings[20:, 9] = -14
+    out = backtested(tmp_path, readings)
+    text = words(out, end=time_of(out, 99))
+    assert "The gravest is S3" in text and "until an engineer resets it" not in text
+
+
+def test_an_outlier_that_has_become_resettable_a_second_time_awaits_its_reset(tmp_path):
+    readings = np.zeros((100, 20))
+    readings[5:10, 3] = readings[40:60, 3] = 200
+    assert "until an engineer resets it" in words(backtested(tmp_path, readings))
+
+
+@pytest.mark.parametrize(("over", "gravest"), [(2, "S30,"), (40, "1 sensor of strain beyond a limit")])
+def test_a_limit_alarm_counts_and_ranks_by_those_that_are_still_beyond(tmp_path, over, gravest):
+    readings = np.full((60, 40), 95.0)
+    readings[5:15, :14] = 120
+    readings[15:, 0] = 100 + over
+    readings[20:, 30] = 0
+    text = words(backtested(tmp_path, readings, {"strain": QUERY | {"high": 100}}))
+    assert f"The gravest is {gravest}" in text and "1 sensor of strain beyond a limit S0 at x 0," in text
+
+
+@pytest.mark.parametrize(
+    ("off", "where"),
+    [
+        ([*range(5, 45)], "40 sensors at x 5 to 44, y 0, z 0 m, for"),
+        ([*range(5, 45), *range(200, 240)], "80 sensors at x 5 to 44, y 0, z 0 m and at x 200 to 239, y 0"),
+    ],
+)
+def test_a_blind_part_does_not_reach_to_a_lone_dead_sensor(tmp_path, off, where):
+    readings = np.zeros((12, 300))
+    readings[4:, [*off, 290]] = np.nan
+    channels, channel_of = {"strain": QUERY, "tilt": QUERY}, np.arange(300) % 10 // 9
+    assert f"was of {where}" in words(backtested(tmp_path, readings, channels, channel_of=channel_of))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_coverage_is_the_share_of_the_due_readings_that_came(tmp_path, seed):
+    rng, rounds = np.random.default_rng(seed), 240
+    pace, slow = int(rng.choice([2, 5, 20])), int(rng.choice([10, 20, 40]))
+    due = np.ones((rounds, 40), bool)
+    due[np.arange(rounds) % pace > 0, 40 - slow :] = False
+    came = due & (rng.random(due.shape) >= 0.2 * (seed % 3 > 0))
+    came[0] = True
+    channels = {"strain": QUERY, "tilt": QUERY}
+    toml = f"[readings]\ndue_seconds = {{tilt = {30 * pace}}}\n"
+    readings, channel_of = np.where(came, 0, np.nan), (np.arange(40) >= 40 - slow).astype(int)
+    text = words(backtested(tmp_path, readings, channels, toml, channel_of=channel_of))
+    coverage = float(re.search(r"Coverage ([\d.]+)%", text)[1])
+    assert coverage == pytest.approx(100 * came.sum() / due.sum(), abs=0.011)
+    assert ("Availability 100%" in text and "missing at times" not in text) == (came == due).all()
+
+
+def test_a_limit_outside_the_range_is_said_not_to_alarm(tmp_path):
+    out = backtested(tmp_path, np.zeros((5, 8)), {"strain": {"range": [-20, 20], "high": 25}})
+    assert "cannot alarm by high" in words(out)
