@@ -38,7 +38,7 @@ class SensorGroup(NamedTuple):
     stretches: list[list[Place]]
 
 
-class Shortfall(NamedTuple):
+class RoundLoss(NamedTuple):
     """Of an exact round."""
 
     missing: int
@@ -148,7 +148,7 @@ class Losses:
         self._parts: dict[range, dict[str, Place | None]] = defaultdict(dict)
         """The sensors that have left it, by the rounds in which they were in it."""
 
-    def take(self, round: Round, time_s: float) -> Shortfall:
+    def take(self, round: Round, time_s: float) -> RoundLoss:
         if round.revision != self._revision:
             self._credit()
             self._revision = round.revision
@@ -156,8 +156,8 @@ class Losses:
         self.criteria[round.revision] = roster.criteria
         self.last_heard = self.last_heard if round.status == "refused" else round
         if round.status not in ("complete", "partial"):
-            return Shortfall(0, 0, frozenset())
-        missing, shortfall = self._overdue(round, roster)
+            return RoundLoss(0, 0, frozenset())
+        missing, loss = self._overdue(round, roster)
         self.missing_since_s = {name: self.missing_since_s.get(name, time_s) for name in missing}
         self.missed.update(missing)
         self._exact += 1
@@ -167,9 +167,9 @@ class Losses:
         self._in_part |= {
             name: (round.round, roster.places.get(name)) for name in part - self._in_part.keys()
         }
-        return shortfall
+        return loss
 
-    def _overdue(self, round: Round, roster: ReportRoster) -> tuple[tuple[str, ...], Shortfall]:
+    def _overdue(self, round: Round, roster: ReportRoster) -> tuple[tuple[str, ...], RoundLoss]:
         """A slow sensor's reading is spread over the rounds up to its next, so that all weigh alike."""
         lacking, paces = (*round.unreached, *round.no_reading), roster.paces
         unread = paces.keys() & lacking if paces else set()
@@ -183,7 +183,7 @@ class Losses:
         missed = sum(1 / paces.get(name, 1) for name in missing)
         counts = Counter(roster.channels[name] for name in resting)
         idle = frozenset(channel for channel, count in counts.items() if count == roster.sizes[channel])
-        return missing, Shortfall(len(missing), max(0, 1 - missed / due) if due else 0, idle)
+        return missing, RoundLoss(len(missing), max(0, 1 - missed / due) if due else 0, idle)
 
     def close(self) -> None:
         self._credit()
