@@ -134,7 +134,7 @@ def test_a_dropped_file_s_unended_line_counts_if_the_reader_finds_it_whole(
 def test_lines_are_kept_though_their_file_goes_before_any_station_is_up(begin, path):
     bench, logger = begin(at=3)
     append(path, logger.header + logger.lines(range(3)))
-    bench.feed.gather()
+    bench.feed.gather(bench.now_s)
     path.unlink()
     bench.restart()
     assert_all_judged(bench, logger, 3)

@@ -8,7 +8,6 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import append, readings, wired_site
-from oddspan.feed.spool import Piece
 
 NAMES = [f"H{n}" for n in range(1, 9)]
 VALUES = list(range(601, 609))
@@ -227,8 +226,7 @@ def test_one_toa5_file_may_hold_the_temperatures_too(begin, path):
 
 
 def hear(bench, *messages):
-    for topic, payload in messages:
-        bench.spool.add(Piece(0, topic, 0, 1, payload if isinstance(payload, bytes) else payload.encode()))
+    bench.hear(*messages)
     return bench.run()
 
 

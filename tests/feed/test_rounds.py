@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from harness.feeds import THRESHOLD, K, append, readings, wired_site
-from oddspan.feed import rounds
+from oddspan.feed import cells
 from oddspan.feed.judge import CentralJudge
 from oddspan.port.messages import StationToGateway
-from oddspan.port.names import RoundName, follows
+from oddspan.port.names import follows
 
 LONG = "time,sensor,value\n"
 
@@ -133,24 +133,28 @@ def test_rounds_go_on_after_the_machine_s_clock_was_a_year_ahead(begin, path):
 
 
 def test_a_record_is_not_judged_again_once_its_values_are_forgotten(begin, path, monkeypatch):
-    monkeypatch.setattr(rounds, "KEPT_BYTES", 0)
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
     bench, logger = begin(at=3)
     append(path, LONG + long(logger, 0) + long(logger, 1, range(4)))
     bench.run(15)
     bench.spool.db.execute("DELETE FROM outbox")
     append(path, long(logger, 2))
     bench.run()
-    append(path, long(logger, 0) + long(logger, 1))
+    append(path, long(logger, 0) + long(logger, 1, range(4)))
+    assert bench.run(15) == []
+    append(path, long(logger, 1))
     (late,) = bench.run(15)
-    assert (late.tick, late.unreached, readings(late)) == (1, [(0, 4)], logger.values(1)[4:])
+    assert (late.tick, late.unreached, readings(late)) == (1, [], logger.values(1))
 
 
 def test_a_feed_that_has_lost_its_folder_goes_on_after_the_last_saved_round(begin, path):
     bench, logger = begin(at=5)
-    append(path, logger.header + logger.lines(range(5)))
-    saved = RoundName(7, 2), int(1000 * logger.start_s) + 60_000
+    append(path, logger.header + logger.lines(range(3)))
+    bench.run()
+    bench.save()
+    bench.lose_folder()
+    append(path, logger.lines([3, 4]))
     assert not bench.feed.follow(bench.history, StationToGateway(0, log="log"), bench.now_s)
-    bench.feed.follow(bench.history, StationToGateway(3, leads=True, log="log", saved=saved), bench.now_s)
     assert [readings(each) for each in bench.run()] == [logger.values(3), logger.values(4)]
 
 
@@ -169,7 +173,7 @@ def test_an_unsaved_verdict_is_judged_again_if_the_log_loses_its_revision(begin,
     bench.history = bench.history.first(1)
     bench.run()
     (after,) = bench.verdicts()
-    assert (after.name, after.revision, readings(after)) == (before.name, 0, logger.values(0))
+    assert (after.time_ms, after.revision, readings(after)) == (before.time_ms, 0, logger.values(0))
 
 
 def test_a_site_may_save_only_the_listed_values(begin, path):

@@ -1,39 +1,49 @@
 """Following a growing file, or a folder of files, into the spool.
 
-A cursor knows its file by the bytes at its beginning and just before the cursor. If those have changed, the
-file was replaced or truncated, and is read from its top. That is always safe, as a repeated record counts
-once. Only lines that have their ends move a cursor.
+A cursor knows its content by the bytes at its beginning and just before the cursor. It follows that content
+to whatever name it gets, also if it is copied or compressed. A file that no cursor fits is read from its top.
+That is always safe, as a repeated record counts once. Only lines that have their ends move a cursor.
 """
 
-import codecs
-import hashlib
-import json
 import os
 import re
 import time
+from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from stat import S_ISDIR, S_ISREG
-from typing import BinaryIO, Final
+from typing import Final
 
 from msgspec import Struct, field, msgpack, structs
 
 from oddspan.feed.live import lines_of
 from oddspan.feed.notices import Notices
+from oddspan.feed.sources import Broker, FeedOptions
 from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece, draw_id
+from oddspan.feed.text import Opener, Text, first_byte, mark_of, version_of
 
 POLL_S: Final = 0.1
-PIECE_BYTES: Final = 1 << 18
 STEP_BYTES: Final = 1 << 22
-LONGEST_LINE_BYTES: Final = 1 << 26
-MARK_BYTES: Final = 1024
 SETTLED_S: Final = 5.0
 """A dropped or rotated file that has not changed for so long is finished, even without a last line end."""
+KEPT_CURSORS: Final = 64
+"""Of rotated copies, and of files that are gone but may turn up under other names."""
+MOST_FOLDERS: Final = 256
 _COARSEST_NS: Final = 2 * 10**9
 """Of the times that file systems keep."""
-_TABLE: Final = re.compile(r"[^.].*\.(csv|dat|log|toa5|tsv|txt)([._-](\d[\w.:-]*|bak|backup|old))*", re.I)
+_PACKING: Final = r"(\.(gz|bz2|xz))?"
+_TABLE: Final = re.compile(
+    rf"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))([._-](\d[\d:_T-]*|bak|backup|old))*{_PACKING}", re.I
+)
+_ALSO_A_TABLE: Final = re.compile(r"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))[._-]\d[\w.:-]*", re.I)
+_DATED: Final = re.compile(r"(\.\d+|[._ -]*\d{4}[\dT._ -]+)(?=\.\w+$)")
+_A_TIME: Final = re.compile(r"\d:\d\d|\d{8}")
 _NOT_READY: Final = re.compile(r"\..*|.*(~|\.(tmp|temp|part|partial|filepart|crdownload))", re.I)
-_PACKED: Final = (".gz", ".bz2", ".xz", ".zip", ".zst")
+_SEALED: Final = (".zip", ".zst", ".7z", ".lz4")
+
+Files = dict[str, os.stat_result]
+"""By their paths from the source's folder."""
 
 
 class Cursor(Struct):
@@ -44,207 +54,342 @@ class Cursor(Struct):
     inode: int = 0
     modified_ns: int = 0
     done: tuple[int, ...] = ()
-    """The file's `_version` when it had nothing more to give."""
+    """The file's version when it had nothing more to give."""
+    first: int = 0
+    """Where its text begins."""
+    dated: bool = True
+    """Its last line has a time, so it has come further than a head."""
+    target: bytes = b""
+    """Where the file really is, if its name is a link."""
 
 
-def _version(stat: os.stat_result) -> tuple[int, ...]:
-    return stat.st_ino, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns
+def file_sources(options: FeedOptions, spool: FeedSpool, notices: Notices) -> list["FileSource"]:
+    given = [
+        (Path(source), layer, True)
+        for layer, sources in zip(Layer, (options.readings, options.temperatures), strict=True)
+        for source in dict.fromkeys(sources)
+        if not Broker.of(source)
+    ]
+    beside = [path.with_name("temperatures.csv") for path, *_ in given if path.name.lower() == "readings.csv"]
+    given += [(path, Layer.TEMPERATURES, False) for path in beside if not options.temperatures]
+    paths = [path for path, *_ in given]
+    return [FileSource(*each, [x for x in paths if x != each[0]], spool, notices) for each in given]
 
 
-def _read_at(file: BinaryIO, start: int, stop: int) -> bytes:
-    return os.pread(file.fileno(), stop - max(start, 0), max(start, 0))
+def _copies_of(name: str) -> re.Pattern[str]:
+    """The names that a rotation may give to a file, and that no other logger's is likely to have."""
+    stem, suffix = map(re.escape, os.path.splitext(name))
+    dated = rf"(\.\d+|[._ -]*\d{{4}}[\dT._ -]+){suffix}"
+    return re.compile(rf"{stem}({suffix}[._-].+|{dated}|\.bak|\.old)(\.\w{{2,3}})?")
 
 
-def _mark(file: BinaryIO, offset: int) -> bytes:
-    ends = _read_at(file, 0, min(offset, MARK_BYTES)) + _read_at(file, offset - MARK_BYTES, offset)
-    return hashlib.sha256(ends).digest()[:16] if offset else b""
+def _base(name: str) -> str | None:
+    """A table's name before any rotation. None if it is no table."""
+    found = not name.endswith(_SEALED) and (_TABLE.fullmatch(name) or _ALSO_A_TABLE.fullmatch(name))
+    return found["base"] if found else None
 
 
-class _Text:
-    """A file's lines. Without a byte-order mark each byte passes as it is, for the site's `encoding`."""
+def _undated(name: str) -> str:
+    return _DATED.sub("", _base(name) or name)
 
-    def __init__(self, file: BinaryIO) -> None:
-        self._file, start = file, _read_at(file, 0, 4)
-        self._marked = json.detect_encoding(start)
-        self._codec: str = "latin-1" if self._marked.startswith("utf-8") else self._marked
-        if self._codec in ("utf-16", "utf-32"):
-            self._codec += "-le" if start.startswith(codecs.BOM_LE) else "-be"
 
-    def between(self, start: int, stop: int) -> str:
-        decoder = codecs.getincrementaldecoder(self._codec)("replace")
-        return decoder.decode(_read_at(self._file, start, stop))
-
-    def whole_lines(self, start: int, size: int) -> str:
-        """About a piece's worth. It is empty if no line from there on has its end."""
-        wanted = PIECE_BYTES
-        while True:
-            text = self.between(start, start + wanted)
-            if (end := max(text.rfind("\n"), text.rfind("\r")) + 1) or start + wanted >= size:
-                return text[:end]
-            if (wanted := 4 * wanted) > LONGEST_LINE_BYTES:
-                raise OSError(0, f"a line is longer than {LONGEST_LINE_BYTES:,} bytes")
-
-    def size(self, text: str) -> int:
-        return len(text.encode(self._codec))
-
-    def body(self, text: str) -> bytes:
-        plain = text.encode("latin-1" if self._codec == "latin-1" else "utf-8")
-        return plain if self._marked == "utf-8" else codecs.BOM_UTF8 + plain.removeprefix(codecs.BOM_UTF8)
+def _family(name: str) -> str:
+    return re.sub(rf"\d+|{_PACKING}$", "", name)
 
 
 class FileSource:
+    """It leaves the `others` to their own sources. Unless it is `needed`, it may be absent."""
+
     def __init__(
-        self, path: Path, layer: Layer, spool: FeedSpool, notices: Notices, needed: bool = True
+        self, path: Path, layer: Layer, needed: bool, others: list[Path], spool: FeedSpool, notices: Notices
     ) -> None:
         self._path, self._layer, self._spool, self._notices = path, layer, spool, notices
         self._needed, self._key = needed, bytes([layer]) + os.fsencode(path.absolute())
+        self._others, self._opener, self._folder = others, Opener(spool.path.parent), path.parent
         stored = spool.db.execute("SELECT name, body FROM cursors WHERE source = ?", (self._key,))
         self._cursors = {os.fsdecode(name): msgpack.decode(body, type=Cursor) for name, body in stored}
+        self._by_undated = {_undated(name): each for name, each in self._cursors.items()}
+        """For a file whose first content is only ever seen in a copy."""
         self._unended: dict[str, tuple[tuple[int, ...], float]] = {}
         """The files whose last lines lack their ends: each one's version, and since when it has had that."""
+        self._copies: set[str] = set()
+        """The rotated copies that have been found, and are yet to be read."""
+        self._looked = False
+        self.has_temperatures = False
         self.due_s = 0.0
         """Of the next poll. A folder of many files is looked at less often."""
 
     def poll(self) -> bool:
         """Returns whether it has more to give at once."""
-        began_s, room, trouble = time.monotonic(), STEP_BYTES, None
+        began_s, room, self._troubles = time.monotonic(), STEP_BYTES, list[str]()
         with self._spool.transaction():
             try:
                 files = self._files()
             except OSError as error:
-                files, trouble = {}, f"cannot read {self._path}: {error.strerror}"
+                files, self._troubles = {}, [f"cannot read {self._path}: {error.strerror}"] * self._needed
                 if not self._cursors:  # Its first file may be rotated away before it is ever seen.
-                    self._keep(self._path.name, Cursor(modified_ns=time.time_ns() - _COARSEST_NS))
+                    since_ns, target = time.time_ns() - _COARSEST_NS, _target(self._path)
+                    self._keep(self._path.name, Cursor(modified_ns=since_ns, dated=False, target=target))
             looked_s = time.monotonic() - began_s
-            for path, stat in files.items():
+            for name, stat in files.items():
                 try:
-                    room -= self._follow(path, stat, room) if room > 0 else 0
+                    room -= self._follow(name, stat, room) if room > 0 else 0
                 except FileNotFoundError:
                     pass
                 except OSError as error:
-                    trouble = f"cannot read {path}: {error.strerror}"
-        self._notices.state(self, trouble if self._needed else None)
+                    self._troubles.append(f"cannot read {_shown(self._folder / name)}: {error.strerror}")
+        more = f" (and {len(self._troubles) - 1:,} more)" * (len(self._troubles) > 1)
+        self._notices.state(self, self._troubles[-1] + more if self._troubles else None)
         self.due_s = 0 if room <= 0 else began_s + min(max(POLL_S, 20 * looked_s), SETTLED_S)
         return room <= 0
 
     def close(self) -> None:
-        pass
+        self._opener.close()
 
-    def _files(self) -> dict[Path, os.stat_result]:
+    # Which files to read
+
+    def _files(self) -> Files:
         """Those that have changed, the oldest first."""
-        if S_ISDIR((own := self._path.stat()).st_mode):
-            folder, found = self._path, self._dropped()
-        elif not S_ISREG(own.st_mode):
+        try:
+            own = self._path.stat()
+        except FileNotFoundError:
+            if self._folder == self._path or self._path.name not in self._cursors:
+                raise
+            own = None
+            self._troubles += [f"cannot read {self._path}: No such file or directory"] * self._needed
+        if own and not (S_ISDIR(own.st_mode) or S_ISREG(own.st_mode)):
             raise OSError(0, "it is neither a file nor a folder")
-        else:
-            folder, found = self._path.parent, self._rotated(own) | {self._path.name: own}
-        changed = [
-            name
+        self._folder = self._path if own and S_ISDIR(own.st_mode) else self._path.parent
+        found = self._dropped() if self._folder == self._path else self._rotated(own)
+        self.has_temperatures = any(self._layer_of(name) == Layer.TEMPERATURES for name in found)
+        changed = {
+            name: stat
             for name, stat in found.items()
-            if name not in self._cursors or self._cursors[name].done != _version(stat)
-        ]
-        by_inode = {cursor.inode: cursor for cursor in self._cursors.values()} if changed else {}
-        for name in changed:
-            if (renamed := by_inode.get(found[name].st_ino)) and renamed is not self._cursors.get(name):
-                self._keep(name, renamed if self._fits(folder / name, renamed) else self._cursors.get(name))
-        for name in self._cursors.keys() - found.keys():
-            self._keep(name, None)
-        changed.sort(key=lambda name: (folder / name == self._path, found[name].st_mtime_ns, name))
-        return {folder / name: found[name] for name in changed}
-
-    def _dropped(self) -> dict[str, os.stat_result]:
-        found = {}
-        for name, stat in _listed(self._path).items():
-            if _TABLE.fullmatch(name) and not name.endswith(_PACKED):
-                found[name] = stat
-            else:
-                self._notices.warn(f"{_shown(self._path / name)} is not read, as it is no .csv, .dat or .txt")
-        return found
-
-    def _rotated(self, own: os.stat_result) -> dict[str, os.stat_result]:
-        """The files beside it in which the end of its earlier content may be."""
-        name, found = self._path.name, dict[str, os.stat_result]()
-        for other in self._cursors.keys() - {name}:
-            with suppress(FileNotFoundError):
-                found[other] = self._path.with_name(other).stat()
-        last = self._cursors.get(name)
-        if last is None or last.done == _version(own):
-            return found
-        if last.inode == own.st_ino and self._fits(self._path, last):
-            return found
-        stem, suffix = map(re.escape, (self._path.stem, self._path.suffix))
-        alike = re.compile(rf"{stem}({suffix}[._-].+|(\.\d+|[._ -]*\d{{4}}[\dT._ -]+){suffix}|\.bak|\.old)")
-        found = {
-            other: stat
-            for other, stat in _listed(self._path.parent).items()
-            if other != name and stat.st_mtime_ns >= last.modified_ns
-            if stat.st_ino == last.inode or alike.fullmatch(other)
+            if name not in self._cursors or self._cursors[name].done != version_of(stat)
         }
-        for other in list(found):
-            path = self._path.with_name(other)
-            if other.endswith(_PACKED):
-                self._notices.warn(f"{_shown(path)} may hold unread records, but is compressed")
-            elif last.offset and self._fits(path, last):
-                self._keep(other, structs.replace(last, inode=found[other].st_ino))
+        self._move_cursors(changed, found)
+        self._looked = True
+
+        def age(name: str) -> tuple[bool, int, bool, str]:
+            return self._is_followed(name), found[name].st_mtime_ns, _base(name) == name, name
+
+        return {name: found[name] for name in sorted(changed, key=age)}
+
+    def _is_followed(self, name: str) -> bool:
+        return self._folder != self._path and name == self._path.name
+
+    def _layer_of(self, name: str) -> Layer:
+        is_dropped = self._folder == self._path and name.lower().startswith("temperatures")
+        return Layer.TEMPERATURES if is_dropped else self._layer
+
+    def _foreign(self, folder: Path) -> re.Pattern[str]:
+        """The names there that other sources follow."""
+        names = [each.name for each in self._others if each.parent.resolve() == folder.resolve()]
+        return re.compile("|".join(f"{re.escape(x)}|{_copies_of(x).pattern}" for x in names) or "(?!)")
+
+    def _dropped(self) -> Files:
+        found, foreign = {}, self._foreign(self._path)
+        for name, stat in sorted(_listed(self._path).items()):
+            if foreign.fullmatch(name) or (self._layer and name.lower().startswith("readings")):
                 continue
-            elif alike.fullmatch(other) or not last.offset:
-                continue
-            del found[other]
+            if S_ISREG(stat.st_mode) and _base(name):
+                found[name] = stat
+            elif not S_ISDIR(stat.st_mode):
+                self._troubles.append(
+                    f"{_shown(self._path / name)} is not read, as it is no .csv, .dat or .txt"
+                )
+            elif not any(
+                each.resolve().is_relative_to((self._path / name).resolve()) for each in self._others
+            ):
+                self._troubles.append(
+                    f"{_shown(self._path / name)} is not read, as it is a folder in a folder"
+                )
         return found
 
-    def _fits(self, path: Path, cursor: Cursor) -> bool:
-        with suppress(FileNotFoundError), path.open("rb") as file:
-            return _mark(file, cursor.offset) == cursor.mark
+    def _rotated(self, own: os.stat_result | None) -> Files:
+        """The followed file, and those in which its earlier content is."""
+        name, last = self._path.name, self._cursors.get(self._path.name)
+        found = {name: own} if own else {}
+        self._copies -= self._cursors.keys()
+        for other in (self._cursors.keys() | self._copies) - {name}:
+            with suppress(FileNotFoundError):
+                found[other] = (self._folder / other).stat()
+        if last is None or (own and last.done == version_of(own)):
+            return found
+        is_there = bool(own and self._fits(name, last))
+        if is_there and last.dated and last.offset and own and own.st_ino == last.inode:
+            return found
+        fitting: list[str] = []
+        for folder in [self._folder] if is_there and last.offset else self._folders(last):
+            near = self._near(folder, last)
+            own_fits = [other for other, stat in near.items() if self._is_content(other, stat, last)]
+            # Only content shows that a folder beside its own holds its copies, and not another logger's.
+            if own_fits or folder == self._folder or (not last.inode and self._folder in folder.parents):
+                known = [*own_fits, *found.keys() - {name}]
+                found |= self._copies_among(near, known, is_there)
+            if fitting := own_fits:
+                break
+        if own and last.offset and not (fitting or is_there or self._looked):
+            self._notices.warn(
+                f"{_shown(self._path)} was replaced while the feed was away, and no copy of it is found;"
+                f" any lines that it had after row {last.row % FILE_ROWS - 1:,} are lost"
+            )
+        return found
+
+    def _folders(self, last: Cursor) -> Iterator[Path]:
+        """Where a rotation may have put the followed file, as with logrotate's `olddir`."""
+        yield self._folder
+        if last.target:
+            yield Path(os.fsdecode(last.target)).parent
+        for parent in self._folder, self._folder.resolve().parent:
+            with suppress(OSError):
+                inner = [parent / name for name, stat in _listed(parent).items() if S_ISDIR(stat.st_mode)]
+                yield from inner[:MOST_FOLDERS]
+
+    def _near(self, folder: Path, last: Cursor) -> Files:
+        """Those that have changed since, and that a rotation may have made of the followed file."""
+        target, found = Path(os.fsdecode(last.target)), {}
+        own = re.compile(rf"{re.escape(self._path.stem)}(?![-_ ]?[^\W\d_]).*")
+        with suppress(OSError):
+            folder, foreign = folder.resolve(), self._foreign(folder)
+            for name, stat in _listed(folder).items():
+                is_named = own.fullmatch(name) or (folder == target.parent and name.endswith(target.suffix))
+                is_recent = S_ISREG(stat.st_mode) and stat.st_mtime_ns >= last.modified_ns
+                is_kin = stat.st_ino == last.inode or (is_named and not foreign.fullmatch(name))
+                if is_recent and is_kin and (folder / name).resolve() != self._path.resolve():
+                    found[name if folder == self._folder.resolve() else str(folder / name)] = stat
+        return found
+
+    def _is_content(self, name: str, stat: os.stat_result, last: Cursor) -> bool:
+        """A head alone proves nothing, as another logger's file may have the same."""
+        is_same = stat.st_ino == last.inode or os.fsencode(self._folder.resolve() / name) == last.target
+        return (is_same or (last.dated and last.offset > 0)) and self._fits(name, last)
+
+    def _copies_among(self, near: Files, known: list[str], is_there: bool) -> Files:
+        """Those that are named as copies are, or like the `known` ones."""
+        alike, families, found = _copies_of(self._path.name), {*map(_family, known)}, {}
+        for name, stat in near.items():
+            is_copy = _family(name) in families or alike.fullmatch(Path(name).name)
+            if is_copy and not name.endswith(_SEALED):
+                found[name] = stat
+            elif is_copy or not (is_there or self._looked):
+                cause = f"may hold records of {self._path.name}, but is not read"
+                self._notices.warn(f"{_shown(self._folder / name)} {cause}")
+        self._copies |= found.keys()
+        return found
+
+    # Which cursor each has
+
+    def _fits(self, name: str, cursor: Cursor) -> bool:
+        with suppress(OSError), self._opener.open(self._folder / name) as file:
+            return mark_of(file, cursor.offset) == cursor.mark
         return False
 
-    def _follow(self, path: Path, stat: os.stat_result, room: int) -> int:
+    def _origin(self, name: str) -> str:
+        """The name of the file that it is a rotated copy of, or else its own."""
+        if self._folder != self._path:
+            return self._path.name
+        return undated if (undated := _undated(name)) in self._cursors else _base(name) or name
+
+    def _move_cursors(self, changed: Files, found: Files) -> None:
+        """Two files that both grow must not share one. So it goes only to a copy, or after a move."""
+        before = {name: each for name, each in self._cursors.items() if each.offset} if changed else {}
+        strays = [name for name in changed if not (name in before and self._fits(name, before[name]))]
+        gone = sorted(self._cursors.keys() - found.keys(), key=lambda name: self._cursors[name].modified_ns)
+        by_inode, by_origin = {}, defaultdict[str, list[Cursor]](list)
+        for name, cursor in before.items() if strays else ():
+            by_inode[cursor.inode] = cursor
+            by_origin[self._origin(name)].append(cursor)
+        left = [before[name] for name in (*gone, *strays) if name in before][-KEPT_CURSORS:]
+        for name in strays:
+            others = by_origin[origin][-KEPT_CURSORS:] if (origin := self._origin(name)) != name else left
+            own = [*filter(None, [by_inode.get(changed[name].st_ino)]), *(x for x in others if x.dated)]
+            if fitting := next(
+                (x for x in sorted(own, key=lambda x: -x.offset) if self._fits(name, x)), None
+            ):
+                self._keep(name, structs.replace(fitting, done=()))
+        if self._folder != self._path:
+            finished = self._cursors.keys() - changed.keys() - {self._path.name}
+            gone = sorted(finished, key=lambda name: self._cursors[name].modified_ns)
+        origins = {*map(self._origin, found)} if len(gone) > KEPT_CURSORS else ()
+        for name in {*gone[:-KEPT_CURSORS]}.difference(origins):
+            self._keep(name, None)
+
+    def _predecessor(self, name: str) -> Cursor | None:
+        """A logger may write no header after a rotation, so a new file goes on in the stream of its name."""
+        known = self._cursors.get(self._origin(name)) or self._cursors.get(name)
+        return known or self._by_undated.get(_base(name) or name)
+
+    def _successor(self, earlier: Cursor | None) -> Cursor:
+        if earlier is None:
+            return Cursor()
+        sql = "SELECT max(row) FROM {} WHERE stream = ?"
+        tables = "cursors", "pieces", "openings"
+        last = max(
+            self._spool.db.execute(sql.format(x), (earlier.stream,)).fetchone()[0] or 0 for x in tables
+        )
+        return Cursor(earlier.stream, row=last - last % FILE_ROWS + FILE_ROWS + 1)
+
+    # Reading
+
+    def _follow(self, name: str, stat: os.stat_result, room: int) -> int:
         """Returns how many bytes it has taken."""
-        with path.open("rb") as file:
-            before = self._cursors.get(path.name)
-            if before is None or _mark(file, before.offset) != before.mark:
-                if before and _version(os.fstat(file.fileno())) != _version(stat):
+        path = self._folder / name
+        with self._opener.open(path) as file:
+            before, size = self._cursors.get(name), os.fstat(file.fileno()).st_size
+            if before is None or not before.offset or mark_of(file, before.offset) != before.mark:
+                if before and version_of(path.stat()) != version_of(stat):
                     return 0  # It was rotated just now, and the next look finds where to.
-                before = self._successor(before or self._cursors.get(self._path.name))
+                before = self._successor(self._predecessor(name))
+                before.first = before.offset = first_byte(file) or 0
+                before.mark, before.dated = mark_of(file, before.offset), False
             cursor = structs.replace(before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns)
-            text, pieces, start = _Text(file), list[tuple[int, str]](), cursor.offset
+            cursor.target = _target(path)
+            text, pieces, start = Text(file, cursor.first), list[tuple[int, str]](), cursor.offset
             lines = ""
             while cursor.offset - before.offset < room:
-                if not (more := text.whole_lines(cursor.offset, stat.st_size)):
-                    pieces += self._end(path, stat, text, cursor)
+                if not (more := text.whole_lines(cursor.offset, size)):
+                    pieces += self._end(name, stat, size, text, cursor)
                     break
                 lines, start = more, cursor.offset
                 parted = text.between(start - text.size("\r"), start) == "\r"
-                pieces.append((cursor.row, lines.removeprefix("\n") if parted else lines))
+                own = lines.removeprefix("\n") if parted else lines
+                pieces.append((cursor.row, own + "\n" * (lines[-1] not in "\r\n")))
+                cursor.dated = (
+                    bool(_A_TIME.search(lines_of(lines.rstrip() + " ")[-1])) if own.strip() else cursor.dated
+                )
                 cursor.offset += text.size(lines)
                 cursor.row += len(lines_of(pieces[-1][1]))
-            cursor.mark = _mark(file, cursor.offset)
-            if _mark(file, before.offset) != before.mark or text.between(start, cursor.offset) != lines:
+            if cursor.offset == cursor.first:
+                cursor.offset = 0  # Until it has a line, nothing tells its content from another's.
+            cursor.mark = mark_of(file, cursor.offset)
+            if (
+                mark_of(file, before.offset) != before.mark
+                or text.between(start, start + text.size(lines)) != lines
+            ):
                 return 0  # It was truncated while it was read.
         for row, lines in pieces:
-            self._spool.add(Piece(self._layer, _shown(path), cursor.stream, row, text.body(lines)))
-        self._keep(path.name, cursor)
-        return cursor.offset - before.offset
+            origin, source = _shown(path), _shown(self._path.absolute())
+            self._spool.add(Piece(self._layer_of(name), origin, cursor.stream, row, text.body(lines), source))
+        self._keep(name, cursor)
+        return max(cursor.offset - before.offset, 0)
 
-    def _successor(self, earlier: Cursor | None) -> Cursor:
-        """A logger may write no header after a rotation, so the new file goes on in the same stream."""
-        if earlier is None:
-            return Cursor()
-        last = max(each.row for each in self._cursors.values() if each.stream == earlier.stream)
-        return Cursor(earlier.stream, row=last - last % FILE_ROWS + FILE_ROWS + 1)
-
-    def _end(self, path: Path, stat: os.stat_result, text: _Text, cursor: Cursor) -> list[tuple[int, str]]:
+    def _end(
+        self, name: str, stat: os.stat_result, size: int, text: Text, cursor: Cursor
+    ) -> list[tuple[int, str]]:
         """The unended line of a finished file, after some lines by which the reader tells if it is whole."""
-        version, since_s = self._unended.pop(path.name, ((), 0.0))
-        if path == self._path or cursor.offset >= stat.st_size:
-            cursor.done = _version(stat)
+        version, since_s = self._unended.pop(name, ((), 0.0))
+        if self._is_followed(name) or cursor.offset >= size:
+            cursor.done = version_of(stat)
             return []
-        since_s = since_s if version == _version(stat) else time.monotonic()
+        since_s = since_s if version == version_of(stat) else time.monotonic()
         if time.monotonic() - since_s < SETTLED_S:
-            self._unended[path.name] = _version(stat), since_s
+            self._unended[name] = version_of(stat), since_s
             return []
-        cursor.done, last = _version(stat), text.between(cursor.offset, stat.st_size)
-        above = lines_of(text.between(cursor.offset - 16 * max(text.size(last), 256), cursor.offset))[1:]
-        return [(cursor.row - len(above), "".join(above) + last)]
+        cursor.done, last = version_of(stat), text.between(cursor.offset, size)
+        start = max(cursor.offset - 16 * max(text.size(last), 256), cursor.first)
+        above = lines_of(text.between(start, cursor.offset))[1:]
+        return [(cursor.row - len(above), "".join(above) + last)] if last.strip("\0\r\n") else []
 
     def _keep(self, name: str, cursor: Cursor | None) -> None:
         key = self._key, os.fsencode(name)
@@ -252,19 +397,23 @@ class FileSource:
             self._cursors.pop(name, None)
             self._spool.db.execute("DELETE FROM cursors WHERE source = ? AND name = ?", key)
         elif cursor != self._cursors.get(name):
-            self._cursors[name] = cursor
+            self._cursors[name] = self._by_undated[_undated(name)] = cursor
             row = *key, cursor.stream, cursor.row, msgpack.encode(cursor)
             self._spool.db.execute("REPLACE INTO cursors VALUES (?, ?, ?, ?, ?)", row)
 
 
-def _listed(folder: Path) -> dict[str, os.stat_result]:
+def _listed(folder: Path) -> Files:
     found = {}
     with os.scandir(folder) as entries:
         for entry in entries:
             with suppress(FileNotFoundError):
-                if entry.is_file() and not _NOT_READY.fullmatch(entry.name):
+                if not _NOT_READY.fullmatch(entry.name):
                     found[entry.name] = entry.stat()
     return found
+
+
+def _target(path: Path) -> bytes:
+    return os.fsencode(os.path.realpath(path)) if path.is_symlink() else b""
 
 
 def _shown(path: Path) -> str:

@@ -31,13 +31,16 @@ class FeedLink:
     def __init__(self, cluster: Cluster, site: Site, spool: FeedSpool, wake: Callable[[], None]) -> None:
         self._spool, self._wake = spool, wake
         self._client = PortClient[StationToGateway](site, KeptRevisions(spool.path.parent))
-        (first,) = spool.db.execute("SELECT min(serial) FROM outbox").fetchone()
-        self._fed = Fed(draw_id(), spool.state.serial if first is None else first)
+        self._fed = Fed(draw_id(), self._first())
         self._sent: dict[str, tuple[int, float]] = {}
         """By station, the first verdict of the last batch, and when that went."""
         self._beat = self._report()
         handler = Handler(StationToGateway, self._receive, lambda _: self._send_beat(), self._forget)
         self.uplink = Uplink(cluster, cluster.peer_name(0), site.round_slots, handler, self._send_beat)
+
+    def _first(self) -> int:
+        (first,) = self._spool.db.execute("SELECT min(serial) FROM outbox").fetchone()
+        return self._spool.state.serial if first is None else int(first)
 
     @property
     def voice(self) -> StationToGateway | None:
@@ -56,7 +59,7 @@ class FeedLink:
 
     @property
     def unsaved(self) -> int:
-        return self._spool.state.serial - self._fed.first
+        return self._spool.state.serial - self._first()
 
     @property
     def room(self) -> int:
@@ -72,12 +75,14 @@ class FeedLink:
         """Forgets what is saved, and sends each station the next verdicts that it wants."""
         replies, before = self._client.replies.items(), self._fed
         receipts = {name: r.receipt for name, r in replies if r.receipt and r.receipt.start == before.start}
-        first = max([before.first, *(receipt.unsaved for receipt in receipts.values())])
+        first = max([self._first(), *(receipt.unsaved for receipt in receipts.values())])
         if first > before.first:
             with self._spool.transaction():
                 self._spool.db.execute("DELETE FROM outbox WHERE serial < ?", (first,))
-        self._fed = Fed(before.start, first, [], standstill, warning)
+        self._fed = Fed(before.start, first, [], standstill, warning, self._spool.state.asks)
         self._beat, now_s = self._report(), time.monotonic()
+        if self._fed.asks != before.asks:
+            self._send_beat()
         for station, receipt in receipts.items():
             wanted, (sent, sent_s) = max(receipt.wanted, first), self._sent.get(station, (-1, 0.0))
             if wanted < self._spool.state.serial and (receipt.wanted != sent or now_s - sent_s > REPEAT_S):
@@ -114,21 +119,15 @@ class FeedLink:
                     " that folder away"
                 )
             client.change_log(reply.log)
-        self._mind_restore(reply)
         client.hear(station, reply)
         client.follower.take(reply)
+        if not client.awaits_revisions and (missed := client.missed_revisions()):
+            client.follower.take(missed)
         client.keep_revisions()
         self._beat = self._report()
         if (revisions := lent(self.history, reply)) or reply.revisions or reply.kept:
             self.uplink.send(self._report(revisions=revisions))
         self._wake()
-
-    def _mind_restore(self, reply: StationToGateway) -> None:
-        """Notes where a restored log ends, before any verdict that waits here is added to it."""
-        state = self._spool.state
-        if reply.saved and not state.kept_ms and (not reply.digest or reply.last_loss != state.last_loss):
-            with self._spool.transaction():
-                state.kept_ms = reply.saved[1]
 
     def _forget(self, station: str) -> None:
         self._client.drop(station)

@@ -6,20 +6,20 @@ cell that is no number or may be a marker is no reading. Either is told, with th
 
 import io
 import re
+import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from functools import partial
-from itertools import chain
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
-from oddspan.feed.repeated_hour import Trail
+from oddspan.feed.loggers import Units
+from oddspan.feed.spool import FeedSpool, Habits
 from oddspan.site.formats.clock import read_stamps
-from oddspan.site.formats.columns import header_rank, is_temperature
+from oddspan.site.formats.columns import is_temperature, temperature_unit
 from oddspan.site.formats.dates import proved_order
 from oddspan.site.formats.logger_file import CLOCKS, FP2_LIMIT, LAYOUT, LONG_NAN, field_names, logger_of
 from oddspan.site.formats.markers import Markers
@@ -27,32 +27,26 @@ from oddspan.site.formats.numerals import NOT_A_NUMBER, SET_MARK, BadNumber, Num
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sheet import SEPARATORS
 from oddspan.site.formats.sources import Batch, CsvSource, Written
-from oddspan.site.formats.text import heading, logger_format, shown, split_row
-from oddspan.site.formats.times import SECOND_US, BadStamp, Times, require
-from oddspan.site.formats.units import require_one_unit
+from oddspan.site.formats.text import heading, logger_format, of_a_record, shown, split_row
+from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times
 from oddspan.site.held import HeldFile
 from oddspan.site.recording import Gauges
-from oddspan.site.settings import SLOTS_PER_SECOND, ReadingsSettings, how_to_add, how_to_set
+from oddspan.site.settings import SLOTS_PER_SECOND, TIME_UNITS_US, ReadingsSettings, how_to_add, how_to_set
 from oddspan.site.temperatures import as_thermometers, require_celsius, reworded
 from oddspan.site.values import in_range
 
 AHEAD_US: Final = 300 * SECOND_US
 """A logger's clock may be so far ahead. One record from further on would make all that follow late."""
 BEHIND_US: Final = 1800 * SECOND_US
-PROBES: Final = 16
-"""If so many lines from all over a batch are each refused, all its lines are."""
+UNSET_US: Final = 10**15
+"""September 2001. A clock that has not been set counts from 1970, 1980 or 2000."""
+PARTS: Final = 16
+"""A batch that is refused is read again in so many."""
+_YEAR_US: Final = 366 * 86_400 * SECOND_US
 _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or {how_to_set('time_zone')}"
+_UNSET: Final = "is from a clock that has not been set"
 _UNDATED: Final = f"a live record needs its date and time; {how_to_set('time_column', 'start_time')}"
-_OF_A_HEADER: Final = re.compile(r"time|date|stamp|epoch|\bts?\b", re.IGNORECASE)
 _OF_AN_IMPORT: Final = re.compile(r", or import with --[\w-]+")
-
-
-class Habits(Struct):
-    """What a logger's earlier lines have proved, and the next may be unable to."""
-
-    decimal_mark: str | None = None
-    date_order: str | None = None
-    trail: Trail = Trail()
 
 
 class Taken(NamedTuple):
@@ -65,12 +59,37 @@ class Taken(NamedTuple):
 
 
 class Refused(NamedTuple):
-    rows: range
+    rows: Sequence[int]
     cause: str
+    columns: tuple[int, ...] = ()
+    """If the others have been read."""
+
+
+class Task(NamedTuple):
+    """How some lines are to be read."""
+
+    origin: str
+    habits: Habits | None
+    """None for the lines of several loggers."""
+    now_us: int
+    """When they came."""
+    columns: tuple[int, ...] = ()
+    """If not all."""
+
+
+class NeedsHabits(Exception):
+    """The lines of several loggers cannot be read together."""
 
 
 def lines_of(text: str) -> list[str]:
     return io.StringIO(text, newline="").readlines()
+
+
+def cause_of(error: Exception) -> str:
+    """Whatever a line makes a reader raise, it costs only that line. A fault of the spool is not its own."""
+    if isinstance(error, sqlite3.Error | NeedsHabits):
+        raise error
+    return str(error) if isinstance(error, UserError) else f"this cannot be read ({type(error).__name__})"
 
 
 class _Lenient(Numerals):
@@ -91,11 +110,26 @@ class _Lenient(Numerals):
 class LiveLayout:
     """How the sensors of one revision are read: their readings, or their `temperatures`."""
 
-    def __init__(self, gauges: Gauges, temperatures: bool, warn: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        gauges: Gauges,
+        temperatures: bool,
+        spool: FeedSpool,
+        warn: Callable[[str], None],
+        shares_warmth: Callable[[], bool],
+    ) -> None:
         self.gauges = as_thermometers(gauges) if temperatures else gauges
-        self.temperatures, self.warn = temperatures, warn
+        self.temperatures, self.warn, self.stated = temperatures, warn, self.gauges.settings.readings
+        self.shares_warmth = shares_warmth
+        """Whether a wide record's `temperature` is that of all its sensors."""
         self.name = "temperatures.csv" if temperatures else "readings.csv"
-        self.markers = Markers(self.gauges.settings.readings, self.gauges.roster.channel_of)
+        self.markers = Markers(self.stated, self.gauges.roster.channel_of)
+        self.units = None if temperatures else Units(spool, gauges)
+        self.others = gauges.retired.union(self.stated.ignore or ())
+        self.sensors = self.index()
+
+    def index(self) -> Index:
+        return Index(self.gauges.names, "sensor", "sensors.csv", lambda name: True, self.others)
 
     def held(self, lines: Sequence[str]) -> HeldFile:
         return HeldFile.of(self.name, "".join(lines).encode("utf-8-sig"))
@@ -106,159 +140,255 @@ class LiveLayout:
 
 
 class LiveSource(CsvSource):
-    """`opening` has a file's first lines. Raises UserError if they hold no head that can be read."""
+    """`opening` has a file's first lines. Raises UserError if they hold no head that can be read.
 
-    def __init__(self, opening: list[str], layout: LiveLayout, stated: ReadingsSettings) -> None:
-        gauges, self._layout = layout.gauges, layout
-        self._others = gauges.retired.union(stated.ignore or ())
-        sensors = Index(gauges.names, "sensor", "sensors.csv", lambda name: True, self._others)
+    The lines are `made` if they are those of `messages.py`. Given a wide table's `thermometer`, it reads
+    that table's column of temperatures for each of that table's sensors.
+    """
+
+    def __init__(
+        self,
+        opening: list[str],
+        layout: LiveLayout,
+        made: bool = False,
+        thermometer: "LiveSource | None" = None,
+    ) -> None:
+        self._layout, self._made, sensors, stated = layout, made, layout.index(), layout.stated
         self._kind = logger_format(layout.held(opening[:4]))
-        if self._kind:
+        self._sharers = np.array([*thermometer.columns.of_sensors]) if thermometer else None
+        if made:
+            own = {"time_format": stated.time_format, "uneven_rows": None}
+            stated = structs.replace(stated, **dict.fromkeys(LAYOUT) | own)
+        elif self._kind:
             opening, stated = _as_a_table(self._kind, opening, sensors, stated)
+        if thermometer:
+            stated = thermometer._of_its_thermometer(stated)
         super().__init__(layout.held(opening), sensors, stated)
         if not self.columns.clock:
             raise UserError(_UNDATED)
         if not self.columns.values:
             raise UserError(f"no column is named as a sensor; it has {', '.join(self._table.own_header[:8])}")
         self._head = opening[: self._table.head_lines]
-        self.head_lines = len(self._head)
+        self.head_lines, self.separator, self.own_header = (
+            len(self._head),
+            self._table.separator,
+            self._table.own_header,
+        )
         self.has_records = bool(self._table.sample)
         """Until it has, further lines may belong to its head."""
         self.has_temperatures = self.columns.long and any(map(is_temperature, self.header))
-        self._checked = False
+        self.thermometers = [
+            column
+            for column, cell in enumerate(self.own_header)
+            if not (self.columns.long or column in self.columns.read) and temperature_unit(cell) is not None
+        ]
+        """The columns of a wide file that are headed as its sensors' temperature."""
+        self._unread = dict(self._unread_columns())
+        self._checked: object = None
         self._table.sample = self._sample = [
             row for row in self._table.sample if len(row) <= len(self.header)
         ]
         """Two first lines that ran together must not make all later ones look short."""
 
+    def _of_its_thermometer(self, stated: ReadingsSettings) -> ReadingsSettings:
+        """The settings that read this table's temperature under its first sensor's name."""
+        column, name = self.thermometers[0], self._layout.gauges.names[next(iter(self.columns.of_sensors))]
+        unit = temperature_unit(self.own_header[column])
+        headings = {n + 1: cell * (n in self.columns.clock) for n, cell in enumerate(self.header)}
+        own = {key: getattr(self.stated, key) for key in LAYOUT} | {"header_row": self._table.header_row}
+        headings[column + 1] = f"{name} ({unit})" if unit else name
+        return structs.replace(stated, **own | {"headings": headings})
+
+    def _unread_columns(self) -> Iterator[tuple[int, str]]:
+        """Those of a wide table that may be a sensor's, each with the words for that."""
+        if self.columns.long or self._layout.temperatures:
+            return
+        given = self._layout.stated.headings or {}
+        for column, (cell, own) in enumerate(zip(self.header, self.own_header, strict=True)):
+            names, refusal = self.sensors.passed.get(cell, ([own], ""))
+            if self._kind and not cell and column + 1 not in given:
+                sensor = self.sensors.get(own.strip().rpartition("_")[0])  # as in H8_Avg
+                if sensor is not None and sensor not in self.columns.of_sensors:
+                    cure = f"name the sensor so, or to pass it over, {how_to_add(self.stated, ignore=[own])}"
+                    refusal = f"the field {shown(own)} feeds no sensor; {cure}"
+            if refusal and column not in self.thermometers and self._layout.others.isdisjoint(names):
+                yield column, refusal
+
+    def cells(self, line: str) -> list[str]:
+        return split_row([line], self.separator)[0]
+
     def is_record(self, line: str) -> bool:
-        return self._table.is_record(split_row([line], self._table.separator)[0])
+        return self._table.is_record(self.cells(line))
 
-    def heads_in(self, lines: Sequence[str]) -> Iterator[int]:
-        """Where another head begins, as when a logger got a new program and wrote on in the same file."""
-        table, clock = self._table, self.columns.clock[0]
-        own = table.own_header[clock]
-        for index, line in enumerate(lines):
-            if _OF_A_HEADER.search(line, 0, 200) or own in line:
-                for cells in (split_row([line], mark)[0] for mark in SEPARATORS if mark in line):
-                    alike = cells[clock : clock + 1] == [own] != [""] and not table.is_record(cells)
-                    if alike or header_rank(cells, self.sensors, ReadingsSettings())[:1] == (True,):
-                        yield index - bool(index and logger_format(self._layout.held([lines[index - 1]])))
-                        break
+    def is_dated(self, cells: list[str]) -> bool:
+        """Whether the row has a time where this table has, whatever its other cells are."""
+        return any(map(of_a_record, cells[self.columns.clock[0] :][:1]))
 
-    def read(
-        self, lines: Sequence[str], row: int, origin: str, habits: Habits, now_us: int
-    ) -> Iterator[Taken | Refused]:
+    def names_in(self, lines: Sequence[str]) -> list[str]:
+        """Of the sensors that these lines of a long table name."""
+        rows = (self.cells(line) for line in lines)
+        names = (row[column].strip() for column in self.columns.names for row in rows if column < len(row))
+        return [name for name in names if self.sensors.get(name) is not None]
+
+    def doubt_of_the_end(self, lines: Sequence[str], row: int) -> str | None:
+        """Why the last of these lines, which lacks its end, may not be whole."""
+        numerals = _Lenient(self.separator, self.stated.decimal_mark, self.stated.missing or ())
+        self._table.go_on_with(self._layout.held([*self._head, *lines]), row, numerals)
+        last = row + len(lines) - 1
+        try:
+            if any(last in rows.numbers for rows in list(self._table.batches())):
+                return None
+        except UserError as error:
+            return str(error)
+        return str(self.error(last, "the last line has no line end, and has been cut"))
+
+    def read(self, lines: Sequence[str], row: int, task: Task) -> Iterator[Taken | Refused]:
         """`row` is the number of the first line."""
-
-        def attempt(part: range) -> list[Taken] | Refused:
-            read = partial(self._read, lines[part.start : part.stop], row + part.start, origin)
-            try:
-                return read(habits, now_us)
-            except UserError as error:
-                if habits.decimal_mark or habits.date_order:
-                    with suppress(UserError):  # If they can be read without, a damaged line taught those.
-                        taken = read(Habits(trail=habits.trail), now_us)
-                        habits.decimal_mark = habits.date_order = None
-                        return taken
-                rows = range(row + part.start, row + part.stop)
-                return Refused(rows, self._layout.worded(str(error), origin))
-
-        def hopeless(part: range) -> bool:
-            trail, probes = habits.trail, part[:: -(-len(part) // PROBES)]
-            refused = all(isinstance(attempt(range(each, each + 1)), Refused) for each in probes)
-            habits.trail = trail
-            return refused
-
         parts = [range(len(lines))]
         while parts:
-            if not isinstance(found := attempt(part := parts.pop()), Refused):
-                yield from found
-            elif len(part) == 1 or (len(part) > PROBES and hopeless(part)):
-                yield found
-            else:
-                parts += part[len(part) // 2 :], part[: len(part) // 2]
+            own = lines[(part := parts.pop()).start : part.stop]
+            try:
+                # An open quote would take in the lines below.
+                if len(own) > 1 and any(line.count('"') % 2 for line in own):
+                    raise UserError("a quote is left open")
+                found = self._with_or_without_habits(own, row + part.start, task)
+            except Exception as error:
+                cause = cause_of(error)
+                if len(part) > 1:
+                    size = -(-len(part) // PARTS)
+                    parts += [part[first : first + size] for first in range(0, len(part), size)][::-1]
+                    continue
+                found = [Refused([row + part.start], cause)]
+            for each in found:
+                if isinstance(each, Refused):
+                    each = each._replace(cause=self._layout.worded(each.cause, task.origin))
+                yield each
 
-    def _read(self, lines: Sequence[str], row: int, origin: str, habits: Habits, now_us: int) -> list[Taken]:
-        table, stated = self._table, self.stated
-        numerals = _Lenient(table.separator, stated.decimal_mark or habits.decimal_mark, stated.missing or ())
+    def _with_or_without_habits(self, lines: Sequence[str], row: int, task: Task) -> list[Taken | Refused]:
+        try:
+            return self._read(lines, row, task)
+        except UserError:
+            if len(lines) == 1 and (habits := task.habits) and (habits.decimal_mark or habits.date_order):
+                with suppress(UserError):  # If it can be read without, a damaged line taught those.
+                    found = self._read(lines, row, task._replace(habits=(own := Habits(trail=habits.trail))))
+                    habits.decimal_mark, habits.date_order, habits.trail = None, None, own.trail
+                    return found
+            raise
+
+    def _read(self, lines: Sequence[str], row: int, task: Task) -> list[Taken | Refused]:
+        table, stated, habits = self._table, self.stated, task.habits or Habits()
+        numerals = _Lenient(table.separator, stated.decimal_mark, stated.missing or ())
+        if habits.decimal_mark and not stated.decimal_mark:
+            numerals.parse([f"0{habits.decimal_mark}5"])  # As an earlier line of the file, not as a setting.
         table.go_on_with(self._layout.held([*self._head, *lines]), row, numerals)
         if not self._sample:
-            first = split_row(lines[:1], table.separator)[0]
+            first = self.cells(next(filter(str.strip, lines), ""))
             table.sample = [] if any(first[len(self.header) :]) else [first]
         self.stamps, self.notices, self.strangers = Written(), [], {}
-        batches, taken = list(self.batches()), []
+        self._row_units.clear()
+        self.sensors.passed = {}
+        batches, found = list(self.batches()), list[Taken | Refused]()
         if doubt := numerals.unproved():
             raise self.error(row, f"{doubt}; {SET_MARK}")
-        if batches:
+        rows = np.concatenate([np.zeros(0, np.int64), *(batch.rows for batch in batches)])
+        if len(rows):
             self._check_units()
-            times = self._times(batches, habits, now_us, row <= self.head_lines + 1)
-            habits.decimal_mark = numerals.decimal_mark
+            stamps, order = self._stamps(batches, habits, task.now_us)
+            own = np.concatenate([batch.stamps for batch in batches])
+            first_us, second_us = stamps.first[own], stamps.second[own]
+            for unfit, cause in (first_us > task.now_us + AHEAD_US, _AHEAD), (first_us < UNSET_US, _UNSET):
+                if unfit.any():
+                    cell, left = list(self.stamps)[own[unfit][0]], {*rows[unfit].tolist()}
+                    refused = Refused([*left], str(self.error(min(left), f"the time {shown(cell)} {cause}")))
+                    rest = ["\n" if number in left else line for number, line in enumerate(lines, row)]
+                    return [refused, *self._read(rest, row, task)]
+            if task.habits is None and (first_us != second_us).any():
+                raise NeedsHabits
+            times, habits.trail = habits.trail.continued(
+                batches,
+                (first_us, second_us),
+                task.now_us,
+                AHEAD_US,
+                self.columns.long,
+                row <= self.head_lines + 1,
+            )
+            habits.decimal_mark, habits.date_order = numerals.decimal_mark, order
+            if not stamps.zoned and task.now_us - times[-1] > BEHIND_US:
+                self.notices.append(
+                    f"its times name no zone, and are old if they are UTC; {how_to_set('time_zone')}"
+                )
             ends = np.cumsum([len(batch.rows) for batch in batches])
-            taken = list(map(self._taken, batches, np.split(times, ends)))
+            found += (
+                self._taken(*each, task.columns) for each in zip(batches, np.split(times, ends), strict=False)
+            )
+            found += self._of_strangers(batches, rows.tolist(), task.columns)
+        if left := {n for n, line in enumerate(lines, row) if line.strip()}.difference(rows.tolist()):
+            cause = f"this short row may have been cut; if it is whole, {how_to_set(uneven_rows='whole')}"
+            short = [n for n in sorted(left) if not stated.uneven_rows and self.is_record(lines[n - row])]
+            found += (Refused([n], str(self.error(n, cause))) for n in short)
         if numerals.word is not None:
             cure = f"if it marks no value, {how_to_add(stated, missing=[numerals.word[:40]])}"
             self.notices.append(f"{shown(numerals.word)} {NOT_A_NUMBER}, and so no reading; {cure}")
-        for notice in chain(self.notices, self._unknown_names()):
-            self._layout.warn(self._layout.worded(notice, origin))
-        return taken
+        for notice in self.notices:
+            self._layout.warn(self._layout.worded(notice, task.origin))
+        return found
 
     def _check_units(self) -> None:
-        if self._checked and not self.columns.units:
+        units = self._layout.units
+        if not self.columns.units and self._checked is (units.chosen if units else self):
             return
-        settings, roster, _ = self._layout.gauges
-        channels, measures = settings.channels, roster.measures
-        try:
-            if self._layout.temperatures:
-                require_celsius(self)
-            labels = (
-                (channels[roster.channel_of[n]].name, roster.names[n], unit)
-                for n, unit in self.units()
-                if measures[n]
-            )
-            self.notices += require_one_unit(self.path, labels, self.stated)
-        finally:
-            self._row_units.clear()
-        self._checked = True
+        if units:
+            self.notices += units.require(self.path, self.units())
+        else:
+            require_celsius(self)
+        self._checked = units.chosen if units else self
 
-    def _unknown_names(self) -> Iterator[str]:
-        passed, self.sensors.passed = self.sensors.passed, {}
-        for names, refusal in passed.values():
-            if refusal and not self._layout.temperatures and self._others.isdisjoint(names):
-                yield refusal
-        for name in sorted(self.strangers.keys() - self._others)[:1]:
-            yield f"{self.sensors.why_not(name)}; to pass it over, {how_to_add(self.stated, ignore=[name])}"
+    def _of_strangers(
+        self, batches: list[Batch], rows: list[int], columns: tuple[int, ...]
+    ) -> Iterator[Refused]:
+        """What has been passed over for its name, though a revision may make it a sensor's."""
+        if unread := tuple(each for each in self._unread if each in columns or not columns):
+            yield Refused(rows, self._unread[unread[0]], unread)
+        names = [name for name in self.strangers if name not in self._layout.others]
+        names = [name for name in names if not self.has_temperatures or temperature_unit(name) is None]
+        for name in names[:1]:
+            cause = f"{self.sensors.why_not(name)}; to pass it over, {how_to_add(self.stated, ignore=[name])}"
+            numbers = [self.strangers[each] for each in names]
+            valued = [np.isin(each.sensors, numbers) & ~np.isnan(each.values) for each in batches]
+            if own := np.array(rows)[np.concatenate(valued).ravel()].tolist():
+                yield Refused(own, cause)
+            else:
+                self.notices.append(cause)
 
-    def _times(self, batches: list[Batch], habits: Habits, now_us: int, anew: bool) -> Times:
-        """Of each row."""
-        stated = structs.replace(self.stated, date_order=self.stated.date_order or habits.date_order)
-        cells, numerals = list(self.stamps), Numerals(self._table.separator, stated.decimal_mark)
+    def _stamps(self, batches: list[Batch], habits: Habits, now_us: int) -> tuple[Stamps, str | None]:
+        """With the order of the dates, if that is known."""
+        cells, stated = list(self.stamps), self.stated
+        stated = structs.replace(stated, date_order=stated.date_order or habits.date_order)
+        if not (stated.time_format or stated.start_time) and (unit := _recent_unit(cells, now_us)):
+            stated = structs.replace(stated, time_format=unit)
+        numerals = Numerals(self.separator, None if self._made else stated.decimal_mark)
         step_us = self._layout.gauges.settings.round_slots * SECOND_US // SLOTS_PER_SECOND
         try:
             stamps = read_stamps(cells, self.label, stated, numerals, step_us)
             if not stamps.dated:
                 raise BadStamp(0, f"is time elapsed, and {_UNDATED}")
-            require(stamps.first <= now_us + AHEAD_US, _AHEAD)
         except BadStamp as bad:
             rows = (
                 each.rows[n] for each in batches for n in np.flatnonzero(each.stamps == bad.index).tolist()
             )
             raise self.error(next(rows), f"the time {shown(cells[bad.index])} {bad.cause}") from None
-        own = np.concatenate([batch.stamps for batch in batches])
-        meanings = stamps.first[own], stamps.second[own]
-        times, trail = habits.trail.continued(batches, meanings, now_us, AHEAD_US, self.columns.long, anew)
-        if not stamps.zoned and now_us - times[-1] > BEHIND_US:
-            self.notices.append(
-                f"its times name no zone, and are old if they are UTC; {how_to_set('time_zone')}"
-            )
-        habits.date_order, habits.trail = stated.date_order or proved_order(cells, stated), trail
-        return times
+        return stamps, habits.date_order or proved_order(
+            cells, stated
+        ) if not self.stated.date_order else None
 
-    def _taken(self, batch: Batch, times: Times) -> Taken:
+    def _taken(self, batch: Batch, times: Times, columns: tuple[int, ...]) -> Taken:
         (settings, roster, _), markers = self._layout.gauges, self._layout.markers
-        sensors = np.broadcast_to(batch.sensors, batch.values.shape)
+        own = batch.sensors if self._sharers is None else self._sharers[None]
+        if columns:
+            own = np.where(np.isin(self.columns.values, columns), own, -1)
+        sensors, values = np.broadcast_arrays(own, batch.values)
         rows, known = np.nonzero(sensors >= 0)[0], sensors >= 0
-        sensors, values = sensors[known], markers.blanked(batch.values[known])
+        sensors, values = sensors[known], markers.blanked(values[known])
         values = np.where(np.isfinite(values) & ~((values == LONG_NAN) & bool(self._kind)), values, np.nan)
         values = in_range(values, settings.channels, roster.channel_of[sensors])
         markers.see(values, sensors, np.asarray(batch.rows)[rows])
@@ -270,6 +400,20 @@ class LiveSource(CsvSource):
             if doubted.any() and not (self._kind and abs(marker) == FP2_LIMIT):
                 self.notices.append(f"taken as no reading: {markers.doubt(marker, [marker])}")
         return Taken(times[rows], sensors, values)
+
+
+def _recent_unit(cells: list[str], now_us: int) -> str | None:
+    """The unit in which these numbers are Unix times of this year, though they may also spell an old date."""
+    wholes = [cell.partition(".")[0] for cell in cells]
+    if not all(each.isascii() and each.isdigit() and len(each) < 20 for each in wholes):
+        return None
+    recent = {
+        next((u for u in ("s", "ms", "us", "ns") if abs(n * TIME_UNITS_US[u] - now_us) < _YEAR_US), None)
+        for n in map(int, wholes)
+    }
+    if len(recent) > 1 or len({*map(len, wholes)}) > 1:
+        raise UserError("these times must be read one by one")
+    return recent.pop()
 
 
 def _as_a_table(

@@ -1,29 +1,38 @@
 """Following an MQTT topic into the spool.
 
 The session outlasts the connection, and a message is acknowledged only once the spool has synced it. So the
-broker keeps what the feed has not, and what comes twice counts once.
+broker keeps what the feed has not, and what comes twice counts once. The spool knows each session. One whose
+source is no longer given is emptied, and then ended.
 """
 
+import select
 import ssl
 import threading
 import time
 import zlib
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Final, NamedTuple
 
-from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
-from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.client import Client, ConnectFlags, MQTTMessage, topic_matches_sub
+from paho.mqtt.enums import CallbackAPIVersion, MQTTErrorCode, MQTTProtocolVersion
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
+from paho.mqtt.subscribeoptions import SubscribeOptions
 
+from oddspan.errors import UserError
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import Broker, FeedOptions, tls_context
-from oddspan.feed.spool import FeedSpool, Layer, Piece
+from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece, Session
 
-KEEPALIVE_S: Final = 15
+KEEPALIVE_S: Final = 1200
+"""The client gives up on a ping after so long, though its answer may only wait behind a long message."""
+SILENCE_S: Final = 15.0
+"""So the feed itself asks for a sign of life after so long without a byte, and waits as long again."""
 RETRY_S: Final = 2.0
+EMPTY_S: Final = 3.0
+"""A queue that has given nothing for so long is empty."""
 WAIT_S: Final = 0.2
 LULL_S: Final = 0.002
 BURST_S: Final = 0.5
@@ -31,107 +40,114 @@ STEP_MESSAGES: Final = 20_000
 _FOR_EVER: Final = 2**32 - 1
 _MOST_IN_FLIGHT: Final = 2**16 - 1
 """A broker drops what it can neither send nor queue, and a large site's round is one burst."""
+_UNUSED_TOPIC: Final = "oddspan/none"
+_FORGOTTEN: Final = "the broker has forgotten the feed, and any messages for it; turn its persistence on"
 
 
 class _Arrival(NamedTuple):
     """The client's own message is many times larger."""
 
-    piece: Piece
+    piece: Piece | None
     connection: int
     number: int
     """It means nothing on a later connection."""
     qos: int
 
 
+def mqtt_sources(
+    options: FeedOptions, spool: FeedSpool, notices: Notices, wake: Callable[[], None]
+) -> list["MqttSource"]:
+    given = {
+        (layer, str(broker)): broker
+        for layer, sources in zip(Layer, (options.readings, options.temperatures), strict=True)
+        for broker in filter(None, map(Broker.of, sources))
+    }
+    with spool.transaction():
+        sessions = [_session(spool, *key, given) for key in given]
+    sources = []
+    for session, broker in zip(sessions, given.values(), strict=True):
+        # A message belongs to the narrower topic, as when the temperatures' lies under the readings'.
+        narrower = [
+            other.topic
+            for (layer, _), other in given.items()
+            if layer != session.layer and other[:3] == broker[:3] and other.topic != broker.topic
+            if topic_matches_sub(broker.topic, other.topic)
+        ]
+        sources.append(MqttSource(broker, session, narrower, options, spool, notices, wake))
+    successors = [*sources]
+    for session in (each for each in spool.state.sessions if each not in sessions):
+        old = Broker.of(session.source)
+        assert old
+        if same := next((each for each in given.values() if each[:3] == old[:3]), None):
+            old = same._replace(topic=old.topic)
+            sources.append(MqttSource(old, session, [], options, spool, notices, wake, successors))
+    return sources
+
+
+def _session(spool: FeedSpool, layer: Layer, source: str, given: dict[tuple[Layer, str], Broker]) -> Session:
+    """Each topic has its own, or an earlier one's subscription would live on in it."""
+    state, broker = spool.state, given[layer, source]
+
+    def name_of(text: str) -> str:
+        return f"oddspan{state.name << 16 ^ zlib.crc32(text.encode(), layer):016x}"
+
+    if own := next((each for each in state.sessions if (each.layer, each.source) == (layer, source)), None):
+        return own
+    own = Session(name_of(broker.topic), layer, source)
+    for other in [each for each in state.sessions if each.name == own.name]:
+        if not (theirs := given.get((Layer(other.layer), other.source))):
+            state.sessions.remove(other)  # Only the broker's address or the user has changed.
+        elif theirs.host == broker.host and (theirs.port == broker.port or theirs.user != broker.user):
+            own.name = name_of(source)  # A broker admits one client of a name.
+    state.sessions.append(own)
+    return own
+
+
 class MqttSource:
-    """The client's thread only queues messages and notes troubles. `wake` is called there."""
+    """The client's thread only queues messages and notes troubles. `wake` is called there.
+
+    It passes over the topics of `others`. If it has `successors`, it only empties its session and ends it.
+    """
 
     due_s = 0.0
 
     def __init__(
         self,
         broker: Broker,
+        session: Session,
+        others: Sequence[str],
         options: FeedOptions,
-        layer: Layer,
         spool: FeedSpool,
         notices: Notices,
         wake: Callable[[], None],
+        successors: Sequence["MqttSource"] = (),
     ) -> None:
-        self._broker, self._options, self._layer = broker, options, layer
-        self._spool, self._notices, self._wake = spool, notices, wake
+        self._broker, self._session, self._others, self._options = broker, session, others, options
+        self._spool, self._notices, self._wake, self._successors = spool, notices, wake, successors
         self._arrived: deque[_Arrival] = deque()
         self._spooled: deque[_Arrival] = deque()
-        self._unacknowledged = 0
-        self._connection = 0
+        self._unacknowledged = self._connection = 0
         self._trouble: str | None = None
         self._doubts: set[str] = set()
-        self._too_new = self._had_session = False
-        self._connect(MQTTProtocolVersion.MQTTv5)
-
-    def _connect(self, version: MQTTProtocolVersion) -> None:
-        broker, is_5 = self._broker, version == MQTTProtocolVersion.MQTTv5
-        # Each topic has a session of its own, or an earlier one's subscription would live on in it.
-        topic = zlib.crc32(broker.topic.encode(), self._layer)
-        name = f"oddspan{self._spool.state.name << 16 ^ topic:016x}"
-        client = Client(
-            CallbackAPIVersion.VERSION2, name, None if is_5 else False, None, version, manual_ack=True
-        )
-        client.on_connect, client.on_subscribe = self._on_connect, self._on_subscribe
-        client.on_message = self._on_message
-        if broker.user:
-            client.username_pw_set(broker.user, broker.password or self._options.password)
-        if broker.scheme == "mqtts":
-            client.tls_set_context(tls_context(self._options))
-        session: dict[str, Any] = {}
-        if is_5:
-            properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
-            properties.SessionExpiryInterval, properties.ReceiveMaximum = _FOR_EVER, _MOST_IN_FLIGHT
-            session = {"clean_start": False, "properties": properties}
-        client.connect_async(broker.host, broker.port, KEEPALIVE_S, **session)
+        self._lacks_5 = self._avoids_5 = self._is_connected = self._is_resumed = self._has_ended = False
+        self._begun, self.is_subscribed = session.begun, False
         self._closing = threading.Event()
-        self._thread = threading.Thread(target=self._run, args=(client,), name="mqtt", daemon=True)
+        self._thread = threading.Thread(target=self._run, name="mqtt", daemon=True)
         self._thread.start()
-
-    def _run(self, client: Client) -> None:
-        """The client's own thread would end at an error that it does not expect, and tell nobody."""
-        while True:
-            try:
-                client.reconnect()
-                while not (client.loop(LULL_S if self._unacknowledged else WAIT_S) or self._closing.is_set()):
-                    self._acknowledge(client)
-            except ssl.SSLCertVerificationError as error:
-                self._trouble = (
-                    f"the broker's certificate is not trusted: {error.verify_message}; see --ca-file"
-                )
-            except Exception as error:
-                self._trouble = f"cannot reach the broker: {getattr(error, 'strerror', None) or error}"
-            self._connection += 1
-            self._trouble = self._trouble or "the connection to the broker was lost"
-            if self._closing.wait(RETRY_S):
-                client.disconnect()
-                return
-
-    def _acknowledge(self, client: Client) -> None:
-        while self._spooled:
-            _, connection, number, qos = self._spooled.popleft()
-            self._unacknowledged -= 1
-            if connection == self._connection:
-                client.ack(number, qos)
 
     def poll(self) -> bool:
         """Returns whether it has more to give at once."""
-        if self._too_new:
-            self.close()
-            self._too_new, self._trouble = False, None
-            self._connect(MQTTProtocolVersion.MQTTv311)
         self._notices.state(self, self._trouble and f"{self._broker}: {self._trouble}")
         while self._doubts:
             self._notices.warn(f"{self._broker}: {self._doubts.pop()}")
         self._await_lull()
         arrived = [self._arrived.popleft() for _ in range(min(len(self._arrived), STEP_MESSAGES))]
         with self._spool.transaction():
-            for each in arrived:
-                self._spool.add(each.piece)
+            for piece in filter(None, (each.piece for each in arrived)):
+                self._spool.add(piece)
+            self._session.begun = self._begun
+            if self._has_ended and self._session in self._spool.state.sessions:
+                self._spool.state.sessions.remove(self._session)
         self._spooled.extend(arrived)
         return len(arrived) == STEP_MESSAGES
 
@@ -146,9 +162,106 @@ class MqttSource:
         self._closing.set()
         self._thread.join()
 
+    # On the client's thread
+
+    def _run(self) -> None:
+        """The client's own thread would end at an error that it does not expect, and tell nobody."""
+        while not all(each.is_subscribed for each in self._successors):
+            if self._closing.wait(WAIT_S):
+                return
+        while not self._has_ended:
+            self._is_connected, trouble, client = False, None, None
+            try:
+                trouble = self._converse(client := self._connected())
+            except ssl.SSLCertVerificationError as error:
+                trouble = f"the broker's certificate is not trusted: {error.verify_message}; see --ca-file"
+            except (OSError, UserError) as error:
+                trouble = f"cannot reach the broker: {getattr(error, 'strerror', None) or error}"
+            except Exception as error:
+                trouble, self._avoids_5 = f"cannot read what the broker sends: {error!r}", self._is_connected
+            if client:
+                client.disconnect()
+            self._connection += 1
+            self._trouble = self._trouble or trouble if not self._is_connected and client else trouble
+            if self._closing.wait(RETRY_S if self._trouble else 0):
+                return
+
+    def _connected(self, clean: bool = False) -> Client:
+        """Each attempt has a new client, and so takes up a certificate that has been renewed."""
+        broker, is_5 = self._broker, not (self._lacks_5 or self._avoids_5)
+        version = MQTTProtocolVersion.MQTTv5 if is_5 else MQTTProtocolVersion.MQTTv311
+        name = self._session.name
+        client = Client(
+            CallbackAPIVersion.VERSION2, name, None if is_5 else clean, None, version, manual_ack=True
+        )
+        client.on_connect, client.on_subscribe = self._on_connect, self._on_subscribe
+        client.on_message = self._on_message
+        if broker.user:
+            client.username_pw_set(broker.user, broker.password or self._options.password)
+        if broker.scheme == "mqtts":
+            client.tls_set_context(tls_context(self._options))
+        session: dict[str, Any] = {}
+        if is_5:
+            properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
+            properties.SessionExpiryInterval = 0 if clean else _FOR_EVER
+            properties.ReceiveMaximum = _MOST_IN_FLIGHT
+            session = {"clean_start": clean, "properties": properties}
+        client.connect(broker.host, broker.port, KEEPALIVE_S, **session)
+        return client
+
+    def _converse(self, client: Client) -> str | None:
+        """Until the connection ends. Returns why, if that is a trouble."""
+        heard_s, asked = time.monotonic(), False
+        while not self._closing.is_set():
+            line, wait_s = client.socket(), LULL_S if self._unacknowledged else WAIT_S
+            if line and (getattr(line, "pending", int)() or select.select([line], [], [], wait_s)[0]):
+                heard_s, asked = time.monotonic(), False
+            outcome, silent_s = client.loop(0), time.monotonic() - heard_s
+            if outcome == MQTTErrorCode.MQTT_ERR_PROTOCOL and self._is_connected:
+                # The client refuses some properties that a message may have. MQTT 3.1.1 carries none.
+                self._avoids_5 = True
+                return "a message from the broker cannot be read"
+            if outcome or silent_s > 2 * SILENCE_S:
+                if self._is_connected:
+                    self._doubts.add(
+                        "the connection was lost; if the broker crashed, it may have lost messages"
+                    )
+                return "the connection to the broker was lost"
+            self._acknowledge(client)
+            if silent_s > SILENCE_S and not asked:
+                asked = bool(client.unsubscribe(_UNUSED_TOPIC))
+            if silent_s > EMPTY_S and self._is_connected and not self._unacknowledged:
+                if self._successors:
+                    self._end(client)
+                    return None
+                if self._avoids_5:
+                    self._avoids_5 = False
+                    return None
+        return None
+
+    def _end(self, client: Client) -> None:
+        client.disconnect()
+        self._is_connected, last = False, self._connected(clean=True)
+        until_s = time.monotonic() + SILENCE_S
+        while not (self._is_connected or last.loop(WAIT_S) or time.monotonic() > until_s):
+            pass
+        last.disconnect()
+        self._has_ended = self._is_connected
+
+    def _acknowledge(self, client: Client) -> None:
+        while self._spooled:
+            _, connection, number, qos = self._spooled.popleft()
+            self._unacknowledged -= 1
+            if connection == self._connection:
+                client.ack(number, qos)
+
     def _on_message(self, client: Client, _: object, message: MQTTMessage) -> None:
+        topic = message.topic
         self._unacknowledged += 1
-        piece = Piece(self._layer, message.topic, 0, 1, bytes(message.payload))
+        # MQTT 3.1.1 sends each retained message again at each subscription.
+        is_old = message.retain and self._is_resumed and client.protocol != MQTTProtocolVersion.MQTTv5
+        is_own = not (is_old or any(topic_matches_sub(each, topic) for each in self._others))
+        piece = Piece(self._session.layer, topic, MESSAGE, 1, bytes(message.payload)) if is_own else None
         self._arrived.append(_Arrival(piece, self._connection, message.mid, message.qos))
         if not message.qos:
             self._doubts.add("messages come with QoS 0, which are lost while the feed is away; use QoS 1")
@@ -158,21 +271,28 @@ class MqttSource:
     def _on_connect(
         self, client: Client, _: object, flags: ConnectFlags, reason: ReasonCode, __: object
     ) -> None:
-        self._too_new = (
-            reason == "Unsupported protocol version" and client.protocol == MQTTProtocolVersion.MQTTv5
-        )
+        is_5 = client.protocol == MQTTProtocolVersion.MQTTv5
         if reason.is_failure:
+            self._lacks_5 |= is_5 and reason == "Unsupported protocol version"
             self._trouble = f"the broker refuses the connection: {str(reason).lower()}"
             return
-        if self._had_session and not flags.session_present:
-            self._doubts.add(
-                "the broker has forgotten the feed, and any messages for it; turn its persistence on"
-            )
-        self._had_session = True
-        client.subscribe(self._broker.topic, qos=1)
+        self._is_connected, self._trouble = True, None
+        self._is_resumed = self._begun and flags.session_present
+        if self._successors:
+            client.unsubscribe(self._broker.topic)
+            return
+        if self._begun and not flags.session_present:
+            self._doubts.add(_FORGOTTEN)
+        if is_5:
+            once = SubscribeOptions(qos=1, retainHandling=SubscribeOptions.RETAIN_SEND_IF_NEW_SUB)
+            client.subscribe(self._broker.topic, options=once)
+        else:
+            client.subscribe(self._broker.topic, qos=1)
 
     def _on_subscribe(
         self, client: Client, _: object, mid: int, reasons: list[ReasonCode], __: object
     ) -> None:
         refusals = (str(reason).lower() for reason in reasons if reason.is_failure)
         self._trouble = next((f"the broker refuses the topic: {each}" for each in refusals), None)
+        self.is_subscribed = not self._trouble
+        self._begun |= self.is_subscribed

@@ -13,14 +13,21 @@ MOST_SHOWN: Final = 3
 MOST_KEPT: Final = 200
 
 
+def gist_of(text: str) -> str:
+    """Texts that differ only in their figures count as one."""
+    return re.sub(r"\d+", "", text)
+
+
 class Notices:
     def __init__(self) -> None:
+        self.held: str | None = None
+        """What is held, and why. No other warning takes its place."""
         self._lasting: dict[object, str] = {}
         self._recent: dict[str, tuple[float, str]] = {}
 
     def warn(self, text: str) -> None:
-        """Of something that has happened. Those that differ only in their figures count as one."""
-        now_s, gist = time.monotonic(), re.sub(r"\d+", "", text)
+        """Of something that has happened."""
+        now_s, gist = time.monotonic(), gist_of(text)
         if gist not in self._recent or now_s - self._recent[gist][0] > SHOWN_S:
             log.warning("%s", text)
             self._recent.pop(gist, None)
@@ -45,4 +52,5 @@ class Notices:
         texts = [*self._lasting.values(), *recent]
         if len(texts) > MOST_SHOWN:
             texts[MOST_SHOWN:] = [f"{len(texts) - MOST_SHOWN:,} more warnings are in its log"]
+        texts += [self.held] if self.held else []
         return f"the feed says: {'. '.join(texts)}" if texts else None

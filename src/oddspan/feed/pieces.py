@@ -1,221 +1,286 @@
-"""Reading the spool's pieces into records.
+"""Reading the spool's pieces into records. Two rules hold.
 
-A piece has no head of its own, so the first lines of each file are kept as its *opening*. Lines that cannot
-be read are *held*: they stay in the spool, and are tried again under each new revision and at each start.
-That is as of their first reading, so a time that lay ahead then does not come true by waiting.
+1. What a line means depends only on its own logger and the site. Lines are read together only where each
+   means what it would alone.
+2. Every line is accounted for. It gives its records, or is part of a head, or is passed over by a rule of
+   the manual, or else is held with its cause. Its fault holds no other line.
 """
 
+import codecs
 import io
+import math
 import re
 import time
-import zlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec import structs
+from msgspec import msgpack, structs
 
-from oddspan.errors import UserError
-from oddspan.feed.live import Habits, LiveLayout, LiveSource, Refused, Taken, lines_of
-from oddspan.feed.messages import lines_in
-from oddspan.feed.notices import Notices
-from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece
-from oddspan.site.formats.logger_file import LAYOUT
+from oddspan.feed.heads import LIKE_A_RECORD, Heads, Table
+from oddspan.feed.held import Held, Stage
+from oddspan.feed.live import LiveLayout, LiveSource, NeedsHabits, Refused, Taken, Task, cause_of, lines_of
+from oddspan.feed.loggers import Loggers
+from oddspan.feed.messages import Line, parts_of
+from oddspan.feed.notices import Notices, gist_of
+from oddspan.feed.repeated_hour import Trail
+from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Layer, Piece
 from oddspan.site.formats.text import as_text
 from oddspan.site.model import Site
 
-STEP_BYTES: Final = 1 << 20
-OPENING_LINES: Final = 200
-OPENING_CHARS: Final = 1 << 17
-"""An opening ends with either, once it has the lines that the site's `first_row` asks for, and ten more."""
-KEPT_HEADS: Final = 256
+STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
 TIDY_S: Final = 600.0
-_LIKE_A_RECORD: Final = re.compile(r"\d:\d\d|\d{8}|^\W*\d|[,;\t|] *-?\d[\d.]*\s*$")
-_NO_DIGITS: Final = str.maketrans("", "", "0123456789")
-_TIDY: Final = f"""
-DELETE FROM openings WHERE rowid NOT IN (
-    SELECT own.rowid FROM (SELECT stream, row FROM cursors UNION SELECT stream, row FROM pieces) AS unread
-    JOIN openings AS own USING (stream)
-    WHERE own.row / {FILE_ROWS} = unread.row / {FILE_ROWS}
-    OR own.row = (SELECT max(row) FROM openings WHERE stream = unread.stream AND row <= unread.row)
-)"""
-_HELD: Final = "It is kept, and read again once the site is revised"
+KNOWN_BY_LINES: Final = 120
+"""A long table's logger is known by the sensors of so many lines."""
+_UNREAD: Final = f"""
+SELECT id, read_us, cause, lines, {", ".join(Piece._fields)} FROM pieces WHERE held = ? ORDER BY
+"""
+_ORDERS: Final = {Stage.NEW: "id", Stage.AGAIN: "read_us, id"}
+"""A piece gets a new id whenever it is held."""
 
 
-class _Table(NamedTuple):
-    """Lines, from the `row` on, of a table that begins in row `start` with the `opening`."""
+class _Left(NamedTuple):
+    """What a table has not given."""
 
-    origin: str
-    opening: tuple[str, ...]
-    start: int
-    lines: list[str]
-    row: int
-    made: bool = False
-    """Its head is that of `messages.py`, to which no setting of a file's layout applies."""
+    layer: int
+    refused: Refused
 
 
 class PieceReader:
-    """Under one revision."""
+    """Under one revision. `shares_warmth` says whether the feed lacks a source of temperatures."""
 
-    def __init__(self, spool: FeedSpool, site: Site, notices: Notices) -> None:
+    def __init__(
+        self, spool: FeedSpool, site: Site, notices: Notices, held: Held, shares_warmth: Callable[[], bool]
+    ) -> None:
         assert site.gauges
-        self._spool, self._notices = spool, notices
+        self._db, self._held, self._loggers = spool.db, held, Loggers(spool)
         self._layouts = [
-            LiveLayout(site.gauges, layer is Layer.TEMPERATURES, notices.warn) for layer in Layer
+            LiveLayout(site.gauges, layer is Layer.TEMPERATURES, spool, notices.warn, shares_warmth)
+            for layer in Layer
         ]
+        self._heads = Heads(spool, self._layouts)
         self._numbers = np.array([site.number(name) for name in site.gauges.names])
-        stated = site.settings.readings, site.settings.readings.of_temperatures
-        self._least_lines = 10 + max(max(each.first_row or 0, each.header_row or 0) for each in stated)
-        self._sources: dict[tuple[int, bool, str], tuple[tuple[str, ...], LiveSource]] = {}
-        """By the first line of their heads."""
+        self._needs_warmth = bool(site.gauges.roster.per_kelvin.any() or site.settings.learning)
+        self._trails: dict[int, Trail] = {}
+        """By logger, for lines that are read again. They must not pass for its latest."""
         self._taken: list[tuple[int, Taken]] = []
         self._tidy_s = 0.0
-        with spool.transaction():
-            spool.db.execute("UPDATE pieces SET held = 0 WHERE held = 1")
 
-    def read(self, now_us: int) -> tuple[list[tuple[int, Taken]], bool]:
-        """Some records, each with its layer, and whether more wait. Store them in the same transaction."""
-        db, size = self._spool.db, 0
-        by_time = defaultdict[int, dict[int, Piece]](dict)
-        unread = db.execute(
-            "SELECT id, read_us, layer, origin, stream, row, body FROM pieces WHERE held = 0 ORDER BY id"
-        )
-        while size < STEP_BYTES and (found := unread.fetchone()):
-            by_time[found[1] or now_us][found[0]] = Piece(*found[2:])
-            size += len(found[-1])
+    def read(self, stage: Stage, now_us: int, is_sure: bool) -> tuple[list[tuple[int, Taken]], bool]:
+        """Some records, each with its layer, and whether more wait. Store them in the same transaction.
+
+        Unless this machine's clock `is_sure`, it does not settle when a piece came.
+        """
+        by_time, size, keys = defaultdict[int | None, list[Piece]](list), 0, []
+        unread = self._db.execute(_UNREAD + _ORDERS[stage], (stage,))
+        while size < STEP_BYTES[stage] and (found := unread.fetchone()):
+            key, came_us, cause, lines, *fields = found
+            by_time[came_us].append(piece := Piece(*fields))
+            self._held.count(cause, -lines)
+            keys.append((key,))
+            size += len(piece.body) + 1
         unread.close()
-        self._taken = []
-        for read_us, own in by_time.items():
-            self._now_us = read_us
-            held = self._messages({key: each for key, each in own.items() if not each.stream})
-            held |= {key: body for key, each in own.items() if each.stream and (body := self._lines(each))}
-            rows = [(self._now_us, body, key) for key, body in held.items()]
-            db.executemany("UPDATE pieces SET held = 1, read_us = ?, body = ? WHERE id = ?", rows)
-            db.executemany("DELETE FROM pieces WHERE id = ?", [(key,) for key in own if key not in held])
+        self._db.executemany("DELETE FROM pieces WHERE id = ?", keys)
+        self._taken, self._stage = [], stage
+        if stage == Stage.AGAIN and self._held.begins_anew():
+            self._trails = {}
+        for came_us, own in by_time.items():
+            self._now_us, self._came_us = came_us or now_us, came_us or (now_us if is_sure else None)
+            self._messages([each for each in own if each.stream in (MESSAGE, RECORDS)])
+            for piece in (each for each in own if each.stream not in (MESSAGE, RECORDS)):
+                self._guarded(piece, self._lines)
         if by_time and time.monotonic() >= self._tidy_s:
             self._tidy_s = time.monotonic() + TIDY_S
-            db.execute(_TIDY)
-        return self._taken, size >= STEP_BYTES
+            self._heads.tidy()
+        return self._taken, size >= STEP_BYTES[stage]
 
-    def _text(self, piece: Piece) -> str:
-        encoding = self._layouts[piece.layer].gauges.settings.readings.encoding
-        return as_text(io.BytesIO(piece.body), encoding, errors="replace").read()
-
-    def _lines(self, piece: Piece) -> bytes | None:
-        """Returns what is to be held: the refused lines, in their rows."""
-        lines, refused, row = lines_of(self._text(piece)), set[int](), piece.row
-        while rest := lines[row - piece.row :]:
-            table = self._table(piece, rest, row)
-            refused.update(self._read(piece.layer, table))
-            row += len(table.lines)
-        kept = (line if number in refused else "\r\n" for number, line in enumerate(lines, piece.row))
-        return "".join(kept).encode("utf-8-sig") if refused else None
-
-    def _table(self, piece: Piece, lines: list[str], row: int) -> _Table:
-        """Those of the lines that lie under the same head as the first."""
-        db, table = self._spool.db, self._under_head(piece, lines, row)
-        if (index := self._next_head(piece.layer, table)) is not None:
-            db.execute("INSERT OR IGNORE INTO openings VALUES (?, ?, '')", (piece.stream, row + index))
-            if index == 0:
-                return self._table(piece, lines, row)
-        sql = "SELECT min(row) FROM openings WHERE stream = ? AND row > ?"
-        (stop,) = db.execute(sql, (piece.stream, row)).fetchone()
-        return table._replace(lines=lines[: stop and stop - row])
-
-    def _under_head(self, piece: Piece, lines: list[str], row: int) -> _Table:
-        """With the last opening above the lines, which takes any of them that it has room for."""
-        db = self._spool.db
-        sql = "SELECT row, text FROM openings WHERE stream = ? AND row <= ? ORDER BY row DESC LIMIT 1"
-        start, text = db.execute(sql, (piece.stream, row)).fetchone() or (row - row % FILE_ROWS + 1, "")
-        opening, size = lines_of(text), len(text)
-        for line in lines[start + len(opening) - row :] if start + len(opening) >= row else ():
-            is_full = len(opening) >= OPENING_LINES or size >= OPENING_CHARS
-            if (is_full and len(opening) >= self._least_lines) or line[-1] not in "\r\n":
-                break
-            opening.append(line)
-            size += len(line)
-        if size > len(text):
-            db.execute("REPLACE INTO openings VALUES (?, ?, ?)", (piece.stream, start, "".join(opening)))
-        return _Table(piece.origin, tuple(opening), start, lines, row)
-
-    def _next_head(self, layer: int, table: _Table) -> int | None:
-        """Where among its lines another head begins. A new file has one, unless it begins with a record."""
-        is_new = table.row % FILE_ROWS == 1 and table.start < table.row
+    def _guarded(self, piece: Piece, read: Callable[[Piece], None]) -> None:
         try:
-            source = self._source(layer, table)
-        except UserError:  # Reading will say why.
-            return 0 if is_new else None
-        if is_new and not source.is_record(table.lines[0]):
-            return 0
-        first = max(table.start + max(source.head_lines, 1) - table.row, 0)
-        return next((first + index for index in source.heads_in(table.lines[first:])), None)
+            read(piece)
+        except Exception as error:
+            self._hold(piece, f"{piece.origin}: {cause_of(error)}", max(piece.body.count(b"\n"), 1))
 
-    def _source(self, layer: int, table: _Table) -> LiveSource:
-        """Raises UserError. Tables with the same head share one, as thousands of columns take long."""
-        key = layer, table.made, "".join(table.opening[:1])
-        head, source = self._sources.pop(key, ((), None))
-        after = table.opening[len(head) : len(head) + 1]
-        if not (source and table.opening[: len(head)] == head and all(map(_LIKE_A_RECORD.search, after))):
-            stated = self._layouts[layer].gauges.settings.readings
-            if table.made:
-                own = {"time_format": stated.time_format, "decimal_mark": ".", "uneven_rows": None}
-                stated = structs.replace(stated, **dict.fromkeys(LAYOUT) | own)
-            source = LiveSource([*table.opening], self._layouts[layer], stated)
-        if source.has_records or table.made:
-            self._sources[key] = table.opening[: source.head_lines], source
-        if len(self._sources) > KEPT_HEADS:
-            del self._sources[next(iter(self._sources))]
-        return source
+    def _hold(self, piece: Piece, cause: str, lines: int = 1) -> None:
+        self._held.add(piece, cause, lines, self._came_us)
 
-    def _read(self, layer: int, table: _Table, ended: bool = False) -> Iterator[int]:
-        """Yields the rows that are refused. Unless the table has `ended`, its head may be half written."""
-        try:
-            source = self._source(layer, table)
-        except UserError as error:
-            if ended or any(map(_LIKE_A_RECORD.search, table.lines)):
-                self._notices.warn(f"{self._layouts[layer].worded(str(error), table.origin)}. {_HELD}")
-                yield from range(table.row, table.row + len(table.lines))
-            return
-        row = max(table.row, table.start + source.head_lines)
-        lines, habits = table.lines[row - table.row :], self._habits(layer, source)
-        for found in source.read(lines, row % FILE_ROWS, table.origin, habits, self._now_us) if lines else ():
+    # Files
+
+    def _lines(self, piece: Piece) -> None:
+        is_marked = piece.body.startswith(codecs.BOM_UTF8)
+        encoding = None if is_marked else self._layouts[piece.layer].stated.encoding
+        lines = lines_of(piece.body.decode(encoding or "utf-8-sig", "replace"))
+        tables = list(self._heads.tables(piece, lines))
+        if tables and lines[-1][-1] not in "\r\n":
+            # The lines above an unended one have been read, and only show whether it is whole.
+            table, last = tables[-1], piece.row + len(lines) - 1
+            if not isinstance(source := self._heads.source(piece, table), str):
+                row = max(table.row, (table.start or 0) + source.head_lines)
+                own = lines[row - piece.row :]
+                if own and (doubt := source.doubt_of_the_end(own, row % FILE_ROWS)):
+                    return self._hold(piece, self._layouts[piece.layer].worded(doubt, piece.origin))
+            tables = [table._replace(lines=[f"{lines[-1]}\n"], row=last)]
+        # Held lines keep their bytes, which another `encoding` may read better.
+        raw = piece.body.removeprefix(codecs.BOM_UTF8).splitlines(True)
+        if len(raw) != len(lines):
+            raw, is_marked = [line.encode() for line in lines], True
+        for layer, (rows, cause, columns) in _by_cause(
+            x for table in tables for x in self._read(piece, table)
+        ):
+            kept = (raw[n - piece.row] if n in rows else b"\r\n" for n in range(min(rows), max(rows) + 1))
+            body = codecs.BOM_UTF8 * is_marked + b"".join(kept).rstrip(b"\r\n") + b"\n"
+            self._hold(_part(piece, layer, columns)._replace(row=min(rows), body=body), cause, len(rows))
+
+    # Tables
+
+    def _read(self, piece: Piece, table: Table, alone: bool = True) -> list[_Left]:
+        """Unless it is read `alone`, its lines are several loggers'. Raises NeedsHabits."""
+        source, taken = self._heads.source(piece, table), list[tuple[int, Taken]]()
+        if isinstance(source, str):
+            # A file's head may be half written.
+            if piece.stream not in (MESSAGE, RECORDS) and not any(map(LIKE_A_RECORD.search, table.lines)):
+                return []
+            return self._refusal(piece, piece.layer, table, source)
+        row = max(table.row, table.start + source.head_lines if table.start else 0)
+        table = table._replace(lines=table.lines[row - table.row :], row=row)
+        left = self._under(source, piece, piece.layer, table, alone, taken)
+        if piece.layer == Layer.READINGS and (warmth := self._warmth(piece, table, source)):
+            piece = piece._replace(columns=b"")
+            whole = {row for each in left if not each.refused.columns for row in each.refused.rows}
+            rest = table._replace(lines=["\n" if n in whole else x for n, x in enumerate(table.lines, row)])
+            if isinstance(warmth, str):
+                cold = self._refusal(piece, Layer.TEMPERATURES, rest, warmth)
+            else:
+                cold = self._under(warmth, piece, Layer.TEMPERATURES, rest, alone, taken)
+            # A wide table's are found again only through its readings.
+            cold = cold if source.columns.long else [_Left(piece.layer, each.refused) for each in cold]
+            left += cold if self._needs_warmth else []
+        self._taken += taken
+        return left
+
+    def _warmth(self, piece: Piece, table: Table, source: LiveSource) -> LiveSource | str | None:
+        """The source of the temperatures that the table has beside its readings."""
+        if source.has_temperatures:
+            return self._heads.source(piece, table, Layer.TEMPERATURES)
+        if not (source.thermometers and self._needs_warmth and self._layouts[0].shares_warmth()):
+            return None
+        if len(source.thermometers) > 1:
+            return "several columns could each be the temperature; give the feed --temperatures"
+        return self._heads.source(piece, table, Layer.TEMPERATURES, source)
+
+    def _refusal(self, piece: Piece, layer: int, table: Table, cause: str) -> list[_Left]:
+        rows = [row for row, line in enumerate(table.lines, table.row) if line.strip()]
+        refused = Refused(rows, self._layouts[layer].worded(cause, piece.origin), _columns(piece))
+        return [_Left(layer, refused)] if rows else []
+
+    def _under(
+        self,
+        source: LiveSource,
+        piece: Piece,
+        layer: int,
+        table: Table,
+        alone: bool,
+        taken: list[tuple[int, Taken]],
+    ) -> list[_Left]:
+        task, left = Task(piece.origin, None, self._now_us, _columns(piece)), []
+        for found in self._found(source, piece, layer, table, task, alone) if table.lines else ():
             if isinstance(found, Refused):
                 cause = re.sub(r", row \d+", "", found.cause, count=1) if table.made else found.cause
-                self._notices.warn(f"{cause}. {_HELD}")
-                yield from (row - row % FILE_ROWS + each for each in found.rows)
+                rows = [table.row - table.row % FILE_ROWS + each for each in found.rows]
+                left.append(_Left(layer, Refused(rows, cause, found.columns or task.columns)))
             else:
-                self._taken.append((layer, found._replace(sensors=self._numbers[found.sensors])))
-        if layer == Layer.READINGS and source.has_temperatures:
-            yield from self._read(Layer.TEMPERATURES, table)
+                taken.append((layer, found._replace(sensors=self._numbers[found.sensors])))
+        return left
 
-    def _habits(self, layer: int, source: LiveSource) -> Habits:
-        known, key = self._spool.state.habits, zlib.crc32(",".join(source.header).encode(), layer)
-        if key not in known and len(known) >= KEPT_HEADS:
-            del known[next(iter(known))]
-        return known.setdefault(key, Habits())
+    def _found(
+        self, source: LiveSource, piece: Piece, layer: int, table: Table, task: Task, alone: bool
+    ) -> list[Taken | Refused]:
+        if not alone:
+            return list(source.read(table.lines, table.row % FILE_ROWS, task))
+        first = table.lines if table.made else table.opening[source.head_lines :]
+        where, names = piece.source or piece.origin, source.names_in(first[:KNOWN_BY_LINES])
+        logger = self._loggers.identify(layer, where, source.separator, source.header, names)
+        with self._loggers.habits(logger) as habits:
+            before = structs.replace(habits)
+            if self._stage == Stage.AGAIN:
+                habits.trail = self._trails.get(logger, Trail())
+            found = list(source.read(table.lines, table.row % FILE_ROWS, task._replace(habits=habits)))
+            if self._stage == Stage.AGAIN:
+                self._trails[logger], habits.trail = habits.trail, before.trail
+            elif (habits.decimal_mark, habits.date_order) != (before.decimal_mark, before.date_order):
+                self._held.again(where)
+        return found
 
-    def _messages(self, pieces: dict[int, Piece]) -> dict[int, bytes]:
-        """Returns those that are to be held. Messages of one form are read as one table."""
-        forms: dict[tuple[int, str, str, str], list[tuple[int, str]]] = defaultdict(list)
-        held = set()
-        for key, piece in pieces.items():
-            text = piece.body.decode("utf-8-sig", "replace")
+    # Messages
+
+    def _messages(self, pieces: list[Piece]) -> None:
+        forms: dict[tuple[int, str, str | int], list[tuple[Piece, str]]] = defaultdict(list)
+
+        def sort(piece: Piece) -> None:
+            for line in self._lines_in(piece):
+                forms[piece.layer, line.header, line.form or id(piece)].append((piece, line.text))
+
+        for piece in pieces:
+            self._guarded(piece, sort)
+        for (_, header, form), rows in forms.items():
             try:
-                found = lines_in(piece.origin, text, self._notices.warn)
-            except UserError as error:
-                self._notices.warn(f"{piece.origin}: {error}")
-                continue
-            if found is None:
-                lines = lines_of(self._text(piece).rstrip("\r\n") + "\n")
-                if list(self._read(piece.layer, _Table(piece.origin, tuple(lines), 1, lines, 1), True)):
-                    held.add(key)
-            for header, line in found or ():
-                clock = line.rsplit(",", header.count(",") - 1)[1].translate(_NO_DIGITS)
-                forms[piece.layer, header, clock, piece.origin.partition("/")[0]].append((key, line))
-        for (layer, header, *_), rows in forms.items():
-            topics = {pieces[key].origin for key, _ in rows}
-            origin = min(topics) + " and other topics" * (len(topics) > 1)
-            table = _Table(origin, (header,), 1, [line for _, line in rows], 2, made=True)
-            held.update(rows[row - 2][0] for row in self._read(layer, table))
-        return {key: pieces[key].body for key in held}
+                self._records(header, rows, isinstance(form, int))
+            except NeedsHabits:
+                by_piece = defaultdict(list)
+                for piece, line in rows:
+                    by_piece[id(piece)].append((piece, line))
+                for own in by_piece.values():
+                    self._records(header, own, True)
+
+    def _lines_in(self, piece: Piece) -> list[Line]:
+        """It reads a table at once, and holds what is unfit."""
+        layout, text = self._layouts[piece.layer], piece.body.decode("utf-8-sig", "replace")
+        if piece.stream == RECORDS:
+            header, *lines = lines_of(text)
+            return [Line(header, line, None) for line in lines]
+        if (parts := parts_of(piece.origin, text, layout)) is None:
+            self._table(piece)
+        for part in parts or ():
+            if not isinstance(part, Line):
+                body = piece.body if len(parts or ()) == 1 else part.text.encode()
+                self._hold(piece._replace(body=body), f"{piece.origin}: {part.cause}")
+        return [part for part in parts or () if isinstance(part, Line)]
+
+    def _table(self, piece: Piece) -> None:
+        text = as_text(io.BytesIO(piece.body), self._layouts[piece.layer].stated.encoding, "replace").read()
+        lines = lines_of(text.rstrip("\0\r\n") + "\n")
+        source = self._heads.source(piece, table := Table(tuple(lines), 1, lines, 1))
+        head = math.inf if isinstance(source, str) else source.head_lines
+        for layer, (rows, cause, columns) in _by_cause(self._read(piece, table)):
+            kept = (line if n <= head or n in rows else "\r\n" for n, line in enumerate(lines, 1))
+            body = piece.body if isinstance(source, str) else "".join(kept).encode("utf-8-sig")
+            self._hold(_part(piece, layer, columns)._replace(body=body), cause, len(rows))
+
+    def _records(self, header: str, rows: list[tuple[Piece, str]], alone: bool) -> None:
+        first, table = rows[0][0], Table((header,), 1, [line for _, line in rows], 2, made=True)
+        origin = first.origin + " and other topics" * any(each.origin != first.origin for each, _ in rows)
+        for layer, (own, cause, _) in _by_cause(self._read(first._replace(origin=origin), table, alone)):
+            by_piece = defaultdict(list)
+            for piece, line in (rows[row - 2] for row in sorted(own)):
+                by_piece[id(piece)].append((piece, line))
+            for lines in by_piece.values():
+                piece, body = lines[0][0], (header + "".join(line for _, line in lines)).encode()
+                self._hold(piece._replace(layer=layer, stream=RECORDS, body=body), cause, len(lines))
+
+
+def _columns(piece: Piece) -> tuple[int, ...]:
+    return tuple(msgpack.decode(piece.columns)) if piece.columns else ()
+
+
+def _part(piece: Piece, layer: int, columns: tuple[int, ...]) -> Piece:
+    return piece._replace(layer=layer, columns=msgpack.encode(columns) if columns else b"")
+
+
+def _by_cause(left: Iterable[_Left]) -> Iterator[tuple[int, tuple[set[int], str, tuple[int, ...]]]]:
+    """Like refusals as one, with its layer."""
+    groups: dict[object, tuple[int, tuple[set[int], str, tuple[int, ...]]]] = {}
+    for layer, (rows, cause, columns) in left:
+        groups.setdefault((layer, gist_of(cause), columns), (layer, (set(), cause, columns)))[1][0].update(
+            rows
+        )
+    return iter(groups.values())

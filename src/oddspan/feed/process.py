@@ -2,8 +2,9 @@
 
     files.py, mqtt.py    take what has come into the spool, whether or not any station is up
     pieces.py            reads it by the site's settings, which the stations tell
-    rounds.py            puts the records on rounds, and has `judge.py` judge those
+    cells.py, rounds.py  put the records on rounds, and have `judge.py` judge those
     link.py              hands the verdicts to the stations, until they are saved
+    audit.py             asks what the log covers, if the spool is new or the log has been restored
 
 A feed keeps no radio clock. Its rounds go by the records' own times, so a stop of the feed or of the stations
 only delays them. See journal/feed.md.
@@ -11,6 +12,7 @@ only delays them. See journal/feed.md.
 
 import asyncio
 import logging
+import math
 import sqlite3
 import time
 from collections.abc import Callable
@@ -19,28 +21,35 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
-from oddspan.feed.files import POLL_S, FileSource
+from oddspan.feed import audit
+from oddspan.feed.files import POLL_S, FileSource, file_sources
+from oddspan.feed.held import Held, Stage
 from oddspan.feed.link import FeedLink
-from oddspan.feed.mqtt import MqttSource
+from oddspan.feed.live import AHEAD_US
+from oddspan.feed.mqtt import MqttSource, mqtt_sources
 from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
 from oddspan.feed.rounds import Rounds
-from oddspan.feed.sources import Broker, FeedOptions, require_feedable
-from oddspan.feed.spool import FILE, FeedSpool, Layer
+from oddspan.feed.sources import FeedOptions, require_feedable
+from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.net.config import Cluster
 from oddspan.port.messages import StationToGateway
 from oddspan.port.names import Names
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import run_process
+from oddspan.runtime.steady import steady_s
 from oddspan.site.formats.times import SECOND_US, as_us
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 
 log = logging.getLogger(__name__)
 
+_DAMAGED: Final = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 RETRY_S: Final = 5.0
 ALONE_S: Final = 10.0
 """It says so once it has been without a station for so long."""
+STEP_S: Final = 60.0
+"""A clock that gains or loses so much at once has been set."""
 
 
 class Feed:
@@ -48,74 +57,108 @@ class Feed:
 
     def __init__(self, options: FeedOptions, spool: FeedSpool, wake: Callable[[], None]) -> None:
         self.notices, self._spool = Notices(), spool
-        self._sources: list[FileSource | MqttSource] = []
-        for layer, sources in zip(Layer, (options.readings, options.temperatures), strict=True):
-            for source in dict.fromkeys(sources):
-                if broker := Broker.of(source):
-                    self._sources.append(MqttSource(broker, options, layer, spool, self.notices, wake))
-                    continue
-                self._sources.append(FileSource(path := Path(source), layer, spool, self.notices))
-                if path.name.lower() == "readings.csv" and not options.temperatures:
-                    beside = path.with_name("temperatures.csv")
-                    self._sources.append(FileSource(beside, Layer.TEMPERATURES, spool, self.notices, False))
-        if since := options.since_time:
-            spool.state.since_us = as_us(since)
+        self._held, self._options = Held(spool, self.notices), options
+        self._files = file_sources(options, spool, self.notices)
+        with spool.transaction():
+            if since := options.since_time:
+                spool.state.since_us = as_us(since)
+                self._held.forget_before(as_us(since))
+        self._brokers = mqtt_sources(options, spool, self.notices, wake)
+        self._sources: list[FileSource | MqttSource] = [*self._files, *self._brokers]
         self._digest = self._vouched = b""
+        self._came_us = [math.inf, -math.inf]
+        """The span of the times at which pieces have come since this machine's clock was last set."""
+        self.is_behind = False
+        """Held lines are still being read again, though that holds up no round."""
 
     @property
     def standstill(self) -> str | None:
+        if self._spool.state.asks:
+            return "the feed is reading the log, which needs a leader that runs its release or a later one"
         return "no record has reached the feed yet" if self._spool.state.phase_us is None else None
 
-    def gather(self, at_once: bool = False) -> bool:
+    def gather(self, now_s: float, at_once: bool = False) -> bool:
         """From the sources that are due, or `at_once` from all. Returns whether any has more to give."""
-        now_s = time.monotonic()
-        return any([source.poll() for source in self._sources if at_once or now_s >= source.due_s])
+        due_s = time.monotonic()
+        self._spool.now_us = now_us = round(now_s * SECOND_US) if self._is_sure(now_s) else None
+        if now_us:
+            self._came_us = [min(self._came_us[0], now_us), max(self._came_us[1], now_us)]
+        return any([source.poll() for source in self._sources if at_once or due_s >= source.due_s])
+
+    def _is_sure(self, now_s: float) -> bool:
+        """Whether this machine's clock may be right. It is not if it is behind the records that it has."""
+        return now_s * SECOND_US + AHEAD_US >= self._spool.state.newest_us
+
+    def set_clock(self, step_s: float) -> None:
+        """This machine's clock has been set, so what has come meanwhile was dated by a wrong one."""
+        sql = "UPDATE pieces SET read_us = read_us + ? WHERE read_us BETWEEN ? AND ?"
+        with self._spool.transaction():
+            self._spool.db.execute(sql, (round(max(step_s, 0) * SECOND_US), *self._came_us))
+            self._held.again()
+        self._came_us = [math.inf, -math.inf]
 
     def follow(self, history: History, voice: StationToGateway, now_s: float) -> bool:
         """Takes the site from the station that it obeys. Returns whether it may read and judge."""
-        spool, digest = self._spool, history.digests[-1]
-        if not (spool.state.log or self._join(voice, history)):
+        state, digest = self._spool.state, history.digests[-1]
+        if not (state.log or voice.leads):  # Only a leader knows what the log holds.
             return False
-        if not self._digest:
-            self._rounds = Rounds(spool, self.notices, now_s)
-        if digest != self._digest:
-            self.notices.forget()
-            self._digest, self._pieces = digest, PieceReader(spool, history.site, self.notices)
-            self._rounds.revise(history.site, digest)
-        if voice.leads and voice.digest == digest != self._vouched:
-            self._vouched = digest
-            with spool.transaction():
-                self._rounds.judge_again(history.digests)
-        if voice.leads:
-            state, end_ms = spool.state, voice.saved[1] if voice.saved else 0
-            with spool.transaction():
-                if voice.last_loss != state.last_loss:
-                    self._rounds.reopen_after(1000 * min(end_ms, state.kept_ms or end_ms))
-                state.last_loss, state.kept_ms = voice.last_loss, None
-        return True
-
-    def _join(self, voice: StationToGateway, history: History) -> bool:
-        """A new spool goes on after the log's last round, which only a leader knows."""
-        state = self._spool.state
-        if voice.leads:
-            with self._spool.transaction():
+        with self._spool.transaction():
+            if not state.log:
                 state.log, state.last_loss = voice.log, voice.last_loss
-                if voice.saved and state.since_us is None:
-                    state.since_us = 1000 * voice.saved[1] + round(history.site.round_seconds * SECOND_US / 2)
-        return voice.leads
+                state.asks = (0, 0) if voice.saved else None
+            if digest != self._digest:
+                self._revise(history, now_s)
+            if voice.leads and voice.digest == digest:
+                self._compare(history, voice)
+        return not state.asks
+
+    def _revise(self, history: History, now_s: float) -> None:
+        if not self._digest:
+            self._rounds = Rounds(self._spool, self.notices, now_s, bool(self._brokers))
+        self.notices.forget()
+        self._digest = history.digests[-1]
+        self._pieces = PieceReader(self._spool, history.site, self.notices, self._held, self._lacks_warmth)
+        self._rounds.revise(history)
+        self._held.again()
+
+    def _lacks_warmth(self) -> bool:
+        return not (self._options.temperatures or any(each.has_temperatures for each in self._files))
+
+    def _compare(self, history: History, voice: StationToGateway) -> None:
+        """With a leader's log, which a restore may have robbed of verdicts or of their revisions."""
+        spool, lost = self._spool, voice.last_loss != self._spool.state.last_loss
+        if self._vouched != self._digest:
+            used = spool.db.execute("SELECT DISTINCT digest FROM outbox")
+            self._vouched, lost = self._digest, lost or any(each not in history.digests for (each,) in used)
+        if lost:
+            audit.begin(spool, voice.last_loss)
+        page = voice.receipt and voice.receipt.page
+        if page and (page.asked, page.last_loss) == (spool.state.asks, voice.last_loss):
+            audit.take(spool, self._rounds.cells, history, page, voice.saved)
+            if not spool.state.asks:
+                self._rounds.revise(history)
 
     def read(self, now_s: float) -> bool:
-        """Returns whether more pieces wait."""
+        """Returns whether more records wait. New ones go before those that have been held."""
+        now_us, is_sure = round(now_s * SECOND_US), self._is_sure(now_s)
         with self._spool.transaction():
-            records, more = self._pieces.read(round(now_s * SECOND_US))
-            for layer, taken in records:
-                self._rounds.take(layer, taken, now_s)
-        return more
+            records, more = self._pieces.read(Stage.NEW, now_us, is_sure)
+            again, self.is_behind = ([], True) if more else self._pieces.read(Stage.AGAIN, now_us, is_sure)
+            for layer, taken in records + again:
+                self._rounds.cells.take(layer, taken, now_s)
+        self._held.tell()
+        return more or (self.is_behind and any(len(taken.times) for _, taken in again))
 
     def judge(self, now_s: float, known: Names, watched: tuple[int, ...], room: int) -> bool:
         """Returns whether it has judged any round."""
         with self._spool.transaction():
             return self._rounds.judge(now_s, known, watched, room)
+
+    def stop(self) -> None:
+        """Before a `close` that follows no fault."""
+        if self._digest:
+            with self._spool.transaction():
+                self._rounds.close()
 
     def close(self) -> None:
         for source in self._sources:
@@ -131,7 +174,9 @@ def run_feed(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
                 log.error("cannot use %s (%s); trying again", folder / FILE, error)
                 await asyncio.sleep(RETRY_S)
             except sqlite3.DatabaseError as error:
-                cure = "move that folder away, and the feed goes on after the last saved round"
+                if getattr(error, "sqlite_errorcode", 0) & 0xFF not in _DAMAGED:
+                    raise
+                cure = "move that folder away, and the feed judges what its sources have and the log lacks"
                 raise UserError(f"{folder / FILE} is damaged ({error}); {cure}") from None
 
     with exclusive(folder):
@@ -149,6 +194,7 @@ async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
         spool = stack.enter_context(closing(FeedSpool(folder)))
         feed = stack.enter_context(closing(Feed(options, spool, wake)))
         link, heard_s = FeedLink(cluster, site, spool, news.set), time.monotonic()
+        lead_s = time.time() - steady_s()
         await link.uplink.open()
         try:
             while True:
@@ -156,21 +202,28 @@ async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
                 heard_s = time.monotonic() if link.voice else heard_s
                 alone = "no station is reached, so the records wait in the spool"
                 feed.notices.state(link, alone if time.monotonic() - heard_s > ALONE_S else None)
+                if abs(step_s := time.time() - steady_s() - lead_s) > STEP_S:
+                    lead_s += step_s
+                    feed.set_clock(step_s)
                 if _step(feed, link):
                     wake()
                 with suppress(TimeoutError):
                     async with asyncio.timeout(POLL_S):
                         await news.wait()
+        except asyncio.CancelledError:
+            feed.stop()
+            raise
         finally:
             await link.uplink.close()
 
 
 def _step(feed: Feed, link: FeedLink) -> bool:
     """Returns whether there may be more to do at once. No round is judged while records wait to be read."""
-    busy, voice = feed.gather(), link.voice
+    busy, voice = feed.gather(time.time()), link.voice
     if voice and feed.follow(link.history, voice, now_s := time.time()):
         busy |= feed.read(now_s)
         if not busy and (room := link.room):
             busy = feed.judge(now_s, link.known, voice.receipt.watched if voice.receipt else (), room)
+        busy |= feed.is_behind
     link.deliver(feed.standstill, feed.notices.summary)
     return busy

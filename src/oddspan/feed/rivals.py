@@ -1,14 +1,19 @@
 """Further records for a round that has one already, as after a logger's clock was set back.
 
 Each is remembered for as long as its round's records are, so that it is judged once however often it comes.
-So are the times of a fast logger's *spare* records, which no round takes, or their repeats would seem new.
+So are the times of a fast logger's *spare* records, which no round takes, or their repeats would seem new. A
+logger is fast if it has spares in two rounds running. So a *lone* spare waits for the next round, and is a
+rival unless that has one too.
 """
 
 import sqlite3
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+from oddspan.feed.spool import Layer
 
 Ints = NDArray[np.int64]
 
@@ -46,32 +51,66 @@ class Spares:
         self._db, self._key = db, (place, layer)
         sql = "SELECT sensors, offsets FROM spares WHERE place = ? AND layer = ?"
         sensors, offsets = db.execute(sql, self._key).fetchone() or (b"", b"")
-        self._sensors, self._offsets = np.frombuffer(sensors, "<i4"), np.frombuffer(offsets, "<f4")
+        self.sensors, self._offsets = np.frombuffer(sensors, "<i4"), np.frombuffer(offsets, "<f4")
 
     def has(self, sensors: Ints, offsets: NDArray[np.float32]) -> NDArray[np.bool_]:
-        return np.isin(sensors, self._sensors) & np.isin(offsets, self._offsets)
+        return np.isin(sensors, self.sensors) & np.isin(offsets, self._offsets)
 
-    def add(self, sensors: Ints, offsets: NDArray[np.float32]) -> None:
-        self._sensors = np.union1d(self._sensors, sensors).astype("<i4")
-        self._offsets = np.union1d(self._offsets, offsets)
-        row = *self._key, self._sensors.tobytes(), self._offsets.tobytes()
+    def add(self, sensors: Ints, records: NDArray[np.void], now_s: float) -> None:
+        place, layer = self._key
+        if layer == Layer.READINGS:
+            fast = Spares(self._db, place - 1, layer).sensors
+            lone = ~self.has(sensors, records["offset_s"]) & ~np.isin(sensors, fast)
+            values = zip(sensors[lone].tolist(), records["value"][lone].tolist(), strict=True)
+            keep(self._db, layer, ((place, *each) for each in values), now_s, lone=True)
+        self.sensors = np.union1d(self.sensors, sensors).astype("<i4")
+        self._offsets = np.union1d(self._offsets, records["offset_s"])
+        row = *self._key, self.sensors.tobytes(), self._offsets.tobytes()
         self._db.execute("REPLACE INTO spares VALUES (?, ?, ?, ?)", row)
 
 
-def keep(db: sqlite3.Connection, layer: int, records: Iterable[tuple[int, int, float]], now_s: float) -> None:
+def keep(
+    db: sqlite3.Connection,
+    layer: int,
+    records: Iterable[tuple[int, int, float]],
+    now_s: float,
+    lone: bool = False,
+) -> None:
     """Each record is its place, its sensor and its value."""
-    rows = ((*each, layer, now_s) for each in records)
-    db.executemany("INSERT OR IGNORE INTO rivals VALUES (?, ?, ?, ?, ?)", rows)
+    rows = ((*each, layer, now_s, lone) for each in records)
+    db.executemany("INSERT OR IGNORE INTO rivals VALUES (?, ?, ?, ?, ?, ?, NULL)", rows)
 
 
-def due(
-    db: sqlite3.Connection, head: int, came_s: float, most: int
-) -> Iterator[tuple[int, dict[tuple[int, int], float]]]:
-    """Takes some of those that had come by then: by place, one value for each sensor and layer."""
-    unjudged = "FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL AND place"
-    sql = f"SELECT place {unjudged} < ? GROUP BY place HAVING min(came_s) <= ? ORDER BY place LIMIT ?"
+def settle_lone(db: sqlite3.Connection, place: int, came_s: float) -> None:
+    """Those of earlier rounds than this, and those that had come by then."""
+    waiting = "came_s IS NOT NULL AND lone AND (place < ? OR came_s <= ?)"
+    sql = f"SELECT DISTINCT place FROM rivals INDEXED BY waiting WHERE {waiting}"
+    for (own,) in db.execute(sql, (place, came_s)).fetchall():
+        fast = [(own, sensor) for sensor in Spares(db, own + 1, Layer.READINGS).sensors.tolist()]
+        db.executemany("DELETE FROM rivals WHERE place = ? AND sensor = ? AND lone", fast)
+        db.execute("UPDATE rivals SET lone = 0 WHERE place = ?", (own,))
+
+
+class Rivals(NamedTuple):
+    """For one verdict."""
+
+    place: int
+    values: dict[tuple[int, int], float]
+    """By sensor and layer."""
+    keys: list[int]
+
+    def judged(self, db: sqlite3.Connection, digest: bytes) -> None:
+        sql = "UPDATE rivals SET came_s = NULL, verdict = ? WHERE rowid = ?"
+        db.executemany(sql, [(digest, key) for key in self.keys])
+
+
+def due(db: sqlite3.Connection, head: int, came_s: float, most: int) -> Iterator[Rivals]:
+    """Some of those that had come by then, once their rounds' own records have been judged."""
+    unjudged = "FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL AND NOT lone AND place"
+    closed = "NOT EXISTS (SELECT 1 FROM rounds WHERE rounds.place = rivals.place AND opened_s IS NOT NULL)"
+    ripe = f"HAVING min(came_s) <= ? AND {closed}"
+    sql = f"SELECT place {unjudged} < ? GROUP BY place {ripe} ORDER BY place LIMIT ?"
     for (place,) in db.execute(sql, (head, came_s, most)).fetchall():
         sql = f"SELECT min(rowid), sensor, layer, value {unjudged} = ? GROUP BY sensor, layer"
         rows = db.execute(sql, (place,)).fetchall()
-        db.executemany("UPDATE rivals SET came_s = NULL WHERE rowid = ?", [row[:1] for row in rows])
-        yield place, {(sensor, layer): value for _, sensor, layer, value in rows}
+        yield Rivals(place, {(sensor, layer): x for _, sensor, layer, x in rows}, [row[0] for row in rows])

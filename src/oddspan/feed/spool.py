@@ -1,6 +1,6 @@
 """All that a feed keeps on disk: one SQLite file, in which a record passes through three tables.
 
-    pieces    lines and messages as they came, until they are read
+    pieces    lines and messages as they came, until they are read; `held.py` keeps what cannot be
     rounds    each round's records, and which of them a verdict has covered; `rivals` has further ones
     outbox    verdicts, until the stations have saved them
 
@@ -14,20 +14,20 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import IntEnum
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
-from oddspan.feed.live import Habits
+from oddspan.feed.repeated_hour import Trail
 from oddspan.port.names import CLOCK_BITS, Names
 
 FILE: Final = "feed.sqlite"
 FILE_ROWS: Final = 1 << 32
 """Each file that takes another's place goes on in its stream, at the next multiple of this row."""
-_VERSION: Final = 1
-_SCHEMA: Final = f"""
-BEGIN;
+MESSAGE, RECORDS = 0, -1
+"""In place of a stream: a message as it came, and lines that `messages.py` has made of one."""
+_FIRST_SCHEMA: Final = """
 CREATE TABLE state (body BLOB);
 CREATE TABLE cursors (
     source BLOB, name BLOB, stream INTEGER, row INTEGER, body BLOB, PRIMARY KEY (source, name)
@@ -49,9 +49,32 @@ CREATE INDEX waiting ON rivals (place) WHERE came_s IS NOT NULL;
 CREATE TABLE spares (place INTEGER, layer INTEGER, sensors BLOB, offsets BLOB, PRIMARY KEY (place, layer));
 CREATE TABLE latest (layer INTEGER PRIMARY KEY, times BLOB);
 CREATE TABLE outbox (serial INTEGER PRIMARY KEY, place INTEGER, digest BLOB, body BLOB);
-PRAGMA user_version = {_VERSION};
-COMMIT;
 """
+_SECOND_SCHEMA: Final = """
+ALTER TABLE pieces ADD source TEXT DEFAULT '';
+ALTER TABLE pieces ADD columns BLOB DEFAULT x'';
+ALTER TABLE pieces ADD cause TEXT DEFAULT '';
+ALTER TABLE pieces ADD lines INTEGER DEFAULT 0;
+CREATE INDEX by_arrival ON pieces (held, read_us, id);
+ALTER TABLE openings ADD earlier TEXT DEFAULT '';
+UPDATE openings SET earlier = coalesce((
+    SELECT text FROM openings AS other WHERE other.stream = openings.stream AND other.row < openings.row
+    ORDER BY other.row DESC LIMIT 1
+), '');
+ALTER TABLE rivals ADD lone INTEGER DEFAULT 0;
+ALTER TABLE rivals ADD verdict BLOB;
+CREATE TABLE habits (logger INTEGER PRIMARY KEY, body BLOB);
+CREATE TABLE writers (form TEXT, sensor TEXT, logger INTEGER, PRIMARY KEY (form, sensor));
+CREATE TABLE units (sensor TEXT UNIQUE, label TEXT);
+CREATE TABLE logged (place INTEGER PRIMARY KEY, covered BLOB);
+CREATE TABLE logged_late (verdict BLOB PRIMARY KEY);
+CREATE TABLE memory (name TEXT PRIMARY KEY, body BLOB);
+"""
+_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA
+"""Each leads from the version before to its own. The first is that of 0.4.0."""
+
+
+_Kept = TypeVar("_Kept")
 
 
 class Layer(IntEnum):
@@ -66,10 +89,35 @@ class Piece(NamedTuple):
     origin: str
     """The file or the topic."""
     stream: int
-    """The same for a file and for those that take its place. It is 0 for a message."""
+    """The same for a file and for those that take its place."""
     row: int
     """Of its first line."""
     body: bytes
+    source: str = ""
+    """The file or folder that the feed was given."""
+    columns: bytes = b""
+    """If only some columns are still to be read, their indices."""
+
+
+_ADD: Final = f"INSERT INTO pieces ({', '.join(Piece._fields)}, read_us) VALUES (?, ?, ?, ?, ?, ?, ?, ?)"
+
+
+class Session(Struct):
+    """One that a broker keeps for the feed."""
+
+    name: str
+    layer: int
+    source: str
+    begun: bool = False
+    """The broker has confirmed its subscription."""
+
+
+class Habits(Struct):
+    """What a logger's earlier lines have proved, and the next may be unable to."""
+
+    decimal_mark: str | None = None
+    date_order: str | None = None
+    trail: Trail = Trail()
 
 
 def draw_id() -> int:
@@ -84,28 +132,37 @@ class FeedState(Struct):
     log: str = ""
     last_loss: int = 0
     """The log's, as a leader last told it."""
-    kept_ms: int | None = None
-    """The last round's time at the first station since then with a backup, or with another loss."""
+    asks: tuple[int, int] | None = None
+    """While it reads the log, how many rounds and late verdicts it has read."""
     since_us: int | None = None
-    """Earlier records are passed over."""
+    """That of `--from`. Earlier records are passed over."""
     phase_us: int | None = None
     clock: int = field(default_factory=draw_id)
     origin: int = 0
     """The place of that clock's tick 0."""
     head: int | None = None
     """The place of the next round."""
+    reached: int = 0
+    """The furthest that the head has been. A restore takes the head back."""
+    eras: list[tuple[int, bytes]] = []
+    """The first place of each revision, and its digest."""
     newest: int = 0
     """The last place that has a reading."""
+    newest_us: int = 0
+    """The time of the place before that, which no clock that is right can be behind."""
     known: Names = ()
     serial: int = 0
     """Of the next verdict."""
     habits: dict[int, Habits] = field(default_factory=dict)
-    """By a checksum of the header."""
+    """As 0.4.0 left them, by a checksum of the header."""
+    sessions: list[Session] = []
 
 
 class FeedSpool:
     def __init__(self, folder: Path) -> None:
         self.path = folder / FILE
+        self.now_us: int | None = None
+        """At which a piece that is added has come, if that is known."""
         self.db = sqlite3.connect(self.path)
         try:
             self._open()
@@ -117,10 +174,10 @@ class FeedSpool:
         self.db.execute("PRAGMA journal_mode = WAL")
         self.db.execute("PRAGMA synchronous = FULL")
         (version,) = self.db.execute("PRAGMA user_version").fetchone()
-        if version > _VERSION:
+        if version > len(_SCHEMAS):
             raise UserError(f"{self.path} is from a later version of oddspan; upgrade this one")
-        if not version:
-            self.db.executescript(_SCHEMA)
+        for number, script in enumerate(_SCHEMAS[version:], version + 1):
+            self.db.executescript(f"BEGIN; {script} PRAGMA user_version = {number}; COMMIT;")
         self._stored: bytes = (self.db.execute("SELECT body FROM state").fetchone() or (b"",))[0]
         with self.transaction():
             self.state = msgpack.decode(self._stored, type=FeedState) if self._stored else FeedState()
@@ -135,7 +192,15 @@ class FeedSpool:
                 self._stored = body
 
     def add(self, piece: Piece) -> None:
-        self.db.execute("INSERT INTO pieces (layer, origin, stream, row, body) VALUES (?, ?, ?, ?, ?)", piece)
+        self.db.execute(_ADD, (*piece, self.now_us))
+
+    def recall(self, name: str, kind: type[_Kept]) -> _Kept | None:
+        """Of what is too large for `state`, which each transaction encodes."""
+        found = self.db.execute("SELECT body FROM memory WHERE name = ?", (name,)).fetchone()
+        return msgpack.decode(found[0], type=kind) if found else None
+
+    def remember(self, name: str, content: object) -> None:
+        self.db.execute("REPLACE INTO memory VALUES (?, ?)", (name, msgpack.encode(content)))
 
     def close(self) -> None:
         self.db.close()

@@ -17,7 +17,7 @@ from oddspan.net.keys import revoked_keys
 
 log = logging.getLogger(__name__)
 
-PROTOCOL_VERSION: Final = 1
+PROTOCOL_VERSION: Final = 2
 REVOKED_S: Final = {"station": 1.0, "host": 60.0, "gateway": 60.0}
 """How often a process reads its list of revoked keys."""
 _MAGIC: Final = b"oddspan:"

@@ -2,11 +2,15 @@
 
 A feed has every value, so it sends verdicts in place of Answers. It numbers them, and repeats each until a
 station says that the log holds it. The log saves a verdict once, however often it comes.
+
+A feed that is new, or whose log has been restored, asks the leader what the log holds.
 """
 
 from typing import Annotated
 
 from msgspec import Meta, Struct
+
+from oddspan.port.names import RoundName
 
 Serial = Annotated[int, Meta(ge=0, le=2**62)]
 
@@ -28,6 +32,29 @@ class Fed(Struct, frozen=True, omit_defaults=True):
     standstill: str | None = None
     """Why it makes no rounds."""
     warning: str | None = None
+    asks: tuple[Serial, Serial] | None = None
+    """For a `LogPage`, after so many rounds and so many late verdicts."""
+
+
+class LogEntry(Struct, frozen=True, array_like=True):
+    """What a saved round or late verdict covers."""
+
+    name: RoundName
+    time_ms: int | None
+    revision: int
+    lacking: list[tuple[int, int]] | None
+    """The ranges of sensors without a reading. None stands for all."""
+    digest: bytes = b""
+    """Only of a late verdict."""
+
+
+class LogPage(Struct, frozen=True):
+    """From a leader that has nothing left to save. The page after the log's end is empty."""
+
+    asked: tuple[Serial, Serial]
+    last_loss: int
+    rounds: list[LogEntry]
+    late: list[LogEntry]
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True):
@@ -38,3 +65,4 @@ class Receipt(Struct, frozen=True, omit_defaults=True):
     """All before this one are saved."""
     watched: tuple[int, ...] = ()
     """The sensors whose values a round must keep."""
+    page: LogPage | None = None

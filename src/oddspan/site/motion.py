@@ -30,8 +30,11 @@ class Motion(IntEnum):
 class Motions:
     """By row. A round without a value changes nothing."""
 
-    def __init__(self) -> None:
-        self._table = np.zeros((5, 0))
+    def __init__(self, packed: bytes = b"") -> None:
+        self._table = np.frombuffer(packed, "<f8").reshape(5, -1).copy()
+
+    def packed(self) -> bytes:
+        return self._table.astype("<f8").tobytes()
 
     def forget(self, row: int) -> None:
         self._table[:, row : row + 1] = 0

@@ -3,6 +3,7 @@
 from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from oddspan.site.learning import Learner
@@ -20,12 +21,26 @@ class Reports(NamedTuple):
     lines: list[tuple[int, bytes]]
 
 
+class WiredMemory(Struct):
+    """What a restart must not forget."""
+
+    sensors: list[int] = []
+    motions: bytes = b""
+    """Of those sensors."""
+    learners: dict[int, Learner] = {}
+
+
 class WiredSensors:
     """It holds a row for each sensor whose value it has been given, however large the site is."""
 
-    def __init__(self) -> None:
-        self._motions, self._learners = Motions(), dict[int, Learner]()
-        self._row_of: dict[int, int] = {}
+    def __init__(self, memory: WiredMemory | None = None) -> None:
+        memory = memory or WiredMemory()
+        self._motions, self._learners = Motions(memory.motions), memory.learners
+        self._row_of = {sensor: row for row, sensor in enumerate(memory.sensors)}
+
+    @property
+    def memory(self) -> WiredMemory:
+        return WiredMemory([*self._row_of], self._motions.packed(), self._learners)
 
     def revise(self, site: Site, own: NDArray[np.int64]) -> None:
         """Call this before the first round too."""

@@ -148,6 +148,7 @@ class DeskThread(Worker):
                     self._sight(report, arrived_s, arrived_wall_s)
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
+        desk.intake.answer(replica_node.reader, status)
         desk.peers.connected = len(self._connected)
         decisions, make_replies = desk.judge(steady_s())
         replica_node.set_gateways(desk.gateways_up, desk.clock.unplayed)

@@ -1,14 +1,37 @@
-"""A station's side of a feed: its verdicts go into the queue in order, and receipts go back. No I/O."""
+"""A station's side of a feed: its verdicts go into the queue in order, and receipts go back."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
+from contextlib import suppress
+from typing import Final
 
 from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
+from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
-from oddspan.port.fed import Fed, Receipt
+from oddspan.log.late import LATE, verdict_of
+from oddspan.log.reader import StoreReader
+from oddspan.log.status import ReplicaStatus
+from oddspan.port.fed import Fed, LogEntry, LogPage, Receipt
 from oddspan.station.config_sync import ConfigSync
+
+PAGE_ENTRIES: Final = 512
+PAGE_RANGES: Final = 50_000
+
+
+def entry_of(decision: Decision, digest: bytes = b"") -> LogEntry:
+    lacking = [*decision.unreached, *decision.no_reading] if decision.covered else None
+    return LogEntry(decision.name, decision.time_ms, decision.revision, lacking, digest)
+
+
+def _bounded(entries: Iterable[LogEntry]) -> list[LogEntry]:
+    found, ranges = [], 0
+    for entry in entries:
+        found.append(entry)
+        if (ranges := ranges + len(entry.lacking or ())) > PAGE_RANGES:
+            break
+    return found
 
 
 class Intake:
@@ -17,6 +40,7 @@ class Intake:
         """The last report, while a feed is connected. Any thread may read it."""
         self.receipt: Receipt | None = None
         self._config, self._peer, self._wanted = config, 0, 0
+        self._page: LogPage | None = None
         self._offered: deque[Future[bool]] = deque()
         self._taken: list[Decision] = []
         """These two are the unsaved verdicts just before the wanted one."""
@@ -25,7 +49,7 @@ class Intake:
         """Raises DecodeError. A verdict under a revision that this station lacks will come again."""
         if self.fed is None or fed.start != self.fed.start or fed.first > self._wanted:
             self._forget()
-            self._wanted = fed.first
+            self._wanted, self._page = fed.first, None
         self.fed, self._peer, history = fed, peer, self._config.history
         for verdict in (each for each in fed.verdicts if each.serial == self._wanted):
             decision = Decision.decode(verdict.body)
@@ -47,6 +71,22 @@ class Intake:
         self._offered.extend(map(offer, taken))
         return bool(taken)
 
+    def answer(self, reader: StoreReader, status: ReplicaStatus) -> None:
+        """Reads the page that the feed asks for. A verdict that is still to be saved would be missing."""
+        asked, page = self.fed.asks if self.fed else None, self._page
+        if page and (page.asked, page.last_loss) == (asked, status.last_loss):
+            return
+        self._page = None
+        leads = status.leader == status.name and status.pair and status.serving
+        if asked and leads and not (status.pending or self._offered or self._taken):
+            with suppress(StoreError):  # The other stations are asked to mend it.
+                rounds = (Decision.decode(each.body, False) for each in reader.rounds(asked[0], PAGE_ENTRIES))
+                late = (
+                    entry_of(verdict_of(each), bytes.fromhex(each.id.removeprefix(LATE)))
+                    for each in reader.late(asked[1], PAGE_ENTRIES)
+                )
+                self._page = LogPage(asked, status.last_loss, _bounded(map(entry_of, rounds)), _bounded(late))
+
     def owed(self, wanted: Wanted | None) -> list[int]:
         """The feed's peer, if the `receipt` has changed."""
         if self.fed is None:
@@ -57,7 +97,8 @@ class Intake:
             else:
                 self._forget()
         before, unsaved = self.receipt, self._wanted - len(self._offered) - len(self._taken)
-        self.receipt = Receipt(self.fed.start, self._wanted, unsaved, wanted.sensors if wanted else ())
+        watched = wanted.sensors if wanted else ()
+        self.receipt = Receipt(self.fed.start, self._wanted, unsaved, watched, self._page)
         return [self._peer] * (self.receipt != before)
 
     def _forget(self) -> None:

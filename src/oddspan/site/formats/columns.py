@@ -24,6 +24,9 @@ _ROLES: Final = {
     "aside": re.compile(r"(comment|note|remark)s?|#|no\.?|index|row|scan|sample|rec(ord|nbr)?( no\.?)?"),
 }
 _TEMPERATURE: Final = re.compile(r"temp(erature)?s?([\W_].*)?")
+_OWN_TEMPERATURE: Final = re.compile(
+    r"temp(erature)?s?[\W_]*?(?P<unit>(°|º|deg(rees?)?)?[\W_]?([cfk℃℉]|celsius|fahrenheit|kelvin)|)[)\]]?"
+)
 _ANNOTATION: Final = re.compile(r"\s*(?:[(\[](?P<unit>.*\D.*)[)\]]|, (?P<after>.+?)(?: \(.*)?|\bCH=\d+)$")
 """As in `S1 (µm/m)`, `S1, °C (serial number)` or `S1 CH=2`; but `S(1)` is a name."""
 
@@ -34,6 +37,12 @@ def holds_temperatures(path: Path) -> bool:
 
 def is_temperature(cell: str) -> bool:
     return bool(_TEMPERATURE.fullmatch(heading(cell)))
+
+
+def temperature_unit(cell: str) -> str | None:
+    """What follows the word in a heading such as `temp_F`. None for any other, such as `temp_cpu`."""
+    found = _OWN_TEMPERATURE.fullmatch(heading(cell))
+    return found["unit"].upper() if found else None
 
 
 def role(cell: str) -> str:
@@ -135,9 +144,11 @@ class Columns:
         self.notices = [f"not read: the column {shown(header[n])}" for n in unread if not self._passable[n]]
 
     def _take_temperatures(self) -> None:
-        """A long file may head them with their name. A `value` beside them is then the reading."""
+        """A long file may head them with their name. A `value` and its `unit` are then the reading's."""
         if own := [column for column, role in enumerate(self._roles) if is_temperature(role)]:
-            self._roles = ["aside" if role == "value" else role for role in self._roles]
+            own = [column for column in own if temperature_unit(self._roles[column]) is not None] or own
+            of_readings = ("value", "unit", "units") if "value" in self._roles else ()
+            self._roles = ["aside" if role in of_readings else role for role in self._roles]
             for column in own:
                 self._roles[column] = "value"
 

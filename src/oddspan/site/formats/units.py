@@ -23,7 +23,7 @@ _SYMBOL: Final = re.compile(r"[mck]?(m|m/s2?|g|n|pa|bar|v|v/v|hz|rad)|in|psi")
 _OTHER_SCALE: Final = re.compile(r"[\W_]*((°|º|deg(rees?)?)?[\W_]*(f|k|℉)|fahrenheit|kelvin)[\W_]*", re.I)
 
 
-def _unit(label: str) -> str | None:
+def unit_of(label: str) -> str | None:
     """None for a label that may be another spelling, or no unit at all, as in `H1 (north)`."""
     text = re.sub(r"[\s_^()\[\]-]", "", unicodedata.normalize("NFKC", label).casefold())
     if _SYMBOL.fullmatch(text):
@@ -33,7 +33,7 @@ def _unit(label: str) -> str | None:
 
 def is_other_than_celsius(label: str) -> bool:
     """Whether it is known to be. A bare degree is not."""
-    return _unit(label) not in (None, _unit("°C"), _unit("°")) or bool(_OTHER_SCALE.fullmatch(label))
+    return unit_of(label) not in (None, unit_of("°C"), unit_of("°")) or bool(_OTHER_SCALE.fullmatch(label))
 
 
 def require_one_unit(
@@ -47,7 +47,7 @@ def require_one_unit(
     notices = []
     for channel, examples in channels.items():
         cause = f"channel {channel} compares different units, and none is converted"
-        if len(units := [*{_unit(label): label for label in examples if _unit(label)}.values()]) > 1:
+        if len(units := [*{unit_of(label): label for label in examples if unit_of(label)}.values()]) > 1:
             both = " and ".join(examples[label] for label in units[:2])
             cure = f"if only the label is wrong, {how_to_add(stated, ignore_units=units[1:])}"
             raise UserError(f"{path}: {cause}: {both}; convert one, or give it its own channel; {cure}")

@@ -1,0 +1,42 @@
+"""Plays seeded trials of a feed with unlike loggers, and feeds it damaged files and messages.
+
+python -m benchmarks.feed_trials [--first 0] [--seeds 2000] [--jobs 4]
+
+See harness/feed_trials.py for what each trial checks, and harness/feed_damage.py for the damage.
+"""
+
+import argparse
+import logging
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from harness.feed_damage import damage
+from harness.feed_trials import Trial
+
+
+def failure(seed):
+    logging.disable()
+    with TemporaryDirectory() as first, TemporaryDirectory() as second:
+        trial = Trial(seed, Path(first))
+        try:
+            trial.play()
+            damage(seed, Path(second))
+        except Exception as error:
+            return f"seed {seed}: {error!r}\n  " + "\n  ".join(map(repr, trial.loggers))
+    return None
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--seeds", type=int, default=2000)
+    parser.add_argument("--jobs", type=int, default=4)
+    options, failed = parser.parse_args(), 0
+    with ProcessPoolExecutor(options.jobs) as pool:
+        for text in filter(None, pool.map(failure, range(options.first, options.first + options.seeds))):
+            failed += 1
+            print(text, flush=True)
+    print(f"{failed} of {options.seeds:,} seeds failed")
+    sys.exit(bool(failed))

@@ -1,0 +1,81 @@
+"""Reading the log, to learn which records it covers. A new spool does that, and any after a restore.
+
+The feed judges nothing meanwhile. Afterwards it goes on after the log's last round, and judges all that it
+has and the log lacks.
+"""
+
+import numpy as np
+
+from oddspan.feed.cells import Cells, packed
+from oddspan.feed.spool import FeedSpool
+from oddspan.port.fed import LogEntry, LogPage
+from oddspan.port.messages import Saved
+from oddspan.site.history import History
+
+
+def begin(spool: FeedSpool, last_loss: int) -> None:
+    """Unsaved verdicts are dropped, as they are made again unless the log turns out to have them."""
+    for table in "outbox", "logged", "logged_late":
+        spool.db.execute(f"DELETE FROM {table}")
+    spool.state.asks, spool.state.last_loss = (0, 0), last_loss
+
+
+def take(spool: FeedSpool, cells: Cells, history: History, page: LogPage, last: Saved | None) -> None:
+    """`last` is the log's last round."""
+    state, db = spool.state, spool.db
+    if last and state.phase_us is None:
+        state.phase_us = 1000 * last[1] % cells.round_us
+    for entry in *page.rounds, *page.late:
+        if entry.time_ms is not None and entry.lacking is not None:
+            _cover(spool, cells, history, entry, _place(cells, entry.time_ms))
+    if not state.reached:
+        _learn_eras(spool, cells, history, page)
+    db.executemany("INSERT OR IGNORE INTO logged_late VALUES (?)", [(each.digest,) for each in page.late])
+    state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
+    if not (page.rounds or page.late):
+        _end(spool, cells, last)
+        # The rounds of a lost revision are judged again under the latest, and their late records must be too.
+        state.eras = [(place, x if x in history.digests else history.digests[-1]) for place, x in state.eras]
+
+
+def _place(cells: Cells, time_ms: int) -> int:
+    return int(cells.timeline.rounds(np.array(1000 * time_ms)))
+
+
+def _cover(spool: FeedSpool, cells: Cells, history: History, entry: LogEntry, place: int) -> None:
+    site = history.sites[min(entry.revision, history.site.revision)]
+    covered = site.measures(np.arange(site.sensors)).copy()
+    for start, stop in entry.lacking or ():
+        covered[start:stop] = False
+    (bits,) = spool.db.execute("SELECT covered FROM logged WHERE place = ?", (place,)).fetchone() or (b"",)
+    row = place, packed(cells.spread(covered) | cells.unpacked(bits))
+    spool.db.execute("REPLACE INTO logged VALUES (?, ?)", row)
+
+
+def _learn_eras(spool: FeedSpool, cells: Cells, history: History, page: LogPage) -> None:
+    """A spool that has judged rounds knows them already, and those that the log has lost too."""
+    eras = spool.state.eras = spool.state.eras if page.asked[0] else []
+    for entry in page.rounds:
+        digest = history.digests[min(entry.revision, history.site.revision)]
+        if entry.time_ms is not None and (not eras or eras[-1][1] != digest):
+            place = _place(cells, entry.time_ms)
+            eras[:] = [*(each for each in eras if each[0] < place), (place, digest)]
+
+
+def _end(spool: FeedSpool, cells: Cells, last: Saved | None) -> None:
+    state, db = spool.state, spool.db
+    state.asks, state.reached, state.head = None, max(state.reached, state.head or 0), None
+    if last:
+        (state.clock, tick), place = last[0], _place(cells, last[1])
+        state.origin, state.head, state.reached = place - tick, place + 1, max(state.reached, place + 1)
+    logged = "coalesce((SELECT covered FROM logged WHERE logged.place = rounds.place), x'')"
+    reopened = "CASE WHEN cells IS NOT NULL AND length(covered) THEN touched_s END"
+    changes = f"opened_s = coalesce(opened_s, {reopened}), covered = {logged}"
+    db.execute(f"UPDATE rounds SET {changes} WHERE covered != {logged}")
+    db.execute(
+        "INSERT OR IGNORE INTO rounds (place, touched_s, covered) SELECT place, 0, covered FROM logged"
+    )
+    unsaved = "came_s IS NULL AND verdict IS NOT NULL AND verdict NOT IN (SELECT verdict FROM logged_late)"
+    db.execute(f"UPDATE rivals SET came_s = 0 WHERE {unsaved}")
+    for table in "logged", "logged_late":
+        db.execute(f"DELETE FROM {table}")

@@ -1,0 +1,223 @@
+"""The records of each round, as the spool keeps them.
+
+A sensor has a *column* there, by its name. Its number would not do, as a restore can give that to another.
+Values are raw, so they mean the same under any revision.
+"""
+
+import zlib
+from dataclasses import dataclass
+from typing import Final, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.feed import rivals
+from oddspan.feed.live import Taken
+from oddspan.feed.notices import Notices
+from oddspan.feed.spool import FeedSpool, Layer
+from oddspan.site.formats.timeline import Timeline
+from oddspan.site.formats.times import SECOND_US, as_datetime
+from oddspan.site.model import Site
+from oddspan.site.settings import SLOTS_PER_SECOND
+
+KEPT_BYTES: Final = 256 << 20
+"""Of judged rounds' records, among which late ones are judged."""
+STEP_CELLS: Final = 1 << 17
+FIELDS: Final = "place, opened_s, touched_s, covered, cells"
+_CELL: Final = np.dtype([("offset_s", "<f4"), ("value", "<f8")])
+"""A sensor's record, and how long after the round's time it was taken. Both are NaN without one."""
+
+_Each = TypeVar("_Each", bound=np.generic)
+
+
+@dataclass
+class OpenRound:
+    place: int
+    opened_s: float | None
+    """When the first record came that is yet to be judged."""
+    touched_s: float
+    covered: NDArray[np.bool_]
+    cells: NDArray[np.void]
+    """By column and layer."""
+
+
+class Cells:
+    def __init__(self, spool: FeedSpool, notices: Notices, now_s: float) -> None:
+        self._spool, self._state, self._notices = spool, spool.state, notices
+        self.names = spool.recall("columns", list[str]) or []
+        """By column. A spool of 0.4.0 lacks them, and has its columns in the order of the numbers."""
+        self.news_s = now_s
+        """When the last record of the newest round came."""
+
+    def revise(self, site: Site) -> None:
+        """Call this before anything else too."""
+        known = {name: column for column, name in enumerate(self.names)}
+        names = [*site.names[: site.sensors]]
+        for number in np.flatnonzero(~site.in_use(np.arange(site.sensors))).tolist():
+            if site.number(names[number]) != number:  # It was a gateway's, which has moved on.
+                names[number] = f"\0{number}"
+        own = [known.setdefault(name, len(known)) for name in names]
+        self.columns = np.array(own, np.int64)
+        """By sensor number, in this revision and all before it."""
+        if len(known) > len(self.names):
+            self.names = [*known]
+            self._spool.remember("columns", self.names)
+        self.width, self.round_us = len(known), site.round_slots * SECOND_US // SLOTS_PER_SECOND
+        self.latest_us = np.zeros(self.width, np.int64)
+        """By column, the time of its latest record."""
+        self._last_us = np.zeros((len(Layer), self.width), np.int64)
+        self._resolutions = self.spread(site.resolutions(np.arange(site.sensors)))
+
+    def spread(self, by_number: NDArray[_Each]) -> NDArray[_Each]:
+        by_column = np.zeros(self.width, by_number.dtype)
+        by_column[self.columns[: len(by_number)]] = by_number
+        return by_column
+
+    @property
+    def timeline(self) -> Timeline:
+        return Timeline(self._state.phase_us or 0, self.round_us)
+
+    def time_us(self, place: int) -> int:
+        return (self._state.phase_us or 0) + place * self.round_us
+
+    def take(self, layer: int, taken: Taken, now_s: float) -> None:
+        state, wanted = self._state, taken.times >= (self._state.since_us or 0)
+        times, values = taken.times[wanted], taken.values[wanted]
+        sensors = self.columns[taken.sensors[wanted]]
+        if not len(times):
+            return
+        if state.phase_us is None:
+            phases, counts = np.unique(times % self.round_us // 1000, return_counts=True)
+            state.phase_us = 1000 * int(phases[counts.argmax()])
+        if layer == Layer.READINGS:
+            np.maximum.at(self.latest_us, sensors, times)
+        places, new = self.timeline.rounds(times), np.zeros(len(times), _CELL)
+        new["offset_s"], new["value"] = self.timeline.offsets(times) / SECOND_US, values
+        own, rows = np.unique(places, return_inverse=True)
+        size, returns = (
+            STEP_CELLS // self.width + 1,
+            rivals.returning(times, sensors, self._last_us[layer]),
+        )
+        behind = rivals.behind(self._spool.db, layer, times, sensors)
+        for first in range(0, len(own), size):
+            part = (rows >= first) & (rows < first + size)
+            rounds = [self.load(place) for place in own[first : first + size].tolist()]
+            self._set_aside(rounds, layer, rows[part] - first, sensors[part], new[part], behind[part], now_s)
+            self._merge(rounds, layer, rows[part] - first, sensors[part], new[part], returns[part], now_s)
+
+    def _set_aside(
+        self,
+        rounds: list[OpenRound],
+        layer: int,
+        rows: NDArray[np.int64],
+        sensors: NDArray[np.int64],
+        new: NDArray[np.void],
+        behind: NDArray[np.bool_],
+        now_s: float,
+    ) -> None:
+        """Files the values that lose their round to one of another time, as rivals or as spares."""
+        count, db = self.width, self._spool.db
+        stored = np.array([each.cells[:, layer] for each in rounds]).ravel()
+        held = np.unique(cells := rows * count + sensors)
+        cells, records = np.r_[held, cells], np.concatenate([stored[held], new])
+        behind = np.r_[np.zeros(len(held), bool), behind]
+        remoteness = _remoteness(records)
+        remoteness[: len(held)][np.concatenate([_fixed(each, layer) for each in rounds])[held]] = -1
+        order = np.lexsort((remoteness, cells))
+        order = order[~np.isnan(records["value"][order])]
+        _, firsts, groups = np.unique(cells[order], return_index=True, return_inverse=True)
+        winners = order[firsts][groups]
+        loses = records["offset_s"][order] != records["offset_s"][winners]
+        losers, winners = order[loses], winners[loses]
+        own, starts = np.unique(cells[losers] // count, return_index=True)
+        for row, lost, won in zip(
+            own, np.split(losers, starts)[1:], np.split(winners, starts)[1:], strict=True
+        ):
+            place, whose, offsets = rounds[row].place, cells[lost] % count, records["offset_s"][lost]
+            spares = rivals.Spares(db, place, layer)
+            found = np.flatnonzero((behind[lost] != behind[won]) & ~spares.has(whose, offsets))
+            found = found[np.unique(whose[found], return_index=True)[1]]
+            values = zip(whose[found].tolist(), records["value"][lost[found]].tolist(), strict=True)
+            rivals.keep(db, layer, ((place, *each) for each in values), now_s)
+            spares.add(np.delete(whose, found), np.delete(records[lost], found), now_s)
+
+    def _merge(
+        self,
+        rounds: list[OpenRound],
+        layer: int,
+        rows: NDArray[np.int64],
+        sensors: NDArray[np.int64],
+        new: NDArray[np.void],
+        returns: NDArray[np.bool_],
+        now_s: float,
+    ) -> None:
+        table = np.array([each.cells[:, layer] for each in rounds])
+        fixed = np.array([_fixed(each, layer) for each in rounds])
+        order = np.lexsort((_remoteness(new), sensors, rows))
+        best = order[np.diff(rows[order] * self.width + sensors[order], prepend=-1) > 0]
+        at = rows[best], sensors[best]
+        best = best[(_remoteness(new[best]) < _remoteness(table[at])) & ~fixed[at]]
+        table[rows[best], sensors[best]] = new[best]
+        kept = table[rows, sensors]
+        gaps = np.abs(kept["value"] - new["value"]) * (kept["offset_s"] == new["offset_s"])
+        found = np.flatnonzero((gaps > 0) & returns)
+        records = ((rounds[rows[n]].place, int(sensors[n]), float(new["value"][n])) for n in found)
+        rivals.keep(self._spool.db, layer, records, now_s)
+        for row in np.unique(rows[(spare := (gaps > 0) & ~returns)]).tolist():
+            own = spare & (rows == row)
+            rivals.Spares(self._spool.db, rounds[row].place, layer).add(sensors[own], new[own], now_s)
+        for index in np.flatnonzero(gaps >= self._resolutions[sensors])[:1]:
+            when = as_datetime(self.time_us(rounds[rows[index]].place))
+            name = self.names[sensors[index]]
+            self._notices.warn(f"{name} has two values for {when:%F %T} UTC; its round takes the first")
+        for row in np.unique(rows[best]).tolist():
+            this = rounds[row]
+            this.cells[:, layer], this.touched_s = table[row], now_s
+            if this.opened_s is None and not np.isnan(this.cells["offset_s"][:, Layer.READINGS]).all():
+                this.opened_s = now_s
+            if layer == Layer.READINGS and this.place >= self._state.newest:
+                self._state.newest, self.news_s = this.place, now_s
+                self._state.newest_us = self.time_us(this.place) - self.round_us
+            stored = this.place, this.opened_s, now_s, packed(this.covered), this.cells.tobytes()
+            self._spool.db.execute(f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?)", stored)
+
+    def load(self, place: int) -> OpenRound:
+        found = self._spool.db.execute(f"SELECT {FIELDS} FROM rounds WHERE place = ?", (place,)).fetchone()
+        return self.opened(*found or (place, None, 0.0, b"", None))
+
+    def opened(
+        self, place: int, opened_s: float | None, touched_s: float, bits: bytes, body: bytes | None
+    ) -> OpenRound:
+        """A revision may have added columns since it was stored."""
+        cells = np.full((self.width, len(Layer)), np.nan, _CELL)
+        stored = np.frombuffer(body or b"", _CELL).reshape(-1, len(Layer))[: self.width]
+        cells[: len(stored)] = stored
+        return OpenRound(place, opened_s, touched_s, self.unpacked(bits), cells)
+
+    def unpacked(self, bits: bytes) -> NDArray[np.bool_]:
+        covered = np.frombuffer(zlib.decompress(bits) if bits else b"\0", np.uint8)
+        return np.unpackbits(covered, count=self.width) > 0
+
+    def prune(self) -> None:
+        """Which readings were covered is kept for good."""
+        kept = KEPT_BYTES // (self.width * len(Layer) * _CELL.itemsize)
+        sql = "UPDATE rounds INDEXED BY kept SET cells = NULL WHERE cells IS NOT NULL AND opened_s IS NULL"
+        sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
+        for each in f"{sql} AND", "DELETE FROM rivals WHERE came_s IS NULL AND", "DELETE FROM spares WHERE":
+            self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
+
+
+def _fixed(this: OpenRound, layer: int) -> NDArray[np.bool_]:
+    """A record that a verdict has covered never changes. One that the spool has forgotten may come again."""
+    return np.asarray(this.covered & ~np.isnan(this.cells["value"][:, layer]))
+
+
+def _remoteness(cells: NDArray[np.void]) -> NDArray[np.float64]:
+    """The least is a round's choice: any value before an empty cell, then the nearer, then the earlier."""
+    offsets_s = cells["offset_s"].astype(np.float64)
+    remoteness = np.where(np.isnan(cells["value"]), 1e9, np.abs(offsets_s) + 1e-9 * (offsets_s > 0))
+    return np.where(np.isnan(offsets_s), np.inf, remoteness)
+
+
+def packed(covered: NDArray[np.bool_]) -> bytes:
+    return zlib.compress(np.packbits(covered).tobytes().rstrip(b"\0"), 1, 9) if covered.any() else b""

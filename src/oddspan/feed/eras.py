@@ -1,0 +1,81 @@
+"""Under which revision a round's records are judged: the one that was in force at that round.
+
+So a gauge's old readings are never taken against the zero of the gauge that has replaced it.
+"""
+
+from bisect import bisect_right
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.feed.cells import Cells, OpenRound
+from oddspan.feed.judge import CentralJudge
+from oddspan.feed.spool import FeedState
+from oddspan.log.decision import Decision
+from oddspan.site.due import slow_stretches
+from oddspan.site.history import History
+from oddspan.site.model import Site
+from oddspan.site.values import baselines, to_steps
+
+KEPT_REVISIONS: Final = 16
+
+
+class Gauging:
+    """A revision's terms, by column. The sensors of an `earlier` one keep their baselines."""
+
+    def __init__(self, site: Site, cells: Cells, earlier: "Gauging | None" = None) -> None:
+        sensors, pace = np.arange(site.sensors), np.ones(site.sensors, np.int64)
+        for start, stop, rounds in slow_stretches(site):
+            pace[start:stop] = rounds
+        self.site, self._judge, self._columns = site, CentralJudge(site), cells.columns[: site.sensors]
+        self.in_use, self.pace = cells.spread(site.measures(sensors)), cells.spread(pace)
+        _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, site.gauging(sensors))
+        if earlier:
+            np.copyto(self._zeros, earlier._zeros, where=earlier.in_use)
+            np.copyto(self.per_kelvin, earlier.per_kelvin, where=earlier.in_use)
+
+    def steps(self, this: OpenRound) -> NDArray[np.float64]:
+        values, celsius = this.cells["value"].T
+        steps = to_steps(values, baselines(self._zeros, self.per_kelvin, celsius), self._resolutions)
+        return np.where(self.in_use, steps, np.nan)
+
+    def verdicts(self, rounds: list[OpenRound], watched: Sequence[int] | None) -> Iterator[Decision]:
+        table = np.array([self.steps(each)[self._columns] for each in rounds])
+        for this, steps, distance in zip(rounds, table, self._judge.distances(table), strict=True):
+            unreached = np.isnan(this.cells["offset_s"][:, 0]) & (self.pace == 1) & self.in_use
+            yield self._judge.decision(0, steps, distance, watched, unreached[self._columns])
+
+
+class Eras:
+    """Under one history. A revision that it lacks was lost in a restore, and the latest stands in for it."""
+
+    def __init__(self, state: FeedState, history: History, cells: Cells) -> None:
+        self._state, self.digests = state, history.digests
+        self._numbers = {digest: number for number, digest in enumerate(history.digests)}
+        self.latest = Gauging(history.site, cells)
+        self._earlier = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
+        self._widened = lru_cache(KEPT_REVISIONS)(lambda earlier: Gauging(history.site, cells, earlier))
+        self.begin()
+
+    def begin(self) -> None:
+        """The latest revision is in force from the next round on."""
+        state = self._state
+        first = max(state.reached, state.head or 0)
+        state.eras = [each for each in state.eras if each[0] < first]
+        if not state.eras or state.eras[-1][1] != self.digests[-1]:
+            state.eras.append((first, self.digests[-1]))
+
+    def at(self, place: int) -> Gauging:
+        eras, last = self._state.eras, len(self.digests) - 1
+        _, digest = eras[max(bisect_right(eras, place, key=lambda each: each[0]) - 1, 0)]
+        return self.latest if (number := self._numbers.get(digest, last)) == last else self._earlier(number)
+
+    def of(self, this: OpenRound) -> Gauging:
+        """A round with a reading of a sensor that was added later needs a roster that has it."""
+        if (own := self.at(this.place)) is self.latest:
+            return own
+        added = self.latest.in_use & ~own.in_use & ~np.isnan(this.cells["value"][:, 0])
+        return self._widened(own) if added.any() else own

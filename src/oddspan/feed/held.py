@@ -1,0 +1,77 @@
+"""Lines and messages that cannot be read. They stay in the spool, and their causes in the status.
+
+They are read again at each start and revision. That is as of when they came, so a time that lay ahead then
+does not come true by waiting.
+"""
+
+import logging
+from enum import IntEnum
+from itertools import islice
+from typing import Final
+
+from oddspan.feed.notices import Notices, gist_of
+from oddspan.feed.spool import FeedSpool, Piece
+
+log = logging.getLogger(__name__)
+
+SHOWN_CAUSES: Final = 3
+
+
+class Stage(IntEnum):
+    """A piece's `held`."""
+
+    NEW = 0
+    HELD = 1
+    AGAIN = 2
+
+
+class Held:
+    """Change it only within a transaction."""
+
+    def __init__(self, spool: FeedSpool, notices: Notices) -> None:
+        self._spool, self._db, self._notices = spool, spool.db, notices
+        self._causes: dict[str, tuple[int, str]] = {}
+        """By gist, the number of lines and the latest text."""
+        self._logged: set[str] = set()
+        self._anew = False
+        for cause, lines in self._db.execute("SELECT cause, lines FROM pieces WHERE lines ORDER BY id"):
+            self.count(cause, lines)
+
+    def add(self, piece: Piece, cause: str, lines: int, came_us: int | None) -> None:
+        self._spool.add(piece)
+        sql = "UPDATE pieces SET held = ?, cause = ?, lines = ?, read_us = ? WHERE id = last_insert_rowid()"
+        self._db.execute(sql, (Stage.HELD, cause, lines, came_us))
+        self.count(cause, lines)
+        if gist_of(cause) not in self._logged:
+            self._logged.add(gist_of(cause))
+            log.warning("%s. It is kept, and read again once the site is revised", cause)
+
+    def count(self, cause: str, lines: int) -> None:
+        """With fewer than none as they leave."""
+        before, text = self._causes.pop(gist := gist_of(cause), (0, cause))
+        if before + lines > 0:
+            self._causes[gist] = before + lines, cause if lines > 0 else text
+
+    def again(self, source: str | None = None) -> None:
+        """All, or those of one file, folder or topic."""
+        sql = "UPDATE pieces SET held = ?1 WHERE held = ?2 AND (?3 IS NULL OR ?3 IN (source, origin))"
+        self._anew |= self._db.execute(sql, (Stage.AGAIN, Stage.HELD, source)).rowcount > 0
+
+    def begins_anew(self) -> bool:
+        """Whether any that had been tried are to be tried again, since this was last asked."""
+        anew, self._anew = self._anew, False
+        return anew
+
+    def forget_before(self, time_us: int) -> None:
+        """Those that came before that time."""
+        old = "FROM pieces WHERE held AND read_us < ?"
+        for cause, lines in self._db.execute(f"SELECT cause, lines {old}", (time_us,)):
+            self.count(cause, -lines)
+        self._db.execute(f"DELETE {old}", (time_us,))
+
+    def tell(self) -> None:
+        counts = self._causes.values()
+        texts = [text for _, text in islice(reversed(counts), SHOWN_CAUSES)]
+        texts += [f"Its log has {len(counts) - len(texts):,} further causes"] * (len(counts) > len(texts))
+        total = f"Lines that are kept, and read again once the site is revised: {sum(n for n, _ in counts):,}"
+        self._notices.held = ". ".join([*texts, total]) if texts else None

@@ -1,0 +1,94 @@
+"""What the spool knows of each logger: its habits, and the units of its sensors.
+
+A logger is known by its source, its header and its sensors. So what one has proved never decides how another
+is read, though both write like files into one folder.
+"""
+
+import hashlib
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec import msgpack, structs
+
+from oddspan.feed.spool import FeedSpool, Habits, draw_id
+from oddspan.site.formats.units import require_one_unit, unit_of
+from oddspan.site.recording import Gauges
+
+
+class Loggers:
+    def __init__(self, spool: FeedSpool) -> None:
+        self._db, self._state = spool.db, spool.state
+
+    def identify(self, layer: int, source: str, separator: str, header: list[str], names: list[str]) -> int:
+        """`names` has some of a long table's sensors. A wide one's are in its header."""
+        form = hashlib.sha256(repr((layer, source, separator, header)).encode()).hexdigest()[:32]
+        sensors = names or [""]
+        marks = ",".join("?" * len(sensors))
+        sql = f"SELECT sensor, logger FROM writers WHERE form = ? AND sensor IN ({marks})"
+        known = dict(self._db.execute(sql, (form, *sensors)))
+        logger: int = next((known[name] for name in sensors if name in known), 0) or draw_id()
+        new = [(form, name, logger) for name in {*sensors} - known.keys()]
+        self._db.executemany("INSERT INTO writers VALUES (?, ?, ?)", new)
+        if not names and (old := self._state.habits.pop(zlib.crc32(",".join(header).encode(), layer), None)):
+            self._keep(logger, old)
+        return logger
+
+    @contextmanager
+    def habits(self, logger: int) -> Iterator[Habits]:
+        found = self._db.execute("SELECT body FROM habits WHERE logger = ?", (logger,)).fetchone()
+        before = msgpack.decode(found[0], type=Habits) if found else Habits()
+        yield (habits := structs.replace(before))
+        if habits != before:
+            self._keep(logger, habits)
+
+    def _keep(self, logger: int, habits: Habits) -> None:
+        self._db.execute("REPLACE INTO habits VALUES (?, ?)", (logger, msgpack.encode(habits)))
+
+
+class Units:
+    """A channel has one unit. Where loggers differ, that is the channel's own, or else the oldest."""
+
+    def __init__(self, spool: FeedSpool, gauges: Gauges) -> None:
+        self._db, self._gauges = spool.db, gauges
+        self._rows = {name: row for row, name in enumerate(gauges.names) if gauges.roster.measures[row]}
+        self._labels: dict[str, str] = dict(
+            self._db.execute("SELECT sensor, label FROM units ORDER BY rowid")
+        )
+        self._choose()
+
+    def _choose(self) -> None:
+        (settings, roster, _), chosen = self._gauges, dict[int, tuple[str, str]]()
+        for name, label in self._labels.items():
+            if name in self._rows and label not in (settings.readings.ignore_units or ()):
+                channel = int(roster.channel_of[self._rows[name]])
+                if channel not in chosen or unit_of(label) == unit_of(settings.channels[channel].unit):
+                    chosen[channel] = name, label
+        self.chosen = chosen
+        """By channel, a sensor and its label."""
+
+    def require(self, path: Path, labels: Iterable[tuple[int, str]]) -> Sequence[str]:
+        """Takes sensors' rows and their labels, and returns notices. Raises UserError."""
+        settings, roster, _ = self._gauges
+        own = [(int(roster.channel_of[n]), roster.names[n], u) for n, u in labels if u and roster.measures[n]]
+
+        def check(labels: Iterable[tuple[int, str, str]]) -> list[str]:
+            named = ((settings.channels[channel].name, *rest) for channel, *rest in labels)
+            return require_one_unit(path, named, settings.readings)  # type: ignore[arg-type]
+
+        notices = check(own)
+        changed = [
+            (name, label)
+            for _, name, label in own
+            if label != self._labels.get(name)
+            and unit_of(label) not in (None, unit_of(self._labels.get(name, "")))
+        ]
+        for name, label in changed:
+            self._labels.pop(name, None)
+            self._labels[name] = label
+        if changed:
+            self._db.executemany("REPLACE INTO units VALUES (?, ?)", changed)
+            self._choose()
+        check([*((n, *self.chosen[n]) for n in {each[0] for each in own} & self.chosen.keys()), *own])
+        return notices

@@ -1,0 +1,75 @@
+"""Which gauges have stuck, and what they learn. The spool keeps both through a restart."""
+
+from typing import Final
+
+import numpy as np
+from msgspec import Struct, structs
+
+from oddspan.feed.cells import Cells, OpenRound
+from oddspan.feed.spool import FeedSpool
+from oddspan.log.decision import Decision
+from oddspan.site.model import Site
+from oddspan.site.wired import WiredMemory, WiredSensors
+
+LEARNERS_PER_STEP: Final = 100
+"""A learner takes up to 3 kB. So those of a large site are saved only now and then, and at a clean stop."""
+
+
+class _Gauges(Struct):
+    """Sensors go by column here."""
+
+    memory: WiredMemory
+    places: bytes
+    """The last at which each has had a reading."""
+
+
+class GaugeReports:
+    def __init__(self, spool: FeedSpool, cells: Cells) -> None:
+        self._spool, self._cells = spool, cells
+        self._wired: WiredSensors | None = None
+        self._steps = 0
+
+    def revise(self, site: Site) -> None:
+        """Call `save` before the cells are revised, and this after."""
+        kept = self._spool.recall("gauges", _Gauges) or _Gauges(WiredMemory(), b"")
+        learners = self._spool.recall("learners", WiredMemory) or WiredMemory()
+        self._columns, stored = self._cells.columns, np.frombuffer(kept.places, "<i8")
+        self._places = np.pad(stored, (0, max(self._cells.width - len(stored), 0)))
+        # A sensor that a restore has lost keeps its row, under a number that no sensor has.
+        numbers = {column: number for number, column in enumerate(self._columns.tolist())}
+        sensors = [numbers.get(column, ~column) for column in kept.memory.sensors]
+        own = {numbers[column]: each for column, each in learners.learners.items() if column in numbers}
+        self._wired = WiredSensors(WiredMemory(sensors, kept.memory.motions, own))
+        self._roster = np.flatnonzero(site.measures(np.arange(site.sensors)))
+        self._wired.revise(site, self._roster)
+        self._revision = site.revision
+
+    def added(self, this: OpenRound, decision: Decision) -> Decision:
+        """With the reports on the round's readings. Each gauge's count in their order, however late."""
+        assert self._wired
+        columns = self._columns[self._roster]
+        values, celsius = this.cells["value"][columns].T
+        last = self._places[columns]
+        is_new = ~np.isnan(values) & ((this.place > last) | (last > self._spool.state.newest))
+        if not is_new.any():
+            return decision
+        self._places[columns[is_new]] = this.place
+        reports = self._wired.take(this.place, self._roster, np.where(is_new, values, np.nan), celsius)
+        lines = reports.lines if decision.revision == self._revision else []
+        return structs.replace(decision, motions=reports.motions, lines=lines)
+
+    def tend(self) -> None:
+        """After each step that has judged a round."""
+        self._steps += 1
+        self.save(LEARNERS_PER_STEP * self._steps)
+
+    def save(self, most_learners: float = np.inf) -> None:
+        if self._wired is None:
+            return
+        memory, columns = self._wired.memory, self._columns.tolist()
+        sensors = [columns[number] if number >= 0 else ~number for number in memory.sensors]
+        self._spool.remember("gauges", _Gauges(WiredMemory(sensors, memory.motions), self._places.tobytes()))
+        if len(memory.learners) <= most_learners:
+            learners = {columns[number]: each for number, each in memory.learners.items()}
+            self._spool.remember("learners", WiredMemory(learners=learners))
+            self._steps = 0

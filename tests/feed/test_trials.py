@@ -1,0 +1,16 @@
+"""Seeded trials. `python -m benchmarks.feed_trials` plays thousands."""
+
+import pytest
+
+from harness.feed_damage import damage
+from harness.feed_trials import Trial
+
+
+@pytest.mark.parametrize("seed", [*range(40), 55, 69, 93, 100])
+def test_each_record_of_unlike_loggers_is_judged_once_or_held(tmp_path, seed):
+    Trial(seed, tmp_path).play()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_path, seed):
+    damage(seed, tmp_path)
