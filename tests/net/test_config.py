@@ -70,6 +70,8 @@ def test_the_example_for_deployment_loads():
         ('name = "b"', 'name = "../b"', "name"),
         ('name = "b"', 'name = "host-1"', "name"),
         ("one:7400", "one", "MACHINE:PORT"),
+        ("one:7400", "one..example:7400", "'one..example:7400' is not an address"),
+        ("one:7400", f"{'o' * 64}.example:7400", "1 to 63 characters"),
         ("one:7400", "one:70000", "MACHINE:PORT"),
         ("one:7400", "sim7:7410", "a and host-4 both"),
         ("{3..1002}", "{1..999999999}", "10,000"),

@@ -38,7 +38,14 @@ class Address(NamedTuple):
         match = _ADDRESS.fullmatch(text)
         if match is None or not 0 < int(match[3]) < 65536:
             raise UserError(f"{text!r} is not an address: write MACHINE:PORT, with a port from 1 to 65535")
-        return cls(match[1] or match[2], int(match[3]))
+        machine = match[1] or match[2]
+        try:
+            machine.encode("idna")  # As every look-up of a name does.
+        except UnicodeError:
+            raise UserError(
+                f"{text!r} is not an address: each part between its dots needs 1 to 63 characters"
+            ) from None
+        return cls(machine, int(match[3]))
 
     @property
     def loopback(self) -> bool:
