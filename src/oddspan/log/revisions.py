@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from oddspan.log.database import StoreError
 from oddspan.log.decision import revision_of
+from oddspan.log.notes import OPENING
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import RoundRecord
 from oddspan.site.files import FileName, SiteFiles
@@ -23,6 +24,8 @@ from oddspan.site.model import Site
 
 PIECE_BYTES: Final = 256 << 10
 """A note that waits is repeated in every beat."""
+TABLE_RULES: Final = 1
+"""Raise it when an accepted table comes to mean something else, and undo that in `read_revisions`."""
 
 
 class _Piece(Struct, frozen=True, array_like=True, tag="piece"):
@@ -37,6 +40,8 @@ class _Record(Struct, frozen=True, array_like=True, tag="revision"):
     scripted: int | None
     operator: str = ""
     effect: list[str] = []
+    rules: int | None = None
+    """Those by which its tables were read. Up to 0.4.0 it was not saved."""
 
 
 def revision_id(number: int) -> str:
@@ -62,6 +67,7 @@ def notes_of(revision: SiteRevision) -> list[tuple[str, bytes]]:
         revision.scripted,
         revision.operator,
         in_pieces(revision.effect),
+        TABLE_RULES,
     )
     return [*notes, (revision_id(revision.number), msgspec.msgpack.encode(record))]
 
@@ -73,7 +79,7 @@ def seal_of(bodies: Iterable[bytes]) -> bytes:
 
 
 def read_revisions(reader: StoreReader, first: int = 0) -> Iterator[SiteRevision]:
-    """Those that are saved, from `first` on. Raises StoreError."""
+    """Those that are saved, from `first` on, each meaning what it meant then. Raises StoreError."""
     known: dict[tuple[str, ...], bytes] = {}
 
     def piece(note_id: str) -> bytes:
@@ -87,9 +93,18 @@ def read_revisions(reader: StoreReader, first: int = 0) -> Iterator[SiteRevision
     while note := reader.note(revision_id(first)):
         record = msgspec.msgpack.decode(note.body, type=_Record)
         files = SiteFiles(record.folder_name, {name: file(tuple(ids)) for name, ids in record.pieces.items()})
+        if record.rules is None and not _follows_a_start(reader, note.number):
+            files = files.without_slopes()
         said = record.changes, record.comment, record.scripted, record.operator
         yield SiteRevision(first, files, *said, file(tuple(record.effect)))
         first += 1
+
+
+def _follows_a_start(reader: StoreReader, number: int) -> bool:
+    """Whether 0.4.0 or later saved the note with this number. Only since then do starts name a station."""
+    identity, _ = reader.head()
+    stations = identity.stations if identity else ()
+    return any(each < number for name in stations for each in reader.notes_named(f"{OPENING}{name}-"))
 
 
 def read_history(reader: StoreReader, local: Site) -> History | None:

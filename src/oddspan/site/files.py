@@ -2,10 +2,13 @@
 
 import hashlib
 import io
+import re
 import tomllib
 import zlib
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from decimal import Decimal
+from functools import lru_cache
 from pathlib import Path
 from typing import Final, Literal, Self, get_args
 
@@ -14,8 +17,11 @@ from msgspec import Struct
 
 from oddspan.errors import UserError
 from oddspan.site import limits
-from oddspan.site.formats.text import as_text
+from oddspan.site.formats.roster import find_per_kelvin
+from oddspan.site.formats.table import Table
+from oddspan.site.formats.text import as_text, open_text
 from oddspan.site.held import HeldFile
+from oddspan.site.settings_file import read_settings
 
 FileName = Literal["site.toml", "sensors.csv", "gateways.csv", "links.csv"]
 REVISED: Final[tuple[FileName, ...]] = get_args(FileName)
@@ -79,8 +85,31 @@ class SiteFiles(Struct, frozen=True, array_like=True):
                 packed[name] = zlib.compress(content.decode("cp1252", "replace").encode(), 3)
         return SiteFiles(self.folder_name, packed)
 
+    def without_slopes(self) -> "SiteFiles":
+        """Until 0.4.0 a column `per_kelvin` was passed over. It gets a heading for which that still holds."""
+        with suppress(KeyError, UserError):  # A generated site has no table, and opening one names a fault.
+            settings = read_settings(HeldFile.of("site.toml", self.content("site.toml")), self.folder_name)
+            sensors = _without_slopes(self.packed["sensors.csv"], settings.readings.encoding)
+            return SiteFiles(self.folder_name, self.packed | {"sensors.csv": sensors})
+        return self
+
     def held(self) -> dict[str, Path]:
         return {name: HeldFile.of(name, self.content(name)) for name in self.packed}
+
+
+@lru_cache(1)
+def _without_slopes(packed: bytes, encoding: str | None) -> bytes:
+    files = SiteFiles("", {"sensors.csv": packed})
+    path = (files if encoding else files.legible()).held()["sensors.csv"]
+    table = Table(path, ["sensor", "channel", "x", "y", "z"], encoding)
+    find_per_kelvin(table)
+    if not table.has("per_kelvin"):
+        return packed
+    with open_text(path, encoding) as file:
+        lines = list(file)
+    head = slice(table.header_row - 1, table.header_row + "".join(table.header).count("\n"))
+    lines[head] = (re.sub("(?i)kelvin", "unread", line) for line in lines[head])
+    return zlib.compress("".join(lines).encode("utf-8-sig"), 3)
 
 
 def read_script(folder: Path) -> dict[int, dict[str, Path]]:
