@@ -43,6 +43,17 @@ def test_a_save_that_outlasts_its_dialog_is_followed_to_its_end(cluster, visit, 
     expect(notices).to_be_empty()
 
 
+def test_a_waiting_action_is_sent_until_a_station_answers_for_it(cluster, visit):
+    page = visit(cluster.urls[0])
+    held = hold(page, ACTIONS)
+    send_note(page, "Shelve S3", "Painting")
+    page.click("#note-cancel")
+    for _ in range(2):
+        next_held(page, held).fulfill(status=503, json={"detail": "it is catching up"})
+    next_held(page, held).continue_()
+    expect(page.locator("#left-notes")).to_contain_text("Saved after the dialog was closed: Shelve S3.")
+
+
 def test_an_action_keeps_its_key_across_tries_and_stations_and_the_next_has_another(cluster, visit):
     page = visit(cluster.urls[0])
     expect(page.locator("#stations li")).to_have_count(2)

@@ -158,7 +158,9 @@ def test_a_refused_round_does_not_make_an_old_outlier_look_young(cluster, visit)
     cluster.save(status="refused")
     cluster.save(outliers=[3], times=5)
     rows = visit(cluster.urls[0]).locator("#history tbody tr").filter(has_text="Outlier")
-    expect(rows).to_have_text(["Outlier0–1052027-03-02 08:30:00 UTC53 min"])
+    expect(rows).to_have_text(
+        ["Outlier0\u2013105, but for 1 in which it was absent2027-03-02 08:30:00 UTC53 min"]
+    )
 
 
 def test_the_log_tells_who_did_what_when_and_why_as_it_happens(cluster, visit):

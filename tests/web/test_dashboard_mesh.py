@@ -48,6 +48,7 @@ def test_a_sensor_without_power_and_a_blocked_group_read_differently(cluster, vi
 def test_the_batteries_are_exported_with_the_pages_token(cluster, visit):
     page = visit(f"{cluster.page}&tab=batteries")
     expect(page.locator("#list tbody tr")).to_have_count(66)
+    expect(page.locator("#list thead")).to_contain_text("Due at the earliestLeft, at least")
     with page.expect_download() as download:
         page.get_by_role("button", name="Export batteries.csv").click()
     header, *rows = download.value.path().read_text("utf-8-sig").splitlines()

@@ -43,13 +43,47 @@ def test_a_resettable_row_shows_its_values_and_is_gone_once_it_is_reset(cluster,
 def test_the_review_sets_the_mended_beside_the_hidden_and_resets_only_those_chosen(cluster, visit):
     mend_one_of_two(cluster)
     page = visit(cluster.urls[0])
-    rows = [r"S4300.0.*08:30:00400.0.*08:31:30300.2.*08:36:30\u221299.8", r"S6not saved500.0.*500.1.*\+0.1"]
+    rows = [
+        r"S6Its value has not come backnot saved500.0.*500.1.*\+0.1",
+        r"S4300.0.*08:30:00400.0.*08:31:30300.2.*08:36:30\u221299.8",
+    ]
     expect(review(page)).to_have_text([*map(re.compile, rows)])
     page.click("#note-send")
     expect(page.locator("#note-error")).to_have_text("Choose at least one alarm.")
     page.get_by_role("checkbox", name="S4").check()
+    expect(page.locator("#note-error")).to_be_empty()
     page.click("#note-send")
     expect(alarms(page, "new").locator(".name")).to_have_text(["S30", "S6"])
+
+
+def test_choosing_all_leaves_out_those_whose_values_have_not_come_back(cluster, visit):
+    cluster.save(values=[Value(sensor, 3000, 1) for sensor in (4, 5, 6)])
+    cluster.save(outliers=dict.fromkeys((4, 5, 6), (2000, 100)), times=3)
+    cluster.save(values=[Value(4, 3002, 1), Value(5, 2001, 1), Value(6, 500, 1)], times=10)
+    page = visit(cluster.urls[0])
+    expect(review(page)).to_contain_text(["S6Its value has not", "S5Its value has not", "S4300.0"])
+    page.get_by_role("button", name="Choose all but the 2 marked").click()
+    page.click("#note-send")
+    expect(alarms(page, "new").locator(".name")).to_have_count(2)
+    expect(alarms(page, "new").filter(has_text="S4")).to_have_count(0)
+
+
+def test_a_phone_shows_every_value_of_the_review(cluster, visit):
+    mend_one_of_two(cluster)
+    cells = review(visit(cluster.urls[0], width=360, height=740)).first.locator("td")
+    expect(cells).to_have_count(5)
+    assert all(box["x"] + box["width"] <= 360 for box in (cell.bounding_box() for cell in cells.all()))
+
+
+def test_the_review_opens_on_its_first_page(tmp_path, visit):
+    with served(small_site(tmp_path, 300), tmp_path) as cluster:
+        cluster.save(outliers=range(150), times=3)
+        cluster.save(times=10)
+        review(page := visit(cluster.urls[0]))
+        page.locator("#note-review").get_by_role("button", name="Next").click()
+        page.click("#note-cancel")
+        review(page)
+        expect(page.locator("#note-review")).to_contain_text("1\u2013100 of 150")
 
 
 def test_a_new_zero_is_shown_and_is_no_move(cluster, visit):
@@ -73,7 +107,9 @@ def test_a_flood_is_reset_in_one_action_which_leaves_those_that_were_listed_mean
         cluster.save(outliers=[7])
         page.click("#note-send")
         expect(alarms(page, "new").locator(".name")).to_have_text(["S7", "S999"])
-        expect(page.locator("#left-notes")).to_contain_text("1 alarm could no longer be reset")
+        expect(page.locator("#left-notes")).to_contain_text(
+            "1 alarm could no longer be reset, and stayed active: S7."
+        )
         assert len(cluster.actions) == 1
 
 

@@ -83,7 +83,7 @@ def test_a_sensor_is_pinned_and_unpinned_for_every_operator(cluster, visit):
     cluster.save()
     page, colleague = visit(f"{cluster.urls[0]}/#sensor=S5"), visit(f"{cluster.urls[0]}/#tab=watched")
     expect_round(page, 0)
-    expect(page.locator("#trend")).to_contain_text("No values are saved in this span.Not watched")
+    expect(page.locator("#trend")).to_contain_text("No round in this span has saved its value.Not watched")
     send_note(page, "Pin S5", "New bearing")
     expect(page.get_by_role("button", name="Unpin S5")).to_be_focused()
     expect(colleague.locator("#list a")).to_have_text(["S5", "S4", "S6", "S3"])

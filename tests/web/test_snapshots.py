@@ -49,7 +49,7 @@ def test_a_snapshot_is_taken_followed_drawn_and_exported_on_the_dashboard(cluste
     answer(cluster, lambda sensor, *_: {30: 100, 31: NoValue.RESTARTED}.get(sensor, 1000 + sensor))
     notes = page.locator("#snapshot-notes")
     expect(notes).to_contain_text(re.compile("39 of 40 readings of round 3.*day shift: Ship strike"))
-    expect(notes).to_contain_text(re.compile(r"1 recovered from.*1 gone: .*restarted.*\(S31\)"))
+    expect(notes).to_contain_text(re.compile(r"1 recovered from.*1 reading gone: .*restarted.*\(S31\)"))
     expect(page.locator("#snapshot-progress")).to_be_hidden()
     expect(page.locator("#snapshot-furthest")).to_contain_text(": S30 10.0 microstrain")
     with page.expect_download() as download:
@@ -75,6 +75,39 @@ def test_an_alarms_past_is_drawn_before_it_on_the_dashboard_and_in_the_report(cl
     expect(page.locator("#trend li").first).to_have_text("S10 600.0 → 400.0")
     text = report(Results(cluster.urls[0]))
     assert "Hourly medians: 610 → 609.8" in text and "Every reading: 600 → 400" in text
+
+
+def test_a_second_past_keeps_the_reason_for_a_gap_in_the_first(cluster, visit):
+    cluster.save(times=100)
+    page = visit(f"{cluster.urls[0]}/#sensor=S10")
+    for gone in True, False:
+        dashboard.expect_round(page, cluster.tip.rounds - 1)
+        send_note(page, "Fetch its past", "")
+        answer(cluster, lambda _, place, hourly, gone=gone: NoValue.RESTARTED if gone and place < 20 else 7)
+        expect(page.locator("#past-notes")).not_to_contain_text("on the way")
+        eventually(lambda: not cluster.backends[0].wants)
+        cluster.save(times=5)
+    expect(page.locator("#past-choice option")).to_have_count(2)
+    expect(page.locator("#past-notes")).to_contain_text("20 values gone")
+
+
+def test_a_snapshot_says_that_it_is_of_another_round_and_that_nothing_comes_in_an_outage(cluster, visit):
+    cluster.save(times=4)
+    Remote(cluster.urls[0]).take_snapshot(2)
+    page = visit(f"{cluster.urls[0]}/#round=3&sensor=S5")
+    expect(page.locator("#snapshot-notes")).to_contain_text("This is not round 3")
+    expect(page.locator("#trend-notes")).to_contain_text("See the snapshot of round 2")
+    dashboard.amend_status(cluster.backends[0], reason="the readings have ended")
+    expect(page.locator("#snapshot-notes")).to_contain_text("none can while no rounds are made")
+
+
+def test_a_snapshot_opens_on_the_channel_of_the_sensor_that_is_shown(tmp_path, visit):
+    with dashboard.served(helpers.small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(values=[Value(sensor, sensor, None) for sensor in range(cluster.site.sensors)])
+        Remote(cluster.urls[0]).take_snapshot(0)
+        sensor = cluster.site.names[cluster.site.channel_of.tolist().index(1)]
+        page = visit(f"{cluster.urls[0]}/#sensor={sensor}")
+        expect(page.locator("#snapshot-channel")).to_have_value(cluster.site.channels[1].name)
 
 
 def test_what_cannot_be_fetched_is_refused_and_a_repeat_is_free(cluster):

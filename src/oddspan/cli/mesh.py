@@ -19,6 +19,7 @@ Sensor = Annotated[str | None, typer.Option(metavar="NAME", help="Only about thi
 Gateway = Annotated[str | None, typer.Option(metavar="NAME", help="Only about this gateway's mesh.")]
 Limit = Annotated[int, typer.Option(min=0, max=100_000, help="How many to list.")]
 Json = Annotated[bool, typer.Option("--json", help="Print the station's whole answer as JSON.")]
+_BASES = {"reported": "estimated from reports", "reckoned": "reckoned"}
 
 
 def links(
@@ -139,14 +140,18 @@ def batteries(
         (
             each.sensor,
             each.due and each.due[:10],
-            each.left_basis and f"{each.left_share:.1%} ({each.left_basis})",
-            each.drain_basis and f"{each.drain_uc:,.0f} ({each.drain_basis})",
+            each.left_basis and f"{each.left_share:.1%} ({_BASES[each.left_basis]})",
+            each.drain_basis and f"{each.drain_uc:,.0f} ({_BASES[each.drain_basis]})",
             each.reported,
             each.remark or "",
         )
         for each in found.batteries
     ]
-    _print_table(["sensor", "due", "left", "µC a round", "last report", ""], rows, found.count)
+    _print_table(
+        ["sensor", "due at the earliest", "left, at least", "µC a round", "last report", ""],
+        rows,
+        found.count,
+    )
 
 
 def _export(

@@ -29,7 +29,8 @@ const sensorTitle = (alarm, place) => [
 
 function ago(round, time, newest, key) {
   const age = secondsBetween(time, newest?.time ?? time);
-  const link = roundLink(round, age > 0 ? `${duration(age)} ago` : "just now", key);
+  // An age counts from the newest round, so it is true only while that round is the present.
+  const link = roundLink(round, newest?.stale ? moment(time) : age > 0 ? `${duration(age)} ago` : "just now", key);
   return Object.assign(link, { className: "when", title: `Round ${round}, ${moment(time)}` });
 }
 
@@ -54,7 +55,7 @@ function aboutOutlier(alarm, { newest }) {
   const now = alarm.cleared === null && latest(alarm, newest);
   return [
     sensorTitle(alarm, alarm.place),
-    now ? `Latest ${outlierWords(now)}` : alarm.cleared === null && aboutSample("Latest", alarm, newest),
+    now ? [`Latest ${outlierWords(now)}`, newest.stale && [" · ", ago(newest.round, newest.time, newest, `now ${id}`)]] : alarm.cleared === null && aboutSample("Latest", alarm, newest),
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
     escalated && [
       h("strong", null, "Raised again"),

@@ -56,6 +56,8 @@ export const section = (title, detail, ...content) =>
 
 const pageOf = new Map();
 
+export const toFirstPage = (name) => pageOf.delete(name);
+
 /** The items on the open page of the list called `name`, and the buttons that turn it, if it has several. */
 export function pages(name, items, changed) {
   const last = Math.max(0, Math.ceil(items.length / PAGE_ROWS) - 1);

@@ -65,14 +65,27 @@ function lanes({ runs, round, next }) {
   );
 }
 
-function runRow(run, intervalSeconds) {
+const isAbsence = ({ kind }) => kind === "unreached" || kind === "no_reading";
+
+/** A run goes on through the rounds that cannot tell. These are they, as far as `runs` shows. */
+function unknownRounds(run, runs) {
+  const overlap = (other) => Math.min(run.last_round, other.last_round) - Math.max(run.first_round, other.first_round) + 1;
+  const gaps = runs.filter((other) => other.kind !== run.kind && (isAbsence(run) ? other.kind === "unreached" : isAbsence(other)));
+  const inside = gaps.filter((other) => overlap(other) > 0);
+  // One absence can lie within another.
+  const outer = inside.filter((one) => !inside.some((other) => other.first_round < one.first_round && one.last_round < other.last_round));
+  return outer.reduce((sum, other) => sum + overlap(other), 0);
+}
+
+function runRow(run, runs, intervalSeconds) {
   const ends = [
     roundLink(run.first_round, run.first_round, run.kind),
     run.last_round > run.first_round && ["–", roundLink(run.last_round, run.last_round, run.kind)],
   ];
+  const unknown = unknownRounds(run, runs);
   return row([
     KINDS[run.kind],
-    ends,
+    [ends, unknown > 0 && h("span", { class: "note" }, `, but for ${count(unknown)} in which it was ${isAbsence(run) ? "unreached" : "absent"}`)],
     moment(run.first),
     duration(secondsBetween(run.first, run.last) + intervalSeconds),
   ]);
@@ -124,7 +137,7 @@ export function showHistory(history, intervalSeconds, held, changed) {
     return h("button", { "data-key": words, "data-before": before, onclick }, words);
   };
   const headings = [["Was"], ["Rounds"], ["From"], ["For", "right"]];
-  const rows = history.runs.map((run) => runRow(run, intervalSeconds));
+  const rows = history.runs.map((run) => runRow(run, history.runs, intervalSeconds));
   const log = link({ tab: "log", about: history.place.name, from: null, to: null });
   const pages = [
     h(

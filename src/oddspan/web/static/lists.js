@@ -8,6 +8,7 @@ import { along, count, measure, nearest, plural, reading } from "./format.js";
 import { lateList, verdictSection } from "./late.js";
 import { logList, showLogFilter } from "./log.js";
 import { revisionList } from "./revisions.js";
+import { holds } from "./roster.js";
 import { MARK_NAMES } from "./scene.js";
 import { pinButton, whyWatched } from "./trend.js";
 import { worksList } from "./works.js";
@@ -87,7 +88,13 @@ function beyondLimits(channel, { scene, selected }) {
   });
 }
 
-const flagsOf = ({ flagged, beyond }) => beyond.reduce((sum, { sensors }) => sum + sensors.count, flagged);
+/** Each sensor counts once, in however many lists it is. A wider limit's sensors are beyond the narrow one too. */
+function flagsOf({ flagged, flags, beyond }) {
+  const widest = (side) => beyond.filter(({ limit }) => limit.startsWith(side)).sort((a, b) => b.sensors.count - a.sensors.count)[0];
+  const groups = ["low", "high"].flatMap((side) => widest(side)?.sensors ?? []);
+  const twice = flags.filter(({ number }) => groups.some((sensors) => holds(sensors, number))).length;
+  return groups.reduce((sum, sensors) => sum + sensors.count, flagged - twice);
+}
 
 function flaggedList(context) {
   const { channels } = context.site;

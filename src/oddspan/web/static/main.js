@@ -28,7 +28,7 @@ import { HOME, Stations } from "./stations.js";
 import { Stream } from "./stream.js";
 import { showStations, showSummary } from "./summary.js";
 import { showTimeline, timelinePath } from "./timeline.js";
-import { showTrend, trendPath, twins, watchTrendControls } from "./trend.js";
+import { showTrend, trendPath, twins, watchTrendControls, withRises } from "./trend.js";
 import { showWhy } from "./why.js";
 
 const MOST_ALARMS = 1000;
@@ -137,7 +137,7 @@ function renderSensor(site, name, version, held) {
   const alarm = !held && history?.alarms.find(({ kind, cleared }) => kind === "outlier" && cleared === null);
   showWhy(scene, place, instead, alarm);
   showHistory(history, site.interval_seconds, held, changed);
-  return place;
+  return { place, episodes: history?.alarms };
 }
 
 function wantAlarms(version) {
@@ -188,7 +188,7 @@ function renderSite(site, chosen, stale) {
   // A suggestion depends on what this page has seen, so a link to a held round must name it.
   if (!sensor && selected && scene.view.round === round) amend({ sensor: selected });
   const held = round !== null;
-  const place = renderSensor(site, selected, version, held);
+  const { place, episodes } = renderSensor(site, selected, version, held);
   const watched = want("the watch list", "/api/watched", version).value;
   const gauge = place?.channel === RELAY ? undefined : place;
   const pinned = gauge && twins(place, watched, chosen, roster);
@@ -198,9 +198,13 @@ function renderSite(site, chosen, stale) {
   elevation.connect(mesh.lines(chosen.tab, selected));
   mesh.showSensor(!held && scene && place?.name, place && ["unreached", "lost"].includes(scene?.absence(place)));
   const past = gauge && want("the sensor’s past", pastPath(place.name), version).value;
-  showTrend(gauge, { trend: withPast(trend, past), watched, pinned, chosen, act });
+  const snapshots = want("the snapshots", "/api/snapshots", version).value;
+  showTrend(gauge, { trend: withRises(withPast(trend, past), place?.name, episodes), snapshots, watched, pinned, chosen, act });
   showPast(gauge, past, { newest: saved, act, changed });
-  showSnapshots({ round: scene?.view.round, selected: place?.name, roster, stations, want, version, act, changed });
+  showSnapshots({
+    ...{ listed: snapshots, round: scene?.view.round, held: round, selected: place?.name, alarms, stale },
+    ...{ roster, stations, want, version, act, changed },
+  });
   byId("elevation-note").textContent = [
     ...(scene?.omissions ?? []),
     unsaved.length > 0 && "unsaved alarms are not marked",
@@ -211,7 +215,7 @@ function renderSite(site, chosen, stale) {
   const works = want("the works", "/api/works", `${version} ${status?.now?.slice(0, -2)}`).value;
   showSummary(roster.site, scene, alarms, { held, stale, works, status, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
-    ...{ site: roster.site, roster, scene, newest: stream.newest, status, alarms, shelves, pending, unsaved },
+    ...{ site: roster.site, roster, scene, newest: stream.newest && { ...stream.newest, stale }, status, alarms, shelves, pending, unsaved },
     ...{ chosen, selected, held, watched, works, act, changed, mesh },
     // These are asked for only while their tab is open.
     absences: () =>
@@ -241,6 +245,7 @@ function render() {
   showControls(chosen.round, newestRound());
   showStations(stations);
   if (stations.status) showCaller(want("your role", "/api/me", `${token()} ${stations.status.notes}`).value);
+  else if (stations.current.locked) showCaller(undefined, true);
   showBanners({ ...shown, stations, site: roster?.site ?? site, failures, stale, round: chosen.round, newest: stream.newest });
   if (roster) openAtLink(shown.loaded);
 }

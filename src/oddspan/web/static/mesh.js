@@ -4,6 +4,7 @@ import { link, sensorLink } from "./address.js";
 import { byId, fill, h, note, row, section, table } from "./dom.js";
 import { along, count, day, moment, percent, plural, sentence } from "./format.js";
 
+const BASES = { reported: "estimated from reports", reckoned: "reckoned by the gateway" };
 const LISTED = 100;
 const DRAWN_POOR = 300;
 const GROUPS = 8;
@@ -151,7 +152,7 @@ export class Mesh {
   batteryList(selected) {
     const found = this.#ofSite("batteries", { limit: LISTED });
     if (!found) return note("Loading.");
-    const based = (figure, basis) => basis && [figure(), " ", h("span", { class: "note" }, basis)];
+    const based = (figure, basis) => basis && [figure(), " ", h("span", { class: "note" }, BASES[basis])];
     const line = (each) =>
       row(
         [
@@ -165,8 +166,8 @@ export class Mesh {
       );
     return [
       this.#controls("batteries"),
-      note("A battery is due when a tenth is left. Dates err on the early side, most of all in the first weeks."),
-      table([["Sensor"], ["At", "right spare"], ["Due"], ["Left", "right"], ["µC a round", "right spare"]], found.batteries.map(line)),
+      note("A battery is due when a tenth is left. These are worst cases, from what the sensors have told by radio, and most cautious in the first weeks. Mesh health gives the lives that the simulator’s meters expect, which are longer."),
+      table([["Sensor"], ["At", "right spare"], ["Due at the earliest"], ["Left, at least", "right"], ["µC a round", "right spare"]], found.batteries.map(line)),
       found.count > LISTED && note(`The export has the other ${count(found.count - LISTED)}.`),
     ];
   }

@@ -1,7 +1,7 @@
 // The dialog in which an operator acknowledges, shelves or resets alarms, pins a sensor, or plans works.
 //
 // A note that has been sent cannot be called back. If the dialog is closed before the stations confirm it, a
-// banner follows it to its end, and it is sent again when an outage is over.
+// banner follows it to its end, and from the end of an outage it is sent again until the stations answer for it.
 
 import { callerName, mayAct } from "./caller.js";
 import { banner, byId, fill, h, refocus } from "./dom.js";
@@ -13,6 +13,8 @@ import { alarmTitle } from "./wording.js";
 import { planning } from "./works.js";
 
 const OPERATOR_KEY = "oddspan operator";
+const RESEND_MS = 5000;
+const MOST_NAMES = 10;
 
 // Each gives what an action is about: in words, and as fields of its request.
 const ofAlarms = (alarms, { round }) => [
@@ -125,7 +127,6 @@ export class Notes {
   #subject;
   /** Notes that were sent, and whose dialog was closed without a confirmation. */
   #left = new Set();
-  #wasSaving = true;
 
   constructor(stations, changed) {
     this.#stations = stations;
@@ -149,7 +150,7 @@ export class Notes {
     this.#subject = { ...VERBS[verb], title, opener, fields };
     byId("note-form").reset();
     byId("note-review").hidden = verb !== "reset";
-    if (verb === "reset") this.#subject.review = new Review(this.#stations, ...about);
+    if (verb === "reset") this.#subject.review = new Review(this.#stations, () => this.#show(), ...about);
     byId("note-title").textContent = title;
     byId("note-effect").textContent = effect;
     byId("note-period").hidden = verb !== "shelve";
@@ -166,9 +167,10 @@ export class Notes {
   /** Call this with each status. Its key makes a note safe to repeat, and the answer settles what became of it. */
   follow(status) {
     const isSaving = Boolean(status?.saving && status.serving);
-    const isBack = isSaving && !this.#wasSaving;
-    this.#wasSaving = isSaving;
-    for (const note of this.#left) if (isBack && note.state === "unconfirmed") this.#send(note);
+    for (const note of this.#left) {
+      if (!isSaving) note.due = 0;
+      else if (note.state === "unconfirmed" && performance.now() >= note.due) this.#send(note);
+    }
   }
 
   #submit() {
@@ -185,7 +187,7 @@ export class Notes {
       const note = { path, title, body, key: newKey(), inDoubt: sent?.inDoubt, corrects: [] };
       // But a second plan would stand beside the first. Under one key, only one of them can be saved.
       const shared = withdraw && sent?.inDoubt && { key: sent.key, corrects: [...sent.corrects, sent.body] };
-      this.#subject.sent = { ...note, ...shared, withdraw, operator };
+      this.#subject.sent = { ...note, ...shared, withdraw, operator, review };
     }
     this.#send(this.#subject.sent);
   }
@@ -210,14 +212,15 @@ export class Notes {
     note.state = "saving";
     this.#show();
     try {
-      note.notReset = (await this.#save(note)).not_reset?.length;
-      if (note.notReset) this.#left.add(note);
+      note.notReset = (await this.#save(note)).not_reset;
+      if (note.notReset?.length) this.#left.add(note);
       note.state = "saved";
       this.saved++;
       if (this.#subject?.sent === note) byId("note-dialog").close();
     } catch (failure) {
       note.state = isFinal(failure) ? "refused" : "unconfirmed";
       note.cause = causeOf(failure, note);
+      if (note.due !== undefined || failure instanceof Refusal) note.due = performance.now() + RESEND_MS;
     }
     this.#show();
     this.#changed();
@@ -240,7 +243,8 @@ export class Notes {
     byId("note-progress").textContent =
       sent?.state === "saving" ? "Saving. Closing this does not stop it." : "";
     byId("note-error").textContent = FAILURES[sent?.state] ? `${FAILURES[sent.state]}. ${sent.cause}` : "";
-    if (!mayAct()) byId("note-error").textContent = "This needs an operator’s token, and yours is a viewer’s.";
+    const yours = callerName() === null ? "yours is not accepted" : "yours is a viewer’s";
+    if (!mayAct()) byId("note-error").textContent = `This needs an operator’s token, and ${yours}.`;
     fill(
       byId("left-notes"),
       [...this.#left].map((note) => this.#banner(note)),
@@ -257,8 +261,10 @@ export class Notes {
       this.#show();
     });
     if (note.state === "saving") return banner("warning", "Still saving:", `${note.title}.`);
-    if (note.notReset) {
-      const words = `${plural(note.notReset, "alarm")} could no longer be reset, and stayed active. The others have ended.`;
+    if (note.notReset?.length) {
+      const names = note.notReset.slice(0, MOST_NAMES).map((id) => note.review.titleOf(id)).join(", ");
+      const more = note.notReset.length > MOST_NAMES ? ", …" : "";
+      const words = `${plural(note.notReset.length, "alarm")} could no longer be reset, and stayed active: ${names}${more}. The others have ended.`;
       return banner("warning", "Partly reset:", words, dismiss);
     }
     if (note.state === "saved")

@@ -2,10 +2,11 @@
 
 import { chart, colour, line, scale, text } from "./canvas.js";
 import { byId, fill, h, note } from "./dom.js";
-import { count, inUnits, moment, reading } from "./format.js";
+import { inUnits, moment, plural, reading } from "./format.js";
 import { lines, timeAxis } from "./trend.js";
 
 const MARGIN = { left: 52, right: 10, top: 20, bottom: 22 };
+const WEEK_HOURS = 169;
 const WEEK_SHARE = 0.42;
 
 /** The round of the history that the operator has chosen, by sensor. */
@@ -62,9 +63,17 @@ function partsOf(histories, { round: last, hour_rounds: hour }, channel) {
     const points = [...new Map(within.map((each) => [each.round, each])).values()];
     return { title, step, points: points.sort((a, b) => a.round - b.round) };
   };
-  const parts = [part("medians", "Hourly medians", 169, hour), part("readings", "Every reading", 2, 1)];
+  const parts = [part("medians", "Hourly medians", WEEK_HOURS, hour), part("readings", "Every reading", 2, 1)];
   return parts.filter(({ points }) => points.length > 0);
 }
+
+/** Of every history that the chart draws on, as a later one does not ask again for what an earlier one lacked. */
+const lacksOf = (histories, shown) =>
+  histories
+    .filter(({ round }) => round <= shown.round && round > shown.round - WEEK_HOURS * shown.hour_rounds)
+    .map(({ round, time, lacking }) =>
+      lacking.map((each) => note(round < shown.round && `Up to ${moment(time)}: `, `${plural(each.count, "value")} ${each.why}.`)),
+    );
 
 /** `histories` is undefined until it has loaded. `newest` is the last saved round. */
 export function showPast(place, histories, { newest, act, changed }) {
@@ -98,7 +107,7 @@ export function showPast(place, histories, { newest, act, changed }) {
     shown && note(parts.map(course), askedBy(shown)),
     points.some(({ revision }) => revision !== points[0].revision) &&
       note("The site was revised in this span. Each value is under the baseline of its own round."),
-    shown?.lacking.map((each) => note(`${count(each.count)} ${each.why}.`)),
+    shown && lacksOf(histories, shown),
   );
   byId("past-chart").hidden = parts.length === 0;
   if (parts.length > 0) show({ parts, alarm: shown.alarm && points.at(-1).round === shown.round });

@@ -1,21 +1,30 @@
 // The values by which an operator decides on a reset: in an alarm's row, and as a table to choose from.
 //
-// The page draws no conclusion from them. A sensor that was mended has moved since its alarm rose, and one that
-// merely stopped being an outlier has not; but so has one that has failed further.
+// The page never calls a sensor sound. It marks those whose values show that they are not, and those are reset
+// only if they are chosen one by one.
 
-import { byId, fill, h, note, pages, row, table } from "./dom.js";
+import { byId, fill, h, note, pages, row, table, toFirstPage } from "./dom.js";
 import { count, measure, moment, number, plural } from "./format.js";
 import { alarmTitle } from "./wording.js";
 
 const MOST_RESET = 10_000;
 const PAGE_ALARMS = 1000;
+const VALUES = ["Before", "Raised at", "Latest", "Moved since raised"];
 
-/** How far the sensor's own reading has moved since it raised the alarm. A new zero is no move, and a new slope hides it. */
-function moved({ values }) {
-  const { raised, latest } = values ?? {};
-  if (!raised || latest.time === raised.time || latest.settings.unit !== raised.settings.unit) return null;
-  if (latest.per_kelvin !== raised.per_kelvin) return null;
-  return latest.value + latest.zero - (raised.value + raised.zero);
+/** How far the sensor's own reading has moved since a sample. A new zero is no move, and a new slope hides it. */
+function moved({ values }, since = "raised") {
+  const [then, latest] = [values?.[since], values?.latest];
+  if (!then || latest.time === then.time || latest.settings.unit !== then.settings.unit) return null;
+  if (latest.per_kelvin !== then.per_kelvin) return null;
+  return latest.value + latest.zero - (then.value + then.zero);
+}
+
+/** It lies a threshold or more from its value before the alarm or, without that, still reads as it did then. */
+function isNotBack(alarm) {
+  const d = alarm.values?.latest.settings.threshold ?? alarm.settings?.threshold;
+  const [sinceBefore, sinceRaised] = [moved(alarm, "before"), moved(alarm)];
+  if (!d) return false;
+  return sinceBefore === null ? sinceRaised !== null && Math.abs(sinceRaised) < d : Math.abs(sinceBefore) >= d;
 }
 
 function movedWords(alarm) {
@@ -60,9 +69,12 @@ export class Review {
   #chosen = new Set();
   #trouble = "Loading.";
   #isOpen = true;
+  #changed;
 
   /** Of one alarm as it was `seen` in a list or, without one, of all that can be reset. */
-  constructor(stations, alarms, seen) {
+  constructor(stations, changed, alarms, seen) {
+    this.#changed = changed;
+    toFirstPage("review");
     this.#show();
     if (alarms) this.#take({ alarms, round: seen.round });
     else allResettable(stations).then(this.#take.bind(this), this.#fail.bind(this));
@@ -72,6 +84,10 @@ export class Review {
     return { alarms: [...this.#chosen], round: this.#round, partial: this.#chosen.size > 1 };
   }
 
+  titleOf(id) {
+    return alarmTitle(this.#alarms.find((alarm) => alarm.id === id));
+  }
+
   close() {
     this.#isOpen = false;
     fill(byId("note-review"));
@@ -79,7 +95,7 @@ export class Review {
 
   #take({ alarms, round }) {
     const size = (alarm) => Math.abs(moved(alarm) ?? 0) / (alarm.values?.latest.settings.threshold || 1);
-    this.#alarms = alarms.toSorted((a, b) => size(b) - size(a));
+    this.#alarms = alarms.toSorted((a, b) => isNotBack(b) - isNotBack(a) || size(b) - size(a));
     this.#round = round;
     this.#trouble = alarms.length === 0 && "No alarm can be reset now.";
     this.#choose(alarms, alarms.length === 1);
@@ -93,6 +109,7 @@ export class Review {
   #choose(alarms, chosen) {
     for (const { id } of alarms) this.#chosen[chosen ? "add" : "delete"](id);
     this.#show();
+    this.#changed();
   }
 
   #line(alarm) {
@@ -104,7 +121,10 @@ export class Review {
     });
     const shown = alarm.beyond?.furthest && `; the values are those of ${alarm.beyond.furthest.sensor}`;
     const samples = ["before", "raised", "latest"].map((which) => sampleCell(alarm, which, this.#round));
-    return row([h("label", null, box, alarmTitle(alarm), shown), ...samples, movedWords(alarm)]);
+    const mark = isNotBack(alarm) && h("strong", { class: "not-back" }, "Its value has not come back");
+    const line = row([[h("label", null, box, alarmTitle(alarm), shown), mark], ...samples, movedWords(alarm)]);
+    VALUES.forEach((label, at) => (line.cells[at + 1].dataset.label = label));
+    return line;
   }
 
   #show() {
@@ -114,7 +134,9 @@ export class Review {
     const [shown, turner] = pages("review", all, () => this.#show());
     const button = (words, alarms, chosen) =>
       h("button", { type: "button", "data-key": words, onclick: () => this.#choose(alarms, chosen) }, words);
-    const headings = [["Alarm"], ...["Before", "Raised at", "Latest", "Moved since raised"].map((each) => [each, "number"])];
+    const unmarked = (alarms) => alarms.filter((alarm) => !isNotBack(alarm));
+    const marked = all.length - unmarked(all).length;
+    const headings = [["Alarm"], ...VALUES.map((each) => [each, "number"])];
     fill(
       byId("note-review"),
       all.length > 1 &&
@@ -122,8 +144,8 @@ export class Review {
           "div",
           { class: "actions" },
           note(`${count(this.#chosen.size)} of ${plural(all.length, "alarm")} chosen`),
-          turner && button("Choose this page", shown, true),
-          button("Choose all", all, true),
+          turner && button("Choose this page", unmarked(shown), true),
+          marked < all.length && button(marked ? `Choose all but the ${count(marked)} marked` : "Choose all", unmarked(all), true),
           button("Choose none", all, false),
         ),
       h("div", { class: "scrolling" }, table(headings, shown.map((alarm) => this.#line(alarm)))),

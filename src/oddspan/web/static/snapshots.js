@@ -5,7 +5,7 @@ import { axis, chart, colour, line, scale, stamp, text, ticks } from "./canvas.j
 import { byId, fill, h, note, symbol } from "./dom.js";
 import { chooseView, nearest } from "./elevation.js";
 import { revealSensor } from "./find.js";
-import { count, measure, moment, number } from "./format.js";
+import { count, measure, moment, number, plural } from "./format.js";
 import { askedBy } from "./past.js";
 import { Roster } from "./roster.js";
 
@@ -19,7 +19,7 @@ const EXPORT_PATIENCE_MS = 60_000;
 
 /** What the operator has chosen, by the id of its control. */
 const chosen = new Map();
-let [drawn, spots] = [[], undefined];
+let [drawn, spots, lastHeld] = [[], undefined, null];
 
 /** The middle of the values, and how far from it the colours end. */
 function spread(dots) {
@@ -62,13 +62,16 @@ function draw(pen, width, height, { roster, channel, dots, lacking, middle, reac
     pen.fillRect(xs[at] - size / 2, ys[at] - size / 2, size, size);
   });
   if (dots.length === 0) return;
-  const start = (width - KEY_PX) / 2;
+  const ends = [`≤ ${measure(middle - reach, channel)}`, `≥ ${measure(middle + reach, channel)}`];
+  const [before, after] = ends.map((words) => pen.measureText(words).width + 6);
+  const key = Math.max(inks.length, Math.min(KEY_PX, width - before - after));
+  const start = (width - key + before - after) / 2;
   inks.forEach((ink, at) => {
     pen.fillStyle = ink;
-    pen.fillRect(start + (at * KEY_PX) / inks.length, 6, KEY_PX / inks.length + 1, 10);
+    pen.fillRect(start + (at * key) / inks.length, 6, key / inks.length + 1, 10);
   });
-  text(pen, colour("muted"), `≤ ${measure(middle - reach, channel)}`, start - 6, 12, "right");
-  text(pen, colour("muted"), `≥ ${measure(middle + reach, channel)}`, start + KEY_PX + 6, 12, "left");
+  text(pen, colour("muted"), ends[0], start - 6, 12, "right");
+  text(pen, colour("muted"), ends[1], start + key + 6, 12, "left");
 }
 
 const show = chart(byId("snapshot-map"), draw);
@@ -117,14 +120,15 @@ function showMap(snapshot, earlier, roster, channel) {
   );
 }
 
-function showCounts(snapshot) {
+/** `held` is the round that the page holds, if any. */
+function showCounts(snapshot, held, stale) {
   const { round, time, state, sensors, values, recovered, lacking, readings } = snapshot;
   const pending = lacking.find(({ reason }) => reason === "pending")?.count ?? 0;
   Object.assign(byId("snapshot-progress"), { hidden: state !== "fetching", max: sensors, value: sensors - pending });
   const lack = ({ reason, count: many, why }) => {
-    if (reason === "pending") return note(`${count(many)} ${why}.`);
+    if (reason === "pending") return note(`${plural(many, "reading")} ${stale ? "still to come, and none can while no rounds are made" : why}.`);
     const own = readings.filter((each) => each.reason === reason).map(({ sensor }) => sensor);
-    return note(symbol("silent"), `${count(many)} ${why} (`, names(own, many, reason), ").");
+    return note(symbol("silent"), `${plural(many, "reading")} ${why} (`, names(own, many, reason), ").");
   };
   fill(
     byId("snapshot-notes"),
@@ -135,6 +139,7 @@ function showCounts(snapshot) {
       [" of ", roundLink(round, `round ${round}`, "snapshot"), `, ${moment(time)}. `],
       h("span", { class: "note" }, askedBy(snapshot)),
     ),
+    held !== null && held !== round && note(h("strong", null, `This is not round ${held}, which the page shows.`)),
     recovered > 0 && note(`${count(recovered)} recovered from sensors that were unreached in that round.`),
     lacking.map(lack),
   );
@@ -183,8 +188,10 @@ function wantRoster(want, revision, known) {
 }
 
 /** `round`, `selected` and `roster` are what the page shows. */
-export function showSnapshots({ round, selected, roster: known, stations, want, version, act, changed }) {
-  const listed = want("the snapshots", "/api/snapshots", version).value ?? [];
+export function showSnapshots({ listed = [], round, held, selected, alarms, stale, roster: known, stations, want, version, act, changed }) {
+  // A choice is for the round at which it was made.
+  if (held !== lastHeld) chosen.clear();
+  lastHeld = held;
   const option = (each) => [each.round, `Round ${each.round}, ${moment(each.time)}`];
   const usual = (listed.find((each) => each.round === round) ?? listed[0])?.round;
   const shown = choose("snapshot-choice", listed.map(option), changed, usual);
@@ -194,7 +201,9 @@ export function showSnapshots({ round, selected, roster: known, stations, want, 
   const earlier = since === "" ? null : wantSnapshot(want, "the earlier snapshot", since, version);
   const roster = snapshot && wantRoster(want, snapshot.revision, known);
   const channels = roster ? roster.site.channels : [];
-  const name = choose("snapshot-channel", channels.map((each) => [each.name, each.name]), changed);
+  const likely = [alarms?.alarms.find(({ id }) => id === snapshot?.alarm)?.channel, roster && roster.find(selected)?.channel.name, channels[0]?.name];
+  const meant = likely.find((name) => channels.some((each) => each.name === name));
+  const name = choose("snapshot-channel", channels.map((each) => [each.name, each.name]), changed, meant);
 
   byId("snapshot-take").disabled = round === undefined;
   byId("snapshot-take").onclick = () => {
@@ -204,6 +213,6 @@ export function showSnapshots({ round, selected, roster: known, stations, want, 
   Object.assign(byId("snapshot-export"), { hidden: !snapshot, onclick: () => download(stations, shown) });
   byId("snapshot-content").hidden = !roster || earlier === undefined;
   if (!roster || earlier === undefined) return;
-  showCounts(snapshot);
+  showCounts(snapshot, held, stale);
   showMap(snapshot, earlier, roster, channels.find((each) => each.name === name));
 }

@@ -5,6 +5,8 @@ import { byId } from "./dom.js";
 
 const KEY = "oddspan token";
 const dialog = byId("token-dialog");
+/** The token, or null, with which the operator has chosen not to be asked again. */
+let declined;
 
 export const token = () => sessionStorage.getItem(KEY);
 
@@ -19,7 +21,7 @@ function takeFromAddress() {
 
 /** Ask for a token, because the stations turned down `tried`. */
 export function askForToken(tried) {
-  if (dialog.open || tried !== token()) return;
+  if (dialog.open || tried !== token() || tried === declined) return;
   byId("token-error").textContent = tried === null ? "" : "That token was not accepted.";
   dialog.showModal();
 }
@@ -42,6 +44,10 @@ byId("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem(KEY, byId("token").value.trim());
   event.target.reset();
+  dialog.close();
+});
+byId("token-cancel").addEventListener("click", () => {
+  declined = token();
   dialog.close();
 });
 addEventListener("hashchange", () => {

@@ -1,6 +1,6 @@
 // A sensor's value and distance over time, beside its neighbours', and the button that pins it.
 
-import { amend, sensorLink } from "./address.js";
+import { amend, roundLink, sensorLink } from "./address.js";
 import { axis, chart, colour, line, scale, text, ticks } from "./canvas.js";
 import { byId, fill, h, note } from "./dom.js";
 import { clock, count, day, inUnits, moment, number, reading } from "./format.js";
@@ -44,6 +44,31 @@ export function trendPath(name, beside, { span, round: last }) {
   return `/api/sensor/trend?${new URLSearchParams(query)}`;
 }
 
+/** A long trend is a sample of rounds. This adds the readings that raised the sensor's alarms. */
+export function withRises(trend, name, alarms = []) {
+  if (!trend) return trend;
+  const rises = alarms.flatMap(({ raised_round: round, raised: time, reading, settings, escalated, beyond }) => [
+    { round, time, reading, settings },
+    escalated,
+    beyond && { ...beyond, reading: beyond.furthest, settings },
+  ]);
+  const drawn = structuredClone(trend);
+  for (const { round, time, reading: own, settings } of rises.filter((each) => each?.reading?.sensor === name)) {
+    const at = drawn.rounds.findIndex((each) => each >= round);
+    if (at < 1 || drawn.rounds[at] === round || time > drawn.times[at] || time < drawn.times[at - 1]) continue;
+    if (settings.name !== trend.channel || settings.threshold !== drawn.thresholds[at]) continue;
+    const add = (column, value) => column.splice(at, 0, value);
+    add(drawn.rounds, round);
+    add(drawn.times, time);
+    add(drawn.thresholds, settings.threshold);
+    drawn.series.forEach(({ values, distances }, place) => {
+      add(values, place ? undefined : own.value);
+      add(distances, place ? undefined : (own.distance ?? undefined));
+    });
+  }
+  return drawn;
+}
+
 export function timeAxis(pen, [first, last], toX, left, right, y) {
   const most = Math.max(1, (right - left) / 90);
   const step = TICK_MINUTES.map((each) => each * 60_000).find((each) => (last - first) / each <= most);
@@ -70,9 +95,9 @@ function stroke(pen, xs, ys, place, breaks) {
   pen.setLineDash([]);
 }
 
-/** Returns the map to heights. `also` are values that the scale must hold. */
+/** Returns the map to heights. `also` are values that the scale must hold. A line passes over an undefined one. */
 export function lines(pen, xs, columns, { title, left, right, top, floor, breaks, also = [] }) {
-  const known = [...columns.flat(), ...also].filter((value) => value !== null);
+  const known = [...columns.flat(), ...also].filter((value) => value != null);
   const [low, high] = [Math.min(...known), Math.max(...known)];
   const toY = scale(low, high, floor - 3, top + 3);
   text(pen, colour("muted"), title, 0, top - 12, "left");
@@ -81,16 +106,17 @@ export function lines(pen, xs, columns, { title, left, right, top, floor, breaks
     text(pen, colour("muted"), number(value), left - 6, toY(value), "right");
   }
   for (const [place, column] of [...columns.entries()].reverse()) {
-    const ys = column.map((value) => (value === null ? null : toY(value)));
-    stroke(pen, xs, ys, place, breaks);
+    const own = (all) => all.filter((_, at) => column[at] !== undefined);
+    const ys = own(column).map((value) => (value === null ? null : toY(value)));
+    stroke(pen, own(xs), ys, place, own(breaks));
   }
   return toY;
 }
 
 /** Neighbours may read at very different levels, which would flatten every line. */
 function changes(values) {
-  const first = values.find((value) => value !== null);
-  return values.map((value) => (value === null ? null : value - first));
+  const first = values.find((value) => value != null);
+  return values.map((value) => (value == null ? value : value - first));
 }
 
 function draw(pen, width, height, { series, rounds, times, thresholds, after_standstill, channel, asChange }) {
@@ -119,9 +145,9 @@ const show = chart(byId("trend-chart"), draw);
 
 /** Each series in words: its first and last value in the span. An old last value has its time. */
 function entry({ place, values }, at, channel, times) {
-  const known = values.filter((value) => value !== null).map((value) => reading(value, channel));
+  const known = values.filter((value) => value != null).map((value) => reading(value, channel));
   const course = known.length > 1 ? `${known[0]} → ${known.at(-1)}` : (known[0] ?? "no values");
-  const last = values.findLastIndex((value) => value !== null);
+  const last = values.findLastIndex((value) => value != null);
   const age = last >= 0 && last < values.length - 1 && ` as of ${moment(times[last])}`;
   const name = at ? sensorLink(place.name, "trend") : h("strong", { class: "name" }, place.name);
   return h("li", null, h("span", { class: `stroke dash-${at}`, "aria-hidden": "true" }), name, " ", course, age);
@@ -143,8 +169,13 @@ export function pinButton(name, pinned, act, key = "") {
   return h("button", { ...attributes, onclick: () => act(verb, name) }, word);
 }
 
+function inSnapshots({ rounds }, snapshots = []) {
+  const within = snapshots.find(({ round }) => rounds[0] <= round && round <= rounds.at(-1));
+  return within && [" See the snapshot of ", roundLink(within.round, `round ${within.round}`, "trend"), "."];
+}
+
 /** `trend` and `watched` are undefined until they have loaded. */
-export function showTrend(place, { trend, watched, pinned, chosen: { span, plot, round }, act }) {
+export function showTrend(place, { trend, snapshots, watched, pinned, chosen: { span, plot, round }, act }) {
   byId("trend").hidden = !place;
   if (!place) return;
   const own = watched?.find((each) => each.place.name === place.name);
@@ -155,7 +186,7 @@ export function showTrend(place, { trend, watched, pinned, chosen: { span, plot,
   byId("trend-beside").value = pinned.drawn ?? NO_TWIN;
   fill(byId("trend-pin"), watched && pinButton(place.name, own?.why === "pinned", act));
   const unwatched = "Not watched, so it has values only from rounds in which they came anyway.";
-  const drawn = trend?.series.some(({ values }) => values.some((value) => value !== null));
+  const drawn = trend?.series.some(({ values }) => values.some((value) => value != null));
   fill(
     byId("trend-notes"),
     drawn &&
@@ -164,9 +195,9 @@ export function showTrend(place, { trend, watched, pinned, chosen: { span, plot,
         { class: "legend" },
         trend.series.map((each, at) => entry(each, at, place.channel, trend.times)),
       ),
-    !drawn && note(trend ? "No values are saved in this span." : "Loading."),
+    !drawn && note(trend ? ["No round in this span has saved its value.", inSnapshots(trend, snapshots)] : "Loading."),
     watched && note(round !== null && "Now, not in the round shown: ", own ? ["Watched in every round. ", whyWatched(own)] : unwatched),
-    drawn && trend.step > 1 && note(`One round in ${count(trend.step)} is drawn.`),
+    drawn && trend.step > 1 && note(`One round in ${count(trend.step)} is drawn, and each reading that raised an alarm.`),
   );
   byId("trend-chart").hidden = !drawn;
   if (drawn) show({ ...trend, channel: place.channel, asChange: plot === "change" });

@@ -1,0 +1,69 @@
+"""What the dashboard says of times, counts and tokens is true."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from harness.web import dashboard
+from harness.web.dashboard import alarms, amend_status, served
+from harness.web.fake import decide_exactly
+from oddspan import Remote
+from oddspan.log.values import Value
+
+cluster = pytest.fixture(dashboard.one_station, name="cluster")
+TOKEN = "a-long-enough-token"
+
+
+def test_in_an_outage_no_reading_is_said_to_be_of_just_now(cluster, visit):
+    cluster.save(outliers=[3], times=3)
+    page = visit(cluster.urls[0])
+    expect(alarms(page, "new")).to_contain_text("just now")
+    amend_status(cluster.backends[0], reason="no gateway is connected")
+    expect(alarms(page, "new")).to_contain_text(re.compile("Latest .* · 2027-03-02 08:31:00 UTC"))
+    expect(alarms(page, "new")).not_to_contain_text("just now")
+
+
+def test_a_sensor_in_several_lists_is_flagged_once(tmp_path, visit):
+    query = {"k": 3, "threshold": 50, "high": 100, "high_high": 200}
+    site = dashboard.small_site(tmp_path, channels={"cables": query})
+    with served(site, tmp_path) as cluster:
+        cluster.save(decide_exactly(site, 0, [900, 110, -500, *[90] * 37]))
+        expect(visit(cluster.urls[0]).get_by_role("tab", name="Flagged")).to_have_text("Flagged3")
+
+
+def test_a_sampled_trend_has_the_reading_that_raised_the_alarm(cluster, visit):
+    cluster.save(values=[Value(4, 100, 1)], times=1001)
+    cluster.save(outliers={4: (9000, 8900)}, times=3)
+    cluster.save(values=[Value(4, 100, 1)], times=700)
+    page = visit(f"{cluster.urls[0]}/#sensor=S4&span=all")
+    page.evaluate("""() => {
+      const draw = CanvasRenderingContext2D.prototype.fillText;
+      window.labels = [];
+      CanvasRenderingContext2D.prototype.fillText = function (words, ...rest) {
+        if (this.canvas.id === "trend-chart") labels.push(words);
+        draw.call(this, words, ...rest);
+      };
+    }""")
+    expect(page.locator("#trend-notes")).to_contain_text("One round in 8 is drawn")
+    page.click("#trend-change")
+    page.wait_for_function("() => labels.includes('800')")
+
+
+def test_a_token_that_is_not_accepted_is_said_to_be_so_where_anyone_may_read(tmp_path, visit):
+    with served(dashboard.small_site(tmp_path), tmp_path, token=TOKEN, local=True) as cluster:
+        cluster.save()
+        Remote(cluster.urls[0], TOKEN).add_user("chief", "administrator")
+        page = visit(f"{cluster.urls[0]}/#token=mistyped")
+        expect(page.locator("#caller")).to_have_text("Your token is not accepted. Sign in")
+
+
+def test_the_question_for_a_token_can_be_put_off(tmp_path, visit):
+    with served(dashboard.small_site(tmp_path), tmp_path, token=TOKEN) as cluster:
+        cluster.save()
+        page = visit(cluster.urls[0])
+        page.click("#token-cancel")
+        page.get_by_role("button", name="Sign in").click()
+        page.fill("#token", TOKEN)
+        page.press("#token", "Enter")
+        dashboard.expect_round(page, 0)
