@@ -12,6 +12,8 @@ route:
   routes:
     - matchers: ['alertname = "OddspanAlarm"', 'kind =~ "outlier|limit"']
       receiver: pager
+    - matchers: ['alertname = "OddspanNotSaving"']
+      receiver: pager
     - matchers: ['severity = "page"']    # the rules of alerts.yml
       receiver: pager
 

@@ -127,6 +127,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="OddspanLogDamaged", instance="b"}', value: 1}
 
+  - name: an Alertmanager that one station cannot reach is a ticket, and one that none can reach pages
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x30}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 0x30}
+      - {series: 'oddspan_alertmanager_up{instance="a", alertmanager="m"}', values: 0x30}
+      - {series: 'oddspan_alertmanager_up{instance="b", alertmanager="m"}', values: 1x20 0x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="OddspanAlertmanagerUnreached", instance="a"}', value: 1}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="OddspanAlertmanagerFailing"}', value: 1}
+
   - name: no station answers
     interval: 1m
     input_series:

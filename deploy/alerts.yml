@@ -87,6 +87,22 @@ groups:
         annotations:
           summary: The webhook is not accepting changes of alarms
 
+      # A station's path may be broken though Prometheus's works, as with a wrong password. Any other station
+      # stands in for it, so only the failure of all is urgent.
+      - alert: OddspanAlertmanagerFailing
+        expr: max by (alertmanager) (oddspan_alertmanager_up) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No station can send alarms to {{ $labels.alertmanager }}; see /api/status"
+
+      - alert: OddspanAlertmanagerUnreached
+        expr: oddspan_alertmanager_up == 0 and on (alertmanager) oddspan_alertmanager_up == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send alarms to {{ $labels.alertmanager }}"
+
       - alert: OddspanRadioOverBudget
         expr: max(oddspan_share_of_raw_ratio and on (instance) oddspan:current) > 0.2
         for: 1h

@@ -133,7 +133,7 @@ class Log:
         self.history = History.begin(site)
         self.entries, self.notes, self.pending, self.health = [], [], [], []
         self.id, self.tip = secrets.token_hex(8), LogHead()
-        self.saving, self.leader = True, "a"
+        self.saving, self.leader, self.pending_late = True, "a", []
         self.late, self.last_loss = (), 0
         self.holding = lambda mesh: Holding()
         self.listeners = []
@@ -192,7 +192,7 @@ class Log:
     def note_start(self):
         """Both stations of the pair have just started."""
         for name in "ab":
-            self.save_note(msgpack.encode(Started(name, time.time_ns() // 1000)))
+            self.save_note(msgpack.encode(Started(name, time.time_ns() // 1000, by_majority=True)))
 
     def wake(self):
         for loop, listener in list(self.listeners):
@@ -215,7 +215,7 @@ class FakeBackend:
         self.serving = self.fit = True
         self.frozen = self.warning = self.wanted = None
         self.rounds_read, self.doubted, self.stalls = 0, 0, {}
-        self.recounted = 0
+        self.recounted, self.replaced = 0, False
         self.lent = {}
 
     @property
@@ -247,7 +247,7 @@ class FakeBackend:
             serving=self.serving,
             log=log.id,
             term=1,
-            pending=len(log.pending),
+            pending=len(log.pending) + len(log.pending_late),
             notes=tip.notes,
             late=sum(note.number < tip.notes for note in log.late),
             awaiting=() if self.serving else ("b",),
@@ -292,6 +292,12 @@ class FakeBackend:
 
     async def pending(self, limit, first=0):
         return [decision for decision in self.log.pending if decision.round >= first][:limit]
+
+    async def pending_late(self, limit, first):
+        return self.log.pending_late[first : first + limit]
+
+    def was_replaced(self):
+        return self.replaced
 
     async def submit(self, note):
         await (self.submit_action if decoded(_ACTION, note) else self._save)(note)

@@ -1,6 +1,7 @@
 """The conventions of HTTP on the way to the webhook's receiver."""
 
 import asyncio
+import ssl
 import time
 from contextlib import aclosing
 from email.utils import formatdate
@@ -11,7 +12,7 @@ import httpx
 import pytest
 
 from harness.web.fake import served
-from harness.web.helpers import eventually, get, small_site
+from harness.web.helpers import eventually, get, self_signed, small_site
 from harness.web.receiver import changes, receiving
 from oddspan.alerting import webhook
 from oddspan.alerting.receiver import LONGEST_WAIT_S, Receiver, Undelivered
@@ -62,13 +63,13 @@ def test_retry_after_is_read_as_seconds_or_as_a_date(hook, retry_after, wait_s):
 
 
 def test_a_station_waits_as_long_as_the_receiver_asks(tmp_path, hook, monkeypatch):
-    sleep, waits = asyncio.sleep, []
-    monkeypatch.setattr(webhook.asyncio, "sleep", lambda s: waits.append(s) or sleep(min(s, 0.01)))
-    hook.status, hook.headers = 503, {"Retry-After": "77"}
+    monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.01)
+    tries_s = []
+    hook.headers, hook.dislikes = {"Retry-After": "2"}, lambda body: not tries_s.append(time.monotonic())
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
         cluster.save(outliers=[4], times=3)
-        eventually(lambda: len(hook.refused) > 1)
-    assert 77 in waits
+        eventually(lambda: len(tries_s) > 1)
+    assert tries_s[1] - tries_s[0] >= 2
 
 
 @pytest.mark.parametrize("name", ["HTTP_PROXY", "ALL_PROXY", "SSL_CERT_FILE"])
@@ -162,3 +163,31 @@ def test_deliveries_share_a_connection_and_none_waits_for_a_long_answer(length, 
         asyncio.run(deliver(f"http://127.0.0.1:{server.server_port}/"))
         server.shutdown()
     assert (len(clients), len(set(clients))) == (3, connections)
+
+
+@pytest.mark.parametrize(
+    ("host", "is_exempt"), [("10.1.2.3", True), ("[fd00::1]", True), ("11.0.0.1", False)]
+)
+def test_a_range_is_exempt_from_the_proxy(monkeypatch, host, is_exempt):
+    monkeypatch.setenv("http_proxy", "http://127.0.0.1:1")
+    monkeypatch.setenv("no_proxy", "localhost, 10.0.0.0/8,fd00::/8")
+    assert (route_to(httpx.URL(f"http://{host}/hook"))["proxy"] is None) == is_exempt
+
+
+def test_an_unknown_authority_is_named_and_one_that_the_system_trusts_is_accepted(
+    tmp_path, hook, monkeypatch
+):
+    files, context = self_signed(tmp_path), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(files["certificate"], files["key"])
+    hook.get_request = lambda: (context.wrap_socket(hook.socket.accept()[0], server_side=True), None)
+    for name in "SSL_CERT_FILE", "SSL_CERT_DIR":
+        monkeypatch.delenv(name, raising=False)
+    with pytest.raises(Undelivered, match=r"certificate is not trusted \(self.signed"):
+        post(url := hook.url.replace("http", "https"))
+    monkeypatch.setattr(
+        ssl.SSLContext,
+        "set_default_verify_paths",
+        lambda own: own.load_verify_locations(files["certificate"]),
+    )
+    post(url)
+    assert hook.accepted == [{"sequence": 1}]

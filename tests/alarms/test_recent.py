@@ -17,5 +17,5 @@ def test_a_station_whose_alarms_are_behind_pages_verdicts_under_a_borrowed_revis
     log.pending += [decide(site, number, [2]) for number in range(3)]
     log.pending += [withheld(site, number, [4]) for number in range(3, 7)]
     recent = RecentAlarms(backend, AlarmViews(site, Times(backend, lambda: 0), backend.history))
-    told = asyncio.run(recent.raised(0, 0, pending=True))
+    told = asyncio.run(recent.raised(backend.status(), 0, pending=True))
     assert [each.change.alarm for each in told] == ["outlier-2-2", "outlier-4-5"]

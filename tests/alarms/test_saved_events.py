@@ -7,6 +7,7 @@ from contextlib import closing
 
 import msgspec
 import pytest
+from oddspan.alerting.paging import EarlyPage, Paging
 
 from harness.web.alarms import ALARM, busy_log, post, states
 from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, served
@@ -17,7 +18,6 @@ from oddspan.alarms.findings import Findings, FindingsPart, Paged, as_notes
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
 from oddspan.alerting import indexer
-from oddspan.alerting.paging import EarlyPage, Paging
 from oddspan.log.record import MAX_NOTE_BYTES
 from oddspan.results import Results
 

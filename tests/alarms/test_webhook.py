@@ -6,9 +6,9 @@ from contextlib import closing
 import pytest
 
 from harness.sites import with_cells
-from harness.web import receiver
+from harness.web import pagers, receiver
 from harness.web.alarms import ALARM, busy_log, history_to_lend, post, withheld
-from harness.web.fake import Cluster, Log, decide, served
+from harness.web.fake import Cluster, Log, decide, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site, with_sensor
 from harness.web.receiver import changes, handled
 from oddspan.alarms.findings import Started
@@ -18,7 +18,7 @@ from oddspan.alerting import indexer, stalls, webhook
 from oddspan.api.watch import StatusWatch
 from oddspan.log.decision import LACKS_REVISION, refused
 
-hook = receiver.hook
+hook, impatient = receiver.hook, pagers.impatient
 
 
 def noted(cluster):
@@ -132,12 +132,6 @@ def test_a_receiver_that_ignores_old_numbers_loses_nothing_after_a_backup_is_res
         cluster.save(outliers=[4, 8], times=3)
         eventually(lambda: noted(cluster) == 2)
     assert [change[1] for change in changes(handled(hook.accepted))] == [ALARM, "outlier-6-25", "outlier-8-5"]
-
-
-@pytest.fixture
-def impatient(monkeypatch):
-    monkeypatch.setattr(indexer, "STALL_S", 0.1)
-    monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
 
 
 @pytest.mark.parametrize(
@@ -323,9 +317,9 @@ def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_d
         assert get(f"{url}/api/pending/alarms") == []
     assert [change[:2] for change in changes(handled(hook.accepted))] == [
         ("raised", ALARM),
-        ("not_saving", "saving-a-3"),
+        ("not_saving", "saving-a-0"),
         ("unsaved_raised", "outlier-6-6"),
-        ("saving_again", "saving-a-3"),
+        ("saving_again", "saving-a-0"),
         ("raised", "outlier-6-6"),
     ]
     assert [each["saved"] for each in hook.accepted] == [True, False, False, False, True]
@@ -357,7 +351,7 @@ def test_a_station_that_is_merely_cut_off_hides_no_delivery_of_the_leaders(tmp_p
         cluster.backends[1].frozen, hook.status = cluster.tip, 204
         eventually(lambda: any(not each["saved"] for each in hook.accepted))
         cluster.start(0)
-        eventually(lambda: changes(hook.accepted)[-1][1] == "outlier-6-5")
+        eventually(lambda: "outlier-6-5" in told(hook, "raised"))
     saved = [each for each in handled(hook.accepted) if each["saved"]]
     assert [change[1] for change in changes(saved)] == [ALARM, "outlier-6-5"]
 
@@ -417,7 +411,7 @@ def test_a_restart_loses_no_saving_again(tmp_path, hook, impatient):
         cluster.saving = True
         cluster.save()
         cluster.start(0)
-        eventually(lambda: told(hook, "saving_again") == ["saving-a-2"])
+        eventually(lambda: told(hook, "saving_again") == ["saving-a-0"])
         eventually(lambda: not list(cluster.options[0].folder.glob("not-saving-*")))
 
 
@@ -518,3 +512,75 @@ def test_a_revision_does_not_change_a_delivery_that_is_repeated(tmp_path, hook, 
     assert len(set(hook.keys)) == 2
     assert [place["name"] for place in repeated["changes"][0]["places"]] == ["S4", "NEW"]
     assert later["site"] == ("Renamed" if renamed else name)
+
+
+def test_a_refusal_that_asks_for_a_pause_holds_up_no_later_alarm(tmp_path, hook, impatient):
+    hook.dislikes = lambda body: body["changes"][0]["change"] == "acknowledged"
+    hook.headers = {"Retry-After": "3600"}
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: post(cluster.urls[0], "acknowledge").is_success)
+        eventually(lambda: hook.refused)
+        cluster.save(outliers=[4, 6], times=3)
+        eventually(lambda: told(hook, "unsaved_raised") == ["outlier-6-5"])
+    assert len(hook.refused) == 1
+
+
+def test_a_station_that_stands_in_keeps_the_pause_that_the_leader_was_asked_for(tmp_path, hook, monkeypatch):
+    monkeypatch.setattr(indexer, "STALL_S", 3600)
+    monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
+    hook.status, hook.headers = 503, {"Retry-After": "3600"}
+    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
+        answered(f"{cluster.urls[1]}/api/alarms")
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: any(note.id.startswith("pause_") for note in cluster.notes))
+        cluster.stop(0)
+        hook.status = 204
+        monkeypatch.setattr(indexer, "STALL_S", 0.1)
+        cluster.save(outliers=[4, 6], times=3)
+        eventually(lambda: hook.accepted)
+    assert (len(hook.refused), changes(hook.accepted)) == (1, [("unsaved_raised", "outlier-6-5", 5, False)])
+
+
+def test_of_stations_that_all_tried_only_one_posts_the_backlog(tmp_path, hook, monkeypatch):
+    monkeypatch.setattr(indexer, "STALL_S", 0.1)
+    monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
+    hook.status = 500
+    with served(small_site(tmp_path), tmp_path, stations=3, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        for _ in range(150):
+            eventually(lambda: post(cluster.urls[0], "acknowledge").is_success)
+        for url in cluster.urls:
+            eventually(lambda: "failures_total 0.0" not in http.get(f"{url}/metrics").text)  # noqa: B023
+        monkeypatch.setattr(indexer, "STALL_S", 5)
+        hook.status = 204
+        eventually(lambda: len({each["sequence"] for each in hook.accepted if each["saved"]}) == 151)
+    saved = [each for each in hook.accepted if each["saved"]]
+    assert len(list(handled(saved))) == 151 and len(saved) < 151 + 3 * webhook.UNNOTED
+
+
+def test_the_parts_of_a_flood_keep_their_numbers_and_order_across_a_change_of_leader(tmp_path, hook):
+    hook.dislikes = lambda body: len(hook.accepted) == 2
+    with served(small_site(tmp_path, 700), tmp_path, stations=2, webhook=hook.url) as cluster:
+        cluster.save(outliers=range(600), times=3)
+        eventually(lambda: hook.refused)
+        cluster.stop(0)
+        cluster.leader, hook.dislikes = "b", lambda body: False
+        cluster.save(outliers=[*range(600), 650], times=3)
+        eventually(lambda: "outlier-650-5" in told(hook, "raised"))
+        events = answered(f"{cluster.urls[1]}/api/events", limit=1000)
+    assert hook.refused[0] in hook.accepted
+    saved = [each for each in handled(hook.accepted) if each["saved"]]
+    assert [each[1] for each in changes(saved)] == [each["alarm"] for each in events]
+
+
+@pytest.mark.parametrize(
+    ("by_majority", "lifted_s"), [((1, 1, 1), 5), ((1, 1, 0), 86_400), ((0, 0, 0), 86_400)]
+)
+def test_a_start_that_is_saved_late_lifts_no_number_to_one_fast_clock_once_all_have_upgraded(
+    tmp_path, by_majority, lifted_s
+):
+    log, now_s = Log(small_site(tmp_path)), 1_800_000_000
+    for name, ahead_s, rule in zip("abc", (86_400, 5, 0), by_majority, strict=True):
+        log.save_note(encode_note(Started(name, 10**6 * (now_s + ahead_s), bool(rule))))
+    assert indexed(log).progress.filed.sequence == 10**6 * (now_s + lifted_s)

@@ -9,7 +9,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from harness.web.fake import decide, served
-from harness.web.helpers import get, http, small_site
+from harness.web.helpers import eventually, get, http, small_site
 from oddspan.alarms.fetches import Fetches, snapshot_request
 from oddspan.log.fetches import Pieces
 from oddspan.mesh.recorded import RecordedSample, encode_samples
@@ -83,8 +83,10 @@ def test_the_manual_names_every_route_and_metric(url):
 
 
 def test_the_example_alerts_use_only_metrics_that_exist(tmp_path):
-    with served(small_site(tmp_path), tmp_path, webhook="http://127.0.0.1:1/") as cluster:
+    nowhere = "http://127.0.0.1:1/"
+    with served(small_site(tmp_path), tmp_path, webhook=nowhere, alertmanagers=[nowhere]) as cluster:
         cluster.leader = "b"
+        eventually(lambda: "oddspan_alertmanager_up{" in http.get(f"{cluster.urls[0]}/metrics").text)
         cluster.health.append(Gauge(0, np.arange(2), np.arange(1)).report(0, 1, 10, np.ones(2), np.ones(2)))
         cluster.save(outliers=[2], unreached=[(5, 9)], times=3)
         families = text_string_to_metric_families(http.get(f"{cluster.urls[0]}/metrics").text)

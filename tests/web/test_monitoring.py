@@ -5,7 +5,9 @@ import shutil
 import subprocess
 import time
 from contextlib import suppress
+from datetime import datetime, timedelta
 from pathlib import Path
+from unittest.mock import Mock
 
 import httpx
 import pytest
@@ -13,48 +15,20 @@ import pytest
 from harness.feeds import FEED, Fed, Logger, wired_site
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import random_site
-from harness.web import dashboard
+from harness.web import dashboard, pagers
+from harness.web.alarms import post
 from harness.web.fake import decide, served
 from harness.web.helpers import http, small_site
-from harness.web.receiver import receiving
+from harness.web.pagers import ALERTMANAGER, Manager
 from oddspan import Remote
 from oddspan.alerting import alertmanager, indexer
 from oddspan.launch.ports import Ports
 
-ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
+impatient = pagers.impatient
 DEPLOY = Path(__file__).parents[2] / "deploy"
 pytestmark = pytest.mark.skipif(
     not (ALERTMANAGER and shutil.which("prometheus")), reason="these need Prometheus and Alertmanager on PATH"
 )
-
-
-class Manager:
-    """It notifies a receiver of each alert by itself, at once."""
-
-    def __init__(self, processes, folder):
-        self._processes, self._folder = processes, folder
-        self._address = processes.enter_context(Ports()).prefer("127.0.0.1")
-        self.url, self._hook = f"http://{self._address}", processes.enter_context(receiving())
-        route = {"receiver": "hook", "group_by": ["..."], "group_wait": "0s", "group_interval": "1s"}
-        hooks = [{"name": "hook", "webhook_configs": [{"url": self._hook.url}]}]
-        (folder / "manager.yml").write_text(json.dumps({"route": route, "receivers": hooks}))
-
-    def start(self):
-        files = f"--config.file={self._folder}/manager.yml", f"--storage.path={self._folder}/manager"
-        alone = f"--web.listen-address={self._address}", "--cluster.listen-address="
-        self.process = self._processes.spawn([ALERTMANAGER, *files, *alone])
-        return self
-
-    def firing(self, name="OddspanAlarm"):
-        with suppress(httpx.TransportError):
-            return [
-                a for a in http.get(f"{self.url}/api/v2/alerts").json() if a["labels"]["alertname"] == name
-            ]
-        return []
-
-    def notified(self, status):
-        alerts = (alert for body in list(self._hook.accepted) for alert in body["alerts"])
-        return [each for each in alerts if each["status"] == status]
 
 
 @pytest.fixture
@@ -143,6 +117,47 @@ def test_a_flood_of_alarms_arrives_whole(manager, tmp_path):
         until(lambda: len({each["labels"]["sensor"] for each in manager.firing()}) == 1100)
 
 
+@pytest.mark.parametrize("ahead_s", [5, -30 * 86_400], ids=["a little ahead", "a month behind"])
+def test_an_alert_fires_and_resolves_whatever_a_stations_clock_says(manager, tmp_path, monkeypatch, ahead_s):
+    def now(zone):
+        return datetime.now(zone) + timedelta(seconds=ahead_s)
+
+    monkeypatch.setattr(alertmanager, "REFRESH_S", 3600)
+    monkeypatch.setattr(alertmanager, "datetime", Mock(wraps=datetime, now=now))
+    monkeypatch.setattr(alertmanager, "time", Mock(wraps=time, time=lambda: time.time() + ahead_s))
+    with served(small_site(tmp_path), tmp_path, alertmanagers=[manager.url]) as cluster:
+        cluster.save(outliers=[4], times=3)
+        until(manager.firing)
+        post(cluster.urls[0], "acknowledge").raise_for_status()
+        until(lambda: not manager.firing())
+
+
+def test_a_lone_station_refills_a_restarted_manager(manager, tmp_path, impatient, monkeypatch):
+    monkeypatch.setattr(alertmanager, "REFRESH_S", 0.1)
+    with served(site := small_site(tmp_path), tmp_path, alertmanagers=[manager.url]) as cluster:
+        cluster.save(outliers=[4], times=3)
+        until(manager.firing)
+        cluster.pending, cluster.saving = [decide(site, number, [4, 6]) for number in (3, 4, 5)], False
+        until(lambda: len(manager.firing()) == 2)
+        manager.process.kill()
+        manager.process.wait()
+        manager.start()
+        until(lambda: len(manager.firing()) == 2 and manager.firing("OddspanNotSaving"))
+
+
+def test_a_rise_that_only_a_lone_station_knows_of_is_not_resolved_by_the_others(manager, tmp_path, impatient):
+    with served(site := small_site(tmp_path), tmp_path, 2, alertmanagers=[manager.url]) as cluster:
+        cluster.save(outliers={4: (4026, 50), 6: (4026, 50)}, times=3)
+        until(lambda: post(cluster.urls[1], "acknowledge").is_success)
+        until(lambda: len(manager.firing()) == 1)
+        cluster.backends[1].frozen = cluster.tip
+        cluster.pending += [decide(site, number, {4: (9000, 5000)}) for number in (3, 4, 5)]
+        until(lambda: len(manager.firing()) == 2)
+        post(cluster.urls[0], "acknowledge", "outlier-6-2").raise_for_status()
+        until(lambda: len(manager.firing()) < 2)
+        assert [each["annotations"]["value"] for each in manager.firing()] == ["900"]
+
+
 def test_a_url_that_is_no_alertmanagers_is_refused(tmp_path):
     site = random_site(tmp_path / "site", "strip", 30, rounds=4)
     done = oddspan("up", site.folder, "--data", tmp_path / "data", "--alertmanager", "localhost:9093")
@@ -156,6 +171,7 @@ def test_the_example_routes_send_damage_to_the_pager():
 
     assert receiver_of("alertname=OddspanAlarm", "kind=outlier") == "pager"
     assert receiver_of("alertname=OddspanAlarm", "kind=low_battery") == "mail"
+    assert receiver_of("alertname=OddspanNotSaving", "station=a") == "pager"
 
 
 def test_every_query_of_the_grafana_dashboard_finds_data_in_prometheus(processes, tmp_path):

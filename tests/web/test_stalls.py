@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from harness.web.fake import FakeBackend, Log
+from harness.web.fake import FakeBackend, Log, decide
 from harness.web.helpers import eventually, small_site
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.snapshot import Untrusted
@@ -70,7 +70,7 @@ def test_a_stall_is_named_while_it_lasts(station, monkeypatch, fault, cause):
 
 
 def test_the_webhook_stops_though_it_is_told_to_just_as_a_write_ends(station, monkeypatch):
-    to_thread, run, tasks = asyncio.to_thread, station.webhook.run, []
+    to_thread, run, tasks = asyncio.to_thread, station.webhook._deliver, []
 
     async def noted():
         tasks.append(asyncio.current_task())
@@ -78,15 +78,16 @@ def test_the_webhook_stops_though_it_is_told_to_just_as_a_write_ends(station, mo
 
     async def then_stop(work, *arguments):
         result = await to_thread(work, *arguments)
-        if work == station.webhook._paging.write and not tasks[0].cancelling():
+        if work == station._pager._early.write and not tasks[0].cancelling():
             tasks[0].cancel()
         return result
 
     async def main():
-        station._backend.log.save(outliers=[4], times=3)
+        log = station._backend.log
+        log.pending, log.saving = [decide(log.site, number, [4]) for number in range(3)], False
         async with running(station) as until:
             await until(lambda: tasks and tasks[0].cancelled())
 
-    monkeypatch.setattr(station.webhook, "run", noted)
+    monkeypatch.setattr(station.webhook, "_deliver", noted)
     monkeypatch.setattr(asyncio, "to_thread", then_stop)
     asyncio.run(main())

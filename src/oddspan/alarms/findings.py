@@ -94,6 +94,8 @@ class Started(Struct, frozen=True, array_like=True, tag=22):
     station: str
     clock_us: int | None
     """Its time since 1970, if it has a webhook. See `FindingTables._take_start`."""
+    by_majority: bool = False
+    """Its release lets two clocks outvote one that is behind the log. That of 0.4.0 did not."""
 
 
 class Paged(Struct, frozen=True, array_like=True, tag=23):

@@ -69,6 +69,8 @@ class Filed(Struct):
     hooked_round: int | None = None
     """The round before which the log got a webhook."""
     delivered: int | None = None
+    by_majority: dict[str, bool] = field(default_factory=dict)
+    """As in each station's last start."""
 
 
 class FindingTables:
@@ -167,16 +169,20 @@ class FindingTables:
 
         A log goes back, as to a backup, only while its stations are down, and nothing in it tells how far it
         had got. The time of the next start does, as time outruns the events. One fast clock is outvoted.
-        A clock that is unset, or behind the log, is the one that is wrong. Then the others need no witness.
+        A clock that is unset, or behind the log, is left out, and if only one is left it needs no witness.
+        A start that was saved late is behind the log too, and 0.4.0 then believed the faster of two others.
+        All stations must give the same numbers, so its rule holds until each has started with a later one.
         """
         filed = self._filed
         if start.clock_us is None:
             return
         is_slow = start.clock_us < max(filed.sequence, _EARLIEST_US)
         filed.clocks_us[start.station] = _SLOW if is_slow else start.clock_us
+        filed.by_majority[start.station] = start.by_majority
         if len(filed.clocks_us) > 1:
             clocks_us = sorted(filed.clocks_us.values())
-            self._lift(clocks_us[-1] if _SLOW in clocks_us else clocks_us[-2])
+            witness_us = clocks_us[-2 if all(map(filed.by_majority.get, filed.clocks_us)) else 0]
+            self._lift(clocks_us[-1] if witness_us == _SLOW else clocks_us[-2])
             filed.hooked_round = rounds if filed.hooked_round is None else filed.hooked_round
 
     def _lift(self, floor: int) -> None:

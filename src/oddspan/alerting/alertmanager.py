@@ -1,207 +1,236 @@
 """Keeps one Alertmanager's alerts equal to the alarms that await acknowledgement.
 
-A station remembers nothing of what it sent. It asks the Alertmanager what is firing, resolves what the log
-shows to be over, and sends the rest again. So any station can do it, after any restart on either side. The
-leader does it at each event, and every station once a minute, in case only the leader's way is blocked.
+A station in a pair asks the Alertmanager what is firing, resolves what the log shows to be over, and sends
+what is missing. So any station can do it, after any restart on either side. Each does it when its turn comes
+after an event, and once a minute. A station that is alone cannot know what is over. It resolves nothing, and
+sends each alert once, as it would otherwise revive those that the others have resolved.
+
+All times are by the Alertmanager's clock, as that decides whether an alert has ended.
 """
 
 import asyncio
-import logging
 import time
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import Final
+from urllib.parse import urlencode
 
 import httpx
 import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
 
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.views import AlarmViews
-from oddspan.alerting.alerts import Alert, alert_of, outcome_of
-from oddspan.alerting.indexer import PATIENCE_S, AlarmIndexer, Delay
-from oddspan.alerting.unsaved import UnsavedAlarms
-from oddspan.api.backend import Backend, Unavailable
-from oddspan.api.watch import StatusWatch
+from oddspan.alerting.alerts import Alert, Identity, alert_of, outcome_of
+from oddspan.alerting.indexer import PATIENCE_S, Delay
+from oddspan.alerting.pager import Pager, Turn
+from oddspan.alerting.receiver import Receiver, Undelivered, in_batches
+from oddspan.api.backend import Unavailable
 from oddspan.log.database import StoreError
-from oddspan.net.outbound import route_to
 from oddspan.runtime.trouble import Trouble
 
 REFRESH_S: Final = 60.0
 RETRY_S: Final = 5.0
-TIMEOUT_S: Final = 10.0
 LASTING: Final = timedelta(days=7)
 """An alert that expired while the stations were down would be announced as resolved."""
+RENEWAL: Final = timedelta(hours=1)
 NOT_SAVING: Final = "OddspanNotSaving"
-_BATCH: Final = 500
+_ALERTS: Final = "/api/v2/alerts"
+_AT_ONCE: Final = 500
+"""Of the questions to the index."""
+
+
+class _ManagerStatus(Struct):
+    uptime: str
+    """When it started. It forgets its alerts when it stops."""
 
 
 class Alertmanager:
-    def __init__(
-        self,
-        url: str,
-        dashboard: str,
-        backend: Backend,
-        watch: StatusWatch,
-        indexer: AlarmIndexer,
-        unsaved: UnsavedAlarms,
-        views: AlarmViews,
-    ) -> None:
-        logging.getLogger("httpx").setLevel(logging.WARNING)  # It would log the URL's password.
-        self._url = httpx.URL(f"{url.rstrip('/')}/api/v2/alerts")
-        self.name = self._url.netloc.decode()
+    def __init__(self, url: str, dashboard: str, pager: Pager) -> None:
+        self._receiver = Receiver(url.rstrip("/"))
+        self.name = httpx.URL(url).netloc.decode()
         self._dashboard = dashboard
-        self._backend = backend
-        self._watch = watch
-        self._indexer = indexer
-        self._unsaved = unsaved
-        self._views = views
-        self._outage, self._standstill = Delay(), Delay()
+        self._pager = pager
+        self._turn = Turn(pager)
+        self._started = ""
+        self._clock_s = 0.0
+        """How far its clock is ahead of this machine's monotonic one, or up to a second less."""
+        self._told: dict[Identity, datetime] = {}
+        """What it is known to have had since it started, and when."""
+        self._failing = Delay()
         self._trouble = Trouble(f"the Alertmanager at {self.name} takes alerts again")
         self.is_up: bool | None = None
         """At the last try."""
 
+    @property
+    def stall(self) -> str | None:
+        return self._failing.stall
+
     async def run(self) -> None:
         told, due_s = None, 0.0
-        while True:
-            with suppress(Unavailable, StoreError):
-                news = await self._news()
-                if time.monotonic() >= due_s or (news != told and self.is_up):
-                    await self._try()
-                    told, due_s = news, time.monotonic() + (REFRESH_S if self.is_up else RETRY_S)
-            with suppress(TimeoutError):
-                async with asyncio.timeout(StatusWatch.TICK_S):
-                    await self._watch.changed.wait()
+        async with aclosing(self._receiver):
+            while True:
+                status = self._pager.watch.status
+                with suppress(Unavailable, StoreError):
+                    news = await self._news()
+                    if (self._turn.has_come(news != told) and self.is_up) or time.monotonic() >= due_s:
+                        await self._try()
+                        told, due_s = news, time.monotonic() + (REFRESH_S if self.is_up else RETRY_S)
+                await self._pager.pause(status)
 
     async def _news(self) -> object:
-        """It differs from the last whenever this station has something to send at once."""
-        status = self._watch.status
-        if status.saving:
-            self._outage.end()
-        else:
-            self._outage.begin(status.reason or "it has no pair")
-        if status.leader == status.name and (cause := status.stalls.get("rounds")):
-            self._standstill.blame(cause)
-        else:
-            self._standstill.end()
-        if self._outage.stall:
-            return status.pending, None
-        if status.saving and status.serving and status.leader == status.name:
-            events = await self._indexer.ask(lambda index: index.memory.mark.events)
-            return status.term, events, bool(self._standstill.stall)
-        return None
+        """It differs from the last whenever this station may have something to send."""
+        pager, events = self._pager, None
+        if not (pager.is_paired or pager.is_alone):
+            raise Unavailable("this station has yet to join a pair")
+        with suppress(Unavailable, StoreError):
+            events = await pager.ask(lambda index: index.progress.filed.mark.events)
+        ahead = []
+        with suppress(Unavailable, StoreError):
+            ahead = [each.key for each in await pager.ahead()]
+        return pager.leads, pager.is_alone, bool(pager.outage), pager.has_handed_over, events, ahead
 
     async def _try(self) -> None:
-        if not (self._watch.status.saving or self._outage.stall):
-            raise Unavailable("this station has yet to join a pair")
         try:
-            async with httpx.AsyncClient(timeout=TIMEOUT_S, **route_to(self._url)) as client:
-                await (self._call_for_help if self._outage.stall else self._reconcile)(client)
-        except (httpx.HTTPError, msgspec.DecodeError, OSError, ValueError) as error:
-            cause = repr(error.response) if isinstance(error, httpx.HTTPStatusError) else type(error).__name__
-            self._trouble.report(f"the Alertmanager at {self.name} failed: {cause}", "trying again")
-            self.is_up = False
+            await self._greet()
+            await (
+                self._reconcile if self._pager.is_paired and not self._pager.indexer.behind else self._add
+            )()
         except (Unavailable, StoreError):
             raise
+        except (Undelivered, msgspec.DecodeError) as error:
+            self._fail(f"the Alertmanager at {self.name} failed: {error}")
         except Exception as error:  # It must not stop the station.
-            self._trouble.report(f"cannot tell the Alertmanager at {self.name}", "trying again", bug=error)
-            self.is_up = False
+            self._fail(f"cannot tell the Alertmanager at {self.name}", bug=error)
         else:
             self._trouble.end()
+            self._failing.end()
             self.is_up = True
+
+    def _fail(self, cause: str, bug: Exception | None = None) -> None:
+        self._trouble.report(cause, "trying again", bug=bug)
+        self._failing.blame(cause)
+        self.is_up = False
+
+    async def _greet(self) -> None:
+        reply = await self._receiver.get("/api/v2/status")
+        self._clock_s = (reply.date_s or time.time() - self._pager.backend.clock_error_s()) - time.monotonic()
+        if self._started != (started := msgspec.json.decode(reply.body, type=_ManagerStatus).uptime):
+            self._started, self._told = started, {}
+
+    @property
+    def _now(self) -> datetime:
+        return datetime.fromtimestamp(time.monotonic() + self._clock_s, UTC)
 
     @property
     def _cluster(self) -> dict[str, str]:
-        return {"site": self._backend.site.name, "log": self._watch.status.log or "none"}
+        return {"site": self._pager.backend.site.name, "log": self._pager.watch.status.log or "none"}
 
-    async def _reconcile(self, client: httpx.AsyncClient) -> None:
+    async def _add(self) -> None:
+        """Sends what it knows of and has not sent. A part that it cannot work out holds up no other."""
+        self._told = {key: when for key, when in self._told.items() if self._now - when < LASTING}
+        await self._fire(self._not_saving())
+        for find in self._unacknowledged, self._ahead:
+            with suppress(Unavailable, StoreError):
+                await self._fire([each for each in await find() if each.identity not in self._told])
+
+    async def _reconcile(self) -> None:
         """What is firing is read first, so that the log that it is held against is at least as new."""
-        status = self._watch.status
-        answer = await client.get(self._url, params={"filter": f'log=~"{status.log}|none"'})
-        firing = msgspec.json.decode(answer.raise_for_status().content, type=list[Alert])
+        query = urlencode({"filter": f'log=~"{self._pager.watch.status.log}|none"'})
+        reply = await self._receiver.get(f"{_ALERTS}?{query}")
+        firing = {each.identity: each for each in msgspec.json.decode(reply.body, type=list[Alert])}
         await self._catch_up()
-        wanted = await self._unacknowledged()
-        if cause := self._standstill.stall:
-            wanted.append(self._not_saving(f"has no rounds to save: {cause}"))
-        await self._fire(client, wanted)
-        identities = {each.identity for each in wanted}
-        others = [each for each in firing if each.identity not in identities]
-        for start in range(0, len(others), _BATCH):
-            over = await self._indexer.ask(partial(self._over, others[start : start + _BATCH]))
-            await self._post(client, over)
+        wanted = {each.identity: each for each in (*await self._unacknowledged(), *self._not_saving())}
+        self._told = dict.fromkeys(firing.keys() & wanted, self._now - RENEWAL)
+        await self._fire([each for key, each in wanted.items() if not self._is_fresh(firing.get(key), each)])
+        others = [each for key, each in firing.items() if key not in wanted]
+        calls = [each for each in others if each.labels.get("alertname") == NOT_SAVING]
+        answered = [each for each in calls if self._is_own(each) and self._pager.has_handed_over]
+        await self._resolve([(each, "It saves again") for each in answered])
+        for start in range(0, len(others), _AT_ONCE):
+            over = partial(self._over, others[start : start + _AT_ONCE], len(calls) > len(answered))
+            await self._resolve(await self._pager.ask(over))
+
+    def _is_fresh(self, held: Alert | None, alert: Alert) -> bool:
+        """Every post of an alert could revive it, should another station have just resolved it."""
+        return bool(
+            held and held.ends_at and held.ends_at > self._now + LASTING and _says(held) == _says(alert)
+        )
 
     async def _catch_up(self) -> None:
         """A station that was paused takes itself for up to date."""
+        watch = self._pager.watch
         try:
             async with asyncio.timeout(PATIENCE_S):
-                rounds = await self._backend.most_saved()
-                self._watch.refresh()
-                while self._watch.rounds < rounds:
-                    await self._watch.changed.wait()
+                rounds = await self._pager.backend.most_saved()
+                watch.refresh()
+                while watch.rounds < rounds:
+                    await watch.changed.wait()
         except TimeoutError:
             raise Unavailable("this station may be behind the others") from None
 
     async def _unacknowledged(self) -> list[Alert]:
         def page(after: str, index: AlarmIndex) -> list[Alert]:
-            alarms = map(views.alarm, index.listed("new", 0, _BATCH, after))
+            alarms = map(views.alarm, index.listed("new", 0, _AT_ONCE, after))
             return [alert_of(each, cluster, self._dashboard) for each in alarms]
 
-        views, cluster, found = self._views.of(self._backend.site), self._cluster, list[Alert]()
-        while more := await self._indexer.ask(partial(page, found[-1].labels["alarm"] if found else "")):
+        views, cluster, found = self._pager.views.of(self._pager.backend.site), self._cluster, list[Alert]()
+        while more := await self._pager.ask(partial(page, found[-1].labels["alarm"] if found else "")):
             found += more
         return found
 
-    def _over(self, alerts: list[Alert], index: AlarmIndex) -> list[Alert]:
-        """With their outcomes. An alarm that the log lacks may be a lone station's, and stays."""
-        views, over, now = self._views.of(self._backend.site), [], _text(datetime.now(UTC))
+    async def _ahead(self) -> list[Alert]:
+        cluster, rises = self._cluster, (each.change for each in await self._pager.ahead())
+        return [alert_of(each, cluster, self._dashboard) for each in rises if not each.shelved]
+
+    def _not_saving(self) -> list[Alert]:
+        station, outage = self._pager.watch.status.name, self._pager.outage
+        labels = {"alertname": NOT_SAVING, **self._cluster, "station": station}
+        annotations = {"summary": f"Station {station} {outage}", "dashboard": self._dashboard}
+        return [Alert(labels, annotations)] if outage else []
+
+    def _is_own(self, alert: Alert) -> bool:
+        own = {"station": self._pager.watch.status.name, "site": self._pager.backend.site.name}
+        return own.items() <= alert.labels.items()
+
+    def _over(self, alerts: list[Alert], one_is_alone: bool, index: AlarmIndex) -> list[tuple[Alert, str]]:
+        """With their outcomes. A rise that the log lacks may be a lone station's, and stays."""
+        views, over = self._pager.views.of(self._pager.backend.site), []
         for alert in alerts:
-            labels, outcome = alert.labels, None
-            if labels.get("alertname") == NOT_SAVING:
-                is_own = (
-                    labels.get("station") == self._watch.status.name
-                    and labels.get("site") == self._backend.site.name
-                )
-                outcome = "It saves again" if is_own else None
-            elif episode := index.episode(labels.get("alarm", "")):
+            if episode := index.episode(alert.labels.get("alarm", "")):
                 alarm = views.alarm(episode)
-                is_current = alert_of(alarm, self._cluster, "").identity == alert.identity
-                outcome = None if alarm.state == "new" and is_current else outcome_of(alarm)
-            if outcome:
-                over.append(
-                    Alert(
-                        labels,
-                        alert.annotations | {"outcome": outcome},
-                        alert.starts_at,
-                        max(now, alert.starts_at),
+                latest = alert_of(alarm, self._cluster, "")
+                if alert.identity == latest.identity:
+                    is_over = alarm.state != "new"
+                else:
+                    is_over = not (
+                        one_is_alone and "unsaved" in alert.annotations and alert.round >= latest.round
                     )
-                )
+                over += [(alert, outcome_of(alarm))] * is_over
         return over
 
-    async def _call_for_help(self, client: httpx.AsyncClient) -> None:
-        """Its saved alarms may be outdated, so it sends only what it alone may know."""
-        cluster = self._cluster
-        await self._fire(client, [self._not_saving(f"cannot save rounds: {self._watch.status.reason}")])
-        rises = (each.change for each in await self._unsaved.raised() if not each.change.shelved)
-        await self._fire(client, [alert_of(each, cluster, self._dashboard) for each in rises])
-
-    def _not_saving(self, trouble: str) -> Alert:
-        station = self._watch.status.name
-        labels = {"alertname": NOT_SAVING, **self._cluster, "station": station}
-        return Alert(labels, {"summary": f"Station {station} {trouble}", "dashboard": self._dashboard})
-
-    async def _fire(self, client: httpx.AsyncClient, alerts: list[Alert]) -> None:
+    async def _fire(self, alerts: list[Alert]) -> None:
         """An Alertmanager keeps the start that it has."""
-        now = datetime.now(UTC)
-        for alert in alerts:
-            alert.starts_at, alert.ends_at = _text(now), _text(now + LASTING)
-        for start in range(0, len(alerts), _BATCH):
-            await self._post(client, alerts[start : start + _BATCH])
+        now = self._now
+        for batch in in_batches(
+            replace(each, starts_at=now, ends_at=now + LASTING + RENEWAL) for each in alerts
+        ):
+            await self._receiver.post(msgspec.json.encode(batch), _ALERTS)
+            self._told |= {each.identity: now for each in batch}
 
-    async def _post(self, client: httpx.AsyncClient, alerts: list[Alert]) -> None:
-        if alerts:
-            body, headers = msgspec.json.encode(alerts), {"Content-Type": "application/json"}
-            (await client.post(self._url, content=body, headers=headers)).raise_for_status()
+    async def _resolve(self, over: list[tuple[Alert, str]]) -> None:
+        """An end that is not past yet is ignored. That shows if a proxy's clock has dated the answers."""
+
+        def ended(alert: Alert, outcome: str) -> Alert:
+            end = (alert.updated_at if "outcome" in alert.annotations else None) or self._now
+            annotations = alert.annotations | {"outcome": outcome}
+            return Alert(alert.labels, annotations, min(alert.starts_at or end, end), end)
+
+        for batch in in_batches(ended(*each) for each in over):
+            await self._receiver.post(msgspec.json.encode(batch), _ALERTS)
 
 
-def _text(moment: datetime) -> str:
-    return moment.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+def _says(alert: Alert) -> dict[str, str]:
+    """Each station links to its own dashboard."""
+    return alert.annotations | {"dashboard": ""}

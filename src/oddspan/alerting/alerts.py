@@ -1,11 +1,14 @@
 """An alarm as an alert of Prometheus's Alertmanager. Labels identify it, and annotations describe it."""
 
+from datetime import datetime
 from typing import Final
 from urllib.parse import quote
 
 from msgspec import Struct
 
 from oddspan.api.models import Alarm, Change
+
+Identity = frozenset[tuple[str, str]]
 
 NAME: Final = "OddspanAlarm"
 _NAMED: Final = 5
@@ -22,12 +25,18 @@ _CONDITIONS: Final = {
 class Alert(Struct, rename="camel", omit_defaults=True):
     labels: dict[str, str]
     annotations: dict[str, str]
-    starts_at: str = ""
-    ends_at: str = ""
+    starts_at: datetime | None = None
+    ends_at: datetime | None = None
+    updated_at: datetime | None = None
 
     @property
-    def identity(self) -> frozenset[tuple[str, str]]:
+    def identity(self) -> Identity:
         return frozenset(self.labels.items())
+
+    @property
+    def round(self) -> int:
+        """That of the rise which it tells of."""
+        return int(text) if (text := self.labels.get("round", "")).isdecimal() else 0
 
 
 def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> Alert:

@@ -9,7 +9,6 @@ import asyncio
 import sqlite3
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from operator import methodcaller
 from pathlib import Path
@@ -23,6 +22,7 @@ from oddspan.api.watch import Signal, StatusWatch
 from oddspan.log.database import StoreError
 from oddspan.migration.convert import LogConversion
 from oddspan.runtime.process import together
+from oddspan.runtime.threads import Threads
 from oddspan.runtime.trouble import Trouble, failed_write
 
 T = TypeVar("T")
@@ -88,7 +88,7 @@ class AlarmIndexer:
         self._backend = backend
         self._watch = watch
         self._path = folder / FILE
-        self._thread = ThreadPoolExecutor(1, "index")
+        self._thread = Threads("index")
         self._yielding = asyncio.Lock()
         self._index: AlarmIndex | None = None
         self._damage: Exception | None = None
@@ -106,6 +106,8 @@ class AlarmIndexer:
         self._indexing = Delay()
         self.feeding = Delay()
         """The webhook tells this when it is held up here. A refusing receiver does not count."""
+        self.needed = False
+        """The station is alone and must page by its own log, even if that has not caught up."""
 
     @property
     def stalled(self) -> str | None:
@@ -211,8 +213,8 @@ class AlarmIndexer:
 
     @property
     def _wanted(self) -> bool:
-        """A station that has not caught up needs its saved alarms only to go on into its pending rounds."""
-        return self._watch.serving or self._watch.status.pending > 0
+        """A station that has not caught up needs its saved alarms only for its pending rounds, or to page."""
+        return self._watch.serving or self._watch.status.pending > 0 or self.needed
 
     async def _follow(self) -> None:
         while not self._wanted:

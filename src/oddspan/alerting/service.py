@@ -7,6 +7,7 @@ from oddspan.alarms.views import AlarmViews
 from oddspan.alerting.alertmanager import Alertmanager
 from oddspan.alerting.fetching import Fetching
 from oddspan.alerting.indexer import AlarmIndexer
+from oddspan.alerting.pager import Pager
 from oddspan.alerting.stalls import Stalls
 from oddspan.alerting.unsaved import UnsavedAlarms
 from oddspan.alerting.webhook import Webhook
@@ -26,19 +27,17 @@ class Alerting:
         self.indexer = AlarmIndexer(backend, self.watch, options.folder)
         self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
         self.fetching = Fetching(backend, self.watch, self.indexer)
-        self.webhook = None
-        if options.webhook:
-            self.webhook = Webhook(options, backend, self.watch, self.indexer, self.unsaved, self.views)
-        parts = options.stations.get(self.watch.status.name, ""), backend, self.watch, self.indexer
-        self.alertmanagers = [
-            Alertmanager(url, *parts, self.unsaved, self.views) for url in options.alertmanagers
-        ]
-        self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook)
+        self._pager = Pager(options, backend, self.watch, self.indexer, self.unsaved, self.views)
+        self.webhook = Webhook(options, self._pager) if options.webhook else None
+        dashboard = options.stations.get(self.watch.status.name, "")
+        self.alertmanagers = [Alertmanager(url, dashboard, self._pager) for url in options.alertmanagers]
+        self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook, self.alertmanagers)
 
     async def run(self) -> None:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._tell_wanted()]
-        parts += [each.run() for each in self.alertmanagers] + [self.fetching.run()]
-        await together(*parts, *([self.webhook.run()] if self.webhook else []))
+        if senders := [each.run() for each in (self.webhook, *self.alertmanagers) if each]:
+            parts += [self._pager.run(), *senders]
+        await together(*parts, self.fetching.run())
 
     async def _tell_wanted(self) -> None:
         """Every station keeps its desk told, so that a new leader watches the same sensors."""

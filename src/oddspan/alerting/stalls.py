@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Final
 
+from oddspan.alerting.alertmanager import Alertmanager
 from oddspan.alerting.indexer import AlarmIndexer
 from oddspan.alerting.webhook import Webhook
 from oddspan.api.backend import Backend
@@ -14,18 +16,24 @@ from oddspan.api.watch import StatusWatch
 FAILING_S: Final = 30.0
 """The webhook has stalled once it has failed for this long. Another station may have a route to it."""
 FORGET_S: Final = 300.0
-"""Only a leader tries the webhook, so its failures count for this long, and then it may have another turn."""
+"""A station may have nothing more to try, so its failures count only for this long."""
 _CHOSEN: Final = "the webhook keeps refusing one delivery, though it takes others"
 
 
 class Stalls:
     def __init__(
-        self, backend: Backend, watch: StatusWatch, indexer: AlarmIndexer, webhook: Webhook | None
+        self,
+        backend: Backend,
+        watch: StatusWatch,
+        indexer: AlarmIndexer,
+        webhook: Webhook | None,
+        alertmanagers: Sequence[Alertmanager],
     ) -> None:
         self._backend = backend
         self._watch = watch
         self._indexer = indexer
         self._webhook = webhook
+        self._alertmanagers = alertmanagers
         self._counts = (0, 0)
         self._failing_s: tuple[float, float] | None = None
         """The first and the last of the webhook's failures since its last delivery. A pause counts as one."""
@@ -33,6 +41,8 @@ class Stalls:
     def status(self) -> Status:
         status = self._watch.timed_status()
         stalls = status.stalls | self._of_the_web()
+        if causes := [cause for each in self._alertmanagers if (cause := each.stall)]:
+            stalls["alertmanager"] = "; ".join(causes)
         # A standstill is already the status's `reason`.
         warnings = [status.warning, *(cause for cause in stalls.values() if cause != status.reason)]
         return replace(status, stalls=stalls, warning="; ".join(filter(None, warnings)) or None)
@@ -42,7 +52,7 @@ class Stalls:
             if self._webhook:
                 self._follow(self._webhook, time.monotonic())
             stalls = self._of_the_web()
-            # Another leader would cut a pause short, and would fare no better with a receiver that chooses.
+            # Another leader would fare no better with a receiver that asks for a pause, or that chooses.
             if self._webhook and (self._webhook.paused or self._webhook.bypassing):
                 stalls.pop("webhook", None)
             self._backend.set_fit(not stalls)

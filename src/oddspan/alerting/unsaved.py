@@ -1,15 +1,19 @@
-"""Alarms that cannot wait for the index: those of pending rounds, and those that rise during a rebuild.
+"""Alarms that cannot wait for the index: those of pending verdicts, and those that rise during a rebuild.
 
-Once the rounds are saved and judged, they raise their alarms in the usual way.
+Once the verdicts are saved and judged, they raise their alarms in the usual way.
 """
 
 import asyncio
-from collections.abc import Sequence
+import sys
+from bisect import bisect_left
+from collections.abc import Hashable, Sequence
 from contextlib import suppress
 from copy import deepcopy
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Final, NamedTuple
 
+import msgspec
 from msgspec import structs
 
 from oddspan.alarms.episodes import NumberedEvent
@@ -19,13 +23,14 @@ from oddspan.alarms.notes import Delivered, decode_note
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.views import AlarmViews
+from oddspan.alerting.early import EarlyPage
 from oddspan.alerting.indexer import AlarmIndexer
-from oddspan.alerting.paging import EarlyPage
-from oddspan.api.backend import Backend, Unavailable
-from oddspan.api.models import Change
+from oddspan.api.backend import Backend, LateVerdict, Unavailable
+from oddspan.api.models import Change, Status
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import DecodeError
 from oddspan.log.decision import LACKS_REVISION, Decision, refused
+from oddspan.log.late import verdict_of
 from oddspan.site.history import History
 
 _BATCH: Final = 256
@@ -33,10 +38,18 @@ RECENT_ROUNDS: Final = 1000
 """The most that are told of in a rebuild, and how many before them show what was in alarm already."""
 
 
-class Ahead(NamedTuple):
+@dataclass(frozen=True)
+class Ahead:
     change: Change
     page: EarlyPage | None = None
     """Unless the log is known to have its alarm."""
+
+    @cached_property
+    def key(self) -> Hashable:
+        """Tells it from every other rise. Late verdicts can raise an alarm twice after one round."""
+        change = self.change
+        what = change.shelved, change.severity, change.sensors, change.reading, change.beyond
+        return change.alarm, change.round, msgspec.msgpack.encode(what)
 
 
 class _Loan(NamedTuple):
@@ -61,6 +74,8 @@ class _Forecast:
         self._loan: _Loan | None = None
         self._unlent: set[bytes] = set()
         """The seals of the verdicts that were passed over, as a start forgets what was borrowed."""
+        self._late = 0
+        """How many pending late verdicts it has taken."""
 
     @property
     def rounds(self) -> int:
@@ -71,19 +86,39 @@ class _Forecast:
         return any(map(self._backend.borrowed, self._unlent))
 
     async def take_pending(self) -> None:
-        while decisions := await self._backend.pending(_BATCH, self.rounds):
+        """In the order in which they were decided, so that a new forecast gives the same ids."""
+        while page := await self._backend.pending_late(_BATCH, self._late):
+            for late in filter(None, page):
+                await self._take_pending_rounds(late.rounds_before)
+                await asyncio.to_thread(self.take_late, late.verdict)
+            self._late += len(page)
+        await self._take_pending_rounds(sys.maxsize)
+
+    async def _take_pending_rounds(self, stop: int) -> None:
+        while self.rounds < stop:
+            page = await self._backend.pending(min(_BATCH, stop - self.rounds), self.rounds)
+            if not (decisions := [each for each in page if each.round < stop]):
+                return
             await asyncio.to_thread(self.take, decisions)
 
-    def take(self, decisions: Sequence[Decision]) -> None:
+    def take_late(self, decision: Decision) -> None:
+        verdict, history, views = self._opened(decision, self._backend.history())
+        if verdict.status != "refused":
+            events = self._panel.take_late(verdict, history.sites[verdict.revision], self._panel.alarms.get)
+            self.raised += _ahead(events, history, views, verdict)
+
+    def _opened(self, decision: Decision, logged: History) -> tuple[Decision, History, AlarmViews]:
         """A withheld verdict counts, as it is true under the revision that the gateways go by."""
+        if (held := decision.withheld) and (borrowed := self._backend.borrowed(held.seal)):
+            return decision.opened(), borrowed, self._views.by(borrowed)
+        if held:
+            self._unlent.add(held.seal)
+        return decision, logged, self._views
+
+    def take(self, decisions: Sequence[Decision]) -> None:
         logged, first = self._backend.history(), self._backend.first_unsaved()
-        for decision in decisions:
-            history, views = logged, self._views
-            if (held := decision.withheld) and (borrowed := self._backend.borrowed(held.seal)):
-                history, views = borrowed, views.by(borrowed)
-                decision = decision.opened()
-            elif held:
-                self._unlent.add(held.seal)
+        for each in decisions:
+            decision, history, views = self._opened(each, logged)
             loan = self._loan
             if loan and decision.status == "refused" and not loan.holds_in(history, decision.revision):
                 # A start refuses rounds before it has borrowed again, so only a verdict ends a loan.
@@ -156,25 +191,38 @@ class RecentAlarms:
         self._views = views
         self._forecast: _Forecast | None = None
         self._recounts = 0
+        self._late = 0
+        """How many of the saved late verdicts are behind the forecast."""
         self._first = 0
-        """The rounds before it are taken to be delivered."""
+        """The rounds before it are taken to be told."""
 
-    async def raised(self, rounds: int, notes: int, pending: bool) -> list[Ahead]:
-        """By a log of so many rounds and notes and, if `pending`, by the rounds that wait."""
+    async def raised(self, status: Status, told_rounds: int | None, pending: bool) -> list[Ahead]:
+        """By the log after so many rounds, or else after the webhook's last note of progress.
+
+        If `pending`, also by the verdicts that wait.
+        """
+        rounds = 0 if status.last_saved is None else status.last_saved + 1
         # Until the work is whole, an error or a cancellation must make the next call begin again.
         forecast, self._forecast = self._forecast, None
         before, self._recounts = self._recounts, self._backend.recounts()
         if forecast is None or forecast.is_outdated or before != self._recounts:
-            self._first = max(await asyncio.to_thread(self._delivered, notes), rounds - RECENT_ROUNDS)
+            if told_rounds is None:
+                told_rounds = await asyncio.to_thread(self._delivered, status.notes)
+            self._first = max(told_rounds, rounds - RECENT_ROUNDS)
             panel = Panel(Tracker(rounds=max(self._first - RECENT_ROUNDS, 0)))
             forecast = _Forecast(self._backend, self._views, panel, [])
-        while forecast.rounds < rounds:
-            decisions = await asyncio.to_thread(self._saved, forecast.rounds, rounds)
-            await asyncio.to_thread(forecast.take, decisions)
+            self._late = await asyncio.to_thread(self._late_before, forecast.rounds, status.late)
+        while self._late < status.late:
+            late = await asyncio.to_thread(self._saved_late, self._late)
+            await self._take_saved(forecast, late.rounds_before)
+            await asyncio.to_thread(forecast.take_late, late.verdict)
+            self._late += 1
+        await self._take_saved(forecast, rounds)
         if pending:
             await forecast.take_pending()
         self._forecast = forecast
-        return [each for each in forecast.raised if each.change.round >= self._first]
+        # A late verdict's alarm bears the number of the round before it.
+        return [each for each in forecast.raised if each.change.round + each.change.late >= self._first]
 
     def forget(self) -> None:
         self._forecast = None
@@ -187,6 +235,19 @@ class RecentAlarms:
                     if isinstance(decode_note(note.body), Delivered):
                         return note.rounds_before
         return 0
+
+    async def _take_saved(self, forecast: _Forecast, stop: int) -> None:
+        while forecast.rounds < stop:
+            decisions = await asyncio.to_thread(self._saved, forecast.rounds, stop)
+            await asyncio.to_thread(forecast.take, decisions)
+
+    def _late_before(self, round: int, count: int) -> int:
+        return bisect_left(range(count), round, key=lambda each: self._saved_late(each).rounds_before)
+
+    def _saved_late(self, number: int) -> LateVerdict:
+        for note in self._backend.late(number, 1):
+            return LateVerdict(note.rounds_before, verdict_of(note))
+        raise Unavailable("this station is copying its log again")
 
     def _saved(self, first: int, stop: int) -> Sequence[Decision]:
         if not (entries := self._backend.rounds(first, min(_BATCH, stop - first))):

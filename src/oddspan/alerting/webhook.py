@@ -1,79 +1,94 @@
-"""Posts the changes of alarms, in order and at least once, whichever station leads.
+"""Posts the changes of alarms, in order and at least once, whichever station's turn it is.
 
-Each round or note that changes an alarm makes one delivery, numbered by its saved events, so every
-station would send the same. The leader posts each until it is accepted, and saves its progress as a note.
-Whoever leads next goes on from that note, and may repeat what was accepted just before it took over.
+A station posts each saved delivery until it is accepted, and saves its progress as a note. Whoever comes next
+goes on from that note, and may repeat what was accepted just before.
 
-Where that has long been impossible, alarms go ahead in *unsaved* deliveries: those of pending rounds, those
-behind a delivery that the receiver keeps refusing, and those that rise while the index is rebuilt. So does
-the news that no rounds are saved. Unsaved deliveries are numbered below the first saved one that the station
-does not know to be accepted, so a receiver that ignores old numbers never drops a saved one for their sake.
+What the pager says cannot wait goes ahead in *unsaved* deliveries, and so do the alarms behind a delivery
+that the receiver keeps refusing. Those are numbered below the first saved one that the station does not know
+to be accepted, so a receiver that ignores old numbers never drops a saved one for their sake.
 """
 
-import asyncio
+import math
 import time
 from collections import Counter
+from collections.abc import Awaitable, Callable, Hashable
 from contextlib import aclosing, suppress
-from dataclasses import replace
+from dataclasses import dataclass
 from typing import Final
 
 import msgspec
 
-from oddspan.alarms.episodes import NumberedEvent
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Delivered, encode_note
-from oddspan.alarms.views import AlarmViews
-from oddspan.alerting.indexer import SAVE_TIMEOUT_S, AlarmIndexer, Delay
-from oddspan.alerting.outage import SavingOutage
-from oddspan.alerting.paging import Paging
-from oddspan.alerting.receiver import Receiver, Undelivered
-from oddspan.alerting.unsaved import Ahead, RecentAlarms, UnsavedAlarms
-from oddspan.api.backend import Backend, Unavailable, WebOptions
-from oddspan.api.models import Change, Delivery, Status
-from oddspan.api.watch import StatusWatch
+from oddspan.alerting.deliveries import SavedDeliveries
+from oddspan.alerting.indexer import Delay
+from oddspan.alerting.outage import OutageNotices
+from oddspan.alerting.pager import Pager, Turn
+from oddspan.alerting.pauses import Pauses
+from oddspan.alerting.receiver import Receiver, Undelivered, in_batches
+from oddspan.api.backend import Unavailable, WebOptions
+from oddspan.api.models import Change, Delivery
 from oddspan.log.database import StoreError
+from oddspan.runtime.process import together
 from oddspan.runtime.trouble import Trouble
 
-WRITE_TIMEOUT_S: Final = 1.0
 FIRST_RETRY_S: Final = 0.25
 LAST_RETRY_S: Final = 30.0
 HANDOVER_S: Final = 5.0
-"""Long enough for an unfit leader to give way."""
+"""Long enough for another station to try first after a pause, and for an unfit leader to give way."""
 UNNOTED: Final = 20
 """With a backlog, progress is saved after this many deliveries. That bounds the repeats after a crash."""
+UNNOTED_S: Final = 2.0
+"""Or after this long, so that no station takes a slow receiver for one that nobody tells."""
 _HELD_UP: Final = "it cannot work out what to send to the webhook"
 
 
+@dataclass
+class _Lane:
+    """A kind of delivery, whose refusals and pauses hold up no other kind. `send` says if it had any."""
+
+    send: Callable[[], Awaitable[bool]]
+    due_s: float = 0
+    retry_s: float = 0
+    """0 unless its last try failed."""
+
+    def wait(self, seconds: float) -> None:
+        self.due_s = max(self.due_s, time.monotonic() + seconds)
+
+
 class Webhook:
-    def __init__(
-        self,
-        options: WebOptions,
-        backend: Backend,
-        watch: StatusWatch,
-        indexer: AlarmIndexer,
-        unsaved: UnsavedAlarms,
-        views: AlarmViews,
-    ) -> None:
+    def __init__(self, options: WebOptions, pager: Pager) -> None:
         assert options.webhook
         self._receiver = Receiver(options.webhook)
-        self._stations = sorted({*options.stations, watch.status.name})
-        self._backend = backend
-        self._watch = watch
-        self._indexer = indexer
-        self._unsaved = unsaved
-        self._views = views
-        self._recent = RecentAlarms(backend, views)
-        self._paging = Paging(options.folder)
-        self._posted: int | None = None
-        self._unnoted = 0
-        self._outage = SavingOutage(options.folder, views)
+        self._pager = pager
+        self._notices = OutageNotices(options.folder, pager)
+        self._log = SavedDeliveries(pager)
+        self._turn, self._pauses = Turn(pager), Pauses(pager)
+        self._saved, self._again = _Lane(self._send_saved), _Lane(self._send_again)
+        self._lanes = (
+            _Lane(self._look),
+            _Lane(self._send_notice),
+            self._saved,
+            _Lane(self._send_new),
+            self._again,
+        )
+        self._due: Delivery | None = None
+        """The next saved delivery, if it is this station's turn."""
+        self._noted = 0
+        """The furthest progress that it has seen in the log, or put there."""
+        self._unnoted, self._noted_s = 0, 0.0
+        self._refused: int | None = None
+        """The number of the next saved delivery, if the receiver has refused it."""
         self._refusals = Delay()
-        self._trouble = Trouble("the webhook is no longer failing at this station")
-        self._told: set[tuple[str, int]] = set()
-        """The alarms that went ahead and were accepted, by id and round."""
-        self._tries = Counter[tuple[str, int]]()
-        self._last_unsaved = 0
         self._paused_until_s = 0.0
+        self._untold: dict[Hashable, Change] = {}
+        """The rises that should go ahead, and have not been accepted."""
+        self._told: set[Hashable] = set()
+        self._tries = Counter[Hashable]()
+        self._at_once = 1
+        """So many that were refused are tried together. It doubles while the receiver takes them."""
+        self._last_unsaved = 0
+        self._trouble = Trouble("the webhook is no longer failing at this station")
         self.deliveries = 0
         """Those that got past a refused one do not count, as the receiver is still failing."""
         self.failures = 0
@@ -82,198 +97,168 @@ class Webhook:
 
     @property
     def paused(self) -> bool:
-        """It leads, and waits as the receiver has asked."""
-        return time.monotonic() < self._paused_until_s and _leads(self._watch.status)
+        """It waits as the receiver has asked it to."""
+        return time.monotonic() < self._paused_until_s
 
     async def run(self) -> None:
-        retry_s = FIRST_RETRY_S
         async with aclosing(self._receiver):
-            while True:
-                wait_s = retry_s
-                try:
-                    await self._step()
-                    retry_s = FIRST_RETRY_S
-                    continue
-                except (Unavailable, StoreError):
-                    wait_s = min(retry_s, StatusWatch.TICK_S)
-                except Undelivered as error:
-                    self._paused_until_s = time.monotonic() + error.wait_s
-                    # The next leader knows of no pause, so the lead may move only once that is over.
-                    handover_s = HANDOVER_S if error.wait_s and self._refusals.stall else 0
-                    wait_s = max(retry_s, error.wait_s + handover_s)
-                except Exception as error:
-                    self.failures += 1
-                    self._trouble.report(f"the webhook failed: {type(error).__name__}", "trying again")
-                await asyncio.sleep(wait_s)
-                retry_s = min(2 * retry_s, LAST_RETRY_S)
+            await together(self._notices.run(), self._deliver())
 
-    async def _step(self) -> None:
-        """Does the first job that has something to do. One that has long failed holds up no other."""
-        status = self._watch.status
-        failure: Exception | None = None
-        if not _leads(status):
-            self._indexer.feeding.end()
-        self._outage.follow(status, _leads(status))
-        for job in self._tell_of_outage, self._save_pages, self._send_saved, self._send_ahead:
-            deliveries = self.deliveries
-            try:
-                done = await job(status)
-            except Undelivered as error:
-                self.failures += 1
-                self._trouble.report(f"the webhook failed: {error}", "it will be tried until it accepts")
-                self._refusals.begin(str(error))
-                if error.wait_s or not self._refusals.stall:
-                    raise
-                failure = error
-            except (Unavailable, StoreError) as error:
-                if _leads(status):
-                    self._indexer.feeding.blame(f"{_HELD_UP}: {error}")
-                failure = failure or error
-            else:
-                if done and isinstance(failure, Undelivered):
-                    self.deliveries, self.bypassing = deliveries, True
-                    return
-                if done:
-                    break
+    async def _deliver(self) -> None:
+        while True:
+            status = self._pager.watch.status
+            if any([await self._try(lane) for lane in self._lanes]):
+                continue
+            if not any(lane.retry_s for lane in self._lanes):
+                self._trouble.end()
+            waits_s = (lane.due_s - time.monotonic() for lane in self._lanes)
+            await self._pager.pause(status, min((each for each in waits_s if each > 0), default=math.inf))
+
+    async def _try(self, lane: _Lane) -> bool:
+        if time.monotonic() < lane.due_s:
+            return False
+        try:
+            sent = await lane.send()
+        except (Unavailable, StoreError):
+            return False
+        except Undelivered as error:
+            self._trouble.report(f"the webhook failed: {error}", "it will be tried until it accepts")
+            lane.wait(error.wait_s)
+        except Exception as error:  # It must not stop the station.
+            self._trouble.report(f"the webhook failed: {type(error).__name__}", "trying again")
         else:
-            if failure:
-                raise failure
-        self._refusals.end()
-        self._trouble.end()
-        self.bypassing = False
-        if done:
-            return
-        if self._outage.begun:
-            await self._watch.next_round_or_tick()
-        elif status == self._watch.status:
-            await self._watch.changed.wait()
-
-    async def _tell_of_outage(self, status: Status) -> bool:
-        if notice := self._outage.notice(status.name, self._watch.rounds):
-            await self._post_unsaved([notice])
-            self._outage.accepted(notice)
-        return notice is not None
-
-    async def _save_pages(self, status: Status) -> bool:
-        """Tells the log what went ahead, once it has the rounds. Sending does not wait for the next step."""
-        if self._paging.kept and status.serving and status.saving and not status.pending:
-            for note in await asyncio.to_thread(lambda: self._paging.notes(self._backend.history())):
-                await self._save(note)
-            await asyncio.to_thread(self._paging.forget)
+            lane.retry_s = 0
+            return sent
+        self.failures += 1
+        lane.retry_s = min(max(2 * lane.retry_s, FIRST_RETRY_S), LAST_RETRY_S)
+        lane.wait(lane.retry_s)
         return False
 
-    async def _send_saved(self, status: Status) -> bool:
-        if _leads(status):
-            return await self._lead(status)
-        if due := await self._indexer.ask(self._due) if self._stands_in(status) else None:
-            await self._post_saved(due)
-        return due is not None
-
-    def _stands_in(self, status: Status) -> bool:
-        """The station that has the gateways does so for a leader whose last alarms may not have gone out."""
-        return self._outage.lasting and not status.saving and status.pending > 0
-
-    async def _lead(self, status: Status) -> bool:
-        """Returns whether there was anything to do."""
-        self._indexer.feeding.begin(_HELD_UP)
-        due = await self._indexer.ask(self._due)
-        if self._posted is not None and self._unnoted >= (UNNOTED if due else 1):
-            await self._save(encode_note(Delivered(self._posted)))
-            self._unnoted = 0
-            return True
-        self._indexer.feeding.end()
-        if due:
-            await self._post_saved(due)
-        return due is not None
-
-    async def _send_ahead(self, status: Status) -> bool:
-        """Alarms that were refused together are tried in turn, so that none can hold up another."""
-        ahead = {(each.change.alarm, each.change.round): each for each in await self._ahead(status)}
-        if not (ahead or self._outage.begun):
-            self._told.clear()
-            self._tries.clear()
-        if not (untold := [key for key in ahead if key not in self._told]):
-            return False
-        if keys := [key for key in untold if not self._tries[key]]:
-            self.bypassing = False
+    async def _look(self) -> bool:
+        """Follows the log, even while the saved deliveries wait. Another station may get them through."""
+        pager, feeding = self._pager, self._pager.indexer.feeding
+        self._due = None
+        try:
+            first = await self._first() if pager.is_paired or pager.is_alone else None
+        except (Unavailable, StoreError) as error:
+            feeding.blame(f"{_HELD_UP}: {error}")
+            raise
         else:
-            keys = [min(untold, key=self._tries.__getitem__)]
-        self._tries.update(keys)
-        kept = self._paging.keep(filter(None, (ahead[key].page for key in keys)))
-        with suppress(TimeoutError):  # A station whose disk hangs must still call for help.
-            async with asyncio.timeout(WRITE_TIMEOUT_S):
-                await asyncio.to_thread(self._paging.write, kept)
-        await self._post_unsaved([ahead[key].change for key in keys])
-        self._told.update(keys)
+            feeding.end()
+        finally:
+            if not pager.leads:
+                feeding.end()
+        sequence = first.sequence if first else None
+        if self._refused not in (None, sequence):
+            self._refused, self.bypassing = None, False
+            self._saved.due_s = self._saved.retry_s = self._paused_until_s = 0
+            self._refusals.end()
+        if (wait_s := await self._pauses.heard(sequence)) and first:
+            self._saved.wait(wait_s)
+            await self._take_refusal(first, wait_s)
+        self._due = first if self._turn.has_come(first is not None) else None
+        return False
+
+    async def _first(self) -> Delivery | None:
+        """Saves its progress too. No two stations count alike, so of two that post, one sees the other."""
+        pager, posted = self._pager, self._log.posted or 0
+        first, noted = await pager.ask(lambda index: (self._log.first(index), index.progress.filed.delivered))
+        if noted and noted > self._noted:
+            self._noted, self._unnoted = noted, 0
+            self._turn.give_way()
+        most = UNNOTED - pager.stations.index(pager.watch.status.name)
+        is_time = first is None or self._unnoted >= most or time.monotonic() - self._noted_s > UNNOTED_S
+        if self._unnoted and is_time and pager.is_paired:
+            self._noted = max(posted, self._noted)
+            await pager.save(encode_note(Delivered(posted)))
+            self._unnoted, self._noted_s = 0, time.monotonic()
+        return first
+
+    async def _send_notice(self) -> bool:
+        if notice := await self._notices.due():
+            await self._post_unsaved([notice])
+            self._notices.accepted(notice)
+        return notice is not None
+
+    async def _send_saved(self) -> bool:
+        if (due := self._due) is None:
+            return False
+        try:
+            await self._receiver.post(msgspec.json.encode(due))
+        except Undelivered as error:
+            await self._take_refusal(due, error.wait_s)
+            if error.wait_s:
+                self._paused_until_s = time.monotonic() + error.wait_s
+                self._saved.wait(error.wait_s + (HANDOVER_S if self._refusals.stall else 0))
+                await self._pauses.share(due.sequence, error.wait_s)
+            raise
+        self._log.posted = due.sequence
+        self._unnoted += 1
+        self.deliveries += 1
+        self._refusals.end()
         return True
 
-    async def _ahead(self, status: Status) -> list[Ahead]:
-        standing_in = self._stands_in(status)
-        if not (standing_in or _leads(status)):
-            return []
-        if self._indexer.behind:
-            return await self._recent.raised(self._watch.rounds, status.notes, standing_in)
-        self._recent.forget()
-        held_up = await self._indexer.ask(self._held_up) if self._refusals.stall else []
-        return held_up + (await self._unsaved.raised() if standing_in else [])
+    async def _take_refusal(self, delivery: Delivery, wait_s: float) -> None:
+        """The alarms in a delivery that must wait do not go ahead before that. Later ones do."""
+        self._refusals.begin("refused")
+        is_first, self._refused = self._refused is None, delivery.sequence
+        if is_first and wait_s:
+            self._again.wait(wait_s)
+            with suppress(Unavailable, StoreError):
+                for rises in (await self._pager.ask(self._log.rises))[:1]:
+                    self._tries.update(each.key for each in rises)
 
-    def _held_up(self, index: AlarmIndex) -> list[Ahead]:
-        rises, sequence = list[Ahead](), self._accepted(index)
-        while found := index.next_changes(sequence):
-            sequence, happenings = found
-            raised = (
-                each
-                for each in happenings
-                if isinstance(each, NumberedEvent) and each.event.change == "raised"
-            )
-            rises += (Ahead(replace(self._views.change(each), change="unsaved_raised")) for each in raised)
-        return rises
+    async def _send_new(self) -> bool:
+        """A new alarm is tried at once, whatever was refused before."""
+        self._untold, ahead = {}, await self._pager.ahead()
+        with suppress(Unavailable, StoreError):
+            held_up = await self._pager.ask(self._log.rises) if self._refusals.stall else []
+            ahead = [each for rises in held_up for each in rises] + ahead
+        if not (ahead or self._pager.is_troubled or self._refusals.is_waiting):
+            self._told.clear()
+            self._tries.clear()
+        self._untold = {each.key: each.change for each in ahead if each.key not in self._told}
+        if new := [key for key in self._untold if not self._tries[key]]:
+            self.bypassing = False
+            try:
+                await self._post_ahead(new)
+            except Undelivered as error:
+                self._again.wait(error.wait_s)
+                raise Undelivered(str(error)) from None
+        return bool(new)
 
-    def _accepted(self, index: AlarmIndex) -> int | None:
-        return max((n for n in (index.progress.filed.delivered, self._posted) if n is not None), default=None)
+    async def _send_again(self) -> bool:
+        """Alarms that were refused together are tried in turn, so that none can hold up another."""
+        if tried := sorted(filter(self._tries.get, self._untold), key=self._tries.__getitem__):
+            count, self._at_once = self._at_once, 1
+            self._at_once = 2 * await self._post_ahead(tried[:count])
+        return bool(tried)
 
-    def _due(self, index: AlarmIndex) -> Delivery | None:
-        accepted = self._accepted(index)
-        # Until a log has either, the stations' starts will change the numbers.
-        found = (
-            index.next_changes(accepted) if index.progress.filed.numbered or accepted is not None else None
-        )
-        if found is None:
-            return None
-        sequence, happenings = found
-        changes = [self._views.change(each) for each in happenings]
-        return Delivery(index.site_at(sequence).name, self._watch.status.log, sequence, True, changes)
+    async def _post_ahead(self, keys: list[Hashable]) -> int:
+        """As many of them as one delivery holds. Returns how many."""
+        changes = next(in_batches(self._untold[key] for key in keys))
+        self._tries.update(keys := keys[: len(changes)])
+        await self._post_unsaved(changes)
+        self._told.update(keys)
+        for key in keys:
+            del self._untold[key]
+        return len(keys)
 
     def _unsaved_sequence(self, index: AlarmIndex) -> int:
-        accepted, stations = self._accepted(index), len(self._stations)
-        due, _ = index.next_changes(accepted) or (index.next_sequence, None)
+        first, stations = self._log.first(index), self._pager.stations
         # Stations take turns, so that two of them do not use one number.
-        turn = max(accepted or 0, self._last_unsaved) // stations + 1
-        return max(0, min(turn * stations + self._stations.index(self._watch.status.name), due - 1))
-
-    async def _post_saved(self, delivery: Delivery) -> None:
-        await self._post(delivery)
-        self._posted = delivery.sequence
-        self._unnoted += 1
+        turn = max(self._log.accepted(index) or 0, self._last_unsaved) // len(stations) + 1
+        own = turn * len(stations) + stations.index(self._pager.watch.status.name)
+        return max(0, min(own, (first.sequence if first else index.next_sequence) - 1))
 
     async def _post_unsaved(self, changes: list[Change]) -> None:
-        sequence = 0
-        with suppress(Unavailable):  # A station that cannot read its alarms must still call for help.
-            sequence = await self._indexer.ask(self._unsaved_sequence)
-        await self._post(Delivery(self._backend.site.name, self._watch.status.log, sequence, False, changes))
-        self._last_unsaved = sequence
-
-    async def _post(self, delivery: Delivery) -> None:
+        pager, sequence = self._pager, 0
+        with suppress(Unavailable, StoreError):  # One that cannot read its alarms must still call for help.
+            sequence = await pager.ask(self._unsaved_sequence)
+        delivery = Delivery(pager.backend.site.name, pager.watch.status.log, sequence, False, changes)
         await self._receiver.post(msgspec.json.encode(delivery))
-        self.deliveries += 1
-
-    async def _save(self, note: bytes) -> None:
-        try:
-            async with asyncio.timeout(SAVE_TIMEOUT_S):
-                await self._backend.submit(note)
-        except TimeoutError:
-            raise Unavailable("the webhook's progress was not saved") from None
-
-
-def _leads(status: Status) -> bool:
-    return status.serving and status.saving and status.leader == status.name
+        self._last_unsaved = sequence
+        if self._refusals.stall:
+            self.bypassing = True
+        else:
+            self.deliveries += 1

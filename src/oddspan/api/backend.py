@@ -37,6 +37,13 @@ class Wanted(NamedTuple):
     """It is from a log that had not caught up, which may lack pins and alarms."""
 
 
+class LateVerdict(NamedTuple):
+    """One that cannot take a round's number, and how many rounds come before it."""
+
+    rounds_before: int
+    verdict: Decision
+
+
 class Backend(Protocol):
     """A station as the web sees it.
 
@@ -92,6 +99,15 @@ class Backend(Protocol):
 
     async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
         """The oldest `limit` rounds from `first` on that are decided but not saved."""
+
+    async def pending_late(self, limit: int, first: int) -> Sequence[LateVerdict | None]:
+        """Up to `limit` pending verdicts that will be late, counted from 0 at each recount.
+
+        None stands for one that cannot be read.
+        """
+
+    def was_replaced(self) -> bool:
+        """Whether it began on an empty disk or a backup, though it has started before. For any thread."""
 
     async def submit(self, note: bytes) -> None:
         """Appends a note, and returns once it is saved. The caller cancels this when it has waited enough.

@@ -15,6 +15,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 from statistics import median
 from typing import Final, NamedTuple
 
@@ -152,13 +153,19 @@ class ReplicaNode:
     def pending(self, first: int, limit: int) -> list[Decision]:
         """The first `limit` pending rounds from the forecast number `first` on. For any thread."""
         queue = self._queue
+        return foreseen(queue.end, queue.forecast, first, limit, self._calendar, partial(self._whole, queue))
 
-        def whole(drafts: list[Draft]) -> list[Draft]:
-            with suppress(StoreError):
-                return queue.whole(drafts, self.reader.queued)
-            return queue.whole(drafts)
+    def pending_late(self, first: int, limit: int) -> list[tuple[int, Decision | None]]:
+        """A page of the queue's late verdicts, each after so many rounds. For any thread."""
+        queue = self._queue
+        page = queue.late[first : first + limit]
+        found = {each.digest: Decision.decode(each.body) for each in self._whole(queue, [d for _, d in page])}
+        return [(rounds, found.get(draft.digest)) for rounds, draft in page]
 
-        return foreseen(queue.end, queue.forecast, first, limit, self._calendar, whole)
+    def _whole(self, queue: Queue, drafts: list[Draft]) -> list[Draft]:
+        with suppress(StoreError):
+            return queue.whole(drafts, self.reader.queued)
+        return queue.whole(drafts)
 
     def step(self, now_s: float, early: Callable[[str, Message], None] | None = None) -> Ready:
         """`now_s` is from a monotonic clock. Raises UserError if the store is not this cluster's.
@@ -515,6 +522,7 @@ class ReplicaNode:
             names=queue.names,
             recounts=queue.recounts,
             lost=state.lost,
+            renewed=disks.renewed == self._replica.start,
             last_loss=disks.last_loss,
             earlier_losses=disks.earlier_losses,
         )

@@ -44,6 +44,8 @@ class Queue:
         self.end = end
         self.forecast: list[Numbered] = []
         """The rounds that they would make if no other station had any. Any thread may read it."""
+        self.late: list[Numbered] = []
+        """The verdicts that would be late instead, each with the number of the round that comes next."""
         self.recounts = -1
         """How often numbers in the forecast have changed."""
         self._recount()
@@ -73,6 +75,8 @@ class Queue:
             self.forecast.append(Numbered(self.frontier.then(draft).rounds - 1, draft))
         elif self.end.admits(draft):
             self._recount()
+        elif draft.is_verdict:
+            self.late.append(Numbered(self.frontier.rounds, draft))
 
     def _kept(self, draft: Draft) -> Draft:
         if draft.is_verdict and self._held_bytes + len(draft.body) > HELD_BYTES:
@@ -148,13 +152,18 @@ class Queue:
         rest = self.forecast[max(len(self.forecast) - len(self.drafts), 0) :]
         first = next(iter(self.drafts.values()), None)
         if first is None:
-            self.forecast = []
+            self.forecast, self.late = [], []
         elif len(rest) == len(self.drafts) and rest[0] == next(ordered(self.end, [Offer((first,))])):
-            self.forecast = rest
+            self.forecast, self.late = rest, []
         else:
             self._recount()
 
     def _recount(self) -> None:
-        steps = ordered(self.end, [Offer(tuple(self.drafts.values()))])
-        self.forecast = [Numbered(number, draft) for number, draft in steps if number is not None]
+        forecast, late = list[Numbered](), list[Numbered]()
+        for number, draft in ordered(self.end, [Offer(tuple(self.drafts.values()))]):
+            if number is not None:
+                forecast.append(Numbered(number, draft))
+            elif draft.is_verdict:
+                late.append(Numbered(forecast[-1].number + 1 if forecast else self.end.rounds, draft))
+        self.forecast, self.late = forecast, late
         self.recounts += 1

@@ -46,6 +46,8 @@ class ReplicaStatus(Struct, frozen=True):
     """It is on a backup or an empty disk, and has heard no peer."""
     lost: bool = False
     """It is on a backup or an empty disk, and has not caught up."""
+    renewed: bool = False
+    """It has been so since it started."""
     earlier_losses: tuple[int, ...] = ()
     last_loss: int = 0
     """As in `Disks`."""

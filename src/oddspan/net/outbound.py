@@ -1,7 +1,9 @@
 """How this program's own HTTP requests leave the machine."""
 
 import ipaddress
+import os
 import ssl
+from contextlib import suppress
 from typing import Final, TypedDict
 from urllib.request import getproxies, proxy_bypass
 
@@ -21,8 +23,15 @@ class HttpRoute(TypedDict):
 
 def route_to(url: httpx.URL) -> HttpRoute:
     """Plain HTTP has no use for certificates."""
-    verify = url.scheme == "https" and httpx.create_ssl_context()
-    return HttpRoute(trust_env=False, proxy=_proxy_for(url), verify=verify)
+    return HttpRoute(trust_env=False, proxy=_proxy_for(url), verify=url.scheme == "https" and _authorities())
+
+
+def _authorities() -> ssl.SSLContext:
+    """Those that the environment names, or else httpx's and the system's, where a company puts its own."""
+    context = httpx.create_ssl_context()
+    if not (os.environ.get("SSL_CERT_FILE") or os.environ.get("SSL_CERT_DIR")):
+        context.load_default_certs()
+    return context
 
 
 def _proxy_for(url: httpx.URL) -> httpx.Proxy | None:
@@ -31,10 +40,19 @@ def _proxy_for(url: httpx.URL) -> httpx.Proxy | None:
     proxy = proxies.get(url.scheme) or proxies.get("all")
     if not proxy or is_loopback(url.host) or proxy_bypass(url.host) or proxy_bypass(url.netloc.decode()):
         return None
+    if any(_is_within(url.host, each) for each in proxies.get("no", "").split(",")):
+        return None
     try:
         return httpx.Proxy(proxy if "://" in proxy else f"http://{proxy}")
     except httpx.InvalidURL as error:
         raise ValueError(error) from None
+
+
+def _is_within(host: str, network: str) -> bool:
+    """urllib passes over a range in NO_PROXY, such as 10.0.0.0/8."""
+    with suppress(ValueError):
+        return ipaddress.ip_address(host) in ipaddress.ip_network(network.strip(), strict=False)
+    return False
 
 
 def is_loopback(host: str) -> bool:

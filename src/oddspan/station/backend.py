@@ -11,7 +11,7 @@ from typing import Final
 import msgspec
 
 from oddspan.alarms.findings import Started
-from oddspan.api.backend import Unavailable, Wanted, WebOptions
+from oddspan.api.backend import LateVerdict, Unavailable, Wanted, WebOptions
 from oddspan.api.downloads import download_of, note_of
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Part, Status
@@ -60,7 +60,8 @@ def note_start(pair: ReplicaThread, name: str, has_webhook: bool) -> None:
     all that the webhook has had, as the log may have gone back to a backup.
     """
     clock_us = time.time_ns() // 1000 if has_webhook else None
-    pair.replica_node.submit(f"{OPENING}{name}-{clock_us}", msgspec.msgpack.encode(Started(name, clock_us)))
+    note = msgspec.msgpack.encode(Started(name, clock_us, by_majority=True))
+    pair.replica_node.submit(f"{OPENING}{name}-{clock_us}", note)
 
 
 def note_downloads(pair: ReplicaThread, site: Site) -> None:
@@ -189,6 +190,14 @@ class StationBackend:
         if not status.pending:
             return []
         return await asyncio.to_thread(self._replica_node.pending, max(first, status.rounds), limit)
+
+    async def pending_late(self, limit: int, first: int) -> Sequence[LateVerdict | None]:
+        late = await asyncio.to_thread(self._replica_node.pending_late, first, limit)
+        return [LateVerdict(rounds, verdict) if verdict else None for rounds, verdict in late]
+
+    def was_replaced(self) -> bool:
+        status = self._replica_node.status
+        return status.renewed and len(self.notes_named(f"{OPENING}{status.name}-")) > 1
 
     async def submit(self, note: bytes) -> None:
         await self.submit_as(hashlib.sha256(note).hexdigest(), note)

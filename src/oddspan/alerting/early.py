@@ -3,6 +3,7 @@
 A station knows only its own rounds, so the saved ones may raise such an alarm under another id, or never.
 """
 
+import asyncio
 import hashlib
 from collections.abc import Iterable
 from contextlib import suppress
@@ -25,8 +26,8 @@ class EarlyPage(NamedTuple):
     """Its numbers mean nothing without that revision, which a restore can lose."""
 
 
-class Paging:
-    """Each delivery has a file. That is named after its content, so a damaged one is passed over."""
+class EarlyPages:
+    """Each batch has a file. That is named after its content, so a damaged one is passed over."""
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
@@ -49,16 +50,17 @@ class Paging:
                 self._folder.mkdir(exist_ok=True)
                 write_whole(self._path(body := msgspec.msgpack.encode(pages)), body)
 
-    def notes(self, history: History) -> list[bytes]:
-        pages = (page for kept in self.kept.values() for page in kept)
+    def notes(self, paths: list[Path], history: History) -> list[bytes]:
+        pages = (page for path in paths for page in self.kept[path])
         rises = {rise.alarm: rise for rise, digest in pages if history.has(rise.revision, digest)}
         ordered = sorted(rises.values(), key=lambda rise: (rise.alarm.raised, rise.alarm))
         return _in_notes(ordered) if ordered else []
 
-    def forget(self) -> None:
-        while self.kept:
+    async def forget(self, paths: list[Path]) -> None:
+        for path in paths:
+            del self.kept[path]
             with suppress(OSError):  # To tell the log again does no harm.
-                self.kept.popitem()[0].unlink()
+                await asyncio.to_thread(path.unlink)
 
     def _path(self, body: bytes) -> Path:
         return self._folder / f"{_PREFIX}{hashlib.sha256(body).hexdigest()}"

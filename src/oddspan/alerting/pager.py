@@ -1,0 +1,185 @@
+"""Decides what this station must tell, and when. The webhook and the Alertmanagers only deliver it.
+
+One rule: whatever a station knows of is told, by the leader at once and by any other once it has waited for
+`STALL_S`. So a page may come twice, but no state of the cluster or of a route keeps it from coming at all.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Final, TypeVar
+
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.views import AlarmViews
+from oddspan.alerting import indexer
+from oddspan.alerting.early import EarlyPages
+from oddspan.alerting.indexer import SAVE_TIMEOUT_S, AlarmIndexer, Delay
+from oddspan.alerting.unsaved import Ahead, RecentAlarms, UnsavedAlarms
+from oddspan.api.backend import Backend, Unavailable, WebOptions
+from oddspan.api.models import Status
+from oddspan.api.watch import StatusWatch
+from oddspan.log.database import StoreError
+from oddspan.runtime.process import together
+
+T = TypeVar("T")
+
+DISK_TIMEOUT_S: Final = 1.0
+ASK_TIMEOUT_S: Final = 30.0
+STAGGER: Final = 0.2
+"""Each station after the leader waits longer by this share, so that two seldom stand in at once."""
+
+
+class Pager:
+    def __init__(
+        self,
+        options: WebOptions,
+        backend: Backend,
+        watch: StatusWatch,
+        alarms: AlarmIndexer,
+        unsaved: UnsavedAlarms,
+        views: AlarmViews,
+    ) -> None:
+        self.backend, self.watch, self.indexer, self.views = backend, watch, alarms, views
+        self.stations = sorted({*options.stations, watch.status.name})
+        self._unsaved = unsaved
+        self._recent = RecentAlarms(backend, views)
+        self._early = EarlyPages(options.folder)
+        self._lock = asyncio.Lock()
+        self._unable, self._standstill = Delay(), Delay()
+        self._has_webhook = options.webhook is not None
+        self._judged_rounds: int | None = None
+        """How many were saved when its alarms were last abreast of the log, or when it first had a log."""
+
+    @property
+    def is_paired(self) -> bool:
+        """It knows all that is saved, and can save."""
+        return self.watch.status.serving and self.watch.status.saving
+
+    @property
+    def leads(self) -> bool:
+        return self.is_paired and self.watch.status.leader == self.watch.status.name
+
+    @property
+    def is_alone(self) -> bool:
+        """It has long been unable to save, so it cannot know what any other station has told."""
+        return not self.watch.status.saving and self._unable.stall is not None
+
+    @property
+    def is_troubled(self) -> bool:
+        """No rounds are being saved, as far as it knows, though perhaps not for long yet."""
+        return not self.watch.status.saving or "rounds" in self.watch.status.stalls
+
+    @property
+    def outage(self) -> str | None:
+        """Why no rounds have been saved for long, if this station is the one to say so."""
+        if self.is_alone:
+            return f"cannot save rounds: {self.watch.status.reason}"
+        standstill = self._standstill.stall if self.is_troubled else None
+        return standstill and f"has no rounds to save: {standstill}"
+
+    @property
+    def has_handed_over(self) -> bool:
+        """The log has heard of all that this station has paged ahead of it."""
+        return self.is_paired and not self._early.kept
+
+    async def run(self) -> None:
+        await together(self._follow_status(), self._hand_over())
+
+    async def pause(self, status: Status, most_s: float = float("inf")) -> None:
+        """Until the status is no longer that one, and at most for a tick."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(most_s, StatusWatch.TICK_S)):
+                if status == self.watch.status:
+                    await self.watch.changed.wait()
+
+    async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
+        """An index that is rebuilt or hangs holds up nothing else that must be told."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ASK_TIMEOUT_S):
+                if not self.indexer.behind:
+                    return await self.indexer.ask(question)
+        raise Unavailable("its alarms are behind its log")
+
+    async def ahead(self) -> list[Ahead]:
+        """The rises that cannot wait to be saved and judged. The log will hear of each, so page them all."""
+        async with self._lock:
+            if self.indexer.behind and (self.is_alone or self.leads):
+                told_rounds = None if self._has_webhook else self._judged_rounds or 0
+                rises = await self._recent.raised(self.watch.status, told_rounds, self.is_alone)
+            else:
+                self._recent.forget()
+                rises = await self._unsaved.raised() if self.is_alone else []
+            if kept := self._early.keep(filter(None, (each.page for each in rises))):
+                with suppress(TimeoutError):  # A station whose disk hangs must still call for help.
+                    async with asyncio.timeout(DISK_TIMEOUT_S):
+                        await asyncio.to_thread(self._early.write, kept)
+            return rises
+
+    async def save(self, note: bytes, note_id: str | None = None) -> None:
+        try:
+            async with asyncio.timeout(SAVE_TIMEOUT_S):
+                await (self.backend.submit_as(note_id, note) if note_id else self.backend.submit(note))
+        except TimeoutError:
+            raise Unavailable("what was paged could not be saved") from None
+
+    async def _follow_status(self) -> None:
+        """It waits for no disk and no receiver."""
+        while True:
+            self._follow(status := self.watch.status)
+            await self.pause(status)
+
+    def _follow(self, status: Status) -> None:
+        if status.saving:
+            self._unable.end()
+        else:
+            self._unable.begin("it has no pair")
+        if self.leads and (cause := status.stalls.get("rounds")):
+            self._standstill.blame(cause)
+        else:
+            self._standstill.end()
+        if (needed := self.is_alone and status.log is not None) != self.indexer.needed:
+            self.indexer.needed = needed
+            self.watch.changed.fire()
+        if self.indexer.has_caught_up or (self._judged_rounds is None and status.last_saved is not None):
+            self._judged_rounds = self.watch.rounds
+
+    async def _hand_over(self) -> None:
+        """Tells the log what went ahead, once it has the verdicts. In a rebuild there is more to come."""
+        while True:
+            status, paths = self.watch.status, list(self._early.kept)
+            if paths and self.is_paired and not (status.pending or self.indexer.behind):
+                with suppress(Unavailable, StoreError):
+                    history = await asyncio.to_thread(self.backend.history)
+                    for note in await asyncio.to_thread(self._early.notes, paths, history):
+                        await self.save(note)
+                    await self._early.forget(paths)
+            await self.pause(status)
+
+
+class Turn:
+    """Whether this station is the one to tell a sender what is waiting for it."""
+
+    def __init__(self, pager: Pager) -> None:
+        self._pager = pager
+        self._led = self._is_own = False
+        self._since_s: float | None = None
+
+    def has_come(self, is_waiting: bool) -> bool:
+        """Call this at each look. The turn then lasts until nothing waits, or until `give_way`."""
+        pager, now_s = self._pager, time.monotonic()
+        if pager.leads != self._led or not is_waiting:
+            self._led, self._is_own, self._since_s = pager.leads, pager.leads, None
+        if is_waiting and pager.is_paired:
+            self._since_s = self._since_s or now_s
+            self._is_own |= now_s - self._since_s > indexer.STALL_S * (1 + STAGGER * self._place)
+        return is_waiting and (pager.is_alone or (self._is_own and pager.is_paired))
+
+    def give_way(self) -> None:
+        """Another station is getting on with it."""
+        self._is_own, self._since_s = False, None
+
+    @property
+    def _place(self) -> int:
+        status = self._pager.watch.status
+        return sorted(self._pager.stations, key=lambda name: name != status.leader).index(status.name)

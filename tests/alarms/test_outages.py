@@ -1,0 +1,225 @@
+"""Whatever fails, somebody is paged: with the webhook alone, and with a real Alertmanager alone."""
+
+import dataclasses
+import re
+import shutil
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from harness.web import pagers
+from harness.web.alarms import ALARM, post
+from harness.web.fake import START, Cluster, decide, served
+from harness.web.helpers import answered, eventually, get, small_site
+from oddspan.alarms.index import AlarmIndex
+from oddspan.alerting import indexer, receiver, stalls
+from oddspan.api.backend import LateVerdict
+
+pager, impatient = pagers.pager, pagers.impatient
+pytestmark = pytest.mark.usefixtures("impatient")
+
+
+def late(cluster, tick, outliers):
+    time_ms = 1000 * (int(START.timestamp()) - 3600 + 30 * tick)
+    return replace(decide(cluster.site, tick, outliers), clock=7, time_ms=time_ms)
+
+
+def save_pending(cluster):
+    pending, cluster.pending, cluster.pending_late = cluster.pending, [], []
+    for decision in pending:
+        cluster.save(decision)
+    cluster.saving = True
+    for backend in cluster.backends:
+        backend.serving, backend.frozen = True, None
+
+
+def restart_alone(cluster, index=0):
+    cluster.stop(index)
+    cluster.saving = cluster.backends[index].serving = False
+    cluster.start(index)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_survivor_calls_for_help_and_pages_its_pending_rounds(tmp_path, pager, restarted):
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(times=2)
+        cluster.pending += [decide(site, number, [4]) for number in (2, 3, 4)]
+        cluster.saving = False
+        if restarted:
+            restart_alone(cluster)
+        eventually(lambda: (pager.calling(), pager.paged()) == ({"a"}, {"outlier-4-4"}))
+        assert not pager.saved()
+        save_pending(cluster)
+        eventually(lambda: (pager.calling(), pager.saved()) == (set(), {"outlier-4-4"}))
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_survivor_without_readings_pages_a_saved_alarm_that_had_not_got_through(tmp_path, pager, restarted):
+    pager.line.cut = True
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        answered(f"{cluster.urls[0]}/api/alarms")
+        cluster.saving = False
+        if restarted:
+            restart_alone(cluster)
+        calls = pager.line.calls
+        eventually(lambda: pager.line.calls > calls + 1)
+        pager.line.cut = False
+        eventually(lambda: pager.saved() == {ALARM})
+
+
+@pytest.mark.parametrize("route", [True, False], ids=["its route is cut", "it has none set"])
+def test_another_station_pages_for_a_leader_that_cannot_and_keeps_the_lead(tmp_path, pager, route, processes):
+    cluster = Cluster(small_site(tmp_path), tmp_path, 2, **pager.options())
+    processes.callback(cluster.close)
+    (cut := processes.enter_context(pagers.Line(pager.line.url))).cut = True
+    own = pager.options(cut.url) if route else {"webhook": None, "alertmanagers": ()}
+    cluster.options[0] = dataclasses.replace(cluster.options[0], **own)
+    cluster.start(0)
+    cluster.start(1)
+    cluster.save(outliers=[4], times=3)
+    eventually(lambda: pager.saved() == {ALARM})
+    cluster.save(outliers=[4, 6], times=3)
+    eventually(lambda: pager.saved() == {ALARM, "outlier-6-5"})
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_page_under_another_id_than_the_logs_ends_with_its_alarm(tmp_path, pager, restarted):
+    with served(site := small_site(tmp_path), tmp_path, stations=2, **pager.options()) as cluster:
+        cluster.backends[1].frozen = cluster.tip
+        cluster.save(outliers=[4], times=5)
+        cluster.pending += [decide(site, number, [4]) for number in range(5, 9)]
+        eventually(lambda: pager.open() == {ALARM, "outlier-4-7"})
+        if restarted:
+            cluster.stop(1)
+        save_pending(cluster)
+        if restarted:
+            cluster.start(1)
+        eventually(lambda: post(cluster.urls[0], "acknowledge", "outlier-4-7").is_success)
+        eventually(lambda: not (pager.open() or pager.calling()))
+
+
+def test_a_paged_alarm_that_no_saved_round_raises_can_be_acknowledged(tmp_path, pager):
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.pending += [decide(site, number, [4]) for number in range(3)]
+        cluster.saving = False
+        eventually(lambda: pager.paged() == {ALARM})
+        cluster.save(status="refused", times=3)
+        cluster.pending, cluster.saving = [], True
+        eventually(lambda: pager.saved() == {ALARM})
+        post(cluster.urls[0], "acknowledge").raise_for_status()
+        eventually(lambda: not pager.open())
+
+
+def test_a_station_that_is_cut_off_does_not_page_an_acknowledged_alarm_again(tmp_path, pager):
+    with served(site := small_site(tmp_path), tmp_path, stations=2, **pager.options()) as cluster:
+        cluster.backends[1].frozen = cluster.tip
+        cluster.pending += [decide(site, number, [4]) for number in range(3)]
+        eventually(lambda: pager.open() == {ALARM})
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: post(cluster.urls[0], "acknowledge").is_success)
+        eventually(lambda: not pager.open())
+        before = pager.line.sent.count(f'"{ALARM}"'.encode())
+        cluster.pending += [decide(site, number, [4, 6]) for number in range(3, 6)]
+        eventually(lambda: "outlier-6-5" in pager.open())
+        assert (pager.open(), pager.line.sent.count(f'"{ALARM}"'.encode())) == ({"outlier-6-5"}, before)
+
+
+@pytest.mark.parametrize("replaced", [False, True], ids=["restarted", "its folder is replaced"])
+def test_a_call_for_help_is_taken_back_after_a_restart(tmp_path, pager, replaced):
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        for _ in range(2):
+            cluster.save(times=2)
+            cluster.saving = False
+            eventually(lambda: pager.calling() == {"a"})
+            cluster.stop(0)
+            if replaced:
+                shutil.rmtree(cluster.options[0].folder)
+            cluster.saving, cluster.backends[0].replaced = True, replaced
+            cluster.start(0)
+            eventually(lambda: cluster.save() or not pager.calling())
+            eventually(lambda: not list(cluster.options[0].folder.glob("not-saving-*")))
+
+
+def test_a_leader_without_rounds_calls_for_help_until_they_come(tmp_path, pager):
+    with served(small_site(tmp_path), tmp_path, stations=2, **pager.options()) as cluster:
+        for backend in cluster.backends:
+            backend.stalls = {"rounds": "no running host"}
+        eventually(lambda: pager.calling() == {"a"})
+        cluster.leader, cluster.backends[1].stalls = "b", {}
+        eventually(lambda: cluster.save() or not pager.calling())
+
+
+@pytest.mark.parametrize("kind", ["rounds", "late verdicts", "pending rounds"])
+def test_a_crack_is_paged_while_the_index_is_rebuilt_and_no_old_alarm_is(tmp_path, pager, monkeypatch, kind):
+    monkeypatch.setattr(indexer, "PATIENCE_S", 0.05)
+    rebuilt, take = threading.Event(), AlarmIndex.advance
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: pager.open() and post(cluster.urls[0], "acknowledge").is_success)
+        eventually(lambda: not pager.open())
+        cluster.stop(0)
+        cluster.save(outliers=[4], times=50)
+        (cluster.options[0].folder / "derived.sqlite").unlink()
+        monkeypatch.setattr(AlarmIndex, "advance", lambda *arguments: rebuilt.wait() and take(*arguments))
+        cluster.start(0)
+        try:
+            eventually(lambda: "alarms" in get(f"{cluster.urls[0]}/api/status")["stalls"])
+            if kind == "rounds":
+                cluster.save(outliers=[4, 6], times=3)
+            elif kind == "late verdicts":
+                for tick in range(3):
+                    cluster.save_late(late(cluster, tick, [6]))
+            else:
+                cluster.pending, cluster.saving = [decide(site, n, [4, 6]) for n in range(53, 56)], False
+            (name,) = eventually(pager.open)
+        finally:
+            rebuilt.set()
+        save_pending(cluster)
+        eventually(lambda: name in pager.saved())
+    assert name.startswith("outlier-6-")
+
+
+def test_late_verdicts_that_wait_at_a_survivor_page_each_rise(tmp_path, pager):
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(times=2)
+        cluster.pending, cluster.saving = [decide(site, 2)], False
+        cluster.pending_late += [LateVerdict(3, late(cluster, tick, {4: (4026, 50)})) for tick in range(3)]
+        eventually(lambda: (pager.paged(), pager.rises()) == ({ALARM}, {1}))
+        assert [each["late"] for each in get(f"{cluster.urls[0]}/api/pending/alarms")] == [True]
+
+
+@pytest.mark.parametrize("saving", [True, False])
+def test_a_flood_arrives_whole_in_requests_that_a_slow_line_can_carry(tmp_path, pager, saving):
+    with served(site := small_site(tmp_path, 700), tmp_path, **pager.options()) as cluster:
+        cluster.pending, cluster.saving = [decide(site, n, range(600)) for n in range(3)], saving
+        if saving:
+            save_pending(cluster)
+        eventually(lambda: len(pager.open()) == 600)
+    sizes = [int(each) for each in re.findall(rb"Content-Length: (\d+)", pager.line.sent)]
+    assert max(sizes) < 66_000 < sum(sizes)
+
+
+def test_a_request_through_a_silent_proxy_is_given_up_and_tried_again(
+    tmp_path, pager, monkeypatch, processes
+):
+    monkeypatch.setattr(receiver, "TIMEOUT_S", 1)
+    (proxy := processes.enter_context(pagers.Line(pager.line.url))).mute = True
+    monkeypatch.setenv("all_proxy", proxy.url.replace("http", "socks5"))
+    monkeypatch.setenv("http_proxy", "")
+    monkeypatch.setenv("no_proxy", "")
+    with served(small_site(tmp_path), tmp_path, **pager.options("http://pager.invalid")) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: proxy.calls > 1)
+
+
+def test_a_pager_that_cannot_be_reached_shows_in_the_status_until_it_can(tmp_path, pager, monkeypatch):
+    monkeypatch.setattr(stalls, "FAILING_S", 0.1)
+    pager.line.cut = True
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        url = f"{cluster.urls[0]}/api/status"
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: (status := get(url))["warning"] and pager.part in status["stalls"])
+        pager.line.cut = False
+        eventually(lambda: pager.saved() == {ALARM} and not get(url)["stalls"])
