@@ -1,6 +1,7 @@
 """The Python interface to a running cluster."""
 
 import logging
+import re
 import socket
 import sys
 import threading
@@ -16,6 +17,7 @@ import httpx
 import msgspec
 
 from oddspan.api.fetched import Asked
+from oddspan.api.headers import STALE
 from oddspan.api.models import (
     Alarm,
     AlarmList,
@@ -41,6 +43,8 @@ log = logging.getLogger(__name__)
 
 SILENCE_S: Final = 5.0
 """A station sends a keep-alive every 2 s, so one that says nothing for this long is gone."""
+WORKING_S: Final = 10.0
+"""A station that works on a round for this long is left for the next, which gets twice as long."""
 _PAGE_TIMEOUT_S: Final = 60.0
 _RETRY_S: Final = 0.5
 _PAGE: Final = 1000
@@ -66,6 +70,7 @@ def follow(
         raise UserError("name at least one station")
     troubles: dict[str, str] = {}
     short_since_s: dict[str, float] = {}
+    working_s = WORKING_S
     with ExitStack() as stack:
         clients = [stack.enter_context(_client(url, token, SILENCE_S)) for url in urls]
         for url, client in cycle(zip(urls, clients, strict=True)):
@@ -83,7 +88,7 @@ def follow(
                         lasting
                         and client.get(f"{url}/api/rounds/{after}").status_code == httpx.codes.NOT_FOUND
                     ):
-                        raise UserError(f"{url} {lack}: {_ANOTHER_LOG}")
+                        raise UserError(f"{_shown(url)} {lack}: {_ANOTHER_LOG}")
                     short_since_s[url] = since_s if status.saving else time.monotonic()
                     raise httpx.HTTPError(f"it {lack}")
                 query = {"after": after} | ({"ranges": True} if ranges else {})
@@ -91,16 +96,17 @@ def follow(
                     _require_success(response, url)
                     troubles.pop(url, None)
                     short_since_s.clear()
-                    for body in _events(response, patient=len(urls) == 1):
+                    for body in _events(response, working_s if urls[1:] else None):
                         round = decode(body, RangedRound if ranges else Round)
                         if round.round != after + 1 or digest not in (None, round.previous):
-                            raise UserError(f"{url} does not continue round {after}: {_ANOTHER_LOG}")
-                        after, digest = round.round, round.digest
+                            raise UserError(f"{_shown(url)} does not continue round {after}: {_ANOTHER_LOG}")
+                        after, digest, working_s = round.round, round.digest, WORKING_S
                         yield round
             except httpx.HTTPError as error:
+                working_s *= 2 if isinstance(error, _Stuck) else 1
                 if url not in troubles:
                     troubles[url] = str(error) or type(error).__name__
-                    log.warning("%s: %s", url, troubles[url])
+                    log.warning("%s: %s", _shown(url), troubles[url])
             if url == urls[-1]:
                 time.sleep(_RETRY_S)
 
@@ -122,6 +128,7 @@ class StationSource:
         self._url = _checked(url)
         self._token = token
         self._patience_s = patience_s
+        self._has_warned = False
 
     def status(self) -> Status:
         with self._reading() as client:
@@ -171,6 +178,7 @@ class StationSource:
                 first = page[-1].round + 1
 
     def late(self) -> Iterator[bytes]:
+        self.catch_up()
         return self._pages("late", -1, self.status().late)
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
@@ -253,6 +261,8 @@ class StationSource:
     def _download(self, path: str, file: Path) -> None:
         with self._reading() as client, client.stream("GET", f"{self._url}/api/{path}") as response:
             _require_success(response, self._url)
+            if STALE in response.headers:
+                self._warn_of_stale()
             with file.open("wb") as out:
                 out.writelines(response.iter_bytes())
 
@@ -262,8 +272,19 @@ class StationSource:
             if time.monotonic() >= until_s:
                 break
             time.sleep(_RETRY_S)
+        if STALE in response.headers:
+            response = self._in_place_of_stale(client, response)
         _require_success(response, self._url)
         return msgspec.json.decode(response.content, type=kind)
+
+    def _in_place_of_stale(self, client: httpx.Client, response: httpx.Response) -> httpx.Response:
+        self.catch_up()
+        return _answer(client, response.request)
+
+    def _warn_of_stale(self) -> None:
+        if not self._has_warned:
+            log.warning("%s may be behind the other stations, so this may be out of date", _shown(self._url))
+        self._has_warned = True
 
     @contextmanager
     def _reading(self, failure: str = "cannot read from") -> Iterator[httpx.Client]:
@@ -271,7 +292,7 @@ class StationSource:
             with _client(self._url, self._token, _PAGE_TIMEOUT_S) as client:
                 yield client
         except (httpx.HTTPError, msgspec.DecodeError) as error:
-            raise UserError(f"{failure} {self._url}: {error}") from None
+            raise UserError(f"{failure} {_shown(self._url)}: {error}") from None
 
 
 def decode(body: bytes, kind: type[T]) -> T:
@@ -285,10 +306,19 @@ def _checked(url: str) -> str:
     try:
         parsed = httpx.URL(url)
     except httpx.InvalidURL as error:
-        raise UserError(f"{url!r} is not a URL: {error}") from None
+        raise UserError(f"{_shown(url)!r} is not a URL: {error}") from None
     if parsed.scheme not in ("http", "https") or not parsed.host or parsed.query or parsed.fragment:
-        raise UserError(f"{url!r} is not a station's URL, such as http://127.0.0.1:8400")
+        raise UserError(f"{_shown(url)!r} is not a station's URL, such as http://127.0.0.1:8400")
     return url.rstrip("/")
+
+
+def _shown(url: str) -> str:
+    """Without its login."""
+    return re.sub(r"(?<=//)[^/]*@", "", url)
+
+
+class _Stuck(httpx.HTTPError):
+    pass
 
 
 class _SocksWatch:
@@ -322,7 +352,7 @@ def _client(url: str, token: str | None, timeout_s: float) -> httpx.Client:
         hooks = {"request": [lambda request: request.extensions.update(trace=_SocksWatch(timeout_s))]}
         return httpx.Client(headers=headers, timeout=timeout_s, event_hooks=hooks, **route_to(httpx.URL(url)))
     except (OSError, ValueError) as error:
-        raise UserError(f"{url}: {UNUSABLE}: {error}") from None
+        raise UserError(f"{_shown(url)}: {UNUSABLE}: {error}") from None
 
 
 def _answer(client: httpx.Client, request: httpx.Request) -> httpx.Response:
@@ -348,7 +378,7 @@ def _require_success(response: httpx.Response, url: str) -> None:
         detail = f"it answers {response.status_code} {response.reason_phrase}"
     if _may_pass(response):
         raise httpx.HTTPError(detail)
-    raise UserError(f"{url}: {detail}")
+    raise UserError(f"{_shown(url)}: {detail}")
 
 
 def _status(client: httpx.Client, url: str) -> Status:
@@ -357,7 +387,7 @@ def _status(client: httpx.Client, url: str) -> Status:
     try:
         status = msgspec.json.decode(response.content, type=Status)
     except msgspec.DecodeError:
-        raise UserError(f"{url} is not a station") from None
+        raise UserError(f"{_shown(url)} is not a station") from None
     if not status.serving:
         raise httpx.HTTPError("this station has not caught up")
     return status
@@ -367,13 +397,14 @@ def _saved(status: Status) -> int:
     return 0 if status.last_saved is None else status.last_saved + 1
 
 
-def _events(response: httpx.Response, patient: bool) -> Iterator[bytes]:
-    """Each whole event's data. Unless `patient`, it ends when the station says that it is not saving.
+def _events(response: httpx.Response, working_s: float | None) -> Iterator[bytes]:
+    """Each whole event's data. Given `working_s`, it ends when the station is not saving, or works longer.
 
     A station that is cut off from the others stays up, so its silence alone would never move a client on.
     httpx's own line reader would also break at the Unicode line separators that a name may hold.
     """
     pieces: list[bytes] = []
+    since_s = time.monotonic()
     for chunk in response.iter_bytes():
         *ends, rest = chunk.split(b"\n")
         for end in ends:
@@ -381,6 +412,10 @@ def _events(response: httpx.Response, patient: bool) -> Iterator[bytes]:
             pieces.clear()
             if line.startswith(b"data: "):
                 yield line[6:]
-            elif line == b": not saving" and not patient:
+            elif working_s and line == b": not saving":
                 return
+            elif working_s and line == b": working" and time.monotonic() - since_s > working_s:
+                raise _Stuck(f"it has not found the next round in {working_s:.0f} s")
+            if line not in (b"", b": working"):
+                since_s = time.monotonic()
         pieces.append(rest)

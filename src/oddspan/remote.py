@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Final, Literal, TypeVar
 
+import httpx
 import msgspec
 
 from oddspan.api.fetched import FetchedHistory, Snapshot
@@ -187,6 +188,11 @@ class Remote(StationSource):
     def export(self, what: Literal["links", "batteries"], path: str | os.PathLike[str]) -> None:
         """Writes all of them as CSV. The links can serve as a site's `links.csv`."""
         write_whole(Path(path), lambda draft: self._download(f"{what}.csv", draft))
+
+    def _in_place_of_stale(self, client: httpx.Client, response: httpx.Response) -> httpx.Response:
+        """In an outage, operators need whatever their station knows."""
+        self._warn_of_stale()
+        return response
 
     def _get(self, path: str, kind: type[T], **query: int | str | None) -> T:
         with self._reading() as client:

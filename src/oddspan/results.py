@@ -82,6 +82,8 @@ class Results:
         latest = moment(end, time.max) if end else None
         if earliest and latest and latest < earliest:
             raise UserError(f"the end, {end}, comes before the start, {start}")
+        if isinstance(self._source, StationSource):
+            self._source.catch_up()
         within = self._existing(range(max(first, 0), sys.maxsize if last is None else last + 1))
         if not (earliest or latest):
             return within

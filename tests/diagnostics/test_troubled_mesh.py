@@ -190,3 +190,23 @@ def test_a_name_like_a_formula_stays_as_it_is_only_in_the_file_for_the_site(tmp_
             http.get(f"{cluster.urls[0]}/api/{what}.csv").text for what in ("links", "batteries")
         )
     assert ('\n"=1+1",' in links, '\n"\'=1+1",' in batteries) == (True, True)
+
+
+def test_exported_links_stay_text_in_a_spreadsheet_and_still_serve_a_site(tmp_path):
+    names = {"S1": "=1+2", "S2": "0012", "S3": "'0012"}
+
+    def renamed(rows):
+        return [{key: names.get(value, value) for key, value in row.items()} for row in rows]
+
+    links = [{"a": a, "b": "G0", "loss": loss / 8} for loss, a in enumerate(names.values())]
+    folder = edit_site(
+        small_site(tmp_path).folder, tmp_path / "named", sensors=renamed, links=lambda _: links
+    )
+    (folder / "readings.csv").unlink(missing_ok=True)
+    site = load_site(folder, need_readings=False)
+    with served(site, tmp_path) as cluster:
+        cluster.save()
+        (folder / "links.csv").write_text(text := http.get(f"{cluster.urls[0]}/api/links.csv").text)
+    assert {row[0] for row in csv.reader(text.splitlines()[1:])} == {"'=1+2", "''0012", "'0012"}
+    again = load_site(folder, need_readings=False).links(np.arange(41))
+    assert np.array_equal(again, site.links(np.arange(41))) and len(again.a) == 3

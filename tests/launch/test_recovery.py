@@ -233,3 +233,25 @@ def test_a_station_on_another_log_is_named_and_mixes_nothing_in(cluster, tmp_pat
     assert cluster.replace("c", "--accept-loss").returncode == 0
     cluster.start("c")
     cluster.recovered()
+
+
+def test_no_token_of_a_backup_works_when_the_log_goes_on_from_it(tmp_path, processes):
+    def status_of(token):
+        headers = {"Authorization": f"Bearer {token}"}
+        return processes.http.post(f"{url}/api/sensor/pin", json={"name": "S1"}, headers=headers).status_code
+
+    cluster = Revised(tmp_path, processes, "ab")
+    url, own = cluster.url(), ("--token", (tmp_path / "keys/token").read_text().strip())
+    revoked = oddspan("add-user", url, "Leaver", "--role", "operator").stdout.strip()
+    shutil.rmtree(cluster.backup)
+    assert oddspan("backup", cluster.folder("a"), cluster.backup).returncode == 0
+    assert oddspan("revoke-user", url, "Leaver", *own).returncode == 0
+    cluster.lose(*"ab")
+    cluster.restore("a")
+    cluster.start("a")
+    until(cluster.status)
+    assert cluster.replace("b", "--accept-loss").returncode == 0
+    cluster.start("b")
+    until(lambda: cluster.status().get("saving") and cluster.status().get("serving"))
+    assert status_of(revoked) == 401 and "its token ended" in oddspan("users", url, *own).stdout
+    assert status_of(oddspan("add-user", url, "Leaver", "--role", "operator", *own).stdout.strip()) == 200

@@ -1,12 +1,12 @@
 import asyncio
 import socket
 import ssl
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import httpx
 import pytest
 
-from harness.web.fake import FakeBackend, Log, served
+from harness.web.fake import Cluster, FakeBackend, Log, served
 from harness.web.helpers import eventually, get, http, self_signed, small_site, stream
 from oddspan.api.backend import WebOptions
 from oddspan.errors import UserError
@@ -169,3 +169,21 @@ def test_https_has_the_station_s_own_tls_settings_from_its_first_connection(tmp_
         trust = ssl.create_default_context(cafile=files["certificate"])
         with httpx.stream("GET", f"{cluster.urls[0]}/api/status", verify=trust, trust_env=False) as answer:
             assert answer.extensions["network_stream"].get_extra_info("ssl_object").version() == "TLSv1.2"
+
+
+@pytest.mark.parametrize(
+    ("url", "origin", "source"),
+    [
+        ("http://[::1]:8401", "http://[::1]:8401", "http://*:8401"),
+        ("https://station_b", "https://station_b", "https://*"),
+        ("http://łódź.example:81", "http://xn--d-uga0v4h.example:81", "http://xn--d-uga0v4h.example:81"),
+    ],
+)
+def test_a_page_may_reach_a_station_whatever_its_name(tmp_path, url, origin, source):
+    cluster = Cluster(small_site(tmp_path), tmp_path, 1)
+    cluster.options[0].stations["b"] = url
+    with closing(cluster):
+        cluster.start(0)
+        headers = http.get(f"{cluster.urls[0]}/api/status", headers={"Origin": origin}).headers
+    assert headers["access-control-allow-origin"] == origin
+    assert source in headers["content-security-policy"].replace(";", "").split()

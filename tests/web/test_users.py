@@ -1,15 +1,20 @@
 """Named users: their roles, their names on actions, and revoking them."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import pytest
+from msgspec import structs
 from playwright.sync_api import expect
 
 from harness.processes import assert_refused, oddspan
 from harness.web.dashboard import ALARM_ROUNDS, alarms, served, small_site
 from harness.web.helpers import eventually, http
 from oddspan import Remote, UserError
+from oddspan.alarms.notes import Act, encode_note
 from oddspan.api.users import Accounts
+from oddspan.log.record import placeholder
+from oddspan.web.actions import nonce_for
 
 TOKEN = "the-cluster-own-token"
 
@@ -161,3 +166,58 @@ def test_the_dashboard_asks_for_a_token_and_acts_under_its_name(cluster, visit):
     expect(page.locator("#note-operator")).not_to_be_editable()
     page.click("#note-send")
     expect(alarms(page, "standing")).to_contain_text("Acknowledged by Night shift")
+
+
+@pytest.mark.parametrize(("lost", "statuses"), [("users-2", [401, 200]), ("users-4", [401, 401])])
+def test_a_note_that_was_given_up_brings_no_revoked_token_back(cluster, lost, statuses):
+    eve, bob = add(cluster, "Eve", "administrator"), add(cluster, "Bob", "viewer")
+    add(cluster, "Ann", "viewer")
+    Remote(cluster.urls[0], TOKEN).revoke_user("Eve")
+    cluster.close()
+    (note,) = (each for each in cluster.notes if each.id == lost)
+    gap = structs.replace(note, body=b"", id=f"lost-{note.number}")
+    cluster.notes[note.number] = placeholder(gap, note.digest)
+    cluster.start(0)
+    assert [ask(cluster.urls[0], "me", each).status_code for each in (eve, bob)] == statuses
+    assert ask(cluster.urls[0], "me", add(cluster, "Eve", "viewer")).status_code == 200
+
+
+def test_a_backup_that_has_not_caught_up_takes_no_users_token_and_keeps_an_event_source_asking(cluster):
+    token, url = add(cluster, "Wall display", "viewer"), cluster.urls[1]
+    cluster.stop(1)
+    cluster.backends[1].serving, cluster.backends[1].last_loss = False, lambda: None
+    cluster.start(1)
+    assert [ask(url, path, token).status_code for path in ("status", "stream")] == [503, 503]
+    stream = ask(url, "stream", token, Accept="text/event-stream")
+    assert (stream.status_code, stream.text) == (200, "retry: 1000\n\n: not caught up\n\n")
+
+
+def test_a_revocation_that_changed_nothing_ends_no_later_token_when_it_is_repeated(cluster):
+    add(cluster, "Night shift", "operator")
+    Remote(cluster.urls[0], TOKEN).revoke_user("Night shift")
+    request = cluster.urls[0], "users/revoke", TOKEN, {"name": "Night shift"}
+    first = ask(*request, **{"Idempotency-Key": "one"}).json()
+    token = add(cluster, "Night shift", "operator")
+    assert ask(*request, **{"Idempotency-Key": "one"}).json() == first
+    assert ask(*request[:3], {"name": "Day shift"}, **{"Idempotency-Key": "one"}).status_code == 422
+    assert ask(cluster.urls[1], "me", token).status_code == 200
+
+
+def test_a_repeated_addition_revives_no_revoked_user_after_the_clusters_token_has_changed(cluster):
+    body, key = {"name": "Leaver", "role": "operator"}, {"Idempotency-Key": "one"}
+    ask(cluster.urls[0], "users", TOKEN, body, **key).raise_for_status()
+    Remote(cluster.urls[0], TOKEN).revoke_user("Leaver")
+    cluster.stop(1)
+    cluster.options[1] = replace(cluster.options[1], token=TOKEN.upper())
+    cluster.start(1)
+    assert ask(cluster.urls[1], "users", TOKEN.upper(), body, **key).status_code == 409
+    assert [bool(each.revoked) for each in Remote(cluster.urls[0], TOKEN).users()] == [True]
+
+
+def test_a_shelving_that_an_early_release_saved_in_rounds_is_known_when_it_is_repeated(cluster):
+    (alarm,) = eventually(lambda: ask(cluster.urls[0], "alarms", TOKEN).json().get("alarms"))
+    cluster.save_note(encode_note(Act(nonce_for("one"), (alarm["id"],), "me", "", rounds=121)))
+    for seconds, status in (3601, 200), (3600, 422):
+        body = {"alarms": [alarm["id"]], "seconds": seconds, "operator": "me"}
+        answer = ask(cluster.urls[0], "alarms/shelve", TOKEN, body, **{"Idempotency-Key": "one"})
+        assert answer.status_code == status

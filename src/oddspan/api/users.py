@@ -1,9 +1,11 @@
 """The cluster's named users, as notes in the log.
 
 The note `users-N` holds the whole list after its N-th change. The log saves an id only once, so of two
-changes that are made at the same time one is tried again, and a lost note can bring no revoked token back.
-A token begins with the number of the change that made it, which tells a station whether it should know it.
-Only a token's digest is saved.
+changes that are made at the same time one is tried again. A token begins with the number of the change that
+made it, which tells a station whether it should know it. Only a token's digest is saved.
+
+A log that has lost its end, or a note after the last list, may have lost a revocation. Then every token of
+that list *lapses*.
 """
 
 import asyncio
@@ -11,22 +13,23 @@ import hashlib
 import re
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final, Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
-from oddspan.log.record import is_placeholder
+from oddspan.log.record import LOST_NOTE
 from oddspan.runtime.tasks import started
 
 Role = Literal["viewer", "operator", "administrator"]
 ROLES: Final[tuple[Role, ...]] = ("viewer", "operator", "administrator")
 """Each may do all that those before it may."""
 READ_TIMEOUT_S: Final = 1.0
+_LIST: Final = "users-"
 _TOKEN: Final = re.compile(r"oddspan-([0-9]{1,9})-[0-9a-f]{48}")
 
 
@@ -38,6 +41,8 @@ class User:
     added_by: str
     revoked: str | None = None
     revoked_by: str | None = None
+    lapsed: bool = False
+    """Its token has ended, as a part of the log was lost in which it may have been revoked."""
 
 
 @dataclass(frozen=True)
@@ -60,17 +65,39 @@ class Account(Struct, frozen=True, array_like=True):
     secret_digest: bytes
 
 
+class UsersRequest(Struct, frozen=True, array_like=True):
+    nonce: bytes
+    name: str
+    role: Role | None
+    """None for a revocation."""
+
+
 class Accounts(Struct, frozen=True, array_like=True, tag="users"):
     changes: int = 0
     accounts: tuple[Account, ...] = ()
+    last_loss: int = 0
+    """The log's, when this list was saved."""
+    request: UsersRequest | None = None
+    """The one that made the last change. Version 0.4.0 saved neither field."""
 
     @property
     def valid(self) -> list[Account]:
-        return [each for each in self.accounts if each.user.revoked is None]
+        return [each for each in self.accounts if not (each.user.revoked or each.user.lapsed)]
+
+    def made_with(self, token: str) -> Account | None:
+        known = change_of(token), digest_of(token.rpartition("-")[2])
+        return next((each for each in self.accounts if (each.change, each.secret_digest) == known), None)
 
     def holder(self, token: str) -> User | None:
-        known = change_of(token), digest_of(token.rpartition("-")[2])
-        return next((each.user for each in self.valid if (each.change, each.secret_digest) == known), None)
+        account = self.made_with(token)
+        return account.user if account and not (account.user.revoked or account.user.lapsed) else None
+
+    def lapsed(self) -> "Accounts":
+        ended = (
+            structs.replace(each, user=replace(each.user, lapsed=True)) if not each.user.revoked else each
+            for each in self.accounts
+        )
+        return structs.replace(self, accounts=tuple(ended))
 
 
 def token_of(change: int, secret: str) -> str:
@@ -91,9 +118,12 @@ class Users:
         self._backend = backend
         self._watch = watch
         self._known = Accounts()
+        self._last_loss: int | None = None
         self._read_at: tuple[str | None, int] | None = None
         """The log and its number of notes, when the list was last looked for."""
         self._reading: asyncio.Task[None] | None = None
+        self._requests: dict[int, UsersRequest | None] = {}
+        """By the numbers of their notes."""
 
     async def current(self) -> Accounts:
         """As of this station's last note. Raises Unavailable or StoreError."""
@@ -108,38 +138,69 @@ class Users:
                     wanted = self._watch.status.log, min(wanted[1], self._watch.status.notes)
         except TimeoutError:
             raise Unavailable("this station cannot read its list of users") from None
-        return self._known
+        return self._in_force()
 
     async def last_known(self) -> Accounts:
         """For reading, which goes on at a station whose disk has failed, so that its users can see that."""
         with suppress(Unavailable, StoreError):
             await self.current()
-        return self._known
+        return self._in_force()
 
-    async def change(self, edit: Callable[[Accounts], tuple[Account, ...] | None]) -> Accounts:
-        """Saves what `edit` makes of the list, until it returns None for one that needs no change."""
-        while (edited := edit(known := await self.current())) is not None:
-            number = known.changes + 1
-            await self._backend.submit_as(_note_id(number), msgspec.msgpack.encode(Accounts(number, edited)))
+    async def change(
+        self,
+        request: UsersRequest,
+        allow: Callable[[Accounts], object],
+        edit: Callable[[Accounts], tuple[Account, ...] | None],
+    ) -> tuple[Accounts, Accounts]:
+        """Saves what `edit` makes of the list, unless that is None or a change has this request's nonce.
+
+        Returns the list as that change left it, and as it is now. `allow` sees each list that is edited.
+        """
+        while True:
+            known = await self.current()
+            if made := await asyncio.to_thread(self._made_by, request.nonce):
+                await self._read()
+                return made, self._in_force()
+            allow(known)
+            if (edited := edit(known)) is None:
+                return known, known
+            made = Accounts(known.changes + 1, edited, known.last_loss, request)
+            await self._backend.submit_as(f"{_LIST}{made.changes}", msgspec.msgpack.encode(made))
             await self._read()
-        return known
+
+    def _in_force(self) -> Accounts:
+        """A backup that has not caught up vouches for nobody."""
+        if (last_loss := self._backend.last_loss()) is not None:
+            self._last_loss = last_loss
+        if self._last_loss is None:
+            return Accounts()
+        if self._known.last_loss == self._last_loss:
+            return self._known
+        return structs.replace(self._known.lapsed(), last_loss=self._last_loss)
 
     async def _read(self) -> None:
         log, notes = self._watch.status.log, self._watch.status.notes
         if self._read_at and log not in (None, self._read_at[0]):
-            self._known = Accounts()
-        found = await asyncio.to_thread(self._after, self._known) if notes else self._known
-        self._known = max(self._known, found, key=lambda each: each.changes)
+            self._known, self._requests = Accounts(), {}
+        found = await asyncio.to_thread(self._latest) if notes else self._known
+        self._known = max(found, self._known, key=lambda each: each.changes)
         self._read_at = log, notes
 
-    def _after(self, known: Accounts) -> Accounts:
-        number, last = known.changes, None
-        while note := self._backend.note(_note_id(number + 1)):
-            number, last = number + 1, note
-        if last is None:
-            return known
-        return Accounts(number) if is_placeholder(last) else msgspec.msgpack.decode(last.body, type=Accounts)
+    def _latest(self) -> Accounts:
+        if (last := max(self._backend.notes_named(_LIST), default=None)) is None:
+            return Accounts()
+        found = self._list_in(last)
+        return found.lapsed() if max(self._backend.notes_named(LOST_NOTE), default=0) > last else found
 
+    def _made_by(self, nonce: bytes) -> Accounts | None:
+        for number in sorted(self._backend.notes_named(_LIST)):
+            if number not in self._requests:
+                self._requests[number] = self._list_in(number).request
+            if (request := self._requests[number]) and request.nonce == nonce:
+                return self._list_in(number)
+        return None
 
-def _note_id(change: int) -> str:
-    return f"users-{change}"
+    def _list_in(self, number: int) -> Accounts:
+        for note in self._backend.notes(number, 1):
+            return msgspec.msgpack.decode(note.body, type=Accounts)
+        raise Unavailable("this station is copying its log again")

@@ -141,10 +141,13 @@ def export(
     def rows() -> Iterable[tables.Row]:
         if late:
             return tables.rows(results.late(start, end), name, results.meanings())
-        if name != "events":
+        if name not in ("events", "alarms"):
             return results.rows(name, wanted)
-        # An action in a standstill comes long after its round, so events go by their own times.
+        # An action in a standstill, or a late verdict's alarm, is far from its round: both go by their times.
         since, until = moment(start or date.min, time.min), moment(end or date.max, time.max)
+        if name == "alarms":
+            alarms = results.alarms(results.select(first, last))
+            return (tables.alarm_row(a) for a in alarms if since <= moment(a.raised, time.min) <= until)
         events = results.events(results.select(first, last))
         return (tables.event_row(each) for each in events if since <= moment(each.time, time.min) <= until)
 

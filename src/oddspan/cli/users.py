@@ -47,6 +47,8 @@ def users(url: Station, token: Token = None) -> None:
     listed = Remote(url, token).users()
     for user in listed:
         ended = f"; revoked {user.revoked} by {user.revoked_by}" if user.revoked else ""
+        if user.lapsed and not user.revoked:
+            ended = "; its token ended when a part of the log was lost"
         print(printable(f"{user.name}: {user.role}, added {user.added} by {user.added_by}{ended}"))
     if not listed:
         print("There are no users. Add one with `oddspan add-user`.")

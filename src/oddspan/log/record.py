@@ -18,6 +18,8 @@ import msgspec
 from msgspec import Meta, Struct, structs
 
 MAX_NOTE_BYTES: Final = 1 << 20
+LOST_NOTE: Final = "lost-"
+"""The id of a note's placeholder is this and its number, so nothing tells what kind of note it was."""
 _SEAL: Final = b"placeholder"
 _SEAL_BYTES: Final = len(_SEAL) + 32
 ANOTHER_SITE: Final = (

@@ -14,7 +14,7 @@ from msgspec import structs
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, refused, time_of
 from oddspan.log.messages import Fetch, RepairRequest
-from oddspan.log.record import Chain, Identity, LogHead, LogRecord, Note, RoundRecord, placeholder
+from oddspan.log.record import LOST_NOTE, Chain, Identity, LogHead, LogRecord, Note, RoundRecord, placeholder
 from oddspan.log.replica import State
 from oddspan.log.store import Store, Write
 
@@ -76,7 +76,7 @@ class Salvage:
             while chain == "round" and (due := self._due_note()):
                 self._keep((due,))
             tip = self.state.saved
-            record = tip.next_round(body) if chain == "round" else tip.next_note(f"lost-{number}", body)
+            record = tip.next_round(body) if chain == "round" else tip.next_note(f"{LOST_NOTE}{number}", body)
             digest = joint if number == numbers[-1] else record.digest
             self._keep((placeholder(record, digest),), unfinished=True)
         self.gaps.append((chain, numbers))

@@ -1,6 +1,5 @@
 """The links of a site of tables: who hears whom, the cheapest paths, and where to cut between hosts."""
 
-from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
@@ -9,6 +8,7 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.site import limits
+from oddspan.site.formats.roster import Index
 from oddspan.site.formats.table import Table
 from oddspan.site.formats.text import shown
 from oddspan.site.links import Links, hop_bytes, search
@@ -21,14 +21,17 @@ TIE_BYTES: Final = 1e-7
 """Added for each gateway row, so that equal paths lead to the same gateway on every machine."""
 
 
-def read_links(
-    path: Path, find: Callable[[str], int], encoding: str | None
-) -> tuple[Links, list[str], list[str]]:
+def read_links(path: Path, nodes: Index, encoding: str | None) -> tuple[Links, list[str], list[str]]:
     """And notices, and doubts. A link may be listed twice, either way round, if its loss is the same."""
+
+    def node(name: str) -> int:
+        """An export puts apostrophes before a name that a spreadsheet would run or convert."""
+        return nodes.find(name.lstrip("'") if nodes.get(name) is None else name)
+
     table = Table(path, _COLUMNS, encoding)
     keys, losses, numbers = [np.empty(0, np.int64)], [np.empty(0)], [np.empty(0, np.int32)]
     for rows in table.batches(limits.MAX_LINKS):
-        a, b, loss = rows.look_up("a", find), rows.look_up("b", find), rows.shares("loss")
+        a, b, loss = rows.look_up("a", node), rows.look_up("b", node), rows.shares("loss")
         rows.require("b", a != b, "another node than a")
         rows.require("loss", (loss >= 0) & (loss <= 1), "from 0 to 1, or a percentage such as 5%")
         keys.append(np.minimum(a, b) << 32 | np.maximum(a, b))

@@ -72,7 +72,7 @@ class TableSite(Site):
         notices, doubts = list[str](), list[str]()
         if "links.csv" in paths:
             links, notices, doubts = graph.read_links(
-                paths["links.csv"], Index(self.names, "node", _LISTED_IN).find, self._encoding
+                paths["links.csv"], Index(self.names, "node", _LISTED_IN), self._encoding
             )
         elif self.wired:
             links = graph.wires(self._roster.positions, self.sensors)

@@ -1,4 +1,8 @@
-"""Who is asking, whether they may, and the name under which their actions are saved."""
+"""Who is asking, whether they may, and the name under which their actions are saved.
+
+The guard admits a request by the users that this station knows. Nothing is saved on that alone: `confirm`
+asks again, of a list that has every change which any station has saved.
+"""
 
 import hmac
 from contextvars import ContextVar
@@ -8,26 +12,33 @@ from fastapi import HTTPException
 from starlette.requests import Request
 
 from oddspan.api.backend import Unavailable
-from oddspan.api.users import ROLES, Caller, Role, change_of
+from oddspan.api.users import ROLES, Accounts, Caller, Role, change_of
 from oddspan.web.service import WebService
 
 READING: Final = ("GET", "HEAD")
 SHARED: Final = "cluster token"
 _CHALLENGE: Final = {"WWW-Authenticate": "Bearer"}
+_LAPSED: Final = (
+    "this token may have been revoked in a part of the log that is lost;"
+    " an administrator must add its user again"
+)
 
 
 class Admitted(NamedTuple):
     caller: Caller
-    token: str = ""
-    has_users: bool = False
+    token: str
+    needed: Role
+    has_users: bool
 
     def signature(self, claimed: str) -> str:
         """Once there are users, the holder of the cluster's token cannot pass for one of them."""
         if self.caller.name is not None:
             return self.caller.name
-        if not self.has_users:
-            return claimed
-        return f"{claimed} ({SHARED})" if claimed else f"({SHARED})"
+        return _as_shared(claimed) if self.has_users else claimed
+
+    def may_have_signed(self, claimed: str, saved: str) -> bool:
+        """An earlier try of the same request may have come before the first user, or before signing in."""
+        return saved in (claimed, _as_shared(claimed), self.caller.name)
 
 
 admitted = ContextVar[Admitted]("admitted")
@@ -36,50 +47,54 @@ admitted = ContextVar[Admitted]("admitted")
 
 async def admit(station: WebService, request: Request) -> Admitted:
     """Raises HTTPException, or what `Users.current` does."""
-    path, is_reading = request.scope["path"], request.method in READING
+    path, is_reading, token = request.scope["path"], request.method in READING, _token(request)
     needed: Role = "viewer" if is_reading else "operator"
     if path.startswith("/api/users") or (path.startswith("/api/revisions") and not is_reading):
         needed = "administrator"
-    found = await _identify(station, _token(request), needed)
-    if ROLES.index(found.caller.role) < ROLES.index(needed):
-        if found.caller.name is None:
-            raise HTTPException(401, "this cluster has users, so this needs a token", _CHALLENGE)
-        raise HTTPException(
-            403, f"this needs an {needed}, and {found.caller.name} is only {_a(found.caller.role)}"
-        )
-    return found
+    change = change_of(token)
+    known = await station.users.last_known() if change is not None or needed != "viewer" else Accounts()
+    if (change or 0) > known.changes:
+        await station.catch_up()
+        known = await station.users.current()
+    return _judged(station, token, needed, known)
+
+
+async def confirm(station: WebService) -> Admitted:
+    """Raises unless the caller still has the right, whatever has been saved anywhere."""
+    await station.catch_up()
+    return confirmed_by(station, await station.users.current())
+
+
+def confirmed_by(station: WebService, known: Accounts) -> Admitted:
+    return _judged(station, admitted.get().token, admitted.get().needed, known)
 
 
 async def is_still_admitted(station: WebService) -> bool:
     """For an answer that goes on for ever."""
-    caller, token, _ = admitted.get()
+    caller, token, *_ = admitted.get()
     return caller.name is None or (await station.users.last_known()).holder(token) is not None
 
 
-async def _identify(station: WebService, token: str, needed: Role) -> Admitted:
-    options, users = station.options, station.users
-    only_views = needed == "viewer"
+def _judged(station: WebService, token: str, needed: Role, known: Accounts) -> Admitted:
+    """`has_users` stays true when the last is revoked."""
+    options, has_users = station.options, known.changes > 0
     if options.token is not None and hmac.compare_digest(token.encode(), options.token.encode()):
-        return Admitted(Caller(None, "administrator"), token, not only_views and await _has_users(station))
-    if (change := change_of(token)) is not None:
-        known = await users.last_known()
-        if change > known.changes or not only_views:
-            # No action is taken on a token that has been revoked anywhere.
-            await station.catch_up()
-            known = await users.current()
-        if user := known.holder(token):
-            return Admitted(Caller(user.name, user.role), token, True)
-        if not (options.is_local and only_views):
-            raise HTTPException(401, "this token is revoked, or is not of this cluster", _CHALLENGE)
-    if not options.is_local:
+        caller = Caller(None, "administrator")
+    elif user := known.holder(token):
+        caller = Caller(user.name, user.role)
+    elif change_of(token) is not None and not (options.is_local and needed == "viewer"):
+        lapsed = (account := known.made_with(token)) and not account.user.revoked
+        cause = _LAPSED if lapsed else "this token is revoked, or is not of this cluster"
+        raise HTTPException(401, cause, _CHALLENGE)
+    elif not options.is_local:
         raise HTTPException(401, "this station needs its token", _CHALLENGE)
-    has_users = only_views or await _has_users(station)
-    return Admitted(Caller(None, "viewer" if has_users else "administrator"))
-
-
-async def _has_users(station: WebService) -> bool:
-    """It stays true when the last is revoked."""
-    return (await station.users.current()).changes > 0
+    else:
+        caller = Caller(None, "viewer" if has_users or needed == "viewer" else "administrator")
+    if ROLES.index(caller.role) >= ROLES.index(needed):
+        return Admitted(caller, token, needed, has_users)
+    if caller.name is None:
+        raise HTTPException(401, "this cluster has users, so this needs a token", _CHALLENGE)
+    raise HTTPException(403, f"this needs an {needed}, and {caller.name} is only {_a(caller.role)}")
 
 
 async def role_now(station: WebService) -> Caller:
@@ -87,7 +102,7 @@ async def role_now(station: WebService) -> Caller:
     caller = admitted.get().caller
     if caller == Caller(None, "viewer"):
         try:
-            return caller if await _has_users(station) else Caller(None, "administrator")
+            return caller if (await station.users.current()).changes else Caller(None, "administrator")
         except Unavailable:
             return caller
     return caller
@@ -97,6 +112,10 @@ def _token(request: Request) -> str:
     scheme, _, given = request.headers.get("authorization", "").partition(" ")
     # A browser's EventSource cannot set a header.
     return given if scheme.lower() == "bearer" else request.query_params.get("token", "")
+
+
+def _as_shared(claimed: str) -> str:
+    return f"{claimed} ({SHARED})" if claimed else f"({SHARED})"
 
 
 def _a(role: Role) -> str:

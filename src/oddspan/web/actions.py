@@ -2,19 +2,20 @@
 
 import asyncio
 import hashlib
+import math
 import secrets
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from typing import Annotated, Any, Final, Self
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+from typing import Annotated, Any, Final
 
 from fastapi import Header, HTTPException
 from msgspec import structs
-from pydantic import BaseModel, ConfigDict, Field, field_validator, model_validator
+from pydantic import BaseModel, ConfigDict, Field, field_validator
 
-from oddspan.alarms.notes import Action, ActionStamp, Pin, as_asked, decode_note, encode_note
+from oddspan.alarms.notes import Act, Action, ActionStamp, Pin, as_asked, decode_note, encode_note
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
-from oddspan.web.access import admitted
+from oddspan.web.access import Admitted, admitted, confirm
 from oddspan.web.service import WebService
 
 SAVE_TIMEOUT_S: Final = 10.0
@@ -25,6 +26,7 @@ Key = Annotated[
     Header(min_length=1, max_length=255, description="Requests with one key are saved once, at any stations"),
 ]
 Comment = Annotated[str, Field(max_length=2000)]
+KEY_IS_TAKEN: Final = "nothing was saved, because another action has this Idempotency-Key"
 _NONCE_BYTES: Final = 16
 _LONGEST_NAME: Final = 200
 
@@ -42,32 +44,67 @@ class Signed(BaseModel):
             raise ValueError("a name must not be blank")
         return operator
 
-    @model_validator(mode="after")
-    def _stamped(self) -> Self:
-        self.operator = admitted.get().signature(self.operator)
-        return self
-
 
 def nonce_for(key: str | None) -> bytes:
     return hashlib.sha256(key.encode()).digest()[:_NONCE_BYTES] if key else secrets.token_bytes(_NONCE_BYTES)
 
 
+@asynccontextmanager
+async def saving(station: WebService, within_s: float | None = None) -> AsyncIterator[Admitted]:
+    """Every route saves inside this, at once, and signs with the caller that it gives."""
+    # No station can know what became of an earlier try, which a paused one may still hold.
+    if not station.watch.timed_status().saving:
+        raise Unavailable("the cluster is not saving; if this was sent before, it may still be saved")
+    caller = await confirm(station)
+    try:
+        async with asyncio.timeout(within_s or SAVE_TIMEOUT_S):
+            yield caller
+    except TimeoutError:
+        raise Unavailable("this was not saved in time; it may still be") from None
+
+
 async def save_once(
     station: WebService, note: Action, check: Callable[[], Awaitable[None]] | None = None
 ) -> None:
-    """`check` may refuse a note that is not saved yet. The index may refuse one that is."""
+    """`check` may refuse a note that is not saved yet. The index may refuse one that is.
+
+    The note's `operator` is the name that the request claims.
+    """
     last_round = station.watch.timed_status().last_saved
-    if not (saved := await station.ask(lambda index: index.act(note.nonce))):
-        if check:
-            await check()
+    if not (saved := await _saved_before(station, note, check)):
         stamp = await asyncio.to_thread(_stamp, station, last_round)
         saved = await _save(station, structs.replace(note, stamp=stamp))
     body, refusal = saved
-    first = decode_note(body)
-    if not isinstance(first, type(note)) or as_asked(first) != as_asked(note):
-        raise HTTPException(422, "nothing was saved, because another action has this Idempotency-Key")
+    if not _repeats(note, decode_note(body), station.backend.site.round_seconds):
+        raise HTTPException(422, KEY_IS_TAKEN)
     if refusal:
         raise HTTPException(422 if isinstance(note, Pin) else 409, f"nothing was changed, because {refusal}")
+
+
+async def _saved_before(
+    station: WebService, note: Action, check: Callable[[], Awaitable[None]] | None
+) -> tuple[bytes, str | None] | None:
+    """It lets `check` refuse only what no station has saved."""
+    if (saved := await station.ask(lambda index: index.act(note.nonce))) or not check:
+        return saved
+    try:
+        await check()
+    except HTTPException:
+        await station.catch_up()
+        if not (saved := await station.ask(lambda index: index.act(note.nonce))):
+            raise
+    return saved
+
+
+def _repeats(note: Action, first: object, round_s: float) -> bool:
+    if not isinstance(first, type(note)) or not admitted.get().may_have_signed(note.operator, first.operator):
+        return False
+    note = structs.replace(note, operator=first.operator)
+    if isinstance(note, Act) and isinstance(first, Act) and first.rounds is not None:
+        # Such a shelving was saved in whole rounds.
+        rounds = None if note.lasts_ms is None else math.ceil(note.lasts_ms / 1000 / round_s)
+        note = structs.replace(note, rounds=rounds, lasts_ms=first.lasts_ms)
+    return as_asked(first) == as_asked(note)
 
 
 def _stamp(station: WebService, last_round: int | None) -> ActionStamp:
@@ -78,23 +115,14 @@ def _stamp(station: WebService, last_round: int | None) -> ActionStamp:
     return ActionStamp(station.views.time_ms(0), station.now_ms(), 1000 * step_s, last_round)
 
 
-def require_saving(station: WebService) -> None:
-    """No station can know what became of an earlier try, which a paused one may still hold."""
-    if not station.watch.status.saving:
-        raise Unavailable("the cluster is not saving; if this was sent before, it may still be saved")
-
-
 async def _save(station: WebService, note: Action) -> tuple[bytes, str | None]:
     """Returns what the index has of the first note that was saved with its nonce."""
-    require_saving(station)
-    try:
-        async with asyncio.timeout(SAVE_TIMEOUT_S):
-            await station.backend.submit(encode_note(note))
-            # The station's status may trail its answer, and the operator must see the action in the list.
-            while not (saved := await _outcome(station, note)):
-                await station.watch.next_round_or_tick()
-    except TimeoutError:
-        raise Unavailable("this was not saved in time; it may still be") from None
+    async with saving(station) as caller:
+        signed = structs.replace(note, operator=caller.signature(note.operator))
+        await station.backend.submit(encode_note(signed))
+        # The station's status may trail its answer, and the operator must see the action in the list.
+        while not (saved := await _outcome(station, note)):
+            await station.watch.next_round_or_tick()
     return saved
 
 

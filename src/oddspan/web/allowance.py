@@ -33,7 +33,7 @@ class Allowance:
         if scope["type"] != "http":
             return await self._app(scope, receive, send)
         route = next((n for n, each in enumerate(self._routes) if each.matches(scope)[0] is Match.FULL), None)
-        client, turn = client_of(scope), Turn(self._places[route])
+        client, turn = client_of(scope), Turn(self._places[route], yields=scope["method"] == "GET")
         own_threads.set(self._threads)
 
         async def send_within_allowance(message: Message) -> None:

@@ -14,6 +14,7 @@ from fastapi.staticfiles import StaticFiles
 
 from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, Unavailable, WebOptions
+from oddspan.api.headers import STALE
 from oddspan.api.models import Problem
 from oddspan.errors import UserError
 from oddspan.log.database import StoreError
@@ -33,7 +34,7 @@ from oddspan.web.allowance import Allowance
 from oddspan.web.guard import Guard, origins
 from oddspan.web.mistakes import in_words
 from oddspan.web.parameters import require_known_parameters
-from oddspan.web.service import WebService, answer, unavailable
+from oddspan.web.service import WebService, answer, mark_if_stale, unavailable
 from oddspan.web.stopping import Stopping
 
 STATIC = Path(__file__).with_name("static")
@@ -56,7 +57,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         summary="Exact outliers across a sensor mesh, round by round",
         version=version("oddspan"),
         lifespan=lifespan,
-        dependencies=[Depends(require_known_parameters)],
+        dependencies=[Depends(require_known_parameters), Depends(mark_if_stale)],
         # FastAPI's own pages load their scripts from another site.
         docs_url=None,
         redoc_url=None,
@@ -112,5 +113,6 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         allow_origins=stations,
         allow_methods=["GET", "POST"],
         allow_headers=["Authorization", "Idempotency-Key", "Last-Event-ID"],
+        expose_headers=[STALE],
     )
     return app

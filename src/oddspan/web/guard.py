@@ -6,10 +6,11 @@ browser. Such a page can reach loopback in two ways. It can send a cross-site re
 origin; or it can point its own domain at 127.0.0.1, which shows in the Host header. Both are refused.
 """
 
+import re
 from collections import deque
 from collections.abc import Iterable
-from urllib.parse import urlsplit
 
+import httpx
 from starlette.datastructures import MutableHeaders
 from starlette.exceptions import HTTPException
 from starlette.requests import Request
@@ -17,10 +18,13 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from oddspan.api.backend import Unavailable
+from oddspan.api.headers import STALE
+from oddspan.errors import UserError
 from oddspan.log.database import StoreError
 from oddspan.net.outbound import is_loopback
 from oddspan.web.access import READING, admit, admitted
-from oddspan.web.service import WebService, unavailable
+from oddspan.web.rendered import NOT_CAUGHT_UP, RETRY
+from oddspan.web.service import WebService, is_event_source, unavailable
 
 MAX_BODY_BYTES = 64 * 1024
 LARGER_BODIES = {
@@ -38,13 +42,21 @@ MAX_BODY_VALUES = 20_000
 def origins(urls: Iterable[str]) -> list[str]:
     """The origins as browsers spell them. An operator may well type `localhost` for a loopback address."""
     found = set()
-    for url in map(urlsplit, urls):
-        host = url.hostname or ""
-        port = "" if url.port in (None, {"http": 80, "https": 443}.get(url.scheme)) else f":{url.port}"
+    for text in urls:
+        try:
+            url = httpx.URL(text)
+        except httpx.InvalidURL as error:
+            raise UserError(f"the station's url {text!r} is not valid: {error}") from None
+        host, port = url.raw_host.decode(), "" if url.port is None else f":{url.port}"
         found.add(f"{url.scheme}://{f'[{host}]' if ':' in host else host}{port}")
         if is_loopback(host):
             found.add(f"{url.scheme}://localhost{port}")
     return sorted(found)
+
+
+def _as_source(origin: str) -> str:
+    """A content security policy cannot name an IPv6 address, or a host with an underscore."""
+    return re.sub(r"(?<=//)(\[.*\]|[^:]*[^a-z0-9.:-][^:]*)", "*", origin)
 
 
 class Guard:
@@ -56,7 +68,7 @@ class Guard:
         self._headers = {
             "Content-Security-Policy": (
                 "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
-                f"connect-src 'self' {' '.join(stations)}; "
+                f"connect-src 'self' {' '.join(map(_as_source, stations))}; "
                 "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
             ),
             "X-Content-Type-Options": "nosniff",
@@ -68,6 +80,8 @@ class Guard:
         async def send_with_headers(message: Message) -> None:
             if message["type"] == "http.response.start":
                 MutableHeaders(scope=message).update(self._headers)
+                if scope["state"].get(STALE):
+                    MutableHeaders(scope=message)[STALE] = "true"
             await send(message)
 
         if scope["type"] != "http":
@@ -98,6 +112,10 @@ class Guard:
                 refusal = _refuse(413, f"the body must hold at most {MAX_BODY_VALUES:,} values")
                 return await refusal(scope, receive, send)
 
+        # The body may have been held back while its token was revoked.
+        if late_refusal := await self._turned_away(Request(scope)):
+            return await late_refusal(scope, receive, send)
+
         async def again() -> Message:
             return taken.popleft() if taken else await receive()
 
@@ -112,6 +130,9 @@ class Guard:
         except HTTPException as refusal:
             return _refuse(refusal.status_code, refusal.detail, dict(refusal.headers or {}))
         except (Unavailable, StoreError) as error:
+            # A browser's EventSource gives up for good on a 503, but asks again after a stream that ends.
+            if is_event_source(request):
+                return Response(RETRY + NOT_CAUGHT_UP, media_type="text/event-stream")
             return unavailable(str(error))
         return None
 

@@ -25,6 +25,8 @@ CACHE_BYTES: Final = 32 * 2**20
 CACHE_ROUNDS: Final = 1024
 """A whole page. By its bytes alone, a cache of small rounds would go on growing for months."""
 KEEP_ALIVE_S: Final = 2.0
+RETRY: Final = b"retry: 1000\n\n"
+NOT_CAUGHT_UP: Final = b": not caught up\n\n"
 _STREAM_ROUNDS: Final = 32
 _STREAM_BYTES: Final = 256 * 1024
 """A stream's page, which it holds for as long as its client stalls."""
@@ -69,7 +71,7 @@ class RenderedRounds:
         clock = asyncio.get_running_loop().time
         self.clients += 1
         try:
-            yield b"retry: 1000\n\n"
+            yield RETRY
             written = clock()
             while self._watch.serving:
                 if first < self._watch.rounds:
@@ -77,7 +79,9 @@ class RenderedRounds:
                     try:
                         # It may wait behind readers of history, and the client must not give up meanwhile.
                         while not (await asyncio.wait([page], timeout=KEEP_ALIVE_S))[0]:
-                            yield b": working\n\n"
+                            status = self._watch.status
+                            is_stuck = "log" in status.stalls and not status.saving
+                            yield b": not saving\n\n" if is_stuck else b": working\n\n"
                     finally:
                         page.cancel()
                     for body in page.result():
@@ -93,7 +97,7 @@ class RenderedRounds:
                     ):
                         yield b": saving\n\n" if self._watch.status.saving else b": not saving\n\n"
                         written = clock()
-            yield b": not caught up\n\n"
+            yield NOT_CAUGHT_UP
         except (Unavailable, StoreError):
             return
         finally:

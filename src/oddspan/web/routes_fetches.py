@@ -10,7 +10,6 @@ from msgspec import structs
 from pydantic import Field
 
 from oddspan.alarms.fetches import snapshot_request
-from oddspan.api.backend import Unavailable
 from oddspan.api.fetched import Asked, FetchedHistory, Snapshot
 from oddspan.api.fetches import FetchViews
 from oddspan.exports.snapshot_table import as_csv
@@ -18,7 +17,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Request, histories_of, snapshot_id
 from oddspan.mesh.recorded import recent_rounds
 from oddspan.site.model import Site
-from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, require_saving, sensor_number
+from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, saving, sensor_number
 from oddspan.web.service import Station, WebService, answer
 from oddspan.web.turns import in_turn
 
@@ -86,11 +85,9 @@ async def _ask(
             )
         if backend.recorded and (spent := fetching.fetches.spent(kind, OPERATOR, newest, backend.site)):
             raise HTTPException(409, f"to spare the batteries, operators may ask for only {spent}")
-        require_saving(station)
-        try:
-            await fetching.save(structs.replace(request, operator=wish.operator, comment=wish.comment))
-        except TimeoutError:
-            raise Unavailable("this was not saved in time; it may still be") from None
+        async with saving(station) as caller:
+            operator = caller.signature(wish.operator)
+            await fetching.save(structs.replace(request, operator=operator, comment=wish.comment))
     return request
 
 
@@ -107,8 +104,7 @@ async def snapshots(station: Station, offset: Offset = 0, limit: Limit = MOST_LI
         views = _views(station)
         return [views.asked(each) for each in views.requests(SNAPSHOT, _backwards(offset, limit))]
 
-    station.require_serving()
-    return answer(await in_turn(read))
+    return answer(await station.up_to_date(lambda: in_turn(read)))
 
 
 @router.get("/snapshots/{number}", response_model=Snapshot, responses=UNKNOWN)
@@ -145,8 +141,7 @@ async def _histories(station: WebService, prefix: str, part: slice) -> list[Fetc
         views = _views(station)
         return [views.history(each) for each in views.requests(prefix, part)]
 
-    station.require_serving()
-    return await in_turn(read)
+    return await station.up_to_date(lambda: in_turn(read))
 
 
 @router.get("/histories", response_model=list[FetchedHistory], responses=UNKNOWN)

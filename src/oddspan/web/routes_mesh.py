@@ -72,7 +72,18 @@ async def links(asked: Asked, poor: bool = False, offset: Offset = 0, limit: Row
 @router.get("/links.csv", response_class=CsvFile)
 async def links_csv(station: Station) -> Response:
     """Every link, as a file that a site or a revision can use as it is."""
-    return await _csv(MeshLink, (await _about(station)).inspector.all_links(), str)
+    links = (await _about(station)).inspector.all_links()
+    site = station.backend.site
+
+    def text(name: str) -> str:
+        """A site's reader takes the apostrophes off again, unless they make another node's name."""
+        if (cell := inert(name)) != name:
+            with suppress(KeyError):
+                while site.number(cell) >= 0:
+                    cell = f"'{cell}"
+        return cell
+
+    return await _csv(MeshLink, links, text)
 
 
 @router.get("/routes", response_model=MeshRoutes)

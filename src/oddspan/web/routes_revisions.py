@@ -6,11 +6,12 @@ from typing import Any, Final
 from fastapi import APIRouter, HTTPException, Response
 from pydantic import Base64Bytes, BaseModel, ConfigDict, Field
 
-from oddspan.api.backend import Conflict, Unavailable
+from oddspan.api.backend import Conflict
 from oddspan.api.models import Preview, Problem, Revision
 from oddspan.site.files import FileName, SiteFiles
 from oddspan.site.history import History
-from oddspan.web.actions import UNKNOWN, Signed, require_saving
+from oddspan.web.access import admitted, confirm
+from oddspan.web.actions import UNKNOWN, Signed, saving
 from oddspan.web.service import Station, WebService, answer
 
 router = APIRouter(prefix="/api/revisions")
@@ -59,7 +60,7 @@ async def revision_file(station: Station, number: int, file: FileName) -> Respon
 @router.post("/preview", response_model=Preview)
 async def preview(station: Station, request: Folder) -> Response:
     """How these files differ from the latest revision. Nothing is saved."""
-    await station.catch_up()
+    await confirm(station)
     history = await _history(station)
     changes, base = await station.previews.changes(history, request.site_files), history.revisions[-1]
     return answer(Preview(base.number, base.comment, list(changes)))
@@ -71,19 +72,19 @@ async def revise(station: Station, request: Proposal) -> Response:
 
     async def repeated() -> bool:
         after = (await _history(station)).revisions[request.base + 1 :]
-        asked = request.site_files, request.comment, request.operator
-        return any((each.files, each.comment, each.operator) == asked for each in after[:1])
+        return any(
+            (each.files, each.comment) == (request.site_files, request.comment)
+            and admitted.get().may_have_signed(request.operator, each.operator)
+            for each in after[:1]
+        )
 
     if not await repeated():
-        require_saving(station)
         await station.previews.check(await _history(station), request.site_files)
         try:
-            async with asyncio.timeout(SAVE_TIMEOUT_S):
+            async with saving(station, SAVE_TIMEOUT_S) as caller:
                 await station.backend.revise(
-                    request.site_files, request.base, request.comment, request.operator
+                    request.site_files, request.base, request.comment, caller.signature(request.operator)
                 )
-        except TimeoutError:
-            raise Unavailable("this was not saved in time; it may still be") from None
         except Conflict as error:
             if not await repeated():
                 raise HTTPException(409, f"nothing was saved, because {error}") from None

@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from functools import cache
 from typing import Annotated, Any, Final
 
-from fastapi import APIRouter, Header, HTTPException, Query, Response
+from fastapi import APIRouter, Header, HTTPException, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from oddspan.api.long import Body, Long
@@ -17,7 +17,7 @@ from oddspan.api.periods import NEVER_MS
 from oddspan.web.access import is_still_admitted
 from oddspan.web.pages import JsonPage, streamed
 from oddspan.web.rendered import PAGE_BYTES, RenderedRounds, size_of
-from oddspan.web.service import Station, WebService, answer
+from oddspan.web.service import Station, WebService, answer, is_event_source
 
 router = APIRouter(prefix="/api")
 
@@ -106,27 +106,30 @@ async def timeline(
     station: Station, before: Annotated[int | None, Query(ge=0)] = None, limit: Limit = 120
 ) -> Response:
     """The last saved rounds before a round, in numbers, the oldest first."""
-    station.require_serving()
-    stop = station.watch.rounds if before is None else min(before, station.watch.rounds)
-    first = max(0, stop - min(limit, MAX_PAGE))
-    return JsonPage(await station.tallies.page(first, stop - first))
+
+    async def page() -> list[Body]:
+        stop = station.watch.rounds if before is None else min(before, station.watch.rounds)
+        first = max(0, stop - min(limit, MAX_PAGE))
+        return await station.tallies.page(first, stop - first)
+
+    return JsonPage(await station.up_to_date(page))
 
 
 @router.get("/stream", response_class=EventStream)
 async def stream(
     station: Station,
+    request: Request,
     after: After = -1,
     view: bool = False,
     ranges: AsRanges = False,
     last_event_id: Annotated[int | None, Header(ge=-1, description="Overrules `after`")] = None,
-    accept: Annotated[str, Header(include_in_schema=False)] = "",
 ) -> Response:
     """Server-sent events: a `round` event for each saved round, with the round's number as its id.
 
     The data is a Round or, with `view`, a RoundView.
     """
     # A browser's EventSource gives up for good on a 503, but asks again after a stream that ends.
-    if EventStream.media_type in accept:
+    if is_event_source(request):
         station.watch.refresh()
     else:
         station.require_serving()

@@ -1,24 +1,33 @@
 """Named users and their tokens."""
 
-import asyncio
 import hmac
 import secrets
 import time
 import unicodedata
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any, Final
 
 from fastapi import APIRouter, HTTPException, Response
 from msgspec import structs
 from pydantic import BaseModel, ConfigDict, Field, field_validator
 
-from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
-from oddspan.api.users import Account, Accounts, Caller, NewUser, Role, User, digest_of, token_of
-from oddspan.web.access import SHARED, admitted, role_now
-from oddspan.web.actions import SAVE_TIMEOUT_S, UNKNOWN, Key, require_saving
+from oddspan.api.users import (
+    Account,
+    Accounts,
+    Caller,
+    NewUser,
+    Role,
+    User,
+    UsersRequest,
+    digest_of,
+    token_of,
+)
+from oddspan.web.access import SHARED, admitted, confirm, confirmed_by, role_now
+from oddspan.web.actions import KEY_IS_TAKEN, UNKNOWN, Key, nonce_for, saving
 from oddspan.web.service import Station, WebService, answer
 
 router = APIRouter(prefix="/api")
@@ -56,7 +65,7 @@ async def me(station: Station) -> Response:
 @router.get("/users", response_model=list[User])
 async def users(station: Station) -> Response:
     """Every user, the revoked ones too, in the order in which they were added."""
-    await station.catch_up()
+    await confirm(station)
     return answer([each.user for each in (await station.users.current()).accounts])
 
 
@@ -73,57 +82,63 @@ async def add_user(station: Station, request: Adding, idempotency_key: Key = Non
         return next((each for each in known.accounts if each.secret_digest == digest_of(secret)), None)
 
     def add(known: Accounts) -> tuple[Account, ...] | None:
-        if made(known):
+        if made(known):  # By version 0.4.0, which did not save the request.
             return None
-        if taken := _named(known, request.name):
+        for taken in _named(known.valid, request.name):
             raise HTTPException(
                 409, f"there is a user {taken.user.name} already; for a new token, revoke it first"
             )
         if len(known.valid) >= MOST_USERS:
             raise HTTPException(422, f"nothing was saved, because a cluster has at most {MOST_USERS:,} users")
-        revoked = sorted(
-            (each for each in known.accounts if each.user.revoked), key=lambda each: str(each.user.revoked)
-        )
-        forgotten = revoked[: max(len(known.accounts) + 1 - MOST_USERS, 0)]
+        ended = (each for each in known.accounts if each.user.revoked or each.user.lapsed)
+        forgotten = sorted(ended, key=lambda each: each.user.revoked or "")[
+            : max(len(known.accounts) + 1 - MOST_USERS, 0)
+        ]
         kept = (each for each in known.accounts if each not in forgotten)
         return *kept, Account(user, known.changes + 1, digest_of(secret))
 
-    saved = made(await _change(station, add))
-    assert saved
+    then, now = await _change(
+        station, UsersRequest(nonce_for(idempotency_key), request.name, request.role), add
+    )
+    if (saved := made(now) or made(then)) is None:
+        raise HTTPException(
+            409, "this was saved before, under another token, so the user's token cannot be shown again"
+        )
     return answer(NewUser(saved.user, token_of(saved.change, secret)))
 
 
 @router.post("/users/revoke", response_model=User, responses=UNKNOWN)
-async def revoke_user(station: Station, request: Named) -> Response:
-    """Ends a user's token at every station. Their name stays on what they did. It is safe to send again."""
+async def revoke_user(station: Station, request: Named, idempotency_key: Key = None) -> Response:
+    """Ends a user's token at every station. Their name stays on what they did."""
 
-    def revoke(known: Accounts) -> tuple[Account, ...] | None:
-        if (account := _named(known, request.name)) is None:
-            return None
-        ended = structs.replace(
-            account, user=replace(account.user, revoked=_now(station), revoked_by=_signer())
+    def revoke(known: Accounts) -> tuple[Account, ...]:
+        """It is saved even if nothing changes, so that no repeat can end a later token."""
+        if not (named := _named(known.accounts, request.name)):
+            raise HTTPException(404, f"no user is called {request.name!r}")
+        return tuple(
+            structs.replace(each, user=replace(each.user, revoked=_now(station), revoked_by=_signer()))
+            if each in named and not each.user.revoked
+            else each
+            for each in known.accounts
         )
-        return tuple(ended if each is account else each for each in known.accounts)
 
-    known = await _change(station, revoke)
-    for account in reversed(known.accounts):
-        if _folded(account.user.name) == _folded(request.name):
-            return answer(account.user)
-    raise HTTPException(404, f"no user is called {request.name!r}")
+    then, _ = await _change(station, UsersRequest(nonce_for(idempotency_key), request.name, None), revoke)
+    return answer(_named(then.accounts, request.name)[-1].user)
 
 
-async def _change(station: WebService, edit: Callable[[Accounts], tuple[Account, ...] | None]) -> Accounts:
-    await station.catch_up()
-    require_saving(station)
-    try:
-        async with asyncio.timeout(SAVE_TIMEOUT_S):
-            return await station.users.change(edit)
-    except TimeoutError:
-        raise Unavailable("this was not saved in time; it may still be") from None
+async def _change(
+    station: WebService, request: UsersRequest, edit: Callable[[Accounts], tuple[Account, ...] | None]
+) -> tuple[Accounts, Accounts]:
+    """The caller must have the right in the very list that is changed."""
+    async with saving(station):
+        then, now = await station.users.change(request, partial(confirmed_by, station), edit)
+    if then.request and then.request.nonce == request.nonce and then.request != request:
+        raise HTTPException(422, KEY_IS_TAKEN)
+    return then, now
 
 
-def _named(known: Accounts, name: str) -> Account | None:
-    return next((each for each in known.valid if _folded(each.user.name) == _folded(name)), None)
+def _named(accounts: Iterable[Account], name: str) -> list[Account]:
+    return [each for each in accounts if _folded(each.user.name) == _folded(name)]
 
 
 def _folded(name: str) -> str:

@@ -19,6 +19,7 @@ from oddspan.alerting.service import Alerting
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.downloads import Downloads
+from oddspan.api.headers import STALE
 from oddspan.api.models import Problem
 from oddspan.api.periods import Periods
 from oddspan.api.revisions import RevisionViews
@@ -43,6 +44,15 @@ CATCH_UP_S: Final = 2.0
 _BEHIND: Final = (
     "this station may be behind the others, and could not catch up: ask another, or read its folder"
 )
+NEVER_STALE: Final = {
+    # These are about this station alone.
+    *("/api/status", "/api/me", "/metrics", "/api/pending", "/api/pending/alarms"),
+    # These give what never changes, and catch up before they deny anything.
+    *("/api/rounds", "/api/rounds/{number}", "/api/rounds/{number}/view", "/api/stream", "/api/late"),
+    *("/api/values", "/api/sensor/values", "/api/revisions/{number}/{file}"),
+    # These always catch up.
+    *("/api/period", "/api/users"),
+}
 _only_reading = ContextVar("only_reading", default=False)
 """However many clients read, actions and new rounds go first."""
 
@@ -180,6 +190,24 @@ async def _service(request: Request) -> WebService:
 
 
 Station = Annotated[WebService, Depends(_service)]
+
+
+async def mark_if_stale(request: Request, station: Station) -> None:
+    """Any answer that a later record could change has all that was saved anywhere, or says that it may not.
+
+    A station without a pair does not wait for the others, so that its operators are served at once.
+    """
+    if request.method != "GET" or request.scope["route"].path in NEVER_STALE:
+        return
+    request.scope["state"][STALE] = True
+    if station.watch.timed_status().pair:
+        with suppress(Unavailable):
+            await station.catch_up()
+            request.scope["state"][STALE] = False
+
+
+def is_event_source(request: Request) -> bool:
+    return request.scope["path"] == "/api/stream" and "text/event-stream" in request.headers.get("accept", "")
 
 
 def answer(content: object, status: int = 200, headers: Mapping[str, str] | None = None) -> Response:

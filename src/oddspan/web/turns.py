@@ -25,8 +25,9 @@ async def in_turn(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
 class Turn:
     """A request's hold on one of the few places of its route, until its answer begins."""
 
-    def __init__(self, places: asyncio.Semaphore) -> None:
-        self._places, self.is_held = places, False
+    def __init__(self, places: asyncio.Semaphore, yields: bool) -> None:
+        """Only one that `yields` goes out of turn. It must hold no lock for which those behind it wait."""
+        self._places, self.yields, self.is_held = places, yields, False
 
     async def __aenter__(self) -> None:
         _turn.set(self)
@@ -50,7 +51,7 @@ _turn: Final = ContextVar[Turn | None]("turn", default=None)
 @asynccontextmanager
 async def out_of_turn() -> AsyncIterator[None]:
     """For a wait on other stations, which the requests behind this one must not have to sit out as well."""
-    if (turn := _turn.get()) is None or not turn.is_held:
+    if (turn := _turn.get()) is None or not (turn.is_held and turn.yields):
         yield
         return
     turn.end()
