@@ -182,14 +182,14 @@ def test_a_mesh_whose_only_gateway_has_died_says_so(tmp_path):
         assert Remote(cluster.urls[0]).missing().groups[0].neighbours_heard == 0
 
 
-def test_a_name_like_a_formula_stays_as_it_is_only_in_the_file_for_the_site(tmp_path):
+def test_a_name_like_a_formula_is_text_in_both_exports(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:
         cluster.edit(**with_sensor("=1+1"))
         cluster.save()
         links, batteries = (
             http.get(f"{cluster.urls[0]}/api/{what}.csv").text for what in ("links", "batteries")
         )
-    assert ('\n"=1+1",' in links, '\n"\'=1+1",' in batteries) == (True, True)
+    assert ('\n"\'=1+1",' in links, '\n"\'=1+1",' in batteries) == (True, True)
 
 
 def test_exported_links_stay_text_in_a_spreadsheet_and_still_serve_a_site(tmp_path):

@@ -16,7 +16,7 @@ from harness.web.fake import served
 from harness.web.helpers import bridge, eventually, http, self_signed, small_site, stream
 from oddspan.alarms.index import AlarmIndex
 from oddspan.client import StationSource
-from oddspan.web import acceptor, connection, pages
+from oddspan.web import acceptor, allowance, connection, pages
 from oddspan.web.service import WebService
 
 ASK = b"GET /api/rounds?limit=1000 HTTP/1.1\r\nHost: localhost\r\n"
@@ -103,6 +103,8 @@ def test_a_page_is_asked_for_again_if_its_connection_was_closed_meanwhile(tmp_pa
 
 def test_an_action_does_not_queue_behind_the_readers_of_lists(tmp_path, monkeypatch):
     asked, order, release, ask, act = [], [], threading.Event(), WebService.ask, AlarmIndex.act
+
+    monkeypatch.setattr(allowance, "AT_ONCE", 20)
 
     def read(*_):
         release.wait(60)
