@@ -34,6 +34,8 @@ from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
 log = logging.getLogger(__name__)
 
+CACHES: Final = "derived.sqlite", "values.sqlite"
+"""The files that know their log only by its digests."""
 SWITCH_S: Final = 0.00005
 """After each socket call, the event loop waits this long to get the interpreter back from a busy thread.
 
@@ -64,8 +66,8 @@ async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | Non
                 return await started(_serve(cluster, name, folder, listen, site))
             except LogExchanged as exchange:
                 log.warning("%s no longer holds all that this station has served; starting afresh", folder)
-                if exchange.same_digests:
-                    (folder / "derived.sqlite").unlink(missing_ok=True)
+                for cache in CACHES if exchange.same_digests else ():
+                    (folder / cache).unlink(missing_ok=True)
         gc.unfreeze()
 
 
