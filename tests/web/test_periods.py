@@ -10,7 +10,7 @@ from msgspec import structs
 
 import oddspan
 from harness.web.fake import START, decide, served
-from harness.web.helpers import get, http, small_site, with_sensor
+from harness.web.helpers import answered, get, http, small_site, with_sensor
 from oddspan.api import periods
 from oddspan.api.periods import Periods, stretches_in
 from oddspan.client import StationSource
@@ -141,3 +141,22 @@ def test_only_the_blocks_round_a_period_and_at_the_logs_ends_are_read_whole():
     )
     assert found == [range(9000, 9500), range(24_000, 24_500)]
     assert len(read) < 6000
+
+
+def test_a_round_that_is_damaged_where_time_went_back_stops_no_period_beyond_its_block(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as live:
+        (backend,), block = live.backends, periods.BLOCK_ROUNDS
+        for number in range(block + 9):
+            time_ms = 10**12 + 1000 * (number - 5 * (number > 500))
+            live.save(structs.replace(decide(live.site, number), time_ms=time_ms))
+        answered(f"{live.urls[0]}/api/sensor", name="S1")
+        read = backend.rounds
+
+        def damaged(first, limit):
+            if first <= 500 < first + limit:
+                raise DamagedRecordError("round", 500)
+            return read(first, limit)
+
+        backend.rounds = damaged
+        since_ms = 10**12 + 1000 * block
+        assert answered(f"{live.urls[0]}/api/period", since_ms=since_ms) == [[block + 5, block + 9]]

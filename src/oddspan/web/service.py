@@ -21,11 +21,12 @@ from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.downloads import Downloads
 from oddspan.api.headers import STALE
 from oddspan.api.models import Problem
-from oddspan.api.periods import Periods
+from oddspan.api.periods import BLOCK_ROUNDS, Periods
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
 from oddspan.diagnostics.atlas import ChartCache
+from oddspan.log.database import StoreError
 from oddspan.runtime.process import together
 from oddspan.site.history import History, SiteRevision
 from oddspan.telemetry.health import HostHealth
@@ -84,7 +85,7 @@ class WebService:
         return self.alerting.views.of(self.backend.site)
 
     async def run(self) -> None:
-        await together(self._sample_shares(), self._file_values())
+        await together(self._sample_shares(), self._file_values(), self._learn_periods())
 
     def now_ms(self) -> int | None:
         """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""
@@ -167,6 +168,17 @@ class WebService:
         while not self.alerting.indexer.has_caught_up:
             await self.watch.next_round_or_tick()
         await self.sensor_values.run()
+
+    async def _learn_periods(self) -> None:
+        """The index saw each round while it was sound, so a search by time need not read what is damaged."""
+        known = 0
+        while True:
+            if known < self.watch.rounds // BLOCK_ROUNDS and self.alerting.indexer.has_caught_up:
+                with suppress(Unavailable, StoreError):
+                    blocks = await self.ask(lambda index: index.histories.blocks())
+                    await asyncio.to_thread(self.periods.learn, blocks[known:], self.alerting.times.ms)
+                    known = len(blocks)
+            await self.watch.next_round_or_tick()
 
     async def _sample_shares(self) -> None:
         """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""
