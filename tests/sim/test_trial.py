@@ -115,3 +115,11 @@ def test_a_site_in_which_no_sensor_has_a_path_has_no_trial(tmp_path):
 def test_a_battery_that_runs_out_within_the_trial_is_warned_of(tmp_path):
     trial = trial_of(random_site(tmp_path, "star", 5, capacity_mah=0.001))
     assert "will not last 3 years" in next(trial.warnings())
+
+
+def test_a_logger_that_begins_late_does_not_make_the_mesh_look_dear(tmp_path):
+    readings = bell_curve(150, 300)
+    whole = trial_of(random_site(tmp_path / "whole", "strip", 150, readings=readings))
+    readings[:120, 50:] = np.nan
+    late = trial_of(random_site(tmp_path / "late", "strip", 150, readings=readings))
+    assert late.share == pytest.approx(whole.share, rel=0.15)

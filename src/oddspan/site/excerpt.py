@@ -20,10 +20,16 @@ _SPREAD_STEPS: Final = 500
 _MOST_SPREAD_STEPS: Final = 10**8
 _NOISE_PART: Final = 30
 """Of the spread."""
+_PROBES: Final = 40
+_FULL_SHARE: Final = 0.95
+"""Of the readings of the fullest stretch."""
 
 
 class Excerpt(Site):
-    """It plays the site's first readings to and fro. Without any, each channel reads a bell curve."""
+    """It plays the site's readings to and fro, from where the mesh's are fullest.
+
+    Without any, each channel reads a bell curve.
+    """
 
     def __init__(self, whole: Site, gateway_row: int, rounds: int, brief: bool = False) -> None:
         """If `brief`, each channel lists only its oddest reading."""
@@ -79,10 +85,26 @@ class Excerpt(Site):
         return self.whole.temperatures(self._nodes[np.asarray(nodes)])
 
     def readings(self, nodes: ArrayLike) -> Readings:
-        if not (had := self.whole.rounds):
+        if not self.whole.rounds:
             return lambda number: np.append(self._made_up(number), np.nan)[np.asarray(nodes)]
         read = self.whole.readings(self._nodes[np.asarray(nodes)])
-        return lambda number: read(min(number % (2 * had), 2 * had - 1 - number % (2 * had)))
+        first, had = self._first_full, self.whole.rounds - self._first_full
+        return lambda number: read(first + min(number % (2 * had), 2 * had - 1 - number % (2 * had)))
+
+    @cached_property
+    def _first_full(self) -> int:
+        """Every sensor sends, but raw collection counts only readings. So an absent logger looks dear."""
+        if not self.whole.has_file:
+            return 0
+        read, rounds = self.whole.readings(self._nodes[:-1]), self.whole.rounds
+        firsts = range(0, rounds, rounds // _PROBES + 1)
+        counts = np.array(
+            [
+                np.mean([np.isfinite(read(n)).sum() for n in range(first, min(first + self._rounds, rounds))])
+                for first in firsts
+            ]
+        )
+        return firsts[int(np.argmax(counts >= _FULL_SHARE * counts.max()))]
 
     def _made_up(self, number: int) -> NDArray[np.float64]:
         spreads = [

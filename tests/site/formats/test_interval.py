@@ -1,11 +1,13 @@
 """An interval is taken unasked only if it makes whole rounds, and the one that is advised makes them too."""
 
 import random
+from contextlib import suppress
 from datetime import timedelta
 
 import pytest
 
 from harness.alarm_rules import play
+from harness.known import known_issue, symptom
 from harness.logger_exports import EXPORTS, NAMES, START, Bench, long
 from oddspan.errors import UserError
 
@@ -152,3 +154,13 @@ def test_records_that_all_come_again_within_their_interval_leave_no_round_empty(
     bench = Bench(tmp_path)
     read = bench.advised(together(300 * n + delay_s for n in range(30) for delay_s in delays_s))
     assert len(read) == bench.site.rounds * len(NAMES)
+
+
+@known_issue("a few records with jitter fit several intervals, and the roundest is taken unasked")
+@pytest.mark.parametrize("seconds", [[0, 556, 1128], [0, 510, 1185, 1703, 2347, 2902]])
+def test_a_few_records_with_jitter_get_their_loggers_interval_or_a_question(tmp_path, seconds):
+    bench = Bench(tmp_path)
+    with suppress(UserError):
+        bench.read(together(seconds))
+        with symptom():
+            assert bench.site.interval_s == 600

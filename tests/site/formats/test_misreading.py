@@ -109,7 +109,15 @@ def test_daily_records_within_the_repeated_hour_need_no_pass(load):
     assert column(load(text, time_zone=BERLIN)) == [1] * 4
 
 
-@pytest.mark.parametrize(("head", "form"), [("Date,Time,AM/PM", "{},{},{}"), ("Timestamp,AM_PM", "{} {},{}")])
+@pytest.mark.parametrize(
+    ("head", "form"),
+    [
+        ("Date,Time,AM/PM", "{},{},{}"),
+        ("Timestamp,AM_PM", "{} {},{}"),
+        ("Date,Time,Meridiem", "{},{},{}"),
+        ("Date,Time,", "{},{},{}"),
+    ],
+)
 def test_a_column_of_am_and_pm_is_part_of_the_time(load, head, form):
     times = [("12:59:30", "PM"), ("01:00:00", "PM"), ("01:00:30", "PM")]
     site = load(f"{head},007\n" + "".join(form.format("2027-03-16", *each) + ",1\n" for each in times))

@@ -102,7 +102,7 @@ def header_rank(cells: list[str], sensors: Index, stated: ReadingsSettings) -> R
 
 
 class Columns:
-    """`record` is one of the file's, and serves only to give advice."""
+    """`record` is one of the file's. It shows a column of AM and PM, and serves to give advice."""
 
     def __init__(
         self, path: Path, header: list[str], record: Sequence[str], sensors: Index, stated: ReadingsSettings
@@ -121,6 +121,13 @@ class Columns:
         for column, sensor in enumerate(named):
             if sensor is not None and column not in clocks:
                 self._roles[column] = "a sensor's"
+        halves = {word.casefold() for word in ("am", "pm", "a.m.", "p.m.", *(stated.am_pm or ()))}
+        for column, cell in enumerate(record[: len(header)]):
+            if (
+                cell.strip().casefold() in halves
+                and self._roles[column] == heading(header[column]) != "sensor"
+            ):
+                self._roles[column] = "half"
         self.by_rows = stated.time_column == [NO_TIMES]
         """The file has no times, and each row is the next record."""
         if self.by_rows and self.long:
