@@ -25,7 +25,7 @@ PER_UNIT = 1000
 def _site(folder, zeros, round_s):
     """Each verdict lists every sensor, so that two verdicts differ if any of their values do."""
     folder.mkdir()
-    channel = f"[channels.strain]\nresolution = {1 / PER_UNIT}\nk = 2\nthreshold = 50\ntop = 30\n"
+    channel = f"[channels.strain]\nresolution = {1 / PER_UNIT}\nk = 1\nthreshold = 50\ntop = 30\n"
     (folder / "site.toml").write_text(
         f'round_seconds = {round_s}\n[readings]\ntime_zone = "{ZONE}"\n{channel}'
     )
@@ -126,6 +126,8 @@ class Trial:
                 bench.hear(*self._queue)
                 self._queue.clear()
                 bench.run(self._round_s)
+                for logger in self.loggers:
+                    logger.is_seen = logger.has_record
                 if draw.random() < 0.7:
                     bench.save()
                 backup = self._upset(backup)
@@ -157,6 +159,7 @@ class Trial:
             bench.now_s -= 60
             bench.save()
             bench.lose_folder()
+            bench.run()
             self._unfit = 0
             return bench.backup()
         return backup

@@ -40,12 +40,16 @@ class FileLogger:
         self._path = self._folder / f"{name}.csv"
         self.source = self._path if place == "file" else self._folder
         self._files = self._hole = 0
-        self._unwritten, self._is_new = b"", True
+        self._unwritten, self._is_new, self.is_seen = b"", True, False
         if self._rotation == "link":
             self._path.symlink_to("old/day-0.csv")
 
     def __repr__(self):
         return repr({key: each for key, each in vars(self).items() if isinstance(each, str | bool)})
+
+    @property
+    def has_record(self):
+        return not (self._is_new or self._unwritten)
 
     def _head(self):
         if self._form == "toa5":
@@ -110,6 +114,9 @@ class FileLogger:
         path, number = self._path, self._files + 1
         if self._place == "drops" or self._unwritten or self._is_new or not path.exists():
             return
+        # Until the feed has seen a record under this name, it only warns of a copy that is called so.
+        if self._rotation == "numbered" and not self.is_seen:
+            return
         self._files, self._is_new = number, True
         copy = path.with_name(
             {"numbered": f"{self.name}-{number}.csv", "dated": f"{self.name}-2027-03-{number:02}.csv"}.get(
@@ -139,6 +146,7 @@ class TopicLogger:
     """Its messages wait in `queue`, as at a broker."""
 
     source = None
+    has_record = True
 
     def __init__(self, draw, name, sensors, queue):
         self._draw, self.name, self.sensors, self._queue = draw, name, sensors, queue

@@ -128,3 +128,25 @@ def test_a_fast_logger_s_file_that_comes_again_gives_no_late_verdicts(begin, pat
     path.write_text("\n" + path.read_text())
     bench.run(30)
     assert judged(bench) == [logger.values(n) for n in (0, 7, 15)]
+
+
+@pytest.mark.parametrize("live", [False, True])
+@pytest.mark.parametrize("back", [2 / 3, 1])
+def test_a_clock_that_is_set_back_by_at_most_a_round_loses_no_record(begin, path, back, live):
+    bench, logger = begin(at=0 if live else 10)
+    append(path, logger.header)
+    for record in range(10):
+        append(path, misdated(logger, record, -back * (record >= 5)))
+        if live:
+            bench.run(30)
+    bench.run(15)
+    assert sorted(judged(bench)) == sorted(logger.values(n) for n in range(10))
+
+
+def test_jitter_at_half_a_round_loses_no_record(begin, path):
+    bench, logger = begin(at=10)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    append(path, "".join(misdated(logger, n, 0.5 + (-1) ** (n + 1) / 30) for n in range(1, 9)))
+    bench.run(100)
+    assert sorted(filter(None, judged(bench))) == sorted(logger.values(n) for n in range(9))

@@ -5,9 +5,10 @@ from types import SimpleNamespace
 
 from msgspec import structs
 
-from harness.feeds import wired_site
+from harness.feeds import append, wired_site
 from harness.log.stations import Stations
 from harness.log.workload import named
+from oddspan.feed import link
 from oddspan.log.decision import refused
 from oddspan.port.fed import Fed, FedVerdict
 from oddspan.site.history import History
@@ -62,3 +63,15 @@ def test_a_station_takes_verdicts_only_in_order_and_asks_again_for_any_that_it_l
     offered[0].set_result(True)
     offered[1].set_result(False)
     assert hear() == (6, 6)
+
+
+def test_a_leader_that_saves_nothing_holds_up_no_verdict_for_long(begin, path, monkeypatch):
+    bench, logger = begin(at=1100)
+    append(path, logger.header + logger.lines(range(1100)))
+    bench.run()
+    monkeypatch.setattr(link, "Uplink", lambda *_: None)
+    monkeypatch.setattr(link.FeedLink, "voice", bench.voice)
+    own = link.FeedLink(SimpleNamespace(peer_name=str), bench.history.site, bench.spool, lambda: None)
+    assert own.room == 0
+    monkeypatch.setattr(link, "STALLED_S", 0)
+    assert own.room > 0

@@ -147,6 +147,21 @@ def test_a_record_is_not_judged_again_once_its_values_are_forgotten(begin, path,
     assert (late.tick, late.unreached, readings(late)) == (1, [], logger.values(1))
 
 
+def test_records_that_come_after_their_round_s_values_are_forgotten_are_judged_among_the_log_s(
+    begin, path, monkeypatch
+):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, logger = begin(at=12)
+    append(path, LONG)
+    for records in range(10), [10]:
+        append(path, "".join(long(logger, n, range(7)) for n in records))
+        bench.run(15)
+        bench.save()
+    append(path, "".join(long(logger, n, [7]) for n in range(10)))
+    wanted = [("complete", logger.values(n)) for n in range(10)]
+    assert [(each.status, readings(each)) for each in bench.run(15)] == wanted
+
+
 def test_a_feed_that_has_lost_its_folder_goes_on_after_the_last_saved_round(begin, path):
     bench, logger = begin(at=5)
     append(path, logger.header + logger.lines(range(3)))

@@ -67,3 +67,10 @@ def test_an_answer_stands_only_if_its_lists_give_the_sensors_that_it_heard(homes
     own = {sensor for sensor, home in enumerate(homes) if home == 1}
     answer = Answer(1, 0, 0, [], [], sorted(own - heard), sorted(heard - own), [], 0, 0)
     assert roster.plausible(structs.replace(answer, roll=roll_of(counted))) == (counted == heard)
+
+
+def test_a_sensor_that_two_gateways_count_stays_with_the_one_that_has_its_reading():
+    roster = GatewayRosters(np.zeros(2, int), np.array([0, 1]), 2, 1)
+    home, other = Answer(0, 0, 0, [], [], [], [], [0], 0, 0), Answer(1, 0, 0, [], [], [], [0], [], 0, 0)
+    assert roster.doubles({0: home, 1: other}) == {0: [0]}
+    assert roster.doubles({0: structs.replace(home, no_reading=[]), 1: other}) == {1: [0]}

@@ -39,6 +39,8 @@ class OpenRound:
     covered: NDArray[np.bool_]
     cells: NDArray[np.void]
     """By column and layer."""
+    recalled: NDArray[np.float64] | None = None
+    """Readings that only the log has, less their baselines. They are never stored."""
 
 
 class Cells:
@@ -94,15 +96,22 @@ class Cells:
         places, new = self.timeline.rounds(times), np.zeros(len(times), _CELL)
         new["offset_s"], new["value"] = self.timeline.offsets(times) / SECOND_US, values
         own, rows = np.unique(places, return_inverse=True)
-        size, returns = (
-            STEP_CELLS // self.width + 1,
-            rivals.returning(times, sensors, self._last_us[layer]),
-        )
+        size, gaps_us = STEP_CELLS // self.width + 1, rivals.gaps_us(times, sensors, self._last_us[layer])
+        # A fast logger's record comes soon after the one before, or with the very same time.
+        returns, apart = gaps_us != 0, ((gaps_us < 0) | (gaps_us >= self.round_us)) & (gaps_us != times)
         behind = rivals.behind(self._spool.db, layer, times, sensors)
         for first in range(0, len(own), size):
             part = (rows >= first) & (rows < first + size)
             rounds = [self.load(place) for place in own[first : first + size].tolist()]
-            self._set_aside(rounds, layer, rows[part] - first, sensors[part], new[part], behind[part], now_s)
+            self._set_aside(
+                rounds,
+                layer,
+                rows[part] - first,
+                sensors[part],
+                new[part],
+                (behind[part], apart[part]),
+                now_s,
+            )
             self._merge(rounds, layer, rows[part] - first, sensors[part], new[part], returns[part], now_s)
 
     def _set_aside(
@@ -112,15 +121,18 @@ class Cells:
         rows: NDArray[np.int64],
         sensors: NDArray[np.int64],
         new: NDArray[np.void],
-        behind: NDArray[np.bool_],
+        signs: tuple[NDArray[np.bool_], NDArray[np.bool_]],
         now_s: float,
     ) -> None:
-        """Files the values that lose their round to one of another time, as rivals or as spares."""
+        """Files the values that lose their round to one of another time, as rivals or as spares.
+
+        The `signs` say which records came behind a later one, and which apart from the one before.
+        """
         count, db = self.width, self._spool.db
         stored = np.array([each.cells[:, layer] for each in rounds]).ravel()
         held = np.unique(cells := rows * count + sensors)
         cells, records = np.r_[held, cells], np.concatenate([stored[held], new])
-        behind = np.r_[np.zeros(len(held), bool), behind]
+        behind, apart = (np.r_[np.zeros(len(held), bool), each] for each in signs)
         remoteness = _remoteness(records)
         remoteness[: len(held)][np.concatenate([_fixed(each, layer) for each in rounds])[held]] = -1
         order = np.lexsort((remoteness, cells))
@@ -135,7 +147,8 @@ class Cells:
         ):
             place, whose, offsets = rounds[row].place, cells[lost] % count, records["offset_s"][lost]
             spares = rivals.Spares(db, place, layer)
-            found = np.flatnonzero((behind[lost] != behind[won]) & ~spares.has(whose, offsets))
+            is_rival = (behind[lost] != behind[won]) | apart[np.maximum(lost, won)]
+            found = np.flatnonzero(is_rival & ~spares.has(whose, offsets))
             found = found[np.unique(whose[found], return_index=True)[1]]
             values = zip(whose[found].tolist(), records["value"][lost[found]].tolist(), strict=True)
             rivals.keep(db, layer, ((place, *each) for each in values), now_s)

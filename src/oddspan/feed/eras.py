@@ -24,29 +24,35 @@ KEPT_REVISIONS: Final = 16
 
 
 class Gauging:
-    """A revision's terms, by column. The sensors of an `earlier` one keep their baselines."""
+    """A revision's terms, by column. Each sensor has the baseline of the first `earlier` one that has it."""
 
-    def __init__(self, site: Site, cells: Cells, earlier: "Gauging | None" = None) -> None:
+    def __init__(self, site: Site, cells: Cells, earlier: Sequence[Site] = ()) -> None:
         sensors, pace = np.arange(site.sensors), np.ones(site.sensors, np.int64)
         for start, stop, rounds in slow_stretches(site):
             pace[start:stop] = rounds
         self.site, self._judge, self._columns = site, CentralJudge(site), cells.columns[: site.sensors]
+        terms, left = site.gauging(sensors), site.measures(sensors).copy()
+        for each in earlier:
+            own = np.flatnonzero(left[: each.sensors] & each.measures(sensors[: each.sensors]))
+            if len(own):
+                terms[1:3, own], left[own] = each.gauging(own)[1:3], False
         self.in_use, self.pace = cells.spread(site.measures(sensors)), cells.spread(pace)
-        _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, site.gauging(sensors))
-        if earlier:
-            np.copyto(self._zeros, earlier._zeros, where=earlier.in_use)
-            np.copyto(self.per_kelvin, earlier.per_kelvin, where=earlier.in_use)
+        _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, terms)
 
     def steps(self, this: OpenRound) -> NDArray[np.float64]:
         values, celsius = this.cells["value"].T
         steps = to_steps(values, baselines(self._zeros, self.per_kelvin, celsius), self._resolutions)
+        if this.recalled is not None:
+            steps = np.where(np.isnan(steps), to_steps(this.recalled, 0, self._resolutions), steps)
         return np.where(self.in_use, steps, np.nan)
 
     def verdicts(self, rounds: list[OpenRound], watched: Sequence[int] | None) -> Iterator[Decision]:
         table = np.array([self.steps(each)[self._columns] for each in rounds])
         for this, steps, distance in zip(rounds, table, self._judge.distances(table), strict=True):
             unreached = np.isnan(this.cells["offset_s"][:, 0]) & (self.pace == 1) & self.in_use
-            yield self._judge.decision(0, steps, distance, watched, unreached[self._columns])
+            yield self._judge.decision(
+                0, steps, distance, watched, unreached[self._columns] & np.isnan(steps)
+            )
 
 
 class Eras:
@@ -57,7 +63,9 @@ class Eras:
         self._numbers = {digest: number for number, digest in enumerate(history.digests)}
         self.latest = Gauging(history.site, cells)
         self._earlier = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
-        self._widened = lru_cache(KEPT_REVISIONS)(lambda earlier: Gauging(history.site, cells, earlier))
+        self._widened = lru_cache(KEPT_REVISIONS)(
+            lambda first: Gauging(history.site, cells, history.sites[first:-1])
+        )
         self.begin()
 
     def begin(self) -> None:
@@ -78,4 +86,4 @@ class Eras:
         if (own := self.at(this.place)) is self.latest:
             return own
         added = self.latest.in_use & ~own.in_use & ~np.isnan(this.cells["value"][:, 0])
-        return self._widened(own) if added.any() else own
+        return self._widened(own.site.revision) if added.any() else own

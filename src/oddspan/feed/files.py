@@ -217,16 +217,17 @@ class FileSource:
         if last is None or (own and last.done == version_of(own)):
             return found
         is_there = bool(own and self._fits(name, last))
-        if is_there and last.dated and last.offset and own and own.st_ino == last.inode:
+        is_same = is_there and last.offset > 0 and own is not None and own.st_ino == last.inode
+        if is_same and last.dated:
             return found
         fitting: list[str] = []
-        for folder in [self._folder] if is_there and last.offset else self._folders(last):
+        for folder in [self._folder] if is_same else self._folders(last):
             near = self._near(folder, last)
             own_fits = [other for other, stat in near.items() if self._is_content(other, stat, last)]
             # Only content shows that a folder beside its own holds its copies, and not another logger's.
             if own_fits or folder == self._folder or (not last.inode and self._folder in folder.parents):
                 known = [*own_fits, *found.keys() - {name}]
-                found |= self._copies_among(near, known, is_there)
+                found |= self._copies_among(near, known, not (own_fits or is_there) or not last.offset)
             if fitting := own_fits:
                 break
         if own and last.offset and not (fitting or is_there or self._looked):
@@ -265,14 +266,14 @@ class FileSource:
         is_same = stat.st_ino == last.inode or os.fsencode(self._folder.resolve() / name) == last.target
         return (is_same or (last.dated and last.offset > 0)) and self._fits(name, last)
 
-    def _copies_among(self, near: Files, known: list[str], is_there: bool) -> Files:
-        """Those that are named as copies are, or like the `known` ones."""
+    def _copies_among(self, near: Files, known: list[str], is_unsure: bool) -> Files:
+        """Those that are named as copies are, or like the `known` ones. If `is_unsure`, it names the rest."""
         alike, families, found = _copies_of(self._path.name), {*map(_family, known)}, {}
         for name, stat in near.items():
             is_copy = _family(name) in families or alike.fullmatch(Path(name).name)
             if is_copy and not name.endswith(_SEALED):
                 found[name] = stat
-            elif is_copy or not (is_there or self._looked):
+            elif is_copy or is_unsure:
                 cause = f"may hold records of {self._path.name}, but is not read"
                 self._notices.warn(f"{_shown(self._folder / name)} {cause}")
         self._copies |= found.keys()

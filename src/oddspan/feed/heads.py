@@ -102,10 +102,9 @@ class Heads:
             return True
         width = max(source.columns.read) + 1
         for line in opening:
-            is_whole = len(cells := source.cells(line)) >= width and source.is_dated(cells)
-            if is_whole and (2 * sum(map(of_a_record, cells)) >= min(width, 4) or source.is_record(line)):
+            if len(cells := source.cells(line)) >= width and source.is_dated(cells):
                 return False
-            if self._is_header(piece, line, opening):
+            if not source.names_in([line]) and self._is_header(piece, line, opening):
                 return True
         return any(LIKE_A_RECORD.search(line) and len(source.cells(line)) < 2 for line in opening[1:])
 

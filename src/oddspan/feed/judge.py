@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from oddspan.detect.exact import StepOutlier, StepVerdict, ranked
 from oddspan.detect.limits import StepBreach, breach_of, excess_of
-from oddspan.log.decision import Band, Decision, Explanation
+from oddspan.log.decision import LACKS_RECORDS, Band, Decision, Explanation
 from oddspan.log.values import encode_columns
 from oddspan.site.distances import distance_table
 from oddspan.site.model import Channel, Site, ranges_of
@@ -59,7 +59,7 @@ class CentralJudge:
         return Decision(
             number,
             "partial" if is_partial else "complete",
-            None,
+            LACKS_RECORDS if is_partial else None,
             0,
             int(np.count_nonzero(covered)),
             ranges_of(unreached) if is_partial else [],

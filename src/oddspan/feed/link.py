@@ -24,6 +24,8 @@ BATCH_VERDICTS: Final = 256
 BATCH_BYTES: Final = 1 << 18
 WINDOW: Final = 4
 """While the stations save, so many batches may be unsaved. Otherwise they get all, for its alarms."""
+STALLED_S: Final = 10.0
+"""Stations that save nothing for so long do not save, whatever they say."""
 REPEAT_S: Final = 2.0
 
 
@@ -32,6 +34,8 @@ class FeedLink:
         self._spool, self._wake = spool, wake
         self._client = PortClient[StationToGateway](site, KeptRevisions(spool.path.parent))
         self._fed = Fed(draw_id(), self._first())
+        self._saved_s = time.monotonic()
+        """When a verdict was last saved, or none was unsaved."""
         self._sent: dict[str, tuple[int, float]] = {}
         """By station, the first verdict of the last batch, and when that went."""
         self._beat = self._report()
@@ -64,24 +68,31 @@ class FeedLink:
     @property
     def room(self) -> int:
         """For further verdicts."""
-        if self.unsaved and (voice := self.voice) and voice.leads:
+        if (
+            self.unsaved
+            and time.monotonic() - self._saved_s < STALLED_S
+            and (voice := self.voice)
+            and voice.leads
+        ):
             sql = "SELECT length(body) FROM outbox ORDER BY serial DESC LIMIT 1"
             (size,) = self._spool.db.execute(sql).fetchone()
             if self.unsaved >= WINDOW * min(BATCH_VERDICTS, BATCH_BYTES // size + 1):
                 return 0
         return BATCH_VERDICTS
 
-    def deliver(self, standstill: str | None, warning: str | None) -> None:
+    def deliver(self, standstill: str | None, warning: str | None, recalls: int | None) -> None:
         """Forgets what is saved, and sends each station the next verdicts that it wants."""
         replies, before = self._client.replies.items(), self._fed
         receipts = {name: r.receipt for name, r in replies if r.receipt and r.receipt.start == before.start}
         first = max([self._first(), *(receipt.unsaved for receipt in receipts.values())])
+        if first > before.first or first == self._spool.state.serial:
+            self._saved_s = time.monotonic()
         if first > before.first:
             with self._spool.transaction():
                 self._spool.db.execute("DELETE FROM outbox WHERE serial < ?", (first,))
-        self._fed = Fed(before.start, first, [], standstill, warning, self._spool.state.asks)
+        self._fed = Fed(before.start, first, [], standstill, warning, self._spool.state.asks, recalls)
         self._beat, now_s = self._report(), time.monotonic()
-        if self._fed.asks != before.asks:
+        if (self._fed.asks, recalls) != (before.asks, before.recalls):
             self._send_beat()
         for station, receipt in receipts.items():
             wanted, (sent, sent_s) = max(receipt.wanted, first), self._sent.get(station, (-1, 0.0))

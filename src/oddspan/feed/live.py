@@ -9,6 +9,7 @@ import re
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from datetime import UTC, timedelta, tzinfo
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -27,8 +28,8 @@ from oddspan.site.formats.numerals import NOT_A_NUMBER, SET_MARK, BadNumber, Num
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sheet import SEPARATORS
 from oddspan.site.formats.sources import Batch, CsvSource, Written
-from oddspan.site.formats.text import heading, logger_format, of_a_record, shown, split_row
-from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times
+from oddspan.site.formats.text import heading, logger_format, shown, split_row
+from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime, zone_of
 from oddspan.site.held import HeldFile
 from oddspan.site.recording import Gauges
 from oddspan.site.settings import SLOTS_PER_SECOND, TIME_UNITS_US, ReadingsSettings, how_to_add, how_to_set
@@ -42,10 +43,12 @@ UNSET_US: Final = 10**15
 """September 2001. A clock that has not been set counts from 1970, 1980 or 2000."""
 PARTS: Final = 16
 """A batch that is refused is read again in so many."""
-_YEAR_US: Final = 366 * 86_400 * SECOND_US
+_HOUR_US: Final = 3600 * SECOND_US
+_YEAR_US: Final = 366 * 24 * _HOUR_US
 _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or {how_to_set('time_zone')}"
 _UNSET: Final = "is from a clock that has not been set"
 _UNDATED: Final = f"a live record needs its date and time; {how_to_set('time_column', 'start_time')}"
+_A_TIME: Final = re.compile(r"\d:\d\d|\d{8}|^[\s\d.,]+$")
 _OF_AN_IMPORT: Final = re.compile(r", or import with --[\w-]+")
 
 
@@ -222,7 +225,7 @@ class LiveSource(CsvSource):
 
     def is_dated(self, cells: list[str]) -> bool:
         """Whether the row has a time where this table has, whatever its other cells are."""
-        return any(map(of_a_record, cells[self.columns.clock[0] :][:1]))
+        return any(_A_TIME.search(cells[column]) for column in self.columns.clock)
 
     def names_in(self, lines: Sequence[str]) -> list[str]:
         """Of the sensors that these lines of a long table name."""
@@ -302,7 +305,7 @@ class LiveSource(CsvSource):
                     refused = Refused([*left], str(self.error(min(left), f"the time {shown(cell)} {cause}")))
                     rest = ["\n" if number in left else line for number, line in enumerate(lines, row)]
                     return [refused, *self._read(rest, row, task)]
-            if task.habits is None and (first_us != second_us).any():
+            if task.habits is None and stamps.local and _nears_autumn(second_us, zone_of(self.label, stated)):
                 raise NeedsHabits
             times, habits.trail = habits.trail.continued(
                 batches,
@@ -400,6 +403,15 @@ class LiveSource(CsvSource):
             if doubted.any() and not (self._kind and abs(marker) == FP2_LIMIT):
                 self.notices.append(f"taken as no reading: {markers.doubt(marker, [marker])}")
         return Taken(times[rows], sensors, values)
+
+
+def _nears_autumn(times: Times, zone: tzinfo | None) -> bool:
+    """Whether any lies within hours of a change of the clock, which only earlier records can show."""
+    hours = map(as_datetime, (np.unique(times // _HOUR_US) * _HOUR_US).tolist())
+    offsets = (
+        [(each + timedelta(hours=n)).astimezone(zone or UTC).utcoffset() for n in (-2, 4)] for each in hours
+    )
+    return any(before != after for before, after in offsets)
 
 
 def _recent_unit(cells: list[str], now_us: int) -> str | None:

@@ -226,6 +226,8 @@ class MqttSource:
                     self._doubts.add(
                         "the connection was lost; if the broker crashed, it may have lost messages"
                     )
+                elif self._broker.scheme == "mqtts":
+                    return "the connection to the broker was lost; it may refuse the client's certificate"
                 return "the connection to the broker was lost"
             self._acknowledge(client)
             if silent_s > SILENCE_S and not asked:

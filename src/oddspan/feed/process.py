@@ -77,6 +77,11 @@ class Feed:
             return "the feed is reading the log, which needs a leader that runs its release or a later one"
         return "no record has reached the feed yet" if self._spool.state.phase_us is None else None
 
+    @property
+    def recalls(self) -> int | None:
+        """The time from which it asks for the log's rounds."""
+        return self._rounds.recall.wanted_ms if self._digest else None
+
     def gather(self, now_s: float, at_once: bool = False) -> bool:
         """From the sources that are due, or `at_once` from all. Returns whether any has more to give."""
         due_s = time.monotonic()
@@ -110,6 +115,8 @@ class Feed:
                 self._revise(history, now_s)
             if voice.leads and voice.digest == digest:
                 self._compare(history, voice)
+        if voice.receipt and voice.receipt.recalled:
+            self._rounds.recall.take(voice.receipt.recalled)
         return not state.asks
 
     def _revise(self, history: History, now_s: float) -> None:
@@ -225,5 +232,5 @@ def _step(feed: Feed, link: FeedLink) -> bool:
         if not busy and (room := link.room):
             busy = feed.judge(now_s, link.known, voice.receipt.watched if voice.receipt else (), room)
         busy |= feed.is_behind
-    link.deliver(feed.standstill, feed.notices.summary)
+    link.deliver(feed.standstill, feed.notices.summary, feed.recalls)
     return busy

@@ -18,17 +18,14 @@ from oddspan.feed.spool import Layer
 Ints = NDArray[np.int64]
 
 
-def returning(times: Ints, sensors: Ints, last_us: Ints) -> NDArray[np.bool_]:
-    """Which records have another time than their sensor's one before. It updates each sensor's `last_us`.
-
-    The others are no rivals: their logger is merely faster than its times are fine.
-    """
-    order, found = np.argsort(sensors, kind="stable"), np.zeros(len(times), bool)
+def gaps_us(times: Ints, sensors: Ints, last_us: Ints) -> Ints:
+    """How long after its sensor's one before each record was taken. It updates each sensor's `last_us`."""
+    order, gaps = np.argsort(sensors, kind="stable"), np.zeros(len(times), np.int64)
     times, sensors = times[order], sensors[order]
     firsts = np.diff(sensors, prepend=-1) > 0
-    found[order] = times != np.where(firsts, last_us[sensors], np.roll(times, 1))
+    gaps[order] = times - np.where(firsts, last_us[sensors], np.roll(times, 1))
     last_us[sensors[firsts]] = times[np.roll(firsts, -1)]
-    return found
+    return gaps
 
 
 def behind(db: sqlite3.Connection, layer: int, times: Ints, sensors: Ints) -> NDArray[np.bool_]:

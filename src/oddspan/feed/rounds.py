@@ -11,7 +11,7 @@
 """
 
 from collections.abc import Iterator
-from itertools import groupby
+from itertools import groupby, takewhile
 from typing import Final
 
 import numpy as np
@@ -22,6 +22,7 @@ from oddspan.feed.cells import FIELDS, STEP_CELLS, Cells, OpenRound, packed
 from oddspan.feed.eras import Eras
 from oddspan.feed.live import AHEAD_US
 from oddspan.feed.notices import Notices
+from oddspan.feed.recall import Recall
 from oddspan.feed.reports import GaugeReports
 from oddspan.feed.spool import FeedSpool, draw_id
 from oddspan.log.decision import Decision, refused
@@ -45,6 +46,7 @@ class Rounds:
         self._spool, self._state, self._notices = spool, spool.state, notices
         self.cells = Cells(spool, notices, now_s)
         self._reports = GaugeReports(spool, self.cells)
+        self.recall = Recall(self.cells)
         self._started_s = now_s
         """Since when any record could come."""
         self._left_at = spool.state.head if brokered else None
@@ -54,6 +56,7 @@ class Rounds:
     def revise(self, history: History) -> None:
         """Call this before anything else too."""
         self._site = site = history.site
+        self._history = history
         self._reports.save()
         self.cells.revise(site)
         self._eras = Eras(self._state, history, self.cells)
@@ -86,7 +89,11 @@ class Rounds:
             if not (~np.isnan(self._eras.of(this).steps(this)) & ~this.covered).any():
                 self._mind_cold(this)
                 self._close(this)
-        had_late, late = bool(late), [this for this in late if this.opened_s is not None]
+        had_late = any(this.opened_s is None for this in late)
+        late = [this for this in late if this.opened_s is not None]
+        if not late:
+            self.recall.wanted_ms = None
+        late = list(takewhile(lambda this: self.recall.fill(this, self._history, now_s), late))
         for this, decision in zip(late, self._verdicts(late), strict=True):
             self._send(this.place, self._reports.added(this, decision))
             age_s = this.touched_s - cells.time_us(this.place) / SECOND_US
@@ -106,7 +113,7 @@ class Rounds:
         self._mind_silence(now_s)
         if late or timely:
             self._reports.tend()
-        return bool(had_late or timely or rivalled)
+        return bool(had_late or late or timely or rivalled)
 
     def _judge_rivals(self, now_s: float, size: int) -> bool:
         db, head, wait_s = self._spool.db, self._state.head or 0, min(self._late_s, USUAL_LATE_S[1])

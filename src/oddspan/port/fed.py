@@ -34,6 +34,8 @@ class Fed(Struct, frozen=True, omit_defaults=True):
     warning: str | None = None
     asks: tuple[Serial, Serial] | None = None
     """For a `LogPage`, after so many rounds and so many late verdicts."""
+    recalls: Annotated[int, Meta(ge=0, le=2**47)] | None = None
+    """It asks for the saved rounds from this time on, in Unix milliseconds."""
 
 
 class LogEntry(Struct, frozen=True, array_like=True):
@@ -57,6 +59,12 @@ class LogPage(Struct, frozen=True):
     late: list[LogEntry]
 
 
+class Recalled(Struct, frozen=True):
+    asked_ms: int
+    rounds: list[bytes]
+    """The first few, each an encoded `Decision`."""
+
+
 class Receipt(Struct, frozen=True, omit_defaults=True):
     start: int
     wanted: Serial
@@ -66,3 +74,4 @@ class Receipt(Struct, frozen=True, omit_defaults=True):
     watched: tuple[int, ...] = ()
     """The sensors whose values a round must keep."""
     page: LogPage | None = None
+    recalled: Recalled | None = None

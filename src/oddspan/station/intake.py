@@ -1,9 +1,11 @@
 """A station's side of a feed: its verdicts go into the queue in order, and receipts go back."""
 
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from contextlib import suppress
+from itertools import accumulate
 from typing import Final
 
 from oddspan.api.backend import Wanted
@@ -13,11 +15,13 @@ from oddspan.log.decision import Decision
 from oddspan.log.late import LATE, verdict_of
 from oddspan.log.reader import StoreReader
 from oddspan.log.status import ReplicaStatus
-from oddspan.port.fed import Fed, LogEntry, LogPage, Receipt
+from oddspan.port.fed import Fed, LogEntry, LogPage, Recalled, Receipt
 from oddspan.station.config_sync import ConfigSync
 
 PAGE_ENTRIES: Final = 512
 PAGE_RANGES: Final = 50_000
+RECALLED_ROUNDS: Final = 64
+RECALLED_BYTES: Final = 1 << 18
 
 
 def entry_of(decision: Decision, digest: bytes = b"") -> LogEntry:
@@ -41,6 +45,7 @@ class Intake:
         self.receipt: Receipt | None = None
         self._config, self._peer, self._wanted = config, 0, 0
         self._page: LogPage | None = None
+        self._recalled: Recalled | None = None
         self._offered: deque[Future[bool]] = deque()
         self._taken: list[Decision] = []
         """These two are the unsaved verdicts just before the wanted one."""
@@ -72,20 +77,38 @@ class Intake:
         return bool(taken)
 
     def answer(self, reader: StoreReader, status: ReplicaStatus) -> None:
-        """Reads the page that the feed asks for. A verdict that is still to be saved would be missing."""
+        """Reads what the feed asks for. The other stations are asked to mend a record that is damaged."""
+        with suppress(StoreError):
+            self._read_page(reader, status)
+            self._recall(reader, status)
+
+    def _recall(self, reader: StoreReader, status: ReplicaStatus) -> None:
+        if (asked_ms := self.fed.recalls if self.fed else None) is None:
+            self._recalled = None
+        elif not (self._recalled and self._recalled.asked_ms == asked_ms):
+
+            def time_ms(number: int) -> int:
+                return next((each or 0 for _, each in reader.unchecked_times(range(number, number + 1))), 0)
+
+            first = bisect_left(range(status.rounds), asked_ms, key=time_ms)
+            bodies = [each.body for each in reader.rounds(first, RECALLED_ROUNDS)]
+            count = bisect_left([*accumulate(map(len, bodies))], RECALLED_BYTES) + 1
+            self._recalled = Recalled(asked_ms, bodies[:count])
+
+    def _read_page(self, reader: StoreReader, status: ReplicaStatus) -> None:
+        """A verdict that is still to be saved would be missing."""
         asked, page = self.fed.asks if self.fed else None, self._page
         if page and (page.asked, page.last_loss) == (asked, status.last_loss):
             return
         self._page = None
         leads = status.leader == status.name and status.pair and status.serving
         if asked and leads and not (status.pending or self._offered or self._taken):
-            with suppress(StoreError):  # The other stations are asked to mend it.
-                rounds = (Decision.decode(each.body, False) for each in reader.rounds(asked[0], PAGE_ENTRIES))
-                late = (
-                    entry_of(verdict_of(each), bytes.fromhex(each.id.removeprefix(LATE)))
-                    for each in reader.late(asked[1], PAGE_ENTRIES)
-                )
-                self._page = LogPage(asked, status.last_loss, _bounded(map(entry_of, rounds)), _bounded(late))
+            rounds = (Decision.decode(each.body, False) for each in reader.rounds(asked[0], PAGE_ENTRIES))
+            late = (
+                entry_of(verdict_of(each), bytes.fromhex(each.id.removeprefix(LATE)))
+                for each in reader.late(asked[1], PAGE_ENTRIES)
+            )
+            self._page = LogPage(asked, status.last_loss, _bounded(map(entry_of, rounds)), _bounded(late))
 
     def owed(self, wanted: Wanted | None) -> list[int]:
         """The feed's peer, if the `receipt` has changed."""
@@ -98,7 +121,7 @@ class Intake:
                 self._forget()
         before, unsaved = self.receipt, self._wanted - len(self._offered) - len(self._taken)
         watched = wanted.sensors if wanted else ()
-        self.receipt = Receipt(self.fed.start, self._wanted, unsaved, watched, self._page)
+        self.receipt = Receipt(self.fed.start, self._wanted, unsaved, watched, self._page, self._recalled)
         return [self._peer] * (self.receipt != before)
 
     def _forget(self) -> None:

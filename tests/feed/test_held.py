@@ -1,0 +1,132 @@
+"""Every line gives its records or is held, and a held one's cause stays in the status."""
+
+import json
+
+import pytest
+
+from harness.feeds import append, readings, wired_site
+from oddspan.feed import live, notices
+
+TIME = "2027-03-25T08:00:00Z"
+RECORDS = [json.dumps({"sensor": f"H{n}", "value": 600 + n, "time": TIME}) for n in range(1, 9)]
+VALUES = list(range(601, 609))
+PAIRS = ", ".join(f'"H{n}": {600 + n}' for n in range(1, 9))
+
+
+@pytest.mark.parametrize(
+    ("payload", "warning"),
+    [
+        (f"[{','.join(RECORDS)}, " + '{"sensor": "H1", "value": 1}]', "has no time"),
+        ("\n".join(RECORDS), ""),
+        ("\n".join([*RECORDS[:4], '{"sensor": "H1", "val', *RECORDS[4:]]), "is not JSON"),
+        (f'{{"time": "{TIME}", {PAIRS}, "meta": {{"rssi": -70}}}}', "nested values are not read"),
+        ("\n".join(["H1,601,unset", *(f"H{n},{600 + n},{TIME}" for n in range(1, 9))]), "'H1,601,unset'"),
+    ],
+    ids=range(5),
+)
+def test_a_fault_in_a_message_holds_only_its_own_record(begin, path, payload, warning):
+    bench, _ = begin(path.parent)
+    bench.hear(("all", payload))
+    assert [readings(each) for each in bench.run()] == [VALUES]
+    bench.restart()
+    bench.run()
+    assert warning in bench.warning and bench.warning.endswith("revised: 1") == bool(warning)
+    assert "missing =" not in bench.warning
+
+
+@pytest.mark.parametrize("word", ["nan", "-nan", "NAN", "nan(ind)", "inf", "-Infinity", "1e999"])
+def test_a_failed_gauge_s_word_in_json_costs_only_its_reading(begin, path, word):
+    bench, _ = begin(path.parent)
+    bench.hear(("all", f'{{"time": "{TIME}", {PAIRS.replace("608", word)}}}'))
+    assert [readings(each) for each in bench.run(15)] == [VALUES[:7]]
+
+
+def test_no_depth_of_json_ends_the_feed(begin, path):
+    bench, _ = begin(path.parent)
+    bench.hear(*(("H1", f'{{"time": "{TIME}", "value": {"[" * n}{"]" * n}}}') for n in range(850, 1010)))
+    bench.hear(("all", "\n".join(RECORDS).join("[]").replace("\n", ",")))
+    assert [readings(each) for each in bench.run()] == [VALUES] and bench.warning.endswith("revised: 160")
+
+
+def test_an_error_that_nobody_foresaw_holds_only_its_line(begin, path, monkeypatch):
+    bench, logger = begin(at=3)
+    read = live.read_stamps
+    with monkeypatch.context() as patch:
+        patch.setattr(live, "read_stamps", lambda x, *rest: 1 / 0 if logger.stamp(1) in x else read(x, *rest))
+        append(path, logger.header + logger.lines(range(3)))
+        assert [each.covered for each in bench.run(15)] == [8, 0, 8] and "ZeroDivisionError" in bench.warning
+    bench.restart()
+    assert [readings(each) for each in bench.run()] == [logger.values(1)]
+
+
+@pytest.mark.parametrize("time", ["1970-01-01T00:00:02Z", "1970-01-01T00:00:15Z", "2000-01-01T00:00:15Z"])
+@pytest.mark.parametrize("first", [False, True])
+def test_a_record_from_an_unset_clock_is_held_and_shifts_no_round(begin, path, time, first):
+    bench, logger = begin(at=2, start_s=1805961620)
+    unset, sound = logger.lines([9]).replace(logger.stamp(9), time), logger.lines([0])
+    for text in logger.header, *([unset, sound] if first else [sound, unset]), logger.lines([1]):
+        append(path, text)
+        bench.run()
+    assert [each.time_ms // 1000 for each in bench.verdicts()] == [1805961620, 1805961650]
+    assert "has not been set" in bench.warning
+
+
+@pytest.mark.parametrize("form", ["long", "wide", "message"])
+def test_an_unknown_sensor_s_records_wait_for_the_revision_that_adds_it(begin, path, tmp_path, form):
+    bench, _ = begin(path.parent)
+    names = [f"H{n}" for n in range(2, 10)]
+    if form == "message":
+        bench.hear(("all", json.dumps({"time": TIME, **dict.fromkeys(names, 600)})))
+    elif form == "long":
+        append(path, "time,sensor,value\n" + "".join(f"{TIME},{name},600\n" for name in names))
+    else:
+        append(path, f"time,{','.join(names)}\n{TIME}{',600' * 8}\n")
+    assert [each.covered for each in bench.run(15)] == [7] and "'H9' is not in sensors.csv" in bench.warning
+    bench.revise(wired_site(tmp_path / "revised", sensors=9))
+    assert [(each.tick, each.covered) for each in bench.run(15)] == [(0, 8)] and "H9" not in bench.warning
+
+
+def test_a_toa5_field_that_is_nearly_a_sensor_s_name_is_named(begin, path):
+    bench, logger = begin()
+    fields = ",".join(logger.names).replace("H8", "H8_Avg")
+    append(path, f"TOA5,Pier\nTIMESTAMP,{fields}\nTS{',ue' * 8}\n{',Smp' * 8}\n{logger.lines([0])}")
+    assert [each.covered for each in bench.run(15)] == [7] and "'H8_Avg' feeds no sensor" in bench.warning
+
+
+def test_a_cause_outlasts_the_hour_until_from_passes_its_lines_over(begin, path, monkeypatch):
+    bench, logger = begin()
+    append(path, f"{logger.header}noon{',600' * 8}\n")
+    bench.run()
+    monkeypatch.setattr(notices, "SHOWN_S", -1)
+    assert "'noon' is not a date" in bench.warning
+    bench.close()
+    bench, _ = begin(since=logger.stamp(1))
+    assert bench.run() == [] and not bench.warning
+
+
+def test_a_backlog_is_not_lost_to_a_start_under_a_slow_clock(begin, path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    append(path, logger.lines([1, 2]))
+    for step_s, count in (-600, 0), (660, 2):
+        bench.now_s += step_s
+        bench.restart()
+        assert len(bench.run()) == count
+
+
+def test_records_that_came_before_the_machine_s_clock_was_set_are_judged_then(begin, path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([100]))
+    assert bench.run() == [] and "lies ahead" in bench.warning
+    bench.now_s += 3000
+    bench.feed.set_clock(3000)
+    assert [readings(each) for each in bench.run()] == [logger.values(100)] and not bench.warning
+
+
+def test_a_time_that_lay_ahead_does_not_come_true_while_no_station_is_up(begin, path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([100]))
+    bench.feed.gather(bench.now_s)
+    bench.now_s += 3000
+    assert bench.run() == [] and "lies ahead" in bench.warning

@@ -1,0 +1,165 @@
+"""What a record means depends only on its own logger and the site."""
+
+import json
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from harness.feeds import append, readings, wired_site
+
+NORTH, SOUTH = ["H1", "H2", "H3", "H4"], ["H5", "H6", "H7", "H8"]
+TIME = "2027-03-25T08:00:00Z"
+BASELINES = {"zero": 500, "per_kelvin": 5}
+
+
+def wide(time, names, value=600, **more):
+    return json.dumps({"time": time, **dict.fromkeys(names, value), **more})
+
+
+def long(time, names, value, separator=","):
+    rows = [("time", "sensor", "value"), *((time, name, value) for name in names)]
+    return "".join(separator.join(row) + "\n" for row in rows)
+
+
+def test_a_logger_whose_clock_is_ahead_costs_another_none_of_its_backlog(begin, path):
+    bench, logger = begin(path.parent, at=32)
+    for n in range(32):
+        bench.hear(
+            ("pier/north", wide(logger.stamp(n + 120), NORTH)), ("pier/south", wide(logger.stamp(n), SOUTH))
+        )
+    assert [each.covered for each in bench.run(15)] == [4] * 32 and "lies ahead" in bench.warning
+
+
+@pytest.mark.parametrize(("separator", "south"), [(",", [605] * 4), (";", [])])
+def test_one_logger_s_decimal_comma_makes_no_thousands_of_another_s_point(begin, path, separator, south):
+    bench, _ = begin(path.parent)
+    append(path.with_name("north.csv"), long(TIME, NORTH, "601,2", ";"))
+    bench.run()
+    append(path.with_name("south.csv"), long(TIME, SOUTH, "605.325", separator))
+    assert readings(bench.run(15)[-1]) == [601] * 4 + south
+    assert ("set decimal_mark" in bench.warning) == (not south)
+
+
+def test_one_logger_s_order_of_dates_decides_nothing_for_another(begin, path):
+    bench, _ = begin(path.parent, start_s=datetime(2027, 4, 3, 8, tzinfo=UTC).timestamp())
+    append(path.with_name("north.csv"), long("31/03/2027 08:00:00", NORTH, "601"))
+    append(path.with_name("south.csv"), long("04/03/2027 08:00:00", SOUTH, "605"))
+    assert [readings(each) for each in bench.run(15)] == [[601] * 4] and "set date_order" in bench.warning
+
+
+def test_a_held_line_is_read_once_a_later_one_shows_its_logger_s_decimal_mark(begin, path):
+    bench, logger = begin(at=1)
+    append(path, f"{logger.header.replace(',', ';')}{logger.stamp(0)}{';601,125' * 8}\n")
+    assert bench.run() == []
+    append(path, f"{logger.stamp(1)}{';602,25' * 8}\n")
+    assert [readings(each) for each in bench.run(15)] == [[601] * 8, [602] * 8] and not bench.warning
+
+
+def test_two_loggers_with_one_header_each_keep_the_hours_of_autumn_apart(begin, path):
+    start_s = datetime(2027, 10, 30, 23, tzinfo=UTC).timestamp()
+    more = '[readings]\ntime_zone = "Europe/Berlin"'
+    bench, _ = begin(path.parent, at=24, more=more, round_seconds=600, start_s=start_s)
+    for first in range(0, 24, 3):
+        for name, sensors in ("north", NORTH), ("south", SOUTH):
+            times = (datetime.fromtimestamp(start_s + 600 * n, ZoneInfo("Europe/Berlin")) for n in range(24))
+            tables = [long(f"{time:%F %T}", sensors, str(600 + n)) for n, time in enumerate(times)]
+            rest = (each.partition("\n")[2] for each in tables[first + 1 : first + 3])
+            path.with_name(f"{first:02}-{name}.csv").write_text(tables[first] + "".join(rest))
+    assert [readings(each) for each in bench.run(60)] == [[600 + n] * 8 for n in range(24)]
+
+
+def test_seconds_and_milliseconds_may_come_together(begin, path):
+    bench, logger = begin(path.parent)
+    start = int(logger.start_s)
+    bench.hear(("pier/north", wide(1000 * start, NORTH)), ("pier/east", wide(1000 * start + 40, ["H5"])))
+    bench.hear(("pier/south", wide(start, SOUTH[1:])))
+    assert [(each.time_ms, each.covered) for each in bench.run(15)] == [(1000 * start, 8)]
+
+
+def test_a_unix_time_that_also_spells_an_old_date_is_read(begin, path):
+    bench, _ = begin(path.parent, start_s=1805201530)
+    bench.hear(("all", wide(1805201530, NORTH + SOUTH)))
+    assert [each.time_ms for each in bench.run()] == [1805201530_000]
+
+
+@pytest.mark.parametrize(
+    ("value", "more", "wanted"),
+    [
+        ('"604,300"', '[readings]\ndecimal_mark = ","', [604]),
+        ("604.300", '[readings]\ndecimal_mark = ","', [604]),
+        ('"604,3"', "", [604]),
+        ('"604,300"', "", []),
+    ],
+)
+def test_a_decimal_comma_in_a_message_goes_by_the_site_s_setting(begin, path, value, more, wanted):
+    bench, _ = begin(path.parent, more=more)
+    bench.hear(("H1", f'{{"value": {value}, "time": "{TIME}"}}'), ("H2", f'H2,"601",{TIME}'))
+    assert readings(bench.run(15)[0]) == [*wanted, 601]
+    assert ("set decimal_mark" in bench.warning) == (not wanted)
+
+
+@pytest.mark.parametrize(
+    ("warmth", "wanted", "warning"),
+    [
+        ({"temperature_F": 68}, [], "is in F"),
+        ({"temperature_F": 68, "temperature_C": 20}, [1], ""),
+        ({"temp_cpu": 48, "temperature": 20}, [1], ""),
+        ({"temp_cpu": 48}, [], "no temperature"),
+    ],
+)
+def test_only_a_message_s_own_temperature_in_celsius_counts(begin, path, warmth, wanted, warning):
+    bench, _ = begin(path.parent, columns=BASELINES)
+    bench.hear(("H1", json.dumps({"time": TIME, **warmth, "value": 601})))
+    assert readings(bench.run(15)[0]) == wanted
+    assert warning in bench.warning and bool(warning) == bool(bench.warning)
+
+
+@pytest.mark.parametrize("site_unit", ["", 'unit = "um/m"'])
+def test_a_logger_with_another_unit_is_held_until_the_site_passes_its_label(begin, path, tmp_path, site_unit):
+    bench, _ = begin(path.parent, more=site_unit)
+    for name, sensors, unit in ("north", NORTH, "um/m"), ("south", SOUTH, "mm/m"):
+        header = ",".join(f"{each} ({unit})" for each in sensors)
+        append(path.with_name(f"{name}.csv"), f"time,{header}\n{TIME}{',600' * 4}\n")
+        bench.run()
+        bench.restart()
+    assert [each.unreached for each in bench.run(15)] == [[(4, 8)]]
+    assert "H1 in um/m and H5 in mm/m" in bench.warning.replace("H4 in", "H1 in")
+    bench.revise(wired_site(tmp_path / "revised", more='[readings]\nignore_units = ["mm/m"]'))
+    assert [each.covered for each in bench.run()] == [8]
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_a_folder_s_temperatures_are_not_its_readings(begin, path, named):
+    warmth = path.with_name("air.csv" if named else "temperatures.csv")
+    bench, logger = begin(path.parent, columns=BASELINES, temperatures=(str(warmth),) * named)
+    for file, value in (warmth, ",20"), (path.with_name("readings.csv"), ",601"):
+        append(file, f"{logger.header}{TIME}{value * 8}\n")
+        bench.run()
+    assert [readings(each) for each in bench.verdicts()] == [[1] * 8] and not bench.warning
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time,sensor,value,unit,temperature\n" + "".join(f"{TIME},H{n},601,um/m,20\n" for n in range(1, 9)),
+        "time,sensor,value,temp_cpu,temperature\n" + "".join(f"{TIME},H{n},601,48,20\n" for n in range(1, 9)),
+        f"time,{','.join(NORTH + SOUTH)},temperature\n{TIME}{',601' * 8},20\n",
+        f"time,Temp (°C),{','.join(NORTH + SOUTH)}\n{TIME},20{',601' * 8}\n",
+        wide(TIME, NORTH + SOUTH, 601, temperature=20),
+    ],
+    ids=range(5),
+)
+def test_a_temperature_beside_the_readings_needs_no_option(begin, path, text):
+    bench, _ = begin(path.parent, columns=BASELINES)
+    bench.hear(("all", text)) if text.startswith("{") else append(path, text)
+    assert [readings(each) for each in bench.run()] == [[1] * 8] and "kept" not in bench.warning
+
+
+def test_a_wide_file_s_temperature_yields_to_a_source_of_temperatures(begin, path):
+    warmth = path.with_name("air.csv")
+    bench, logger = begin(columns=BASELINES, temperatures=(str(warmth),))
+    append(path, f"{logger.header.strip()},temperature\n{TIME}{',601' * 8},48\n")
+    bench.run()
+    append(warmth, f"{logger.header}{TIME}{',20' * 8}\n")
+    assert [readings(each) for each in bench.run()] == [[1] * 8]

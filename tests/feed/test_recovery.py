@@ -1,0 +1,123 @@
+"""Each record is judged once, and by its own time's baseline, across revisions, restores and new folders."""
+
+import pytest
+
+from harness.feeds import append, readings, wired_site
+from oddspan.log.values import values_of
+from oddspan.site.load import load_site
+
+
+def long(logger, records, sensors=range(8)):
+    rows = (f"{logger.stamp(r)},H{n + 1},{logger.values(r)[n]}\n" for r in records for n in sensors)
+    return "time,sensor,value\n" + "".join(rows)
+
+
+def saved(bench, seconds=15):
+    """The verdicts that a run adds, which the log then saves."""
+    verdicts = bench.run(seconds)
+    bench.save()
+    return verdicts
+
+
+@pytest.mark.parametrize("loses_folder", [False, True])
+def test_a_backlog_is_judged_by_the_zeros_of_its_own_rounds(begin, path, tmp_path, loses_folder):
+    bench, logger = begin(path.parent, at=1)
+    append(path, long(logger, [0], range(4)))
+    saved(bench)
+    bench.revise(wired_site(tmp_path / "revised", columns={"zero": 200}))
+    append(path, long(logger, [1], range(4)))
+    saved(bench)
+    if loses_folder:
+        bench.lose_folder()
+    append(path.with_name("south.csv"), long(logger, [0, 1], range(4, 8)))
+    wanted = [(0, logger.values(0)), (1, [each - 200 for each in logger.values(1)])]
+    assert [(each.revision, readings(each)) for each in saved(bench)] == wanted
+
+
+def test_a_restore_that_numbers_added_sensors_anew_gives_each_its_own_readings(begin, path, tmp_path):
+    def roster(*added):
+        folder = wired_site(tmp_path / "-".join(added)).folder
+        append(folder / "sensors.csv", "".join(f"{name},strain,0,0,0\n" for name in sorted(added)))
+        return load_site(folder, live=True)
+
+    bench, logger = begin()
+    bench.run()
+    backup = bench.backup()
+    for added in ["Z"], ["Z", "A"]:
+        bench.revise(roster(*added))
+    append(path, f"time,A,Z\n{logger.stamp(0)},600,400\n")
+    saved(bench)
+    bench.restore(backup)
+    bench.revise(roster("A", "Z"))
+    (verdict,) = saved(bench)
+    names = bench.history.site.names
+    assert {names[n]: each.value for n, each in values_of(verdict).items()} == {"A": 600, "Z": 400}
+
+
+def test_a_loss_that_cost_no_verdict_has_none_judged_again(begin, path, tmp_path):
+    bench, logger = begin(at=40)
+    append(path, logger.header + logger.lines(range(40)))
+    saved(bench)
+    bench.revise(wired_site(tmp_path / "revised", columns={"zero": 200}))
+    bench.restore(bench.backup())
+    assert saved(bench) == []
+
+
+def test_a_restore_brings_back_the_late_verdicts_on_rounds_that_it_kept(begin, path):
+    bench, logger = begin(path.parent, at=4)
+    append(path, long(logger, range(4), range(4)))
+    saved(bench)
+    backup = bench.backup()
+    append(path.with_name("south.csv"), long(logger, range(4), range(4, 8)))
+    append(path, f"{logger.stamp(1)},H1,900\n")
+    lost = [(each.name, readings(each)) for each in saved(bench)]
+    bench.restore(backup)
+    assert len(lost) == 5 and [(each.name, readings(each)) for each in saved(bench)] == lost
+    bench.restore(bench.backup())
+    assert saved(bench) == []
+
+
+def test_a_backup_without_rounds_gets_them_all(begin, path):
+    bench, logger = begin(at=3)
+    backup = bench.backup()
+    append(path, logger.header + logger.lines(range(3)))
+    saved(bench)
+    bench.restore(backup)
+    saved(bench)
+    assert [readings(each) for each in bench.rounds] == [logger.values(n) for n in range(3)]
+
+
+@pytest.mark.parametrize("since", [None, "2027-03-25T08:00:30Z"])
+def test_a_new_folder_judges_just_what_the_log_lacks(begin, path, since):
+    bench, logger = begin(path.parent, at=40, since=since)
+    append(path, long(logger, range(40), range(6)))
+    last = saved(bench)[-1]
+    bench.lose_folder()
+    assert saved(bench) == []
+    append(path.with_name("tower.csv"), long(logger, [39, 40], [6, 7]))
+    late, timely = saved(bench)
+    assert (late.name, readings(late)) == (last.name, logger.values(39))
+    assert (timely.clock, timely.tick, timely.covered) == (last.clock, last.tick + 1, 2)
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_a_gauge_that_sticks_is_reported_through_restarts_and_however_late(begin, path, late):
+    bench, logger = begin(path.parent, at=200)
+    append(path, long(logger, range(200), [0]) if late else "")
+    bench.run(15)
+    lines = [f"{logger.stamp(n)},{logger.values(n)[7] if n < 160 else 600}\n" for n in range(200)]
+    for text in "time,H8\n" + "".join(lines[:170]), "".join(lines[170:]):
+        append(path.with_name("south.csv"), text)
+        bench.run(15)
+        bench.restart()
+    assert {sensor for each in bench.verdicts() for sensor, stuck in each.motions if stuck} == {7}
+
+
+def test_what_is_being_learnt_outlasts_a_restart(begin, path, tmp_path):
+    bench, logger = begin(at=61, more="[learning]\nall = true")
+    append(path, logger.header + logger.lines(range(60)))
+    bench.run()
+    bench.restart()
+    bench.revise(wired_site(tmp_path / "revised"))
+    append(path, logger.lines([60]))
+    assert [len(each.lines) for each in bench.run()] == [8]

@@ -1,0 +1,163 @@
+"""However a file is rotated, its unread lines are found, and the next file keeps its head."""
+
+import bz2
+import gzip
+import lzma
+import os
+import shutil
+
+import pytest
+
+from harness.feeds import append, readings
+
+
+def assert_all_judged(bench, logger, records):
+    bench.run(20)
+    assert [readings(each) for each in bench.verdicts() if each.covered] == [*map(logger.values, records)]
+
+
+def test_a_logger_that_writes_on_at_its_old_place_after_a_truncation_is_followed(begin, path):
+    bench, logger = begin(at=6)
+    with path.open("w", buffering=1) as file:
+        file.write(logger.header)
+        for number in range(3):
+            file.write(logger.lines([2 * number, 2 * number + 1]))
+            bench.run()
+            os.truncate(path, 0)
+            bench.restart()
+    assert_all_judged(bench, logger, range(6))
+
+
+@pytest.mark.parametrize(
+    "first",
+    ["ERR", "03,604\n", "noon,1,2,3,4,5,6,7,8\n", "2099-01-01T00:00:00Z,1,2,3,4,5,6,7,8\n", "# restarted\n"],
+)
+def test_whatever_a_headless_file_begins_with_its_records_keep_the_head_before(begin, path, first):
+    bench, logger = begin(at=4)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    path.rename(path.with_name("pier.csv.1"))
+    append(path, f"{logger.stamp(1)}{',ERR' * 8}\n" if first == "ERR" else first)
+    for record in 2, 3:
+        append(path, logger.lines([record]))
+        bench.run()
+        bench.restart()
+    assert_all_judged(bench, logger, [0, 2, 3])
+
+
+def test_a_remark_that_looks_like_a_header_costs_no_later_line(begin, path):
+    bench, logger = begin(at=2)
+    for text in logger.header, logger.lines([0]), "time,H1\n", logger.lines([1]):
+        append(path, text)
+        bench.run()
+    assert_all_judged(bench, logger, range(2))
+
+
+def test_a_header_that_names_other_things_is_not_read_as_the_one_before(begin, path):
+    bench, logger = begin(at=2)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    path.write_text("Zeit,a,b,c,d,e,f,g,h\n" + logger.lines([1]))
+    assert_all_judged(bench, logger, [0])
+    assert "no header row" in bench.warning
+
+
+def test_a_sound_header_below_an_unreadable_table_is_read(begin, path):
+    bench, logger = begin(at=2)
+    for text in logger.lines([0]), logger.header, logger.lines([1]):
+        append(path, text)
+        bench.run()
+    assert_all_judged(bench, logger, [1])
+
+
+def test_a_file_in_a_fed_folder_keeps_its_head_through_a_rotation(begin, path):
+    bench, logger = begin(path.parent, at=2)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    path.rename(path.with_name("pier.csv.1"))
+    bench.run()
+    append(path, logger.lines([1]))
+    assert_all_judged(bench, logger, range(2))
+
+
+def packing(suffix, module):
+    def rotate(path, number):
+        path.with_name(f"pier.csv.{number}{suffix}").write_bytes(module.compress(path.read_bytes()))
+        path.unlink()
+
+    return rotate
+
+
+def moving(name):
+    def rotate(path, number):
+        (copy := path.parent / name.format(number)).parent.mkdir(exist_ok=True)
+        shutil.move(path, copy)
+
+    return rotate
+
+
+ROTATIONS = {
+    "gz": packing(".gz", gzip),
+    "bz2": packing(".bz2", bz2),
+    "xz": packing(".xz", lzma),
+    "numbered": moving("pier-{}.csv"),
+    "into a folder": moving("old/pier.csv.{}"),
+    "beside its folder": moving("../old/pier.csv.{}"),
+}
+
+
+@pytest.mark.parametrize("kind", ROTATIONS)
+def test_lines_that_were_rotated_away_twice_while_the_feed_was_down_are_found(begin, path, kind):
+    bench, logger = begin(at=6)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    for number in 1, 2:
+        append(path, logger.lines([2 * number - 1]))
+        ROTATIONS[kind](path, number)
+        append(path, logger.lines([2 * number]))
+    bench.restart()
+    assert_all_judged(bench, logger, range(5))
+    assert not bench.warning
+
+
+def test_lines_are_found_in_a_copy_though_the_new_file_begins_as_the_old_one_did(begin, path):
+    bench, logger = begin(at=2)
+    append(path, logger.header)
+    bench.run()
+    append(path, logger.lines([0]))
+    shutil.copy(path, path.with_name("pier.csv.1"))
+    path.write_text(logger.header + logger.lines([1]))
+    assert_all_judged(bench, logger, range(2))
+
+
+def test_the_file_that_a_link_has_left_is_read_to_its_end(begin, path):
+    bench, logger = begin(at=3)
+    (days := path.parent / "days").mkdir()
+    append(days / "monday.csv", logger.header + logger.lines([0]))
+    path.symlink_to("days/monday.csv")
+    bench.run()
+    append(days / "monday.csv", logger.lines([1]))
+    append(days / "tuesday.csv", logger.header + logger.lines([2]))
+    path.unlink()
+    path.symlink_to("days/tuesday.csv")
+    bench.restart()
+    assert_all_judged(bench, logger, range(3))
+
+
+def test_another_logger_s_file_is_never_taken_for_a_copy(begin, path):
+    bench, logger = begin(at=3)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    (other := path.parent.with_name("other bridge")).mkdir()
+    for file in other / "pier.csv", other / "pier.csv.1", path.with_name("pier-2.csv"):
+        append(file, logger.header + logger.lines([2]))
+    path.write_text(logger.header + logger.lines([1]))
+    bench.restart()
+    assert_all_judged(bench, logger, range(2))
+    assert "no copy of it is found; any lines that it had after row 2 are lost" in bench.warning
+
+
+def test_a_folder_in_a_fed_folder_is_named(begin, path):
+    bench, _ = begin(path.parent)
+    path.with_name("january").mkdir()
+    assert bench.run() == [] and "january is not read" in bench.warning
