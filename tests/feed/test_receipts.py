@@ -1,16 +1,24 @@
 """A feed's verdicts at the stations."""
 
+import asyncio
+import sqlite3
 from concurrent.futures import Future
+from contextlib import closing
 from types import SimpleNamespace
 
+import pytest
 from msgspec import structs
 
 from harness.feeds import append, wired_site
 from harness.log.stations import Stations
 from harness.log.workload import named
-from oddspan.feed import link
+from harness.processes import until
+from oddspan.errors import UserError
+from oddspan.feed import link, process
+from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.log.decision import refused
 from oddspan.port.fed import Fed, FedVerdict
+from oddspan.port.messages import Notice, StationToGateway
 from oddspan.site.history import History
 from oddspan.station.intake import Intake
 
@@ -75,3 +83,36 @@ def test_a_leader_that_saves_nothing_holds_up_no_verdict_for_long(begin, path, m
     assert own.room == 0
     monkeypatch.setattr(link, "STALLED_S", 0)
     assert own.room > 0
+
+
+def test_a_feed_that_starts_beside_a_lone_station_takes_up_the_revisions_that_it_has_kept(
+    begin, tmp_path, monkeypatch
+):
+    bench, _ = begin()
+    first = bench.history
+    bench.revise(wired_site(tmp_path / "revised", sensors=9))
+    monkeypatch.setattr(link, "Uplink", lambda *_: SimpleNamespace(send=lambda *_: None))
+
+    def hearing(reply):
+        own = link.FeedLink(SimpleNamespace(peer_name=str), first.site, bench.spool, lambda: None)
+        own._receive("a", reply)
+        return own.history
+
+    revisions = [Notice(bench.history.revisions[1], 0)]
+    hearing(structs.replace(bench.voice, term=3, revisions=revisions))
+    until((bench.spool.path.parent / "revisions").exists)
+    assert hearing(StationToGateway(0, log="log", alone=True, digest=first.digests[0])).site.revision == 1
+
+
+def test_only_damage_is_called_damage(tmp_path, monkeypatch):
+    async def serve(*_):
+        with closing(FeedSpool(tmp_path)) as spool:
+            spool.db.execute("INSERT INTO memory VALUES ('a', 1), ('a', 2)")
+
+    monkeypatch.setattr(process, "_serve", serve)
+    monkeypatch.setattr(process, "run_process", lambda name, main: asyncio.run(main()))
+    with pytest.raises(sqlite3.IntegrityError):
+        process.run_feed(None, tmp_path, None)
+    (tmp_path / FILE).write_bytes(b"damage" * 1000)
+    with pytest.raises(UserError, match="is damaged"):
+        process.run_feed(None, tmp_path, None)

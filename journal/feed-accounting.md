@@ -1,0 +1,50 @@
+# A feed reads each logger by itself, holds what it cannot read, and asks the log what it covers
+
+## The problem
+
+Kills and cuts lost no record, but ordinary loggers did. Over forty bugs had two causes. The feed pooled its guesses among loggers and deleted what it
+could not place. And it inferred what the log held, from one time that any station had told it. [bugs/](bugs/) has a file for each.
+
+Two rules replace that. What a line means depends only on its own logger and the site. Every line gives its records, or is passed over by a rule of the
+manual, or is held with its cause.
+
+## Who is a logger
+
+| option | outcome |
+|---|---|
+| Each file or topic | Not built. A logger that drops a file every half hour would have to prove its date order each time, and would lose autumn's hour between two files |
+| The file's name without its digits | Not built. `logger1-0301.csv` and `logger2-0301.csv` would be one |
+| **Its source, its header and its sensors** | Chosen. A sensor is wired to one logger. If that guess fails, a habit is lacking and a line is held, but none is misread |
+
+Messages of different loggers are still read together where each can mean only one thing, as a large site sends 6,000 a round.
+Markers such as 999 are still weighed by the whole channel's values, since those show what its gauges can read.
+
+## What the log covers
+
+| option | outcome |
+|---|---|
+| Offer every kept verdict again after a restore, as the log saves each once | Not built. It does nothing for a new folder, and live rounds would wait behind up to a million old ones |
+| Ask for each time as its records come | Not built. The log has no index of late verdicts by time, and every round would wait for an answer |
+| **Read one short entry for each round and late verdict, once** | Chosen. Only a leader with nothing left to save answers. The entries also give a new folder the log's clock, its grid and each round's revision |
+
+A leader of 0.4.0 does not answer. So in a rolling upgrade a feed that has lost its folder, or whose log was restored, waits for an upgraded leader and says so.
+A feed that keeps its folder never asks.
+
+## A file's encoding
+
+A byte-order mark or the site's `encoding` was to decide alone. But a logger that writes UTF-16 puts no mark into the file after a truncation, and lines are cut
+before any station has told the site. So UTF-16 and -32 are still told by their zeros, with the same call as for any other file. Leading zeros are skipped first.
+
+## What the trials found
+
+`python -m benchmarks.feed_trials` knows each true value. Its stations and its broker are stand-ins. Once the known bugs were fixed, 8 of its first 40 seeds
+failed, 5 of the next run's 120, and 31 of a further 600. Some of those were its own faults. The others were these:
+
+| fault | now |
+|---|---|
+| A damaged first line of a file without a header passed for a header | A line that names a sensor where records do, or has a time there, is none |
+| Held lines were read again in another order, so autumn's hours were swapped | They go by their arrival |
+| A rival's verdict came before the late verdict that it included | A rival waits for its round's own records |
+| Lines that were read again all seemed to be behind, so their rivals passed for spares | A record that is not close on the one before is a rival too |
+| A file was rotated before the feed had seen a record in it | Its folders are searched for copies, and a file that may be one is named |
+| An added sensor's old readings moved with its later zero | It has the first baseline that it was given |
