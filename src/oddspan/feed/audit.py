@@ -6,7 +6,7 @@ has and the log lacks.
 
 import numpy as np
 
-from oddspan.feed.cells import Cells, packed
+from oddspan.feed.cells import RoundRecords, packed
 from oddspan.feed.spool import FeedSpool
 from oddspan.port.fed import LogEntry, LogPage
 from oddspan.port.messages import Saved
@@ -20,7 +20,7 @@ def begin(spool: FeedSpool, last_loss: int) -> None:
     spool.state.asks, spool.state.last_loss = (0, 0), last_loss
 
 
-def take(spool: FeedSpool, cells: Cells, history: History, page: LogPage, last: Saved | None) -> None:
+def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage, last: Saved | None) -> None:
     """`last` is the log's last round."""
     state, db = spool.state, spool.db
     if last and state.phase_us is None:
@@ -38,11 +38,11 @@ def take(spool: FeedSpool, cells: Cells, history: History, page: LogPage, last: 
         state.eras = [(place, x if x in history.digests else history.digests[-1]) for place, x in state.eras]
 
 
-def _place(cells: Cells, time_ms: int) -> int:
+def _place(cells: RoundRecords, time_ms: int) -> int:
     return int(cells.timeline.rounds(np.array(1000 * time_ms)))
 
 
-def _cover(spool: FeedSpool, cells: Cells, history: History, entry: LogEntry, place: int) -> None:
+def _cover(spool: FeedSpool, cells: RoundRecords, history: History, entry: LogEntry, place: int) -> None:
     site = history.sites[min(entry.revision, history.site.revision)]
     covered = site.measures(np.arange(site.sensors)).copy()
     for start, stop in entry.lacking or ():
@@ -52,7 +52,7 @@ def _cover(spool: FeedSpool, cells: Cells, history: History, entry: LogEntry, pl
     spool.db.execute("REPLACE INTO logged VALUES (?, ?)", row)
 
 
-def _learn_eras(spool: FeedSpool, cells: Cells, history: History, page: LogPage) -> None:
+def _learn_eras(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage) -> None:
     """A spool that has judged rounds knows them already, and those that the log has lost too."""
     eras = spool.state.eras = spool.state.eras if page.asked[0] else []
     for entry in page.rounds:
@@ -62,7 +62,7 @@ def _learn_eras(spool: FeedSpool, cells: Cells, history: History, page: LogPage)
             eras[:] = [*(each for each in eras if each[0] < place), (place, digest)]
 
 
-def _end(spool: FeedSpool, cells: Cells, last: Saved | None) -> None:
+def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:
     state, db = spool.state, spool.db
     state.asks, state.reached, state.head = None, max(state.reached, state.head or 0), None
     if last:

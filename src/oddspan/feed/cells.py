@@ -43,7 +43,7 @@ class OpenRound:
     """Readings that only the log has, less their baselines. They are never stored."""
 
 
-class Cells:
+class RoundRecords:
     def __init__(self, spool: FeedSpool, notices: Notices, now_s: float) -> None:
         self._spool, self._state, self._notices = spool, spool.state, notices
         self.names = spool.recall("columns", list[str]) or []

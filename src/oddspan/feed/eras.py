@@ -11,7 +11,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import Cells, OpenRound
+from oddspan.feed.cells import OpenRound, RoundRecords
 from oddspan.feed.judge import CentralJudge
 from oddspan.feed.spool import FeedState
 from oddspan.log.decision import Decision
@@ -26,7 +26,7 @@ KEPT_REVISIONS: Final = 16
 class Gauging:
     """A revision's terms, by column. Each sensor has the baseline of the first `earlier` one that has it."""
 
-    def __init__(self, site: Site, cells: Cells, earlier: Sequence[Site] = ()) -> None:
+    def __init__(self, site: Site, cells: RoundRecords, earlier: Sequence[Site] = ()) -> None:
         sensors, pace = np.arange(site.sensors), np.ones(site.sensors, np.int64)
         for start, stop, rounds in slow_stretches(site):
             pace[start:stop] = rounds
@@ -58,7 +58,7 @@ class Gauging:
 class Eras:
     """Under one history. A revision that it lacks was lost in a restore, and the latest stands in for it."""
 
-    def __init__(self, state: FeedState, history: History, cells: Cells) -> None:
+    def __init__(self, state: FeedState, history: History, cells: RoundRecords) -> None:
         self._state, self.digests = state, history.digests
         self._numbers = {digest: number for number, digest in enumerate(history.digests)}
         self.latest = Gauging(history.site, cells)

@@ -32,7 +32,7 @@ DELETE FROM openings WHERE rowid NOT IN (
 )"""
 
 
-class Table(NamedTuple):
+class HeadedLines(NamedTuple):
     """Lines, from the `row` on, under the head with which the `opening` begins."""
 
     opening: tuple[str, ...]
@@ -55,7 +55,7 @@ class Heads:
     def tidy(self) -> None:
         self._db.execute(_TIDY)
 
-    def tables(self, piece: Piece, lines: list[str]) -> Iterator[Table]:
+    def tables(self, piece: Piece, lines: list[str]) -> Iterator[HeadedLines]:
         row, stop = piece.row, piece.row + len(lines)
         if row % FILE_ROWS == 1:
             self._begin(piece, row)
@@ -74,7 +74,7 @@ class Heads:
         earlier = "".join(self._under_head(piece, [], row - 1)[0].opening)
         self._db.execute("INSERT OR IGNORE INTO openings VALUES (?, ?, '', ?)", (piece.stream, row, earlier))
 
-    def _under_head(self, piece: Piece, lines: list[str], row: int) -> tuple[Table, int]:
+    def _under_head(self, piece: Piece, lines: list[str], row: int) -> tuple[HeadedLines, int]:
         """With the row of the last opening above the lines, which takes any of them that it has room for."""
         sql = (
             "SELECT row, text, earlier FROM openings WHERE stream = ? AND row <= ? ORDER BY row DESC LIMIT 1"
@@ -91,12 +91,12 @@ class Heads:
         if size > len(text):
             stored = piece.stream, start, "".join(opening), earlier
             self._db.execute("REPLACE INTO openings VALUES (?, ?, ?, ?)", stored)
-        before = Table(tuple(lines_of(earlier)), None, lines, row)
+        before = HeadedLines(tuple(lines_of(earlier)), None, lines, row)
         if earlier and not self._has_head(piece, before, opening):
             return before, start
-        return Table(tuple(opening), start, lines, row), start
+        return HeadedLines(tuple(opening), start, lines, row), start
 
-    def _has_head(self, piece: Piece, before: Table, opening: list[str]) -> bool:
+    def _has_head(self, piece: Piece, before: HeadedLines, opening: list[str]) -> bool:
         """It has none if a record of the table before comes first, or after nothing but remarks."""
         if isinstance(source := self.source(piece, before), str):
             return True
@@ -122,7 +122,7 @@ class Heads:
     def _names_sensors(self, piece: Piece, cells: list[str]) -> bool:
         return header_rank(cells, self._layouts[piece.layer].sensors, ReadingsSettings())[:1] == (True,)
 
-    def _next_head(self, piece: Piece, table: Table, start: int) -> int | None:
+    def _next_head(self, piece: Piece, table: HeadedLines, start: int) -> int | None:
         """Where another head may begin, as when a logger got a new program and wrote on in the same file."""
         source, clock, own = self.source(piece, table), 0, ""
         if isinstance(source, str):  # Until there is a record, all lines may belong to one head.
@@ -143,7 +143,11 @@ class Heads:
         return None
 
     def source(
-        self, piece: Piece, table: Table, layer: int | None = None, thermometer: LiveSource | None = None
+        self,
+        piece: Piece,
+        table: HeadedLines,
+        layer: int | None = None,
+        thermometer: LiveSource | None = None,
     ) -> LiveSource | str:
         """Or else why there is none. A source's like tables share one, as thousands of columns take long."""
         layout = self._layouts[piece.layer if layer is None else layer]

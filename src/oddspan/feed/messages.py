@@ -31,7 +31,7 @@ _DECODER: Final = msgspec.json.Decoder(float_hook=Decimal)
 _ENCODER: Final = msgspec.json.Encoder(decimal_format="number")
 
 
-class Line(NamedTuple):
+class MadeLine(NamedTuple):
     header: str
     text: str
     form: str | None
@@ -45,7 +45,7 @@ class Unfit(NamedTuple):
     cause: str
 
 
-def parts_of(topic: str, text: str, layout: LiveLayout) -> list[Line | Unfit] | None:
+def parts_of(topic: str, text: str, layout: LiveLayout) -> list[MadeLine | Unfit] | None:
     """None if the message is a table with a head of its own."""
     text = text.rstrip("\0")  # A program in C may send its string's end along.
     if text.lstrip().startswith(("{", "[")):
@@ -61,7 +61,7 @@ def parts_of(topic: str, text: str, layout: LiveLayout) -> list[Line | Unfit] | 
     return None if lines else []
 
 
-def _bare(line: str, stated: ReadingsSettings) -> Line | Unfit:
+def _bare(line: str, stated: ReadingsSettings) -> MadeLine | Unfit:
     """Commas part its cells, so a point in an unquoted one is decimal."""
     if not _BARE.fullmatch(line):
         return Unfit(line, f"{shown(line)} {_NOT_BARE}")
@@ -71,7 +71,7 @@ def _bare(line: str, stated: ReadingsSettings) -> Line | Unfit:
     return _line(name.strip('"'), value, time.strip('"'), further, stated)
 
 
-def _json(topic: str, text: str, layout: LiveLayout) -> Iterator[Line | Unfit]:
+def _json(topic: str, text: str, layout: LiveLayout) -> Iterator[MadeLine | Unfit]:
     try:
         content = _DECODER.decode(_NOT_FINITE.sub("null", text))
     except (msgspec.DecodeError, RecursionError) as error:
@@ -86,7 +86,7 @@ def _json(topic: str, text: str, layout: LiveLayout) -> Iterator[Line | Unfit]:
         yield from _record(topic, record, layout)
 
 
-def _record(topic: str, record: Any, layout: LiveLayout) -> Iterator[Line | Unfit]:
+def _record(topic: str, record: Any, layout: LiveLayout) -> Iterator[MadeLine | Unfit]:
     """One sensor's, if it has a `value`. Otherwise each key but the time's names a sensor."""
     stated = layout.stated
     roles = {key: role(key) for key in record} if isinstance(record, dict) else {}
@@ -131,13 +131,13 @@ def _encoded(record: Any) -> str:
     return _ENCODER.encode(record).decode()
 
 
-def _line(name: Any, value: Any, time: str, further: dict[str, Any], stated: ReadingsSettings) -> Line:
+def _line(name: Any, value: Any, time: str, further: dict[str, Any], stated: ReadingsSettings) -> MadeLine:
     cells = [str(name), _cell(value), time, *map(_cell, further.values())]
     csv.writer(line := io.StringIO(), lineterminator="\n").writerow(" ".join(c.splitlines()) for c in cells)
     marks = stated.decimal_mark or all(map(_ONE_MEANING.fullmatch, [cells[1], *cells[3:]]))
     order = stated.date_order or stated.time_format or _YEAR_FIRST.fullmatch(time)
     form = time.translate(_ZEROS) if marks and order else None
-    return Line(",".join([HEADER, *further]) + "\n", line.getvalue(), form)
+    return MadeLine(",".join([HEADER, *further]) + "\n", line.getvalue(), form)
 
 
 def _cell(value: Any) -> str:

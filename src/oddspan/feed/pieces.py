@@ -18,11 +18,11 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec import msgpack, structs
 
-from oddspan.feed.heads import LIKE_A_RECORD, Heads, Table
+from oddspan.feed.heads import LIKE_A_RECORD, HeadedLines, Heads
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.live import LiveLayout, LiveSource, NeedsHabits, Refused, Taken, Task, cause_of, lines_of
 from oddspan.feed.loggers import Loggers
-from oddspan.feed.messages import Line, parts_of
+from oddspan.feed.messages import MadeLine, parts_of
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.repeated_hour import Trail
 from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Layer, Piece
@@ -133,7 +133,7 @@ class PieceReader:
 
     # Tables
 
-    def _read(self, piece: Piece, table: Table, alone: bool = True) -> list[_Left]:
+    def _read(self, piece: Piece, table: HeadedLines, alone: bool = True) -> list[_Left]:
         """Unless it is read `alone`, its lines are several loggers'. Raises NeedsHabits."""
         source, taken = self._heads.source(piece, table), list[tuple[int, Taken]]()
         if isinstance(source, str):
@@ -158,7 +158,7 @@ class PieceReader:
         self._taken += taken
         return left
 
-    def _warmth(self, piece: Piece, table: Table, source: LiveSource) -> LiveSource | str | None:
+    def _warmth(self, piece: Piece, table: HeadedLines, source: LiveSource) -> LiveSource | str | None:
         """The source of the temperatures that the table has beside its readings."""
         if source.has_temperatures:
             return self._heads.source(piece, table, Layer.TEMPERATURES)
@@ -168,7 +168,7 @@ class PieceReader:
             return "several columns could each be the temperature; give the feed --temperatures"
         return self._heads.source(piece, table, Layer.TEMPERATURES, source)
 
-    def _refusal(self, piece: Piece, layer: int, table: Table, cause: str) -> list[_Left]:
+    def _refusal(self, piece: Piece, layer: int, table: HeadedLines, cause: str) -> list[_Left]:
         rows = [row for row, line in enumerate(table.lines, table.row) if line.strip()]
         refused = Refused(rows, self._layouts[layer].worded(cause, piece.origin), _columns(piece))
         return [_Left(layer, refused)] if rows else []
@@ -178,7 +178,7 @@ class PieceReader:
         source: LiveSource,
         piece: Piece,
         layer: int,
-        table: Table,
+        table: HeadedLines,
         alone: bool,
         taken: list[tuple[int, Taken]],
     ) -> list[_Left]:
@@ -193,7 +193,7 @@ class PieceReader:
         return left
 
     def _found(
-        self, source: LiveSource, piece: Piece, layer: int, table: Table, task: Task, alone: bool
+        self, source: LiveSource, piece: Piece, layer: int, table: HeadedLines, task: Task, alone: bool
     ) -> list[Taken | Refused]:
         if not alone:
             return list(source.read(table.lines, table.row % FILE_ROWS, task))
@@ -232,24 +232,24 @@ class PieceReader:
                 for own in by_piece.values():
                     self._records(header, own, True)
 
-    def _lines_in(self, piece: Piece) -> list[Line]:
+    def _lines_in(self, piece: Piece) -> list[MadeLine]:
         """It reads a table at once, and holds what is unfit."""
         layout, text = self._layouts[piece.layer], piece.body.decode("utf-8-sig", "replace")
         if piece.stream == RECORDS:
             header, *lines = lines_of(text)
-            return [Line(header, line, None) for line in lines]
+            return [MadeLine(header, line, None) for line in lines]
         if (parts := parts_of(piece.origin, text, layout)) is None:
             self._table(piece)
         for part in parts or ():
-            if not isinstance(part, Line):
+            if not isinstance(part, MadeLine):
                 body = piece.body if len(parts or ()) == 1 else part.text.encode()
                 self._hold(piece._replace(body=body), f"{piece.origin}: {part.cause}")
-        return [part for part in parts or () if isinstance(part, Line)]
+        return [part for part in parts or () if isinstance(part, MadeLine)]
 
     def _table(self, piece: Piece) -> None:
         text = as_text(io.BytesIO(piece.body), self._layouts[piece.layer].stated.encoding, "replace").read()
         lines = lines_of(text.rstrip("\0\r\n") + "\n")
-        source = self._heads.source(piece, table := Table(tuple(lines), 1, lines, 1))
+        source = self._heads.source(piece, table := HeadedLines(tuple(lines), 1, lines, 1))
         head = math.inf if isinstance(source, str) else source.head_lines
         for layer, (rows, cause, columns) in _by_cause(self._read(piece, table)):
             kept = (line if n <= head or n in rows else "\r\n" for n, line in enumerate(lines, 1))
@@ -257,7 +257,7 @@ class PieceReader:
             self._hold(_part(piece, layer, columns)._replace(body=body), cause, len(rows))
 
     def _records(self, header: str, rows: list[tuple[Piece, str]], alone: bool) -> None:
-        first, table = rows[0][0], Table((header,), 1, [line for _, line in rows], 2, made=True)
+        first, table = rows[0][0], HeadedLines((header,), 1, [line for _, line in rows], 2, made=True)
         origin = first.origin + " and other topics" * any(each.origin != first.origin for each, _ in rows)
         for layer, (own, cause, _) in _by_cause(self._read(first._replace(origin=origin), table, alone)):
             by_piece = defaultdict(list)

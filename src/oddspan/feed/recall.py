@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.feed.cells import Cells, OpenRound
+from oddspan.feed.cells import OpenRound, RoundRecords
 from oddspan.log.decision import Decision
 from oddspan.log.values import values_of
 from oddspan.port.fed import Recalled
@@ -15,7 +15,7 @@ PATIENCE_S: Final = 60.0
 
 
 class Recall:
-    def __init__(self, cells: Cells) -> None:
+    def __init__(self, cells: RoundRecords) -> None:
         self._cells = cells
         self.wanted_ms: int | None = None
         self._asked_s = 0.0

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 from msgspec import Struct, structs
 
-from oddspan.feed.cells import Cells, OpenRound
+from oddspan.feed.cells import OpenRound, RoundRecords
 from oddspan.feed.spool import FeedSpool
 from oddspan.log.decision import Decision
 from oddspan.site.model import Site
@@ -24,7 +24,7 @@ class _Gauges(Struct):
 
 
 class GaugeReports:
-    def __init__(self, spool: FeedSpool, cells: Cells) -> None:
+    def __init__(self, spool: FeedSpool, cells: RoundRecords) -> None:
         self._spool, self._cells = spool, cells
         self._wired: WiredSensors | None = None
         self._steps = 0

@@ -18,7 +18,7 @@ import numpy as np
 from msgspec import structs
 
 from oddspan.feed import rivals
-from oddspan.feed.cells import FIELDS, STEP_CELLS, Cells, OpenRound, packed
+from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, packed
 from oddspan.feed.eras import Eras
 from oddspan.feed.live import AHEAD_US
 from oddspan.feed.notices import Notices
@@ -44,7 +44,7 @@ class Rounds:
 
     def __init__(self, spool: FeedSpool, notices: Notices, now_s: float, brokered: bool) -> None:
         self._spool, self._state, self._notices = spool, spool.state, notices
-        self.cells = Cells(spool, notices, now_s)
+        self.cells = RoundRecords(spool, notices, now_s)
         self._reports = GaugeReports(spool, self.cells)
         self.recall = Recall(self.cells)
         self._started_s = now_s
