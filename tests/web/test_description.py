@@ -97,3 +97,11 @@ def test_the_example_alerts_use_only_metrics_that_exist(tmp_path):
     assert samples["oddspan_alarms", "new"] == samples["oddspan_round_outliers", "strain"] == 1
     assert samples["oddspan_round_sensors", "unreached"] == 4
     assert samples["oddspan_round_status", "partial"] == 1
+
+
+@pytest.mark.parametrize("unknown", [{"status": "refused"}, {"status": "incomplete"}, {"too_few": [0]}])
+def test_the_number_of_outliers_is_left_out_where_it_is_not_known(tmp_path, unknown):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(**unknown)
+        text = http.get(f"{cluster.urls[0]}/metrics").text
+    assert "oddspan_round_status{" in text and 'oddspan_round_outliers{channel="strain"}' not in text

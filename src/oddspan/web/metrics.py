@@ -154,7 +154,8 @@ def _add_round(scrape: _Scrape, last: RoundView) -> None:
         "no_reading": last.no_reading.count,
     }
     scrape.gauges("round_sensors", "The last round's sensors by coverage", "coverage", coverage)
-    outliers = {name: channel.outliers for name, channel in last.channels.items()}
+    judged = last.channels if last.status in ("complete", "partial") else {}
+    outliers = {name: channel.outliers for name, channel in judged.items() if not channel.too_few}
     scrape.gauges("round_outliers", "The last round's threshold outliers", "channel", outliers)
     scrape.gauge("round_decided_after_seconds", "Radio time to the last verdict", last.decided_after_s)
     scrape.gauge("round_passes", "Queries that the last round needed", last.passes)
