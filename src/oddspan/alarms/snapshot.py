@@ -11,6 +11,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
 
+from oddspan.alarms import sheaves
 from oddspan.log.database import sync
 
 FILE: Final = "derived.sqlite"
@@ -70,6 +71,8 @@ def copy(folder: Path, target: Path) -> None:
     with suppress(OSError):
         shutil.copyfile(folder / FILE, target / FILE)
         shutil.copyfile(_digest_path(folder / FILE), _digest_path(target / FILE))
+        with suppress(OSError):  # Sheaves that are lacking are filed again.
+            shutil.copytree(folder / sheaves.FOLDER, target / sheaves.FOLDER)
         return
     (target / FILE).unlink(missing_ok=True)
 

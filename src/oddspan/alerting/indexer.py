@@ -16,6 +16,7 @@ from typing import Final, NamedTuple, TypeVar
 
 from oddspan.alarms.findings import LogPosition, as_notes
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.sheaves import FOLDER
 from oddspan.alarms.snapshot import FILE, Untrusted
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import Signal, StatusWatch
@@ -160,6 +161,10 @@ class AlarmIndexer:
             self._damage = error
             self._watch.changed.fire()
             raise Unavailable(f"the alarms are being worked out again, as {error}") from error
+        except Unavailable:
+            self._place = await self._use(_Place.of)  # The histories may have to be filed again.
+            self._watch.changed.fire()
+            raise
 
     async def run(self) -> None:
         try:
@@ -312,6 +317,7 @@ class AlarmIndexer:
         self._index = AlarmIndex(
             None if self._suspect else self._path, self._backend.history, LogConversion(self._path)
         )
+        self._index.histories.folder = self._path.with_name(FOLDER)
         self._kept = _Place.of(self._index)
 
     def _save(self) -> None:
