@@ -82,7 +82,7 @@ It also compared the table of promises, which has moved to `tests/promises/READM
 
 | what had been eased or deleted | outcome |
 |---|---|
-| `test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact`, an expected failure, had gone with its line in the README | Both are back. Only the planned mesh has learned to break off a repair; a grown tree's gateway still reads no query during one |
+| `test_a_repair_that_outlasts_a_round_of_two_passes_leaves_it_exact`, an expected failure, had gone with its line in the README | Both came back, and went again with the grown trees, which its stub modelled. The planned mesh breaks off a repair |
 | The test of round 0 with half of its links dead had got seven more seeds, and one mark for all | The old seed passes on both shapes, and is unmarked again. Eight of the other 14 cases fail, six with no sensor covered. The README now says so |
 | `test_the_children_of_dead_parents_get_new_seats` had a successor with other deaths | Its deaths and its demand on coverage are back as `test_the_death_of_half_of_a_clusters_parents_costs_only_their_own_readings`, and pass |
 | The test of a death among many doubts now forces two passes. That is harder, but nothing played the real planner | The old form is back as `test_a_round_of_even_readings_...`, and its six cases pass |

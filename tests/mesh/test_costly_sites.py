@@ -77,9 +77,10 @@ def test_fades_that_a_revision_brings_soon_cost_little_coverage(tmp_path):
     assert coverage(site, play(site).decisions[12:]) >= 0.99
 
 
-def test_a_revision_of_burst_slots_reboots_nobody(tmp_path):
+@pytest.mark.parametrize("slots", [20, 200])
+def test_a_revision_of_burst_slots_reboots_nobody(tmp_path, slots):
     random_site(tmp_path, "strip", 60, rounds=4, degree=14, loss=0, burst_slots=2)
-    edit_site(tmp_path, tmp_path / "revisions/2", toml={"burst_slots = 2": "burst_slots = 200"})
+    edit_site(tmp_path, tmp_path / "revisions/2", toml={"burst_slots = 2": f"burst_slots = {slots}"})
     assert {each.status for each in play(load_site(tmp_path)).decisions} == {"complete"}
 
 
@@ -106,5 +107,5 @@ def test_a_new_plan_in_every_round_leaves_a_deep_mesh_decided(tmp_path):
         return close(gateway, replace(finish, plan=next((each for each in plans if each != standing), None)))
 
     with patch.object(Gateway, "_close", restless):
-        assert played(forty_channels(tmp_path)).decisions[-1].status == "complete"
+        assert {each.status for each in played(forty_channels(tmp_path)).decisions[2:]} == {"complete"}
     assert len(plans) > 1

@@ -81,12 +81,12 @@ def letters():
 
 def test_a_reboot_keeps_the_letter(tmp_path):
     def events(site, scenario):
-        number, sensor = scenario.script.plans[1].round + 8, min(touched(scenario))
+        number, sensor = scenario.script.plans[1].round + 4, min(touched(scenario))
         return [event(site, number, 25, "sensor_off", sensor), event(site, number, 26, "sensor_on", sensor)]
 
     with letters() as posted:
         _, _, decisions = revised(tmp_path, "new_zeros", events=events)
-    assert posted[-1] < decisions[8].round
+    assert decisions[0].round + 3 >= posted[0] and posted[-1] < decisions[4].round
     assert decisions[-1].status == "complete"
 
 
@@ -181,3 +181,20 @@ def test_a_report_keeps_its_contributors_versions(versions, withheld):
     label = Label((0, 20), frozenset({2, 3}), frozenset(), frozenset(), marks, withheld)
     reports = [Report(label, (0, 30, 0), (b"sum",))]
     assert cargo.decode(cargo.encode(cargo.Cargo({}, {}, reports), 5, 2, 40), 5, 2, 40).reports == reports
+
+
+@known_issue("letters wait for the post's first turn, which can be three rounds away")
+def test_the_first_letter_leaves_in_the_revisions_round(tmp_path):
+    with letters() as posted:
+        _, _, decisions = revised(tmp_path, "new_zeros")
+    with symptom():
+        assert posted[0] == decisions[0].round
+
+
+def test_outdated_readings_beside_a_dead_sensor_cost_no_other_reading(tmp_path):
+    def events(site, scenario):
+        return power(site, [0], scenario.script.plans[1].round, 0, "off")
+
+    scenario, _, decisions = revised(tmp_path, "new_zeros", events=events)
+    assert all(unreached(each) <= touched(scenario) | {0} for each in decisions)
+    assert all(each.status == "partial" and each.covered > 80 for each in decisions)

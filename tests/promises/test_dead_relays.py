@@ -88,3 +88,19 @@ def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_re
     assert len(before.explanation.passes) >= 2
     with symptom():
         assert during.status in EXACT
+
+
+@pytest.mark.parametrize("seconds", [(1, 2, 5, 11), (1, 4, 7, 11)])
+def test_each_neighbour_that_would_carry_the_mesh_dies_in_turn_and_costs_only_its_own_reading(site, seconds):
+    routes, links = routes_of(site), site.links(np.array([site.sensors]))
+    living = {*links.a.tolist(), *links.b.tolist()} - {site.sensors}
+    deaths, burden = [], {node: len(subtree(routes, node)) for node in routes[site.sensors].children}
+    for second in seconds:
+        if deaths:
+            burden = dict(enumerate(played(site, *deaths, rounds=ROUND + 1, warmup=ROUND).meters.total_uc))
+        busiest = max(sorted(living & burden.keys()), key=burden.get)
+        living.remove(busiest)
+        deaths.append(event(site, ROUND, second, "sensor_off", busiest))
+    during, after = played(site, *deaths, rounds=ROUND + 2).decisions[ROUND:]
+    assert during.status == after.status == "partial"
+    assert unreached(during) <= {each.a for each in deaths} == unreached(after)

@@ -74,8 +74,9 @@ def test_check_warns_of_a_shallow_mesh_and_of_dear_sampling_before_there_are_rea
     assert "over 20% of raw" in said
 
 
-def test_check_warns_of_a_mesh_that_is_too_lossy_for_its_depth(tmp_path):
-    said = " ".join(trial_of(random_site(tmp_path, "chain", 100, degree=4, loss=0.6)).warnings())
+@pytest.mark.parametrize("loss", [0.4, 0.6])
+def test_check_warns_of_a_mesh_that_is_too_lossy_for_its_depth(tmp_path, loss):
+    said = " ".join(trial_of(random_site(tmp_path, "chain", 100, degree=4, loss=loss)).warnings())
     assert "will not last 3 years" in said and "exact verdicts covered only" in said
 
 

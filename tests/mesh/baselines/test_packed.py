@@ -173,9 +173,10 @@ def test_references_return_in_turns_if_a_call_has_no_time_for_all_fresh_blocks(t
     assert covered[5] == covered[-2] == covered[-1] == 1200
 
 
-def test_worn_meshes_keep_their_ways_within_room_and_time(tmp_path, monkeypatch):
+@pytest.mark.parametrize("shape", ["disc", "strip"])
+def test_worn_meshes_keep_their_ways_within_room_and_time(tmp_path, monkeypatch, shape):
     monkeypatch.setattr(spines, "SPINE_BYTES", 400 * firmware.VALUE_BYTES)
-    site = random_site(tmp_path, "strip", 1200, degree=12)
+    site = random_site(tmp_path, shape, 1200, degree=12)
     timetable = Timetable.of(site.round_slots, site.extent)
     graph = Graph(site.survey(0), timetable, firmware.VALUE_BYTES)
     wear, alive = Wear(graph), np.ones(graph.size, bool)

@@ -42,7 +42,7 @@ def unguarded(routes):
 
 def test_where_links_fade_an_escort_listens_about_25_times_a_round(graph):
     watches = [len(each.watches) for each in drafted(graph, FADING).values() if each.watches]
-    assert 15 < np.mean(watches) < 35
+    assert 15 < np.mean(watches) < 26
 
 
 def test_the_watches_of_a_storm_lapse_once_the_trunk_is_calm_again(graph):

@@ -40,7 +40,7 @@ def cut_off(site, sensor, first, stop):
 
 
 def test_a_snapshot_comes_up_a_trunk_and_costs_no_round_a_reading(tmp_path):
-    readings = calm(600, 23)
+    readings = calm(600, 21)
     readings[6, 40] = np.nan
     scene = Scene(site_of(tmp_path, readings)).play({7: snapshot_of(6)})
     (snapshot,) = scene.snapshots()

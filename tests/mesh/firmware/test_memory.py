@@ -90,7 +90,12 @@ def _carried_bytes(link):
     return sum(map(len, tasks))
 
 
-def peak_bytes(site, *events, protocol="detector", **options):
+def unchecked(site, *events, protocol, **options):
+    """`played` knows nothing of revisions."""
+    return play(site, protocol, events=events, **options)
+
+
+def peak_bytes(site, *events, verdicts=played, protocol="detector", **options):
     """What a sensor hears stays until its next frame is sent, so that is when its state is measured."""
 
     def measured(sensor, steps):
@@ -107,7 +112,7 @@ def peak_bytes(site, *events, protocol="detector", **options):
 
     sizes, run = [], Sensor.run
     with patch.object(Sensor, "run", lambda sensor, slot: measured(sensor, run(sensor, slot))):
-        decisions = play(site, protocol, events=events, **options).decisions
+        decisions = verdicts(site, *events, protocol=protocol, **options).decisions
     return max(sizes), decisions[-1].covered / site.sensors
 
 
@@ -160,18 +165,19 @@ def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_pa
         assert played(site, *events, rounds=6, seed=seed).decisions[-1].covered / site.sensors > 0.95
 
 
-def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path):
+@pytest.mark.parametrize("steps", [1, 3])
+def test_a_sensors_state_fits_with_a_very_low_threshold(tmp_path, steps):
     def lowered(settings):
         lines = []
         for line in settings.splitlines():
             if not line.startswith("threshold"):
                 lines.append(line)
             if line.startswith("resolution"):
-                lines.append(f"threshold = {tomllib.loads(line)['resolution']:.6g}")
+                lines.append(f"threshold = {steps * tomllib.loads(line)['resolution']:.6g}")
         return "\n".join(lines)
 
     site = bridge(tmp_path / "site", lowered)
-    assert {channel.threshold_steps for channel in site.channels} == {1}
+    assert {channel.threshold_steps for channel in site.channels} == {steps}
     assert_fits(site, rounds=6)
 
 
@@ -181,7 +187,7 @@ def test_a_sensors_state_fits_while_every_sensor_gets_a_new_zero(tmp_path):
     edit_site(
         folder, folder / "revisions/4", sensors=lambda rows: [row | {"zero": rng.random()} for row in rows]
     )
-    peak, coverage = peak_bytes(load_site(folder))
+    peak, coverage = peak_bytes(load_site(folder), verdicts=unchecked)
     assert peak < LIMIT_BYTES and 0 < coverage < 1
 
 
@@ -230,3 +236,16 @@ def test_no_mix_of_loads_passes_the_pool_and_notes_give_way_to_reports(relay):
         )
         assert packed_bytes(relay.sensor, {}) < POOL_BYTES + 1000
     assert [min(each.label.clusters) for each in relay.cargo.reports] == [2, 3, 4]
+
+
+@known_issue("letters to every sensor take a quarter of an hour of a large mesh's downlink")
+def test_a_third_of_a_bridge_is_covered_by_the_fourth_round_of_new_zeros_for_all(tmp_path):
+    folder, rng = tmp_path / "site", np.random.default_rng(0)
+    write_tables(folder, Bridge(spans=1, rounds=6, seed=3))
+    edit_site(
+        folder, folder / "revisions/2", sensors=lambda rows: [row | {"zero": rng.random()} for row in rows]
+    )
+    decisions = play(load_site(folder)).decisions
+    assert decisions[2].covered == 0
+    with symptom():
+        assert decisions[-1].covered > 2000

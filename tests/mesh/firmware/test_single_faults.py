@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 
 from harness.known import cases, known_issue, symptom
-from harness.patches import booted
+from harness.patches import booted, watched
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.mac import beacons
 from oddspan.mesh.radio import TAKE_TIME
 
@@ -19,6 +20,19 @@ SENSORS = 400
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     return random_site(tmp_path_factory.mktemp("site"), "strip", SENSORS, rounds=8, degree=14, loss=0)
+
+
+@pytest.fixture(scope="module")
+def fading(tmp_path_factory):
+    """The same mesh, on a site that says that its links fade."""
+    folder = tmp_path_factory.mktemp("fading")
+    site = random_site(folder, "strip", SENSORS, rounds=3, degree=14, loss=0, burst_slots=500)
+    return site, (tree := routes_of(site)), relays_of(tree)
+
+
+@pytest.fixture(params=["steady", "fading"])
+def either(request, site, tree, relays):
+    return request.getfixturevalue("fading") if request.param == "fading" else (site, tree, relays)
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +46,10 @@ def largest(tree, nodes):
 
 @pytest.fixture(scope="module")
 def relays(tree):
+    return relays_of(tree)
+
+
+def relays_of(tree):
     trunk = {node for node in range(SENSORS) if tree[node].spine}
     return {
         "forwarder": largest(tree, set(range(SENSORS)) - trunk),
@@ -79,7 +97,8 @@ def test_a_cut_link_costs_nothing(site, tree, relays, which):
 
 
 @pytest.mark.parametrize("hops", [1, 2, 3])
-def test_a_link_of_the_trunk_that_dies_in_mid_round_costs_nothing(site, tree, hops):
+def test_a_link_of_the_trunk_that_dies_in_mid_round_costs_nothing(either, hops):
+    site, tree, _ = either
     node = next(node for node in range(SENSORS) if tree[node].spine and tree[node].ring == hops)
     assert not any(lost(site, event(site, 0, 5, "link_loss", node, tree[node].parent, 1.0), rounds=3))
 
@@ -204,17 +223,40 @@ def fade(site, sender, listener, start, stop):
     ]
 
 
-def test_a_value_that_waits_for_a_link_holds_up_no_other(site, tree, relays):
+def test_a_value_that_waits_for_a_link_holds_up_no_other(either):
+    site, tree, relays = either
     head, *_, leaf = subtree(tree, relays["forwarder"])
     events = fade(site, leaf, tree[leaf].parent, 0, 25) + fade(site, head, tree[head].parent, 5, 25)
     assert lost(site, *events, rounds=3)[2] <= {leaf}
 
 
-def test_values_outlast_two_spells_in_a_row(site, tree, relays):
+def test_values_outlast_two_spells_in_a_row(either):
+    site, tree, relays = either
     head, parent = relays["forwarder"], tree[relays["forwarder"]].parent
     assert not lost(site, *fade(site, head, parent, 0, 10), *fade(site, parent, head, 0, 10), rounds=3)[2]
 
 
-def test_a_value_arrives_though_the_parent_is_not_heard(site, tree, relays):
+def test_a_value_arrives_though_the_parent_is_not_heard(either):
+    site, tree, relays = either
     parent = tree[leaf := subtree(tree, relays["forwarder"])[-1]].parent
     assert not lost(site, *fade(site, leaf, parent, 0, 4), *fade(site, parent, leaf, 0, 25), rounds=3)[2]
+
+
+@pytest.mark.parametrize("which", range(5))
+def test_a_new_trunks_briefing_goes_round_a_dead_link(tmp_path, which):
+    site = random_site(tmp_path, "strip", SENSORS, rounds=50, loss=0, degree=14, burst_slots=500)
+    with watched(Shifts, "turn", lambda shifts, *_: shifts) as shifts:
+        played(site, rounds=45)
+    schedule = shifts[-1].ledger.current
+    node, route = [each for each in schedule.routes.items() if each[1].role and each[0] < SENSORS][which]
+    death = event(site, schedule.start, 0, "link_loss", node, route.role.parent, 1.0)
+    assert not any(lost(site, death, rounds=schedule.start + 3)[schedule.start :])
+
+
+def test_the_next_schedule_goes_over_the_links_that_work(tmp_path):
+    site = random_site(tmp_path, "disc", 100, rounds=30, degree=12, loss=0)
+    tree = routes_of(site)
+    poor = {node: tree[node].parent for node in range(0, 100, 2)}
+    with booted() as sensors:
+        played(site, *(event(site, 1, 0, "link_loss", node, parent, 0.4) for node, parent in poor.items()))
+    assert np.mean([sensors[node].held.route.parent == parent for node, parent in poor.items()]) < 0.25

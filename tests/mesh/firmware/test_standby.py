@@ -232,7 +232,7 @@ def test_a_mesh_that_is_back_from_a_power_cut_stays(tmp_path, lost, seed, row, o
         assert max(len(now - before) for before, now in pairwise(lacking)) <= site.sensors // 100
 
 
-@pytest.mark.parametrize("seed", [613, 611, 612])
+@pytest.mark.parametrize("seed", [613, 611, 612, 620, 644, 630, 707, 603])
 def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_path, seed):
     write_generated(tmp_path / "bridge", Bridge(3, 2000, None, seed))
     site = load_site(tmp_path / "bridge")

@@ -5,6 +5,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.scenes import event, played, power, schedule_of, unreached
 from harness.sites import random_site
 from oddspan.mesh import sensor
@@ -77,7 +78,8 @@ def test_a_seat_is_reported_again_only_if_it_is_worse_or_dead(link, failed, told
     assert troubles(link, failed) == told
 
 
-def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round(site, routes):
+def after_an_aggregators_death(site, routes):
+    """The plans that are sent from then on, and the rounds in which a relay waits."""
     plans, waits, end = [], [], Collector.end
     middle = (node for node, each in routes.items() if each.cluster and each.role.children)
     dead = max(middle, key=lambda node: routes[node].role.lead)
@@ -92,7 +94,18 @@ def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_rou
 
     with patch.object(Collector, "end", ending), patch.object(Relay, "_follow_up", following):
         played(site, *power(site, [dead], 42, 0, "off"), rounds=48)
-    sent = list(filter(None, plans[42:]))
+    return list(filter(None, plans[42:])), waits
+
+
+@known_issue("an aggregator that dies just after a new plan is owed it in every round")
+def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round(site, routes):
+    sent, waits = after_an_aggregators_death(site, routes)
+    with symptom():
+        assert all(name[1] >= 42 for name in sent) and {each for each in waits if each >= 42} == {42}
+
+
+def test_a_dead_aggregator_costs_the_trunk_no_old_plan_and_no_wait_in_the_next_two_rounds(site, routes):
+    sent, waits = after_an_aggregators_death(site, routes)
     assert all(name[1] >= 41 for name in sent)
     assert {42, 43, 44} & set(waits) == {42}  # After those, a mend moves the trunk.
 
