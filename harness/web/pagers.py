@@ -4,6 +4,7 @@ import json
 import shutil
 import socket
 import threading
+import time
 from contextlib import ExitStack, suppress
 
 import httpx
@@ -156,7 +157,16 @@ def pager(request, processes, tmp_path):
 
 @pytest.fixture
 def impatient(monkeypatch):
-    """For stations in this process. No periodic turn at an Alertmanager can hide a missed page."""
+    """For stations in this process. No periodic turn at an Alertmanager can hide a missed page.
+
+    An index still gets some seconds, or on a busy machine each alarm might go ahead as in a rebuild.
+    """
+
+    def is_behind(alarms):
+        waiting = alarms._indexing._waiting
+        return waiting is not None and time.monotonic() - waiting[0] > 5
+
+    monkeypatch.setattr(indexer.AlarmIndexer, "behind", property(is_behind))
     monkeypatch.setattr(indexer, "STALL_S", 0.1)
     monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
     monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.05)

@@ -151,6 +151,31 @@ def test_a_leader_without_rounds_calls_for_help_until_they_come(tmp_path, pager)
         eventually(lambda: cluster.save() or not pager.calling())
 
 
+def test_a_restart_takes_back_no_call_for_help_before_a_round_is_saved(tmp_path, pager):
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        cluster.backends[0].stalls = {"rounds": "no running host"}
+        eventually(lambda: pager.calling() and pager.open())
+        cluster.stop(0)
+        cluster.backends[0].stalls = {}
+        cluster.start(0)
+        eventually(lambda: post(cluster.urls[0], "acknowledge").is_success)
+        eventually(lambda: not pager.open())
+        assert pager.calling() == {"a"}
+        cluster.save()
+        eventually(lambda: not pager.calling())
+
+
+def test_a_call_for_help_ends_though_the_site_was_renamed_meanwhile(tmp_path, pager):
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.backends[0].stalls = {"rounds": "no running host"}
+        eventually(pager.calling)
+        cluster.edit(toml={f'name = "{cluster.site.name}"': 'name = "Renamed"'})
+        cluster.backends[0].stalls = {}
+        cluster.save()
+        eventually(lambda: not pager.calling())
+
+
 @pytest.mark.parametrize("kind", ["rounds", "late verdicts", "pending rounds"])
 def test_a_crack_is_paged_while_the_index_is_rebuilt_and_no_old_alarm_is(tmp_path, pager, monkeypatch, kind):
     monkeypatch.setattr(indexer, "PATIENCE_S", 0.05)

@@ -584,3 +584,21 @@ def test_a_start_that_is_saved_late_lifts_no_number_to_one_fast_clock_once_all_h
     for name, ahead_s, rule in zip("abc", (86_400, 5, 0), by_majority, strict=True):
         log.save_note(encode_note(Started(name, 10**6 * (now_s + ahead_s), bool(rule))))
     assert indexed(log).progress.filed.sequence == 10**6 * (now_s + lifted_s)
+
+
+def test_an_alarm_behind_a_refused_delivery_goes_ahead_from_one_station(
+    tmp_path, hook, impatient, monkeypatch
+):
+    hook.dislikes = lambda body: body["changes"][0]["change"] == "acknowledged"
+    with served(small_site(tmp_path), tmp_path, stations=3, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: noted(cluster) and post(cluster.urls[0], "acknowledge").is_success)
+        for url in cluster.urls:
+            eventually(lambda: "failures_total 0.0" not in http.get(f"{url}/metrics").text)  # noqa: B023
+        monkeypatch.setattr(indexer, "STALL_S", 5)
+        cluster.save(outliers=[4, 6], times=3)
+        eventually(lambda: any(note.id.startswith("ahead_") for note in cluster.notes))
+        cluster.stop(0)
+        cluster.save(outliers=[4, 6, 8], times=3)
+        eventually(lambda: "outlier-8-8" in told(hook, "unsaved_raised"))
+    assert told(hook, "unsaved_raised").count("outlier-6-5") == 1

@@ -8,6 +8,7 @@ import pytest
 
 from harness.processes import assert_exact, kill, until
 from harness.sites import random_site
+from harness.web.pagers import Manager
 from harness.web.receiver import changes, handled, receiving
 
 
@@ -109,3 +110,29 @@ def test_rounds_that_waited_for_a_start_are_numbered_above_all_deliveries_before
             lambda: [each for each in told("raised") if each["changes"][0]["round"] >= waited]
         )
     assert saved["sequence"] > started_us
+
+
+@pytest.mark.parametrize("fault", ["one is dead and another has restarted", "all disks are full"])
+def test_an_alertmanager_alone_is_told_of_a_crack_while_nothing_can_be_saved(tmp_path, processes, fault):
+    def limit_files(most_bytes):
+        for name in "abc":
+            resource.prlimit(
+                cluster[name]["pid"], resource.RLIMIT_FSIZE, (most_bytes, resource.RLIM_INFINITY)
+            )
+
+    def unsaved():
+        return [each["labels"]["alarm"] for each in manager.firing() if "unsaved" in each["annotations"]]
+
+    site, manager = opening_crack(tmp_path), Manager(processes, tmp_path).start()
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60, "--alertmanager", manager.url)
+    until(manager.firing)
+    if are_full := fault == "all disks are full":
+        limit_files(0)
+    else:
+        kill(cluster["a"])
+        kill(cluster["b"])
+        processes.spawn(cluster["b"]["argv"])
+    assert until(unsaved)[0].startswith("outlier-2-") and manager.firing("OddspanNotSaving")
+    limit_files(resource.RLIM_INFINITY) if are_full else processes.spawn(cluster["a"]["argv"])
+    until(lambda: not (unsaved() or manager.firing("OddspanNotSaving")))
+    assert any(each["labels"]["alarm"].startswith("outlier-2-") for each in manager.firing())

@@ -228,3 +228,20 @@ def test_a_tick_that_a_lone_station_judges_again_takes_the_place_of_its_refusal(
     decide(stations, "c", [refused(0, "unheard"), exact(2), exact(0), exact(1)])
     assert stations.machines["c"].replica_node.pending(0, 9) == [exact(0), exact(1), exact(2)]
     assert (healed(stations).decisions(), stations.late()) == ([exact(0), exact(1), exact(2)], [])
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_lone_station_lists_the_verdicts_that_will_be_late_in_their_places(restarted):
+    stations = apart(begun(), "a")
+    first, second = (structs.replace(named(OLD, tick), covered=5) for tick in (0, 2))
+    decide(stations, "a", [first, *backlog(OLD, range(1, 4)), second, named(OLD, 4)])
+    if restarted:
+        stations.kill("a")
+        stations.start("a")
+        stations.run(1)
+    node = stations.machines["a"].replica_node
+    assert [(rounds, each.tick, each.covered) for rounds, each in node.pending_late(0, 9)] == [
+        (1, 0, 5),
+        (4, 2, 5),
+    ]
+    assert healed(stations).machines["a"].replica_node.pending_late(0, 9) == []

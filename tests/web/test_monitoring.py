@@ -158,6 +158,18 @@ def test_a_rise_that_only_a_lone_station_knows_of_is_not_resolved_by_the_others(
         assert [each["annotations"]["value"] for each in manager.firing()] == ["900"]
 
 
+def test_the_alert_of_an_alarm_that_a_restore_has_lost_ends_and_says_so(manager, tmp_path):
+    with served(small_site(tmp_path), tmp_path, alertmanagers=[manager.url]) as cluster:
+        backup = cluster.tip
+        cluster.save(outliers=[4], times=3)
+        until(lambda: manager.notified("firing"))
+        cluster.stop(0)
+        del cluster.entries[backup.rounds :], cluster.notes[backup.notes :]
+        cluster.tip = backup
+        cluster.start(0)
+        assert until(lambda: manager.notified("resolved"))[0]["annotations"]["outcome"].startswith("Lost")
+
+
 def test_a_url_that_is_no_alertmanagers_is_refused(tmp_path):
     site = random_site(tmp_path / "site", "strip", 30, rounds=4)
     done = oddspan("up", site.folder, "--data", tmp_path / "data", "--alertmanager", "localhost:9093")

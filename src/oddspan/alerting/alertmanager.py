@@ -22,7 +22,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alerting.alerts import Alert, Identity, alert_of, outcome_of
+from oddspan.alerting.alerts import NAME, Alert, Identity, alert_of, outcome_of
 from oddspan.alerting.indexer import PATIENCE_S, Delay
 from oddspan.alerting.pager import Pager, Turn
 from oddspan.alerting.receiver import Receiver, Undelivered, in_batches
@@ -36,6 +36,7 @@ LASTING: Final = timedelta(days=7)
 """An alert that expired while the stations were down would be announced as resolved."""
 RENEWAL: Final = timedelta(hours=1)
 NOT_SAVING: Final = "OddspanNotSaving"
+LOST: Final = "Lost: the log has no such alarm, as after a restore. Nobody has acknowledged it"
 _ALERTS: Final = "/api/v2/alerts"
 _AT_ONCE: Final = 500
 """Of the questions to the index."""
@@ -58,6 +59,9 @@ class Alertmanager:
         """How far its clock is ahead of this machine's monotonic one, or up to a second less."""
         self._told: dict[Identity, datetime] = {}
         """What it is known to have had since it started, and when."""
+        self._calls: list[Alert] = []
+        """This station's own `OddspanNotSaving`, as far as it knows them to be firing."""
+        self._has_called = False
         self._failing = Delay()
         self._trouble = Trouble(f"the Alertmanager at {self.name} takes alerts again")
         self.is_up: bool | None = None
@@ -89,7 +93,14 @@ class Alertmanager:
         ahead = []
         with suppress(Unavailable, StoreError):
             ahead = [each.key for each in await pager.ahead()]
-        return pager.leads, pager.is_alone, bool(pager.outage), pager.has_handed_over, events, ahead
+        return (
+            pager.leads,
+            pager.is_alone,
+            bool(pager.outage),
+            [*map(self._has_ended, self._calls)],
+            events,
+            ahead,
+        )
 
     async def _try(self) -> None:
         try:
@@ -130,7 +141,8 @@ class Alertmanager:
     async def _add(self) -> None:
         """Sends what it knows of and has not sent. A part that it cannot work out holds up no other."""
         self._told = {key: when for key, when in self._told.items() if self._now - when < LASTING}
-        await self._fire(self._not_saving())
+        await self._fire(calls := self._not_saving())
+        self._calls = calls or self._calls
         for find in self._unacknowledged, self._ahead:
             with suppress(Unavailable, StoreError):
                 await self._fire([each for each in await find() if each.identity not in self._told])
@@ -145,9 +157,11 @@ class Alertmanager:
         self._told = dict.fromkeys(firing.keys() & wanted, self._now - RENEWAL)
         await self._fire([each for key, each in wanted.items() if not self._is_fresh(firing.get(key), each)])
         others = [each for key, each in firing.items() if key not in wanted]
-        calls = [each for each in others if each.labels.get("alertname") == NOT_SAVING]
-        answered = [each for each in calls if self._is_own(each) and self._pager.has_handed_over]
+        calls = [each for each in (wanted | firing).values() if each.labels.get("alertname") == NOT_SAVING]
+        own = list(filter(self._is_own, calls))
+        answered = list(filter(self._has_ended, own))
         await self._resolve([(each, "It saves again") for each in answered])
+        self._calls = [each for each in own if each not in answered]
         for start in range(0, len(others), _AT_ONCE):
             over = partial(self._over, others[start : start + _AT_ONCE], len(calls) > len(answered))
             await self._resolve(await self._pager.ask(over))
@@ -185,29 +199,39 @@ class Alertmanager:
         return [alert_of(each, cluster, self._dashboard) for each in rises if not each.shelved]
 
     def _not_saving(self) -> list[Alert]:
-        station, outage = self._pager.watch.status.name, self._pager.outage
+        pager, station = self._pager, self._pager.watch.status.name
+        if not (outage := pager.outage):
+            return []
+        self._has_called = True
+        told = {"summary": f"Station {station} {outage}", "rounds": str(pager.watch.rounds)}
         labels = {"alertname": NOT_SAVING, **self._cluster, "station": station}
-        annotations = {"summary": f"Station {station} {outage}", "dashboard": self._dashboard}
-        return [Alert(labels, annotations)] if outage else []
+        return [Alert(labels, told | {"dashboard": self._dashboard})]
 
-    def _is_own(self, alert: Alert) -> bool:
-        own = {"station": self._pager.watch.status.name, "site": self._pager.backend.site.name}
-        return own.items() <= alert.labels.items()
+    def _is_own(self, call: Alert) -> bool:
+        """The site may have been renamed since. Only a station without a log goes by that name."""
+        cluster, labels = self._cluster, call.labels
+        is_ours = labels.get("log") == cluster["log"] or labels.get("site") == cluster["site"]
+        return is_ours and labels.get("station") == self._pager.watch.status.name
+
+    def _has_ended(self, call: Alert) -> bool:
+        rounds = call.annotations.get("rounds", "")
+        return self._pager.has_ended(int(rounds) if rounds.isdecimal() else -1, not self._has_called)
 
     def _over(self, alerts: list[Alert], one_is_alone: bool, index: AlarmIndex) -> list[tuple[Alert, str]]:
-        """With their outcomes. A rise that the log lacks may be a lone station's, and stays."""
-        views, over = self._pager.views.of(self._pager.backend.site), []
+        """With their outcomes. A rise that the log lacks stays while a lone station may yet bring it."""
+        views, cluster, over = self._pager.views.of(self._pager.backend.site), self._cluster, []
         for alert in alerts:
+            if (alert.labels.get("alertname"), alert.labels.get("log")) != (NAME, cluster["log"]):
+                continue
+            is_known, outcome = False, LOST
             if episode := index.episode(alert.labels.get("alarm", "")):
-                alarm = views.alarm(episode)
-                latest = alert_of(alarm, self._cluster, "")
-                if alert.identity == latest.identity:
-                    is_over = alarm.state != "new"
-                else:
-                    is_over = not (
-                        one_is_alone and "unsaved" in alert.annotations and alert.round >= latest.round
-                    )
-                over += [(alert, outcome_of(alarm))] * is_over
+                latest = alert_of(alarm := views.alarm(episode), cluster, "")
+                if alert.identity == latest.identity and alarm.state == "new":
+                    continue
+                is_known = alert.identity == latest.identity or alert.round < latest.round
+                outcome = outcome_of(alarm)
+            if is_known or not (one_is_alone and "unsaved" in alert.annotations):
+                over.append((alert, outcome))
         return over
 
     async def _fire(self, alerts: list[Alert]) -> None:

@@ -34,16 +34,16 @@ class SavedDeliveries:
         self._parts = _after(accepted, self._parts) or _after(accepted, self._next_parts(index, accepted))
         return next(iter(self._parts), None)
 
-    def rises(self, index: AlarmIndex) -> list[list[Ahead]]:
-        """Those of each round or note from the first delivery's on, as they would go ahead."""
+    def rises(self, index: AlarmIndex) -> dict[int, list[Ahead]]:
+        """By number, those of each round or note from the first delivery's on, as they would go ahead."""
         if (first := self.first(index)) is None:
-            return []
+            return {}
         self._rises = {number: each for number, each in self._rises.items() if number >= first.sequence}
         while found := index.next_changes(max(self._rises, default=self.accepted(index))):
             events = (each for each in found[1] if isinstance(each, NumberedEvent))
             changes = (self._pager.views.change(each) for each in events if each.event.change == "raised")
             self._rises[found[0]] = [Ahead(replace(each, change="unsaved_raised")) for each in changes]
-        return list(self._rises.values())
+        return dict(self._rises)
 
     def _next_parts(self, index: AlarmIndex, accepted: int | None) -> list[Delivery]:
         """The last part has the number of the whole, and the others lie in the gap below it."""

@@ -51,6 +51,7 @@ class OutageNotices:
                     self._next = max(self._next, logged)
                     if is_paired and not was_replaced and await asyncio.to_thread(pager.backend.was_replaced):
                         was_replaced, self._open[logged] = True, pager.watch.rounds
+                        self._inherited.add(logged)
                         await self._mark(logged)
                     known = now
                 if self._ended and pager.is_paired:
@@ -67,9 +68,8 @@ class OutageNotices:
                 self._open[self._next] = rounds
                 await self._mark(self._next)
             return pager.views.notice(self._id(max(self._open)), rounds, f"station {self._station} {cause}")
-        for number, began in self._open.items() if pager.is_paired else ():
-            # A station that has just started knows of no standstill yet, so only a new round proves the end.
-            if rounds > began or not (pager.is_troubled or number in self._inherited):
+        for number, began in self._open.items():
+            if pager.has_ended(began, number in self._inherited):
                 return pager.views.notice(self._id(number), rounds, None)
         return None
 

@@ -78,10 +78,13 @@ class Pager:
         standstill = self._standstill.stall if self.is_troubled else None
         return standstill and f"has no rounds to save: {standstill}"
 
-    @property
-    def has_handed_over(self) -> bool:
-        """The log has heard of all that this station has paged ahead of it."""
-        return self.is_paired and not self._early.kept
+    def has_ended(self, rounds: int, is_inherited: bool) -> bool:
+        """Whether the outage is over that this station told of when so many rounds were saved.
+
+        A station that has started since knows of no standstill yet, so only the rounds can show it.
+        """
+        has_moved = self.watch.rounds != rounds or not (self.is_troubled or is_inherited)
+        return self.is_paired and has_moved and not (self.outage or self._early.kept)
 
     async def run(self) -> None:
         await together(self._follow_status(), self._hand_over())

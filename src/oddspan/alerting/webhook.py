@@ -24,8 +24,8 @@ from oddspan.alerting.deliveries import SavedDeliveries
 from oddspan.alerting.indexer import Delay
 from oddspan.alerting.outage import OutageNotices
 from oddspan.alerting.pager import Pager, Turn
-from oddspan.alerting.pauses import Pauses
 from oddspan.alerting.receiver import Receiver, Undelivered, in_batches
+from oddspan.alerting.refusals import HeldUpRises, Pauses
 from oddspan.api.backend import Unavailable, WebOptions
 from oddspan.api.models import Change, Delivery
 from oddspan.log.database import StoreError
@@ -40,6 +40,7 @@ UNNOTED: Final = 20
 """With a backlog, progress is saved after this many deliveries. That bounds the repeats after a crash."""
 UNNOTED_S: Final = 2.0
 """Or after this long, so that no station takes a slow receiver for one that nobody tells."""
+_TURN_S: Final = 0.5
 _HELD_UP: Final = "it cannot work out what to send to the webhook"
 
 
@@ -63,7 +64,7 @@ class Webhook:
         self._pager = pager
         self._notices = OutageNotices(options.folder, pager)
         self._log = SavedDeliveries(pager)
-        self._turn, self._pauses = Turn(pager), Pauses(pager)
+        self._turn, self._pauses, self._held_up = Turn(pager), Pauses(pager), HeldUpRises(pager)
         self._saved, self._again = _Lane(self._send_saved), _Lane(self._send_again)
         self._lanes = (
             _Lane(self._look),
@@ -80,7 +81,7 @@ class Webhook:
         self._refused: int | None = None
         """The number of the next saved delivery, if the receiver has refused it."""
         self._refusals = Delay()
-        self._paused_until_s = 0.0
+        self._paused_until_s, self._paused_lane = 0.0, self._saved
         self._untold: dict[Hashable, Change] = {}
         """The rises that should go ahead, and have not been accepted."""
         self._told: set[Hashable] = set()
@@ -154,7 +155,7 @@ class Webhook:
             self._saved.due_s = self._saved.retry_s = self._paused_until_s = 0
             self._refusals.end()
         if (wait_s := await self._pauses.heard(sequence)) and first:
-            self._saved.wait(wait_s)
+            self._wait(wait_s)
             await self._take_refusal(first, wait_s)
         self._due = first if self._turn.has_come(first is not None) else None
         return False
@@ -187,10 +188,7 @@ class Webhook:
             await self._receiver.post(msgspec.json.encode(due))
         except Undelivered as error:
             await self._take_refusal(due, error.wait_s)
-            if error.wait_s:
-                self._paused_until_s = time.monotonic() + error.wait_s
-                self._saved.wait(error.wait_s + (HANDOVER_S if self._refusals.stall else 0))
-                await self._pauses.share(due.sequence, error.wait_s)
+            await self._take_pause(self._saved, error.wait_s)
             raise
         self._log.posted = due.sequence
         self._unnoted += 1
@@ -203,17 +201,28 @@ class Webhook:
         self._refusals.begin("refused")
         is_first, self._refused = self._refused is None, delivery.sequence
         if is_first and wait_s:
-            self._again.wait(wait_s)
             with suppress(Unavailable, StoreError):
-                for rises in (await self._pager.ask(self._log.rises))[:1]:
+                for rises in [*(await self._pager.ask(self._log.rises)).values()][:1]:
                     self._tries.update(each.key for each in rises)
+
+    async def _take_pause(self, lane: _Lane, wait_s: float) -> None:
+        lane.wait(wait_s)
+        if wait_s and self._refused is not None:
+            self._paused_until_s, self._paused_lane = time.monotonic() + wait_s, lane
+            self._wait(wait_s + (HANDOVER_S if self._refusals.stall else 0))
+            await self._pauses.share(self._refused, wait_s)
+
+    def _wait(self, wait_s: float) -> None:
+        """A pause holds for all that was refused before. The lanes then take turns."""
+        for lane in self._saved, self._again:
+            lane.wait(wait_s + _TURN_S * (lane is self._paused_lane))
 
     async def _send_new(self) -> bool:
         """A new alarm is tried at once, whatever was refused before."""
         self._untold, ahead = {}, await self._pager.ahead()
         with suppress(Unavailable, StoreError):
-            held_up = await self._pager.ask(self._log.rises) if self._refusals.stall else []
-            ahead = [each for rises in held_up for each in rises] + ahead
+            held_up = await self._pager.ask(self._log.rises) if self._refusals.stall else {}
+            ahead = await self._held_up.due(held_up, self._told) + ahead
         if not (ahead or self._pager.is_troubled or self._refusals.is_waiting):
             self._told.clear()
             self._tries.clear()
@@ -223,8 +232,7 @@ class Webhook:
             try:
                 await self._post_ahead(new)
             except Undelivered as error:
-                self._again.wait(error.wait_s)
-                raise Undelivered(str(error)) from None
+                raise Undelivered(str(error)) from None  # Its pause is not for the next new alarm.
         return bool(new)
 
     async def _send_again(self) -> bool:
@@ -238,7 +246,11 @@ class Webhook:
         """As many of them as one delivery holds. Returns how many."""
         changes = next(in_batches(self._untold[key] for key in keys))
         self._tries.update(keys := keys[: len(changes)])
-        await self._post_unsaved(changes)
+        try:
+            await self._post_unsaved(changes)
+        except Undelivered as error:
+            await self._take_pause(self._again, error.wait_s)
+            raise
         self._told.update(keys)
         for key in keys:
             del self._untold[key]
