@@ -7,7 +7,7 @@ from contextlib import closing
 
 import msgspec
 import pytest
-from oddspan.alerting.paging import EarlyPage, Paging
+from oddspan.alerting.early import EarlyPage, EarlyPages
 
 from harness.web.alarms import ALARM, busy_log, post, states
 from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, served
@@ -151,10 +151,10 @@ def test_the_events_of_a_period_are_fetched_without_those_before_it(tmp_path, mo
 
 
 def test_every_paged_id_fits_a_note_however_many_sensors_its_alarm_has(tmp_path):
-    history, paging = Log(small_site(tmp_path)).history, Paging(tmp_path)
+    history, paging = Log(small_site(tmp_path)).history, EarlyPages(tmp_path)
     scattered = [(sensor, sensor + 1) for sensor in range(0, 400_000, 2)]
     rises = [Rise(AlarmId("unreached", GROUP, round), scattered, None, 6) for round in range(3)]
     paging.keep(EarlyPage(rise, history.digests[0]) for rise in rises)
-    notes = paging.notes(history)
+    notes = paging.notes(list(paging.kept), history)
     told = [rise.alarm for note in notes for rise in msgspec.msgpack.decode(note, type=Paged).rises]
     assert told == [rise.alarm for rise in rises] and max(map(len, notes)) < MAX_NOTE_BYTES

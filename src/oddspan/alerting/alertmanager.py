@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alerting.alerts import NAME, Alert, Identity, alert_of, outcome_of
 from oddspan.alerting.indexer import PATIENCE_S, Delay
-from oddspan.alerting.pager import Pager, Turn
+from oddspan.alerting.pager import Pager, PagingTurn
 from oddspan.alerting.receiver import Receiver, Undelivered, in_batches
 from oddspan.api.backend import Unavailable
 from oddspan.log.database import StoreError
@@ -53,7 +53,7 @@ class Alertmanager:
         self.name = httpx.URL(url).netloc.decode()
         self._dashboard = dashboard
         self._pager = pager
-        self._turn = Turn(pager)
+        self._turn = PagingTurn(pager)
         self._started = ""
         self._clock_s = 0.0
         """How far its clock is ahead of this machine's monotonic one, or up to a second less."""

@@ -160,7 +160,7 @@ class Pager:
             await self.pause(status)
 
 
-class Turn:
+class PagingTurn:
     """Whether this station is the one to tell a sender what is waiting for it."""
 
     def __init__(self, pager: Pager) -> None:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from oddspan.alarms.findings import decoded
-from oddspan.alerting.pager import DISK_TIMEOUT_S, Pager, Turn
+from oddspan.alerting.pager import DISK_TIMEOUT_S, Pager, PagingTurn
 from oddspan.alerting.unsaved import Ahead
 from oddspan.api.backend import Unavailable
 from oddspan.log.database import StoreError
@@ -66,7 +66,7 @@ class HeldUpRises:
 
     def __init__(self, pager: Pager) -> None:
         self._pager = pager
-        self._turn = Turn(pager)
+        self._turn = PagingTurn(pager)
         self._done: set[int] = set()
         """The deliveries whose rises have gone ahead, and need no note."""
 

@@ -23,7 +23,7 @@ from oddspan.alarms.notes import Delivered, encode_note
 from oddspan.alerting.deliveries import SavedDeliveries
 from oddspan.alerting.indexer import Delay
 from oddspan.alerting.outage import OutageNotices
-from oddspan.alerting.pager import Pager, Turn
+from oddspan.alerting.pager import Pager, PagingTurn
 from oddspan.alerting.receiver import Receiver, Undelivered, in_batches
 from oddspan.alerting.refusals import HeldUpRises, Pauses
 from oddspan.api.backend import Unavailable, WebOptions
@@ -45,7 +45,7 @@ _HELD_UP: Final = "it cannot work out what to send to the webhook"
 
 
 @dataclass
-class _Lane:
+class _DeliveryLane:
     """A kind of delivery, whose refusals and pauses hold up no other kind. `send` says if it had any."""
 
     send: Callable[[], Awaitable[bool]]
@@ -64,13 +64,13 @@ class Webhook:
         self._pager = pager
         self._notices = OutageNotices(options.folder, pager)
         self._log = SavedDeliveries(pager)
-        self._turn, self._pauses, self._held_up = Turn(pager), Pauses(pager), HeldUpRises(pager)
-        self._saved, self._again = _Lane(self._send_saved), _Lane(self._send_again)
+        self._turn, self._pauses, self._held_up = PagingTurn(pager), Pauses(pager), HeldUpRises(pager)
+        self._saved, self._again = _DeliveryLane(self._send_saved), _DeliveryLane(self._send_again)
         self._lanes = (
-            _Lane(self._look),
-            _Lane(self._send_notice),
+            _DeliveryLane(self._look),
+            _DeliveryLane(self._send_notice),
             self._saved,
-            _Lane(self._send_new),
+            _DeliveryLane(self._send_new),
             self._again,
         )
         self._due: Delivery | None = None
@@ -115,7 +115,7 @@ class Webhook:
             waits_s = (lane.due_s - time.monotonic() for lane in self._lanes)
             await self._pager.pause(status, min((each for each in waits_s if each > 0), default=math.inf))
 
-    async def _try(self, lane: _Lane) -> bool:
+    async def _try(self, lane: _DeliveryLane) -> bool:
         if time.monotonic() < lane.due_s:
             return False
         try:
@@ -205,7 +205,7 @@ class Webhook:
                 for rises in [*(await self._pager.ask(self._log.rises)).values()][:1]:
                     self._tries.update(each.key for each in rises)
 
-    async def _take_pause(self, lane: _Lane, wait_s: float) -> None:
+    async def _take_pause(self, lane: _DeliveryLane, wait_s: float) -> None:
         lane.wait(wait_s)
         if wait_s and self._refused is not None:
             self._paused_until_s, self._paused_lane = time.monotonic() + wait_s, lane
