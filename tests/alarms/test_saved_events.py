@@ -7,7 +7,6 @@ from contextlib import closing
 
 import msgspec
 import pytest
-from oddspan.alerting.early import EarlyPage, EarlyPages
 
 from harness.web.alarms import ALARM, busy_log, post, states
 from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, served
@@ -18,6 +17,7 @@ from oddspan.alarms.findings import Findings, FindingsPart, Paged, as_notes
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
 from oddspan.alerting import indexer
+from oddspan.alerting.early import EarlyPage, EarlyPages
 from oddspan.log.record import MAX_NOTE_BYTES
 from oddspan.results import Results
 
