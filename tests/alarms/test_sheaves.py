@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.web.fake import FakeBackend, Log, indexed, served
 from harness.web.helpers import answered, small_site
 from oddspan.alarms import histories, snapshot
@@ -97,3 +98,21 @@ def test_no_harm_to_the_sheaves_changes_a_stations_answer(tmp_path, harm):
         if harm == "unwritable":
             folder.touch()
         assert list(told(cluster.urls[0])) == truth
+
+
+@known_issue("the index keeps every event and every closed alarm in memory")
+def test_alarms_that_have_ended_do_not_make_a_stations_index_grow(tmp_path):
+    def size_after(alarms):
+        for number in range(alarms):
+            log.save(unreached=[(number % 40, number % 40 + 1)], times=11)
+            log.save(times=11)
+        with closing(filed(log, tmp_path / "derived.histories")) as index:
+            assert len(index.events(0, 10**6)) >= 2 * alarms
+            index.save(tmp_path / snapshot.FILE)
+        return (tmp_path / snapshot.FILE).stat().st_size
+
+    log = Log(small_site(tmp_path))
+    few, many = size_after(100), size_after(300)
+    assert many - few < 600 * 1000
+    with symptom():
+        assert many - few < 600 * 50

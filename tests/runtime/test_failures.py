@@ -5,6 +5,7 @@ import gc
 import socket
 import threading
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -119,3 +120,8 @@ def test_an_unforeseen_failure_of_a_scratch_file_is_logged(monkeypatch, caplog):
     monkeypatch.setattr(SpillFile, "_write", lambda *_: time.sleep(1 / 0))
     SpillFile().move(Spilled(b"deposit"))
     eventually(lambda: "ZeroDivisionError" in caplog.text)
+
+
+def test_the_stations_unit_outlives_a_child_that_runs_out_of_memory():
+    unit = Path(__file__).parents[2] / "deploy/oddspan-station@.service"
+    assert "OOMPolicy=continue" in unit.read_text().splitlines()

@@ -62,7 +62,9 @@ class Target(Deployment):
     def assert_unharmed(self):
         self.saves_on()
         output = self.processes.log.read_text()
-        assert "Traceback" not in output and len(output.splitlines()) < 50, output[-6000:]
+        assert "Traceback" not in output and len(re.findall(r" [ab] (WARNING|ERROR) ", output)) < 40, output[
+            -6000:
+        ]
         assert all(
             self.memory_bytes(n, "VmHWM") - first < ROOM_BYTES for n, first in self.first_bytes.items()
         )

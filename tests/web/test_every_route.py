@@ -198,6 +198,7 @@ def test_a_cut_off_station_answers_as_the_others_do_or_says_that_it_may_not(walk
         else:
             assert answer.content == walk.ask(path).content, path
     assert {"/api/alarms", "/api/works", "/api/watched", "/api/revisions"} <= marked
+    assert [walk.ask("/api/alarms", at=at).json()["stale"] for at in (0, 1)] == [False, True]
     assert not {"/api/snapshots", "/api/histories?name=S9"} & marked
 
 

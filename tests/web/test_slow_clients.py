@@ -1,5 +1,6 @@
 """Slow and many clients get whole answers, and cost a station neither its memory nor its files."""
 
+import asyncio
 import json
 import socket
 import ssl
@@ -12,10 +13,13 @@ from http.client import HTTPResponse
 import httpx
 import pytest
 
-from harness.web.fake import served
+from harness.web.fake import FakeBackend, Log, decide, served
 from harness.web.helpers import bridge, eventually, http, self_signed, small_site, stream
 from oddspan.alarms.index import AlarmIndex
+from oddspan.api.backend import WebOptions
 from oddspan.client import StationSource
+from oddspan.runtime.process import run_process
+from oddspan.station.services import run_services
 from oddspan.web import acceptor, allowance, connection, pages
 from oddspan.web.service import WebService
 
@@ -138,3 +142,29 @@ def test_clients_that_leave_before_their_page_are_not_logged(tmp_path, caplog):
                 client.recv(1)
         assert http.get(f"{cluster.urls[0]}/api/status").is_success
     assert caplog.messages == []
+
+
+def test_clients_that_read_a_hung_disk_leave_the_stations_own_threads_free(tmp_path):
+    backend, stuck, mended = FakeBackend(Log(small_site(tmp_path))), [], threading.Event()
+    backend.log.save()
+    backend.late = lambda *_: stuck.append(None) or (mended.wait() and [])
+    backend.log.save_late(decide(backend.site, 9))
+
+    async def main():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(4))
+        listener = socket.create_server(("127.0.0.1", 0))
+        serving = asyncio.create_task(run_services(backend, WebOptions(tmp_path), listener))
+        try:
+            async with asyncio.timeout(60):
+                clients = [await asyncio.open_connection(*listener.getsockname()) for _ in range(4)]
+                for _, writer in clients:
+                    writer.write(b"GET /api/late HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                while len(stuck) < 4:
+                    await asyncio.sleep(0.01)
+                await asyncio.to_thread(int)
+        finally:
+            mended.set()
+            serving.cancel()
+            await asyncio.wait([serving])
+
+    run_process("a", main)

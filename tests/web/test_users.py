@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 from playwright.sync_api import expect
 
+from harness.known import known_issue, symptom
 from harness.processes import assert_refused, oddspan
 from harness.web.dashboard import ALARM_ROUNDS, alarms, served, small_site
 from harness.web.helpers import eventually, http
@@ -221,3 +222,14 @@ def test_a_shelving_that_an_early_release_saved_in_rounds_is_known_when_it_is_re
         body = {"alarms": [alarm["id"]], "seconds": seconds, "operator": "me"}
         answer = ask(cluster.urls[0], "alarms/shelve", TOKEN, body, **{"Idempotency-Key": "one"})
         assert answer.status_code == status
+
+
+@known_issue("a station that is cut off cannot learn of a revocation")
+def test_a_revoked_token_reads_nothing_at_a_station_that_is_cut_off(cluster):
+    token = add(cluster, "Contractor", "viewer")
+    cluster.backends[1].frozen = cluster.tip
+    Remote(cluster.urls[0], TOKEN).revoke_user("Contractor")
+    answer = ask(cluster.urls[1], "site", token)
+    assert not answer.is_success or answer.headers["Oddspan-Stale"] == "true"
+    with symptom():
+        assert not answer.is_success

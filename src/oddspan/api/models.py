@@ -520,6 +520,7 @@ class AlarmList:
 
     `counts` gives the number in each of these states, however many are listed. `resettable` counts
     those that can be reset. The answer to a `partial` reset names those that it has left in `not_reset`.
+    It is `stale` if the station could not make sure that it has all that is saved at the others.
     """
 
     round: int | None
@@ -528,6 +529,7 @@ class AlarmList:
     alarms: list[Alarm]
     resettable: int = 0
     not_reset: list[str] = field(default_factory=list)
+    stale: bool = False
 
 
 @dataclass(frozen=True)

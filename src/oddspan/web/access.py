@@ -62,7 +62,9 @@ async def admit(station: WebService, request: Request) -> Admitted:
 async def confirm(station: WebService) -> Admitted:
     """Raises unless the caller still has the right, whatever has been saved anywhere."""
     await station.catch_up()
-    return confirmed_by(station, await station.users.current())
+    known = await station.users.current()
+    station.require_serving()  # A store that has failed meanwhile gives the last list that was read.
+    return confirmed_by(station, known)
 
 
 def confirmed_by(station: WebService, known: Accounts) -> Admitted:

@@ -16,7 +16,7 @@ from oddspan.api.times import unix_ms
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.routes_rounds import MAX_PAGE
-from oddspan.web.service import Station, WebService, answer
+from oddspan.web.service import Stale, Station, WebService, answer
 
 router = APIRouter(prefix="/api")
 
@@ -52,6 +52,7 @@ class Shelving(Acknowledgement):
 @router.get("/alarms", response_model=AlarmList)
 async def alarms(
     station: Station,
+    stale: Stale,
     state: Literal["new", "returned", "standing", "shelved"] | None = None,
     offset: Number = 0,
     limit: Limit = LISTED,
@@ -61,7 +62,7 @@ async def alarms(
     resettable: Annotated[bool | None, Query(description="Only those that can be reset, or cannot")] = None,
 ) -> Response:
     """The alarms that are active, or that nobody has acknowledged."""
-    return await _list(station, state, offset, limit, after, resettable)
+    return await _list(station, state, offset, limit, after, resettable, stale=stale)
 
 
 @router.post("/alarms/acknowledge", response_model=AlarmList, responses=OUTDATED)
@@ -155,6 +156,7 @@ async def _list(
     after: str | None = None,
     resettable: bool | None = None,
     to_reset: tuple[str, ...] = (),
+    stale: bool = False,
 ) -> Response:
     def listing(index: AlarmIndex) -> Response:
         listed = [
@@ -162,7 +164,8 @@ async def _list(
         ]
         ready = len(index.tracker.resettable())
         left = [name for name in to_reset if (alarm := index.alarm(name)) and alarm.cleared is None]
-        return answer(AlarmList(_last_round(index), index.settled.notes, index.counts(), listed, ready, left))
+        place = _last_round(index), index.settled.notes
+        return answer(AlarmList(*place, index.counts(), listed, ready, left, stale))
 
     return await station.ask(listing)
 

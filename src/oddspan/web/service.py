@@ -204,18 +204,23 @@ async def _service(request: Request) -> WebService:
 Station = Annotated[WebService, Depends(_service)]
 
 
-async def mark_if_stale(request: Request, station: Station) -> None:
+async def mark_if_stale(request: Request, station: Station) -> bool:
     """Any answer that a later record could change has all that was saved anywhere, or says that it may not.
 
     A station without a pair does not wait for the others, so that its operators are served at once.
     """
     if request.method != "GET" or request.scope["route"].path in NEVER_STALE:
-        return
-    request.scope["state"][STALE] = True
+        return False
+    stale = True
     if station.watch.timed_status().pair:
         with suppress(Unavailable):
             await station.catch_up()
-            request.scope["state"][STALE] = False
+            stale = False
+    request.scope["state"][STALE] = stale
+    return stale
+
+
+Stale = Annotated[bool, Depends(mark_if_stale)]
 
 
 def is_event_source(request: Request) -> bool:

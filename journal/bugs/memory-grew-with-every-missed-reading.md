@@ -1,0 +1,17 @@
+# A station's memory grew with every missed reading
+
+**Found by** a model testing under load.
+
+**How it showed.** With 4% of 6,000 readings missed, a station grew by 4 KB a round, which is over 10 GB in three years. This is also a cause of the slow growth that [an earlier run](../ten-thousand-gateways.md) left untraced.
+
+**Cause.** The index is in memory, so that [no disk can change an answer](alarms-temporary-file-unchecked.md). It had a row for each run of absence or listing, and for each sensor with a value in each 256 rounds.
+
+**Fix.** Every 100,000 such rows move to a *sheaf*, a file in `derived.histories/` that is written once. The index keeps its checksum, and each read checks what it reads. A sheaf that is lost or damaged makes the station file the histories again, while alarms go on. If the disk takes none, the rows stay in memory.
+
+**Cost.** About 2 bytes of disk for each row, 20 ms of CPU to write a sheaf, and 0.15 ms for each sheaf that a sensor's history reaches back into.
+
+**Test.** `tests/alarms/test_sheaves.py`.
+
+**Attempts that failed.** SQLite's temporary database would bound all the tables with one argument, but it was given up before, as it checks nothing.
+
+**What stays open.** Events and closed alarms are still kept in memory, at about 270 bytes for each event on one sensor. So 100 such events a day take 30 MB in three years. Paging reads those tables, so they cannot wait for a disk or be filed again at leisure, and sheaves do not fit them. No other design was tried. `test_alarms_that_have_ended_do_not_make_a_stations_index_grow` is expected to fail.
