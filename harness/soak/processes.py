@@ -59,12 +59,12 @@ class _Inline:
 def simulated_time(clock):
     """For as long as this lasts, hosts and desks read `clock` and start no threads."""
     time = SimpleNamespace(monotonic=clock)
-    asyncio = SimpleNamespace(to_thread=_Inline, ensure_future=lambda done: done, wait=lambda done: done[0])
+    asyncio = SimpleNamespace(to_thread=_Inline, wait=lambda done: done[0])
     with ExitStack() as patches:
         for module in host, paced:
             patches.enter_context(patch.object(module, "time", time))
         patches.enter_context(patch.object(desk_thread, "steady_s", clock))
-        patches.enter_context(patch.object(paced, "asyncio", asyncio))
+        patches.enter_context(patch.multiple(paced, asyncio=asyncio, background=lambda done: done))
         yield
 
 
