@@ -245,6 +245,7 @@ def test_a_pager_that_cannot_be_reached_shows_in_the_status_until_it_can(tmp_pat
     with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         url = f"{cluster.urls[0]}/api/status"
         cluster.save(outliers=[4], times=3)
-        eventually(lambda: (status := get(url))["warning"] and pager.part in status["stalls"])
+        eventually(lambda: pager.part in (get(url)["warning"] or "").lower())
+        assert get(url)["stalls"].keys() <= {"webhook"}
         pager.line.cut = False
-        eventually(lambda: pager.saved() == {ALARM} and not get(url)["stalls"])
+        eventually(lambda: pager.saved() == {ALARM} and not get(url)["warning"])

@@ -41,10 +41,10 @@ class Stalls:
     def status(self) -> Status:
         status = self._watch.timed_status()
         stalls = status.stalls | self._of_the_web()
-        if causes := [cause for each in self._alertmanagers if (cause := each.stall)]:
-            stalls["alertmanager"] = "; ".join(causes)
         # A standstill is already the status's `reason`.
         warnings = [status.warning, *(cause for cause in stalls.values() if cause != status.reason)]
+        # It is no `Part`, as a client of 0.4.0 refuses a status with one that it does not know.
+        warnings += [each.stall for each in self._alertmanagers]
         return replace(status, stalls=stalls, warning="; ".join(filter(None, warnings)) or None)
 
     async def run(self) -> None:
