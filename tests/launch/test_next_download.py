@@ -22,6 +22,7 @@ from oddspan.log.reader import StoreReader
 from oddspan.log.revisions import read_history
 from oddspan.net.config import load_cluster
 from oddspan.port.downloads import Stated
+from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 
@@ -249,6 +250,46 @@ def test_a_host_that_was_stopped_through_a_restore_plays_the_lost_records_again(
     cluster.start(HOST)
     rounds = processes.rounds(cluster.url(), at_least=kept + 4)
     assert judged(site, rounds[kept + 1 : kept + 4]) == records[kept + 1 : kept + 4]
+
+
+def test_up_holds_its_host_back_until_a_restore_is_done(tmp_path, processes, site):
+    download(site, records := times(DAY, 2000))
+    data, options = tmp_path / "data", ("--no-spare", "--speed", 60)
+    launcher, cluster = processes.up(site, data, *options)
+    processes.rounds(cluster["a"]["url"], at_least=1)
+    assert oddspan("backup", data / "a", tmp_path / "backup").returncode == 0
+    kept = StoreReader(tmp_path / "backup").head()[1].saved.rounds
+    processes.rounds(cluster["a"]["url"], at_least=kept + 14)
+    launcher.terminate()
+    launcher.wait(60)
+    for name in "ab":
+        shutil.rmtree(data / name)
+    shutil.copytree(tmp_path / "backup", data / "a")
+    _, cluster = processes.up(site, data, *options)
+    kill(cluster["b"])
+    assert (
+        oddspan("replace-station", "b", "--accept-loss", "--cluster", data / "cluster.toml").returncode == 0
+    )
+    processes.spawn(cluster["b"]["argv"])
+    rounds = processes.rounds(cluster["a"]["url"], at_least=kept + 4)
+    assert judged(site, rounds[kept : kept + 4]) == records[kept : kept + 4]
+
+
+@pytest.mark.parametrize("stopped", [("a", "b", HOST), (HOST,)], ids=["all", "the host"])
+def test_a_record_whose_round_was_under_way_at_a_stop_is_judged_after_it(tmp_path, processes, site, stopped):
+    """The gateway is dark in round 2, so that the stop comes before any Answer."""
+    download(site, records := times(DAY, 6))
+    dark = f"round,second,action,a\n2,0,gateway_off,{site.names[site.sensors]}\n"
+    (site.folder / "events.csv").write_text(dark)
+    cluster = Deployment(tmp_path, processes, site, "ab", speed=5)
+    processes.rounds(cluster.url(), at_least=2)
+    checkpoints = Checkpoints(cluster.folder(HOST), History.begin(site), "detector")
+    until(lambda: (saved := checkpoints.load()) and saved.slot >= 2 * site.round_slots)
+    cluster.stop(*stopped)
+    (site.folder / "events.csv").unlink()
+    download(site, records[1:])
+    cluster.start(*stopped)
+    assert judged(site, processes.rounds(cluster.url(), at_least=3)[:3]) == records[:3]
 
 
 def test_a_stations_folder_knows_the_interval_of_each_download(tmp_path, site, up_to):

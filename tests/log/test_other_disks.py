@@ -416,3 +416,16 @@ def test_a_store_that_was_opened_on_a_full_disk_can_be_read(tmp_path):
     with closing(Store(tmp_path)) as store:
         store.peek()
         assert StoreReader(tmp_path).head()[0] == IDENTITY
+
+
+def test_a_station_on_a_backup_stays_outdated_among_stations_that_have_lost_data_too():
+    stations = Stations()
+    stations.run(4, Rounds(stations, 1.0))
+    image = stations.machines["c"].disk.synced
+    for name in "abc":
+        stations.restore(name, dataclasses.replace(image, state=structs.replace(image.state, lost=True)))
+    stations.run(1)  # No beat is still on its way.
+    for name in "abc":
+        stations.start(name)
+    assert stations.run_until(lambda: "have lost data" in stations.status("c").reason, 30) is not None
+    assert all(stations.status(name).outdated for name in "abc")

@@ -137,6 +137,43 @@ def test_time_stands_still_without_hosts_and_goes_on_from_the_first_round_not_be
     assert tell(desk, 1, 1e6, 0, running=False)[0][0].clock == start * ROUND
 
 
+def stopped_in_round_7(desk):
+    """With all stations in touch, and seven rounds saved."""
+    desk.era = desk.era._replace(saved=7, saving=True)
+    desk.lead(4, 7)
+    connect(desk, 7 * ROUND + 5)
+    desk.peer_down(1)
+    desk.peer_down(0)
+
+
+def start_told(desk, now_s, **report):
+    tell(desk, 0, now_s, 7 * ROUND + 9, running=False, **report)
+    return tell(desk, 1, now_s, 7 * ROUND + 9, running=False, **report)[0][1].clock
+
+
+@pytest.mark.parametrize(("earliest", "start"), [(0, 7), (7 * ROUND, 7), (7 * ROUND + 1, 8), (None, 8)])
+def test_hosts_that_can_go_back_play_again_a_round_that_got_no_verdict(desk, earliest, start):
+    stopped_in_round_7(desk)
+    assert start_told(desk, 60, earliest=earliest) == start * ROUND
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_no_round_is_played_again_that_an_absent_station_may_have_judged(desk, returns):
+    stopped_in_round_7(desk)
+    desk.follow_log(7, 7, unsure=True)
+    assert start_told(desk, 60, earliest=0) is None
+    desk.follow_log(7, 7, unsure=not returns)
+    assert start_told(desk, 60.1 + REGATHER_S, earliest=0) == (7 if returns else 8) * ROUND
+
+
+def test_hosts_that_are_ahead_of_a_restored_log_are_started_only_once_they_know_of_its_loss(desk):
+    desk.era = desk.era._replace(saved=3, last_loss=55, earlier_losses=(0,))
+    desk.lead(4, 3)
+    assert start_told(desk, 60, last_loss=0) is None
+    tell(desk, 0, 61, 0, running=False, last_loss=55)
+    assert tell(desk, 1, 61, 0, running=False, last_loss=55)[0][1].clock == 3 * ROUND
+
+
 def test_a_returning_host_joins_the_running_ones_in_mid_round(desk):
     tell(desk, 0, 0, 5 * ROUND + 70, pace=5 * ROUND + 80)
     reply = tell(desk, 1, 0.5, ROUND, running=False)[0][1]

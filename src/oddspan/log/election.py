@@ -48,6 +48,8 @@ class Election:
         self._started_s = now_s
         self._heard_s: dict[int, float] = {}
         self._ever_saved = 0
+        self._heard_whole = False
+        """A peer that has not lost data."""
         self._yield_s = math.inf
         self._now_s = self._led_s = self._alone_s = self._whole_s = now_s
         self._gateways_before = self._most_gateways = 0
@@ -71,6 +73,7 @@ class Election:
         self.beats[peer] = beat
         self._heard_s[peer] = now_s
         if not beat.report.state.lost:
+            self._heard_whole = True
             self._ever_saved = max(self._ever_saved, beat.report.state.saved.rounds)
 
     def tick(self, now_s: float) -> None:
@@ -172,8 +175,13 @@ class Election:
 
     @property
     def outdated(self) -> bool:
-        """It knows that it has lost data, and has heard nobody who could tell what."""
+        """It knows that it has lost data, and has heard nobody."""
         return self._replica.state.lost and not self._heard_s
+
+    @property
+    def bereft(self) -> bool:
+        """It knows that it has lost data, and has heard nobody who could tell what."""
+        return self._replica.state.lost and not self._heard_whole
 
     @property
     def duty(self) -> Lease | None:

@@ -43,7 +43,7 @@ class ReplicaStatus(Struct, frozen=True):
     recounts: int = 0
     """How often the forecast numbers of its pending rounds have changed."""
     outdated: bool = False
-    """It is on a backup or an empty disk, and has heard no peer."""
+    """It is on a backup or an empty disk, and has heard of no station that is not."""
     lost: bool = False
     """It is on a backup or an empty disk, and has not caught up."""
     renewed: bool = False
@@ -88,7 +88,7 @@ def standing(
         awaiting=tuple(names[station] for station in awaiting),
         reason=reason,
         absent=bool(election.absent),
-        outdated=election.outdated,
+        outdated=election.bereft,
         holding_back=election.patience.long,
         names=names_of(own.names, election.present.values()),
     )

@@ -31,6 +31,8 @@ class HostToStation(GatewayToStation):
     """None if it has no readings file."""
     held: bool = False
     """It waits for the others, as the station that it obeys has said."""
+    earliest: Slot | None = None
+    """While it waits to start: how far it can go back, to play again the rounds that got no verdict."""
 
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)

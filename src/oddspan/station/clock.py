@@ -2,7 +2,8 @@
 
 1. With no peer running, a station that conducts starts those that wait. It draws a new clock for real
    gateways, as their readings are those of the moment. Hosts keep one clock for good, and go on from the
-   first round that nobody is known to have begun.
+   first round that nobody is known to have begun. If all are back, and no station has a verdict on their
+   last rounds, they play those again.
 2. A station keeps its clock while a peer runs on it, or else takes the commonest among its peers. Only
    Answers of that clock reach the conductor. A host that comes back ahead of the running ones waits for them,
    and so do the verdicts that another station has reached with it.
@@ -131,6 +132,8 @@ class Clock:
         """Its peers are real gateways, whose clocks wait for nobody."""
         self.expected = 0
         """The number that the log is expected to give next."""
+        self.earliest: dict[int, int | None] = {}
+        """By host, the first slot that it could play again."""
         self._unsure = False
         self._muster = _Muster(0)
         self._ended: list[Decision] = []
@@ -423,15 +426,17 @@ class Clock:
         muster.reports = []
 
     def _end_waiting(self, era: Era, now_s: float) -> None:
-        # Hosts' readings can wait, and a backup may lack a revision that they have forgotten too.
-        if self.term is None or (era.outdated and not self._live):
+        if self.term is None or (not self._live and self._awaits_restore(era)):
             return
         muster, peers, start = self._muster, self._peers, self._first_slot()
         if not start or (peers.connected > len(peers.ready) and not self._live):
             muster.expecting_s = now_s
         until_s = min(muster.expecting_s + REGATHER_S, muster.arrived_s + GATHER_S)
-        if len(peers.ready) < peers.count and now_s <= until_s:
+        replays, knows_all = self._can_replay(start), era.saving and not self._unsure
+        if (len(peers.ready) < peers.count or (replays and not knows_all)) and now_s <= until_s:
             return
+        if replays and knows_all:
+            start = self.latest = self.next_tick * self.round_slots
         if self._live:
             self._change_to(draw_clock_id(), era)
             start += len(self._ended) * self.round_slots
@@ -446,6 +451,23 @@ class Clock:
                 self._review(peer)
             for gateway in gateways if peer in peers.ready else ():
                 self._expect(gateway)
+
+    def _awaits_restore(self, era: Era) -> bool:
+        """Hosts' readings can wait until it is known what the log has lost, and until the hosts know too.
+
+        They then go back to its end. A backup may also lack a revision that they have forgotten.
+        """
+        peers, end = self._peers, self.next_tick * self.round_slots
+        ahead = (peers.last[peer] for peer, slot in peers.ready.items() if slot > end)
+        return era.outdated or any(report.last_loss in era.earlier_losses for report in ahead)
+
+    def _can_replay(self, unbegun_slot: int) -> bool:
+        """Whether all hosts can go back to a begun round that has neither a verdict nor an Answer here."""
+        peers, slot = self._peers, self.next_tick * self.round_slots
+        unheard = slot < unbegun_slot and max(self._after, default=-1) < self.next_tick
+        earliest = map(self.earliest.get, peers.ready)
+        all_wait = len(peers.ready) == peers.count
+        return unheard and all_wait and all(each is not None and each <= slot for each in earliest)
 
     def _first_slot(self) -> int:
         if self._live:

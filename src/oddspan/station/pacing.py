@@ -35,6 +35,7 @@ class Pacer:
 
     def hear(self, host: int, report: HostToStation, now_s: float) -> None:
         (self._waiting.add if report.waiting else self._waiting.discard)(host)
+        self._clock.earliest[host] = report.earliest
         outdated = report.pace > self._pace_at(now_s) or now_s - self._pace[1] > 2 * REPORT_S
         if outdated and host in self._peers.running:
             self._pace = report.pace, now_s

@@ -7,9 +7,10 @@ host that has fallen behind, or is late for a start, catches up by simulating, s
 state. Its neighbours have passed those slots and drop its frames. One that is too far behind for that reboots
 at the cluster's clock.
 
-No radio can live a slot twice, and the protocol's exactness rests on that: a parent and its child would each
-remember another report of the same round. So a host says nothing to a neighbour until it knows which frames
-that neighbour has had from its earlier lives, and its nodes have booted after the last of them.
+Rounds that a stop of all hosts has left without a verdict are played again, by newly booted nodes. But no
+running radio can live a slot twice, and the protocol's exactness rests on that: a parent and its child would
+each remember another report of the same round. So a host says nothing to a neighbour until it knows which
+frames that neighbour has had from its earlier lives, and its nodes have booted after the last of them.
 
 It plays the site's revisions as the stations tell them. Its folder gives readings and events, and a first
 guess at revision 0. It keeps the later ones, in case the station that next starts it has missed them. A
@@ -61,6 +62,8 @@ MEET_S: Final = 3.0
 """How long a starting host waits for its neighbours' connections before it says that it is ready."""
 CHECKPOINT_S: Final = 5.0
 """A checkpoint follows the end of a round, but no sooner than this after the last."""
+REPLAYED_ROUNDS: Final = 10
+"""A start goes back by no more, as the nodes' flash holds dates that would then lie far ahead."""
 SCRATCH_RETRY_S: Final = 2.0
 SAME_TURN_S: Final = 0.001
 """A report this near its turn has taken it, or a rounding error could make it due again at once."""
@@ -343,24 +346,29 @@ class PacedHost(Host):
             await self._seek_place()
             now_s, placed = time.monotonic(), not self._download.waits(self._history)
             prepared = placed and self._follower.history is self._history and not self._stale
-            if (
-                prepared
-                and not self._awaits_revisions()
-                and (
-                    clocks := [
-                        reply.clock for reply in self._client.replies.values() if reply.clock is not None
-                    ]
-                )
-            ):
+            replies = self._client.replies.values()
+            clocks = [(reply.clock, reply.start) for reply in replies if reply.clock is not None]
+            if prepared and clocks and not self._awaits_revisions():
                 if not (missed := self._client.missed_revisions()):
-                    return max(*clocks, self._saved_slot)
+                    clock, start = max(clocks)
+                    if self._earliest <= start <= clock < self._saved_slot:
+                        self._saved_slot = start
+                        await asyncio.to_thread(self._install)
+                    return max(clock, self._saved_slot)
                 await asyncio.to_thread(self._follower.take, missed)
                 continue
             met = self._met >= self._border.neighbours.keys()
             if (now_s > meet_until_s or met) and now_s >= self._report_due_s:
                 self._report_due_s = now_s + REPORT_S * stretch(self._cluster)
-                self._report(HostToStation(self._saved_slot, running=False))
+                self._report(HostToStation(self._saved_slot, running=False, earliest=self._earliest))
             await self._change(REPORT_S / 4)
+
+    @property
+    def _earliest(self) -> int:
+        """The first slot that it could play again. No round before its file's first record is worth that."""
+        round_slots, placing = self._world.round_slots, self._download.placing
+        first = max(self._saved_slot // round_slots - REPLAYED_ROUNDS, placing.first_round if placing else 0)
+        return max(first * round_slots, self._lived)
 
     async def _start(self, slot: int) -> None:
         started_s, world = time.monotonic(), self._world
