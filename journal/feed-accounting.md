@@ -48,3 +48,18 @@ failed, 5 of the next run's 120, and 31 of a further 600. Some of those were its
 | Lines that were read again all seemed to be behind, so their rivals passed for spares | A record that is not close on the one before is a rival too |
 | A file was rotated before the feed had seen a record in it | Its folders are searched for copies, and a file that may be one is named |
 | An added sensor's old readings moved with its later zero | It has the first baseline that it was given |
+
+## Cost
+
+These are CPU times of the feed's own steps, from single runs on a busy machine, where runs differ by a third.
+
+| | 0.4.0 | now |
+|---|---|---|
+| A live round of 6,000 sensors in a wide file | 0.022 s | 0.035 s |
+| The same in a long file | 0.07 s | 0.08 s |
+| The same with a message each | 0.19 s | 0.31 s |
+| A backlog of 200 such rounds in a wide file | 2.0 s | 3.3 s |
+| A backlog of 5,000 rounds of eight sensors | 2.3 s | 2.8 s |
+| 3,000 lines that are all refused | 0.07 s | 0.6 s |
+
+With a new folder and a log of 30,000 rounds, the next round was saved 3.3 s after the feed's start. That grows with the log.

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from harness.known import known_issue, symptom
 from oddspan.feed import live, notices
 
 TIME = "2027-03-25T08:00:00Z"
@@ -130,3 +131,15 @@ def test_a_time_that_lay_ahead_does_not_come_true_while_no_station_is_up(begin, 
     bench.feed.gather(bench.now_s)
     bench.now_s += 3000
     assert bench.run() == [] and "lies ahead" in bench.warning
+
+
+@known_issue("after a start, a clock that has been set looks like time that has passed")
+def test_records_that_a_slow_clock_held_are_judged_though_it_is_set_while_the_feed_is_stopped(begin, path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([100]))
+    assert bench.run() == [] and "lies ahead" in bench.warning
+    bench.now_s += 3000
+    bench.restart()
+    judged = [readings(each) for each in bench.run()]
+    with symptom():
+        assert judged == [logger.values(100)]

@@ -3,6 +3,9 @@
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from harness.known import known_issue, symptom
+from oddspan.errors import UserError
+from oddspan.feed import cells
 from oddspan.log.values import values_of
 from oddspan.site.load import load_site
 
@@ -121,3 +124,22 @@ def test_what_is_being_learnt_outlasts_a_restart(begin, path, tmp_path):
     bench.revise(wired_site(tmp_path / "revised"))
     append(path, logger.lines([60]))
     assert [len(each.lines) for each in bench.run()] == [8]
+
+
+def test_a_revision_with_an_interval_that_no_feed_could_start_with_is_refused(begin, tmp_path):
+    bench, _ = begin()
+    with pytest.raises(UserError, match="take interval_seconds out"):
+        bench.revise(wired_site(tmp_path / "revised", more="[readings]\ninterval_seconds = 60"))
+
+
+@known_issue("the spool knows only that the reading was covered, so the record passes for a repeat")
+def test_a_second_record_for_a_round_whose_values_are_forgotten_is_judged(begin, path, monkeypatch):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, logger = begin(at=2)
+    for text in logger.header + logger.lines([0]), logger.lines([1]):
+        append(path, text)
+        assert len(saved(bench)) == 1
+    append(path, logger.lines([2]).replace(logger.stamp(2), logger.stamp(0)))
+    judged = [readings(each) for each in saved(bench, 100)]
+    with symptom():
+        assert logger.values(2) in judged

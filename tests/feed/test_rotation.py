@@ -159,5 +159,7 @@ def test_another_logger_s_file_is_never_taken_for_a_copy(begin, path):
 
 def test_a_folder_in_a_fed_folder_is_named(begin, path):
     bench, _ = begin(path.parent)
-    path.with_name("january").mkdir()
+    (folder := path.with_name("january")).mkdir()
+    assert bench.run() == [] and not bench.warning
+    append(folder / "pier.csv", "time,H1\n")
     assert bench.run() == [] and "january is not read" in bench.warning

@@ -266,7 +266,7 @@ def init(
     cluster = load_cluster(cluster_file, site=site)
     station = cluster.station(name)
     folder = data or cluster.folder(station.name)
-    loaded = _checked_site(Path(cluster.site), need_readings=False)
+    loaded = _checked_site(Path(cluster.site), need_readings=False, live=bool(cluster.gateways))
     History.played(loaded).require_sound_k()
     for warning in warning_lines([loaded]):
         _tell(warning)

@@ -198,13 +198,17 @@ class FileSource:
                 self._troubles.append(
                     f"{_shown(self._path / name)} is not read, as it is no .csv, .dat or .txt"
                 )
-            elif not any(
-                each.resolve().is_relative_to((self._path / name).resolve()) for each in self._others
-            ):
-                self._troubles.append(
-                    f"{_shown(self._path / name)} is not read, as it is a folder in a folder"
-                )
+            elif self._is_unread(self._path / name):
+                self._troubles.append(f"{_shown(self._path / name)} is not read, as it is a folder")
         return found
+
+    def _is_unread(self, folder: Path) -> bool:
+        """Whether it shows any content, and no other source follows any of that."""
+        with suppress(OSError), os.scandir(folder) as entries:
+            return any(entries) and not any(
+                x.resolve().is_relative_to(folder.resolve()) for x in self._others
+            )
+        return False
 
     def _rotated(self, own: os.stat_result | None) -> Files:
         """The followed file, and those in which its earlier content is."""
@@ -407,7 +411,7 @@ def _listed(folder: Path) -> Files:
     found = {}
     with os.scandir(folder) as entries:
         for entry in entries:
-            with suppress(FileNotFoundError):
+            with suppress(OSError):  # It has gone, or is a link to nothing.
                 if not _NOT_READY.fullmatch(entry.name):
                     found[entry.name] = entry.stat()
     return found

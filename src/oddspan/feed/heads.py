@@ -104,7 +104,7 @@ class Heads:
         for line in opening:
             if len(cells := source.cells(line)) >= width and source.is_dated(cells):
                 return False
-            if not source.names_in([line]) and self._is_header(piece, line, opening):
+            if not source.has_a_reading(line) and self._is_header(piece, line, opening):
                 return True
         return any(LIKE_A_RECORD.search(line) and len(source.cells(line)) < 2 for line in opening[1:])
 

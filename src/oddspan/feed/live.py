@@ -24,7 +24,7 @@ from oddspan.site.formats.columns import is_temperature, temperature_unit
 from oddspan.site.formats.dates import proved_order
 from oddspan.site.formats.logger_file import CLOCKS, FP2_LIMIT, LAYOUT, LONG_NAN, field_names, logger_of
 from oddspan.site.formats.markers import Markers
-from oddspan.site.formats.numerals import NOT_A_NUMBER, SET_MARK, BadNumber, Numerals
+from oddspan.site.formats.numerals import NOT_A_NUMBER, SET_MARK, BadNumber, Numerals, is_number
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.sheet import SEPARATORS
 from oddspan.site.formats.sources import Batch, CsvSource, Written
@@ -226,6 +226,11 @@ class LiveSource(CsvSource):
     def is_dated(self, cells: list[str]) -> bool:
         """Whether the row has a time where this table has, whatever its other cells are."""
         return any(_A_TIME.search(cells[column]) for column in self.columns.clock)
+
+    def has_a_reading(self, line: str) -> bool:
+        """Whether a line of a long table has a sensor or a number in its place, whatever its time is."""
+        values = self.cells(line)[self.columns.values[0] :][:1]
+        return self.columns.long and bool(self.names_in([line]) or any(map(is_number, values)))
 
     def names_in(self, lines: Sequence[str]) -> list[str]:
         """Of the sensors that these lines of a long table name."""

@@ -31,7 +31,10 @@ class Loggers:
         logger: int = next((known[name] for name in sensors if name in known), 0) or draw_id()
         new = [(form, name, logger) for name in {*sensors} - known.keys()]
         self._db.executemany("INSERT INTO writers VALUES (?, ?, ?)", new)
-        if not names and (old := self._state.habits.pop(zlib.crc32(",".join(header).encode(), layer), None)):
+        # 0.4.0 kept habits by the header alone, which tells loggers apart only if it is wide.
+        if not (names or known) and (
+            old := self._state.habits.get(zlib.crc32(",".join(header).encode(), layer))
+        ):
             self._keep(logger, old)
         return logger
 

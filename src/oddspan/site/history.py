@@ -143,6 +143,7 @@ class History:
                 "site.toml: without links.csv, [radio] needs range_m and loss, as this log has links"
             )
         site.check()
+        _require_live_interval(site, self.site)
         _require_temperatures(site, self.site)
         if scripted is None:
             _require_sound_k(site, self.site)
@@ -272,6 +273,13 @@ def _require_readings(site: Site, before: Site, starting: bool) -> None:
     if site.recording and _reads_anew(site, before):
         with suppress(NoScratchError):
             site.recording.check([(before, site)], starting)
+
+
+def _require_live_interval(site: Site, before: Site) -> None:
+    """A feed would not start with it. What was so `before` may stay."""
+    stated_s, was_s = (each.settings.readings.interval_seconds for each in (site, before))
+    if site.wired and not site.has_file and stated_s not in (None, site.round_seconds, was_s):
+        raise UserError("site.toml: live rounds last as long as they stand for; take interval_seconds out")
 
 
 def _require_temperatures(site: Site, before: Site) -> None:
