@@ -4,6 +4,7 @@ import dataclasses
 import re
 import shutil
 import threading
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from harness.web.alarms import ALARM, post
 from harness.web.fake import START, Cluster, decide, served
 from harness.web.helpers import answered, eventually, get, small_site
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.panel import Panel
 from oddspan.alerting import indexer, receiver, stalls
 from oddspan.api.backend import LateVerdict
 
@@ -213,6 +215,54 @@ def test_late_verdicts_that_wait_at_a_survivor_page_each_rise(tmp_path, pager):
         cluster.pending_late += [LateVerdict(3, late(cluster, tick, {4: (4026, 50)})) for tick in range(3)]
         eventually(lambda: (pager.paged(), pager.rises()) == ({ALARM}, {1}))
         assert [each["late"] for each in get(f"{cluster.urls[0]}/api/pending/alarms")] == [True]
+
+
+def test_the_first_alarm_of_a_long_queue_does_not_wait_for_its_end(tmp_path, pager, monkeypatch):
+    def slowly(panel, decision, *more):
+        paged.wait(0.05)
+        return take(panel, decision, *more)
+
+    paged, take = threading.Event(), Panel.take_round
+    monkeypatch.setattr(Panel, "take_round", slowly)
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.pending = [decide(site, number, [4, 6] if number > 1996 else [4]) for number in range(2000)]
+        cluster.saving = False
+        try:
+            eventually(lambda: pager.calling() and pager.paged() == {ALARM})
+        finally:
+            paged.set()
+        assert [each["alarm"] for each in get(f"{cluster.urls[0]}/api/pending/alarms")] == [
+            ALARM,
+            "outlier-6-1999",
+        ]
+        eventually(lambda: len(pager.paged()) == 2)
+
+
+def test_a_pair_that_keeps_breaking_before_it_saves_holds_up_no_page(tmp_path, pager, monkeypatch):
+    def flap():
+        cluster.saving = not cluster.saving
+        cluster.wake()
+        time.sleep(0.2)
+
+    monkeypatch.setattr(indexer, "STALL_S", 2)
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.pending = [decide(site, number, [4]) for number in range(3)]
+        eventually(lambda: flap() or pager.paged() == {ALARM})
+
+
+@pytest.mark.parametrize(("missed", "is_paged"), [(10, True), (9, False)])
+def test_a_station_that_has_missed_enough_rounds_for_a_reset_pages_an_alarmed_sensor(
+    tmp_path, pager, missed, is_paged
+):
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: pager.open() and post(cluster.urls[0], "acknowledge").is_success)
+        eventually(lambda: not pager.open())
+        cluster.backends[0].doubted = first = 3 + missed
+        restart_alone(cluster)
+        cluster.pending = [decide(site, number, [4, 6]) for number in range(first, first + 3)]
+        eventually(lambda: f"outlier-6-{first + 2}" in pager.open())
+        assert (f"outlier-4-{first + 2}" in pager.open()) == is_paged
 
 
 @pytest.mark.parametrize("saving", [True, False])

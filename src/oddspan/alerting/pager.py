@@ -47,6 +47,7 @@ class Pager:
         self._early = EarlyPages(options.folder)
         self._lock = asyncio.Lock()
         self._unable, self._standstill = Delay(), Delay()
+        self._saved: tuple[int | None, int] | None = None
         self._has_webhook = options.webhook is not None
         self._judged_rounds: int | None = None
         """How many were saved when its alarms were last abreast of the log, or when it first had a log."""
@@ -68,7 +69,8 @@ class Pager:
     @property
     def is_troubled(self) -> bool:
         """No rounds are being saved, as far as it knows, though perhaps not for long yet."""
-        return not self.watch.status.saving or "rounds" in self.watch.status.stalls
+        status = self.watch.status
+        return not status.saving or self._unable.is_waiting or "rounds" in status.stalls
 
     @property
     def outage(self) -> str | None:
@@ -112,7 +114,7 @@ class Pager:
                 rises = await self._recent.raised(self.watch.status, told_rounds, self.is_alone)
             else:
                 self._recent.forget()
-                rises = await self._unsaved.raised() if self.is_alone else []
+                rises = await self._unsaved.raised_so_far() if self.is_alone else []
             if kept := self._early.keep(filter(None, (each.page for each in rises))):
                 with suppress(TimeoutError):  # A station whose disk hangs must still call for help.
                     async with asyncio.timeout(DISK_TIMEOUT_S):
@@ -133,10 +135,11 @@ class Pager:
             await self.pause(status)
 
     def _follow(self, status: Status) -> None:
-        if status.saving:
-            self._unable.end()
-        else:
+        before, self._saved = self._saved, (status.last_saved, status.late)
+        if not status.saving:
             self._unable.begin("it has no pair")
+        elif not status.pending or self._saved != before:  # A pair that saves nothing ends no outage.
+            self._unable.end()
         if self.leads and (cause := status.stalls.get("rounds")):
             self._standstill.blame(cause)
         else:

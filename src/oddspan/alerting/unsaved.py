@@ -5,6 +5,7 @@ Once the verdicts are saved and judged, they raise their alarms in the usual way
 
 import asyncio
 import sys
+import time
 from bisect import bisect_left
 from collections.abc import Hashable, Sequence
 from contextlib import suppress
@@ -34,6 +35,9 @@ from oddspan.log.late import verdict_of
 from oddspan.site.history import History
 
 _BATCH: Final = 256
+_PENDING_BATCH: Final = 16
+SLICE_S: Final = 1.0
+"""A long queue is taken for so long at a time, so that its first alarms do not wait for its end."""
 RECENT_ROUNDS: Final = 1000
 """The most that are told of in a rebuild, and how many before them show what was in alarm already."""
 
@@ -76,6 +80,9 @@ class _Forecast:
         """The seals of the verdicts that were passed over, as a start forgets what was borrowed."""
         self._late = 0
         """How many pending late verdicts it has taken."""
+        self.is_whole = True
+        """It has not stopped amid the queue."""
+        self._saved_rounds, self._latched = self.rounds, [*panel.tracker.latches]
 
     @property
     def rounds(self) -> int:
@@ -86,20 +93,24 @@ class _Forecast:
         return any(map(self._backend.borrowed, self._unlent))
 
     async def take_pending(self) -> None:
-        """In the order in which they were decided, so that a new forecast gives the same ids."""
-        while page := await self._backend.pending_late(_BATCH, self._late):
-            for late in filter(None, page):
-                await self._take_pending_rounds(late.rounds_before)
-                await asyncio.to_thread(self.take_late, late.verdict)
-            self._late += len(page)
-        await self._take_pending_rounds(sys.maxsize)
+        """For up to `SLICE_S`, in the order in which they were decided, so that ids stay the same."""
+        until_s, self.is_whole = time.monotonic() + SLICE_S, False
+        while not self.is_whole and time.monotonic() < until_s:
+            self.is_whole = not await self._take_next()
 
-    async def _take_pending_rounds(self, stop: int) -> None:
-        while self.rounds < stop:
-            page = await self._backend.pending(min(_BATCH, stop - self.rounds), self.rounds)
-            if not (decisions := [each for each in page if each.round < stop]):
-                return
+    async def _take_next(self) -> bool:
+        """Returns whether there was anything."""
+        lates = await self._backend.pending_late(1, self._late)
+        late = lates[0] if lates else None
+        stop = late.rounds_before if late else sys.maxsize
+        page = await self._backend.pending(min(_PENDING_BATCH, max(stop - self.rounds, 0)), self.rounds)
+        if decisions := [each for each in page if each.round < stop]:
             await asyncio.to_thread(self.take, decisions)
+        elif lates:
+            self._late += 1
+            if late:
+                await asyncio.to_thread(self.take_late, late.verdict)
+        return bool(decisions or lates)
 
     def take_late(self, decision: Decision) -> None:
         verdict, history, views = self._opened(decision, self._backend.history())
@@ -132,8 +143,18 @@ class _Forecast:
             if missed or decision.reason == LACKS_REVISION:
                 self._panel.tracker.rounds = decision.round + 1
             else:
-                events = self._panel.take_round(decision, history.sites[decision.revision])
+                site = history.sites[decision.revision]
+                if decision.round >= first >= self._saved_rounds + site.alarms.off_rounds:
+                    self._doubt_latches()
+                events = self._panel.take_round(decision, site)
                 self.raised += _ahead(events, history, views, decision)
+
+    def _doubt_latches(self) -> None:
+        """In the rounds that it has missed they may have been reset. A repeated page is better than none."""
+        panel, latched, self._latched = self._panel, self._latched, []
+        for alarm in (panel.alarms[name] for name in latched if name in panel.tracker.latches):
+            if not alarm.shelf:
+                panel.tracker.reset(alarm.origin.alarm)
 
     def _follow_loan(self, history: History, revision: int, borrowed: bool) -> None:
         """A tracker cannot go back, but borrowed revisions can be taken back."""
@@ -160,6 +181,13 @@ class UnsavedAlarms:
 
     async def raised(self) -> list[Ahead]:
         """In order. Empty while rounds are being saved."""
+        rises = await self.raised_so_far()
+        while self._forecast and not self._forecast.is_whole:
+            rises = await self.raised_so_far()
+        return rises
+
+    async def raised_so_far(self) -> list[Ahead]:
+        """Each call goes further through a long queue. It begins again only once it has been through."""
         async with self._lock:
             status = self._watch.status
             if status.saving or not (status.pending or self._indexer.owes):
@@ -167,12 +195,10 @@ class UnsavedAlarms:
                 return []
             # Until the work is whole, an error or a cancellation must make the next call begin again.
             forecast, self._forecast = self._forecast, None
-            before, self._built_on = (
-                self._built_on,
-                (self._watch.rounds, status.notes, self._backend.recounts()),
-            )
-            if forecast is None or forecast.is_outdated or before != self._built_on:
+            basis = self._watch.rounds, status.notes, self._backend.recounts()
+            if forecast is None or (forecast.is_whole and (forecast.is_outdated or basis != self._built_on)):
                 forecast = _Forecast(self._backend, self._views, *await self._indexer.ask(self._state))
+                self._built_on = basis
             await forecast.take_pending()
             self._forecast = forecast
             return list(forecast.raised)
@@ -204,8 +230,9 @@ class RecentAlarms:
         rounds = 0 if status.last_saved is None else status.last_saved + 1
         # Until the work is whole, an error or a cancellation must make the next call begin again.
         forecast, self._forecast = self._forecast, None
-        before, self._recounts = self._recounts, self._backend.recounts()
-        if forecast is None or forecast.is_outdated or before != self._recounts:
+        recounts = self._backend.recounts()
+        if forecast is None or (forecast.is_whole and (forecast.is_outdated or recounts != self._recounts)):
+            self._recounts = recounts
             if told_rounds is None:
                 told_rounds = await asyncio.to_thread(self._delivered, status.notes)
             self._first = max(told_rounds, rounds - RECENT_ROUNDS)
@@ -262,7 +289,7 @@ def _ahead(
     for event in events:
         if event.change == "raised":
             change, rise = views.change(NumberedEvent(0, event, None)), event.alarm.origin
-            time = views.pending_time(pending) if pending else change.time
+            when = views.pending_time(pending) if pending else change.time
             page = EarlyPage(rise, history.digests[rise.revision])
-            found.append(Ahead(replace(change, change="unsaved_raised", time=time), page))
+            found.append(Ahead(replace(change, change="unsaved_raised", time=when), page))
     return found
