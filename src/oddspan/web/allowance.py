@@ -13,7 +13,7 @@ from oddspan.runtime.threads import Threads, own_threads
 from oddspan.web.clients import SMALL_BYTES, client_of
 from oddspan.web.rendered import WRITE_BYTES
 from oddspan.web.service import unavailable
-from oddspan.web.turns import Turn
+from oddspan.web.turns import RouteTurn
 
 AT_ONCE: Final = 8
 """Requests of one route that are being worked on. The others wait, and cost next to nothing meanwhile."""
@@ -33,7 +33,7 @@ class Allowance:
         if scope["type"] != "http":
             return await self._app(scope, receive, send)
         route = next((n for n, each in enumerate(self._routes) if each.matches(scope)[0] is Match.FULL), None)
-        client, turn = client_of(scope), Turn(self._places[route], yields=scope["method"] == "GET")
+        client, turn = client_of(scope), RouteTurn(self._places[route], yields=scope["method"] == "GET")
         own_threads.set(self._threads)
 
         async def send_within_allowance(message: Message) -> None:

@@ -22,7 +22,7 @@ async def in_turn(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
     return await asyncio.get_running_loop().run_in_executor(_THREAD, work, *arguments)
 
 
-class Turn:
+class RouteTurn:
     """A request's hold on one of the few places of its route, until its answer begins."""
 
     def __init__(self, places: asyncio.Semaphore, yields: bool) -> None:
@@ -45,7 +45,7 @@ class Turn:
             self._places.release()
 
 
-_turn: Final = ContextVar[Turn | None]("turn", default=None)
+_turn: Final = ContextVar[RouteTurn | None]("turn", default=None)
 
 
 @asynccontextmanager
