@@ -87,6 +87,14 @@ def test_an_unknown_sensor_s_records_wait_for_the_revision_that_adds_it(begin, p
     assert [(each.tick, each.covered) for each in bench.run(15)] == [(0, 8)] and "H9" not in bench.warning
 
 
+def test_a_topic_s_unfit_messages_are_passed_over_once_it_is_ignored(begin, path, tmp_path):
+    bench, _ = begin(path.parent)
+    bench.hear(("pier/status", "online"))
+    assert bench.run() == [] and "'online' has no time" in bench.warning
+    bench.revise(wired_site(tmp_path / "revised", more='[readings]\nignore = ["status"]'))
+    assert bench.run() == [] and not bench.warning
+
+
 def test_a_toa5_field_that_is_nearly_a_sensor_s_name_is_named(begin, path):
     bench, logger = begin()
     fields = ",".join(logger.names).replace("H8", "H8_Avg")

@@ -163,3 +163,19 @@ def test_a_folder_in_a_fed_folder_is_named(begin, path):
     assert bench.run() == [] and not bench.warning
     append(folder / "pier.csv", "time,H1\n")
     assert bench.run() == [] and "january is not read" in bench.warning
+
+
+def test_a_dropped_file_that_goes_before_it_has_been_read_to_its_end_is_named(begin, path):
+    bench, logger = begin(path.parent, at=2)
+    append(path, logger.header + logger.lines(range(2))[:-1])
+    assert len(bench.run()) == 1 and not bench.warning
+    path.unlink()
+    assert bench.run() == [] and "pier.csv went away before all of it had been read" in bench.warning
+
+
+def test_a_folder_s_dated_file_is_read_though_its_namesake_is_a_source_too(begin, path):
+    bench, logger = begin(path.parent, path, at=2)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    append(path.with_name("pier-2027-03-25.csv"), logger.header + logger.lines([1]))
+    assert_all_judged(bench, logger, range(2))

@@ -5,6 +5,7 @@ to whatever name it gets, also if it is copied or compressed. A file that no cur
 That is always safe, as a repeated record counts once. Only lines that have their ends move a cursor.
 """
 
+import math
 import os
 import re
 import time
@@ -27,6 +28,8 @@ POLL_S: Final = 0.1
 STEP_BYTES: Final = 1 << 22
 SETTLED_S: Final = 5.0
 """A dropped or rotated file that has not changed for so long is finished, even without a last line end."""
+WATCHED_S: Final = 10.0
+"""After so long without a look, the feed has been away."""
 KEPT_CURSORS: Final = 64
 """Of rotated copies, and of files that are gone but may turn up under other names."""
 MOST_FOLDERS: Final = 256
@@ -72,8 +75,10 @@ def file_sources(options: FeedOptions, spool: FeedSpool, notices: Notices) -> li
     ]
     beside = [path.with_name("temperatures.csv") for path, *_ in given if path.name.lower() == "readings.csv"]
     given += [(path, Layer.TEMPERATURES, False) for path in beside if not options.temperatures]
-    paths = [path for path, *_ in given]
-    return [FileSource(*each, [x for x in paths if x != each[0]], spool, notices) for each in given]
+    return [
+        FileSource(*each, {path: layer for path, layer, _ in given if path != each[0]}, spool, notices)
+        for each in given
+    ]
 
 
 def _copies_of(name: str) -> re.Pattern[str]:
@@ -101,7 +106,13 @@ class FileSource:
     """It leaves the `others` to their own sources. Unless it is `needed`, it may be absent."""
 
     def __init__(
-        self, path: Path, layer: Layer, needed: bool, others: list[Path], spool: FeedSpool, notices: Notices
+        self,
+        path: Path,
+        layer: Layer,
+        needed: bool,
+        others: dict[Path, Layer],
+        spool: FeedSpool,
+        notices: Notices,
     ) -> None:
         self._path, self._layer, self._spool, self._notices = path, layer, spool, notices
         self._needed, self._key = needed, bytes([layer]) + os.fsencode(path.absolute())
@@ -114,7 +125,9 @@ class FileSource:
         """The files whose last lines lack their ends: each one's version, and since when it has had that."""
         self._copies: set[str] = set()
         """The rotated copies that have been found, and are yet to be read."""
-        self._looked = False
+        self._looked_s = -math.inf
+        self._unfinished: Files = {}
+        """Those that had more to give at the last look."""
         self.has_temperatures = False
         self.due_s = 0.0
         """Of the next poll. A folder of many files is looked at less often."""
@@ -138,6 +151,7 @@ class FileSource:
                     pass
                 except OSError as error:
                     self._troubles.append(f"cannot read {_shown(self._folder / name)}: {error.strerror}")
+        self._unfinished = {name: stat for name, stat in files.items() if not self._is_done(name, stat)}
         more = f" (and {len(self._troubles) - 1:,} more)" * (len(self._troubles) > 1)
         self._notices.state(self, self._troubles[-1] + more if self._troubles else None)
         self.due_s = 0 if room <= 0 else began_s + min(max(POLL_S, 20 * looked_s), SETTLED_S)
@@ -162,18 +176,20 @@ class FileSource:
         self._folder = self._path if own and S_ISDIR(own.st_mode) else self._path.parent
         found = self._dropped() if self._folder == self._path else self._rotated(own)
         self.has_temperatures = any(self._layer_of(name) == Layer.TEMPERATURES for name in found)
-        changed = {
-            name: stat
-            for name, stat in found.items()
-            if name not in self._cursors or self._cursors[name].done != version_of(stat)
-        }
+        changed = {name: stat for name, stat in found.items() if not self._is_done(name, stat)}
         self._move_cursors(changed, found)
-        self._looked = True
+        inodes = {stat.st_ino for stat in found.values()} if self._unfinished else ()
+        for name in (name for name, stat in self._unfinished.items() if stat.st_ino not in inodes):
+            self._notices.warn(f"{_shown(self._folder / name)} went away before all of it had been read")
+        self._looked_s = time.monotonic()
 
         def age(name: str) -> tuple[bool, int, bool, str]:
             return self._is_followed(name), found[name].st_mtime_ns, _base(name) == name, name
 
         return {name: found[name] for name in sorted(changed, key=age)}
+
+    def _is_done(self, name: str, stat: os.stat_result) -> bool:
+        return name in self._cursors and self._cursors[name].done == version_of(stat)
 
     def _is_followed(self, name: str) -> bool:
         return self._folder != self._path and name == self._path.name
@@ -183,9 +199,11 @@ class FileSource:
         return Layer.TEMPERATURES if is_dropped else self._layer
 
     def _foreign(self, folder: Path) -> re.Pattern[str]:
-        """The names there that other sources follow."""
-        names = [each.name for each in self._others if each.parent.resolve() == folder.resolve()]
-        return re.compile("|".join(f"{re.escape(x)}|{_copies_of(x).pattern}" for x in names) or "(?!)")
+        """The names there that other sources follow, and those of their copies, if not its own too."""
+        names = [each for each in self._others if each.parent.resolve() == folder.resolve()]
+        apart = (x for x in names if self._folder != self._path or self._others[x] != self._layer)
+        patterns = [*(re.escape(x.name) for x in names), *(_copies_of(x.name).pattern for x in apart)]
+        return re.compile("|".join(patterns) or "(?!)")
 
     def _dropped(self) -> Files:
         found, foreign = {}, self._foreign(self._path)
@@ -225,7 +243,7 @@ class FileSource:
         if is_same and last.dated:
             return found
         fitting: list[str] = []
-        for folder in [self._folder] if is_same else self._folders(last):
+        for folder in [self._folder] if is_same or (is_there and last.dated) else self._folders(last):
             near = self._near(folder, last)
             own_fits = [other for other, stat in near.items() if self._is_content(other, stat, last)]
             # Only content shows that a folder beside its own holds its copies, and not another logger's.
@@ -234,7 +252,8 @@ class FileSource:
                 found |= self._copies_among(near, known, not (own_fits or is_there) or not last.offset)
             if fitting := own_fits:
                 break
-        if own and last.offset and not (fitting or is_there or self._looked):
+        is_watched = time.monotonic() - self._looked_s < WATCHED_S
+        if own and last.offset and not (fitting or is_there or is_watched):
             self._notices.warn(
                 f"{_shown(self._path)} was replaced while the feed was away, and no copy of it is found;"
                 f" any lines that it had after row {last.row % FILE_ROWS - 1:,} are lost"

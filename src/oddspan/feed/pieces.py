@@ -241,7 +241,7 @@ class PieceReader:
         if (parts := parts_of(piece.origin, text, layout)) is None:
             self._table(piece)
         for part in parts or ():
-            if not isinstance(part, MadeLine):
+            if not (isinstance(part, MadeLine) or piece.origin.rpartition("/")[2] in layout.others):
                 body = piece.body if len(parts or ()) == 1 else part.text.encode()
                 self._hold(piece._replace(body=body), f"{piece.origin}: {part.cause}")
         return [part for part in parts or () if isinstance(part, MadeLine)]
