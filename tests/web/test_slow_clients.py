@@ -168,3 +168,34 @@ def test_clients_that_read_a_hung_disk_leave_the_stations_own_threads_free(tmp_p
             await asyncio.wait([serving])
 
     run_process("a", main)
+
+
+def test_a_route_works_on_few_requests_at_once_and_holds_up_no_other(tmp_path):
+    reading, go = [], threading.Event()
+    with served(small_site(tmp_path), tmp_path) as cluster, ExitStack() as clients:
+        cluster.save_late(decide(cluster.site, 9))
+        cluster.backends[0].late = lambda *_: reading.append(None) or (go.wait(60) and [])
+        for _ in range(12):
+            clients.enter_context(narrow(cluster)).sendall(
+                b"GET /api/late HTTP/1.1\r\nHost: localhost\r\n\r\n"
+            )
+        clients.callback(go.set)
+        eventually(lambda: len(reading) >= 8)
+        assert http.get(f"{cluster.urls[0]}/api/site").is_success and len(reading) == 8
+        go.set()
+        eventually(lambda: len(reading) == 12)
+
+
+def test_requests_that_wait_for_another_station_do_not_queue_behind_each_other(tmp_path, monkeypatch):
+    monkeypatch.setattr("oddspan.web.service.CATCH_UP_S", 600)
+    waiting = []
+
+    async def never():
+        waiting.append(None)
+        await asyncio.Event().wait()
+
+    with served(small_site(tmp_path), tmp_path) as cluster, ExitStack() as clients:
+        cluster.backends[0].most_saved = never
+        for _ in range(20):
+            clients.enter_context(narrow(cluster)).sendall(ASK + b"\r\n")
+        eventually(lambda: len(waiting) == 20)
