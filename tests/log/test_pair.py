@@ -700,3 +700,17 @@ def test_a_poll_ends_only_once_the_notes_that_were_confirmed_elsewhere_have_come
     stations.heal()
     assert stations.run_until(bound.done, 5) is not None
     assert stations.status("c").notes == 1
+
+
+@pytest.mark.parametrize("sync_s", [1.2, 2.5])
+def test_a_station_whose_disk_is_slow_leaves_the_lead_to_sound_ones_also_after_a_restart(sync_s):
+    stations, rounds = saving(round_s=5.0)
+    stations.machines["a"].sync_s = sync_s
+    stations.run(30, rounds)
+    stations.kill(leader := stations.leader())
+    stations.run(3, rounds)
+    stations.start(leader)
+    stations.run(40, rounds)
+    term = stations.status("b").term
+    stations.run(40, rounds)
+    assert stations.leader() in ("b", "c") and stations.status("b").term == term

@@ -52,6 +52,8 @@ TICK_S: Final = 0.05
 RETRY_S: Final = 0.5
 MAX_QUEUED: Final = 1024
 MAX_LAG_S: Final = 10.0
+SLOW_S: Final = 1.0
+"""An action waits for several of the leader's writes. A smaller lag is not worth a failover."""
 _STALLING: Final = "this station takes no part, and keeps trying"
 _REPLACING: Final = "it will be set aside, and the log copied from the other stations"
 _REOPENING: Final = "this station starts again from what is in its folder"
@@ -270,7 +272,7 @@ class ReplicaNode:
         self._take_rounds(now_s)
 
         election.gateways = self._gateways[0]
-        election.fit = self._fitness[0] and repair.transfer.broken is None
+        election.fit = self._fitness[0] and repair.transfer.broken is None and not self._is_slow()
         election.frontier, election.placing = self._queue.frontier.rounds, self._ledger.end.placing
         election.tick(now_s)
         members.disks = structs.replace(members.disks, rejected=election.disputed and election.outdated)
@@ -291,6 +293,14 @@ class ReplicaNode:
         self._polls.settle(replica, election.voters.values())
         self._stall.end()
         return [*self._beats(self._beat, now_s), *sends, *repair.requests(now_s)]
+
+    @property
+    def _lag_s(self) -> float:
+        return round(median(self._lags_s) * 4) / 4
+
+    def _is_slow(self) -> bool:
+        """Whether its disk is much slower than that of a station which could lead instead."""
+        return any(self._lag_s >= SLOW_S + 2 * beat.lag_s for beat in self._election.voters.values())
 
     def _propose(self) -> None:
         """Verdicts wait until every station present has made its offer."""
@@ -452,7 +462,7 @@ class ReplicaNode:
             led=election.leader is not None,
             pair=election.pair,
             reach=election.reach,
-            lag_s=round(median(self._lags_s) * 4) / 4,
+            lag_s=self._lag_s,
             notes=self._notes.first,
             fit=election.fit,
             sound=self._repair.transfer.fault is None,
