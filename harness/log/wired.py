@@ -71,10 +71,16 @@ class Wired:
         """The station, and the Decision, of each verdict."""
         self.errors_s = {}
         """How far ahead the wall clock of a station, or of a gateway, is."""
+        self.gains_s = {}
+        """How much its steady clock has gained."""
+        self.delay_s = 0.0
+        """Of the gateways' reports."""
         self.files = defaultdict(list)
         """By path, all that each file of a gateway has held."""
         self.ports, self.desks, self._machine = {}, {}, None
         self._programs, self._beat_s = {}, {}
+        self._stepped_s = defaultdict(float)
+        """When each station's log last took a step."""
         self._links = {}
         """By row and station, the gateway's end and the station's."""
 
@@ -115,6 +121,12 @@ class Wired:
         listed = (each for channel in verdict.channels for each in channel.threshold)
         return {home[each.sensor]: each.value % 10**6 for each in listed if each.sensor in home}
 
+    def misdated_s(self):
+        """For each saved round that has readings, by how much its time is later than they are."""
+        taken_s = {name: self.stations.identity.start_s + at_s for _, name, at_s in reversed(self.taken)}
+        rounds = (each for each in self.stations.decisions() if each.status != "refused")
+        return [each.time_ms / 1000 - taken_s[each.name] for each in rounds]
+
     def __call__(self):
         stations = self.stations
         self._follow_replica_nodes()
@@ -142,7 +154,7 @@ class Wired:
             own, other = self._ends(row, name)
             if own.open:
                 while own.coming:
-                    port._receive(name, _REPLIES.decode(own.coming.popleft()))
+                    port._receive(name, _REPLIES.decode(own.coming.popleft()[1]))
                 if self._ends_now(row, name, own, other):
                     port._forget(name)
             elif not other.open and name in self.reach[row] and name in stations.running():
@@ -159,8 +171,8 @@ class Wired:
         for row, peer in enumerate(peers):
             other, own = self._ends(row, name)
             if own.open:
-                while own.coming:
-                    desk.handler.message(peer, _REPORTS.decode(own.coming.popleft()))
+                while own.coming and own.coming[0][0] <= self.stations.now_s:
+                    desk.handler.message(peer, _REPORTS.decode(own.coming.popleft()[1]))
                 if self._ends_now(row, name, own, other):
                     desk.handler.down(peer)
 
@@ -170,6 +182,9 @@ class Wired:
         def refuse(peer, fault):
             raise AssertionError(f"{peer} {fault}")
 
+        if self.stations.machines[name].busy_until_s <= self.stations.now_s:
+            self._stepped_s[name] = self.stations.now_s
+        desk._pair.busy_s = self.stations.now_s - self._stepped_s[name]
         if name not in self.hung and (rest := desk._step()):
             rest(SimpleNamespace(send=send, refuse=refuse))
 
@@ -188,14 +203,13 @@ class Wired:
         own.open = alive and name in self.reach[row] and own.silent_s < SILENCE_S
         return not own.open
 
-    @staticmethod
-    def _put(end, message):
+    def _put(self, end, message, delay_s=0.0):
         if end.open:
-            end.coming.append(msgspec.msgpack.encode(message))
+            end.coming.append((self.stations.now_s + delay_s, msgspec.msgpack.encode(message)))
 
     def _send(self, row, report):
         for name in sorted(self.reach[row]):
-            self._put(self._ends(row, name)[1], report)
+            self._put(self._ends(row, name)[1], report, self.delay_s)
 
     def _decide(self, name, decision):
         self.stations.expect(decision)
@@ -219,7 +233,7 @@ def wired(folder, gateways=2, round_seconds=5, seed=0):
     cluster = Wired(load_site(folder, need_readings=False, live=True), seed)
 
     def steady_s():
-        return cluster.stations.now_s
+        return cluster.stations.now_s + cluster.gains_s.get(cluster._machine, 0)
 
     def load(file):
         return (cluster.files[file._path] or [file._type()])[-1]

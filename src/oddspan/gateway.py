@@ -1,6 +1,7 @@
 """A gateway's end of the gateway port, for programs that have real readings. See docs/gateway-port.md."""
 
 import asyncio
+import math
 import os
 import threading
 import time
@@ -37,6 +38,8 @@ __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of", "steady_s"]
 
 FRESH_S: Final = 3 * REPORT_S
 """A reply that is older, as after a pause, would start the gateway in a round that is past."""
+PROMPT_S: Final = 2.0
+"""A round bears the time of its beginning, so readings that are taken later do not belong to it."""
 
 
 class Port:
@@ -59,6 +62,8 @@ class Port:
         """The steady time of slot 0, once a station has told the clock."""
         self._joined_ms = -1
         """When it took that clock."""
+        self._leads_ms: dict[str, int] = {}
+        """How far at least each station's steady clock is ahead of its own, by the last reply."""
         self._next_round = 0
         self._taken: tuple[int, int] | None = None
         """The clock and tick of the last values that `_wired` has taken."""
@@ -67,6 +72,7 @@ class Port:
         self._void = False
         """The round that it last yielded was counted by a clock that it has since left."""
         self._news = asyncio.Event()
+        self._failure: UserError | None = None
         self._reporting = threading.RLock()
         """Held while the clock or the log changes, as the uplink's thread makes reports too."""
 
@@ -88,7 +94,9 @@ class Port:
     async def __aenter__(self) -> Self:
         handler = Handler(StationToGateway, self._receive, lambda _: self._repeat(), self._forget)
         name = self._cluster.peer_names[self.row]
-        self._uplink = Uplink(self._cluster, name, self.site.round_slots, handler, lambda: self._report([]))
+        self._uplink = Uplink(
+            self._cluster, name, self.site.round_slots, handler, lambda: self._report([]), self._fail
+        )
         await self._uplink.open()
         return self
 
@@ -106,13 +114,17 @@ class Port:
         return 0 if self._zero_s is None else int((steady_s() - self._zero_s) * SLOTS_PER_SECOND)
 
     async def rounds(self) -> AsyncIterator[int]:
-        """Yields each round's tick as it begins. One that has passed meanwhile is left out."""
+        """Yields each round's tick as it begins. One that began while the program was busy is left out."""
         while True:
             await asyncio.sleep(0)  # A program that is always late must still hear the stations.
+            self._check()
             while self._zero_s is None or self.slot < self._next_round * self.site.round_slots:
                 await self._wait(self._next_round)
-            round = self.slot // self.site.round_slots
-            self._next_round, self._void = round + 1, False
+            round, passed = divmod(self.slot, self.site.round_slots)
+            self._next_round = round + 1
+            if passed > PROMPT_S * stretch(self._cluster) * SLOTS_PER_SECOND:
+                continue
+            self._void = False
             if (site := self._client.follower.in_force(round)) is not self.site:
                 self._adopt(site)
             with self._reporting:
@@ -195,6 +207,15 @@ class Port:
             async with asyncio.timeout(None if self._zero_s is None else left_s):
                 await self._news.wait()
         self._news.clear()
+        self._check()
+
+    def _fail(self, error: UserError) -> None:
+        self._failure = error
+        self._news.set()
+
+    def _check(self) -> None:
+        if self._failure:
+            raise self._failure
 
     def _repeat(self) -> None:
         with self._reporting:
@@ -203,7 +224,8 @@ class Port:
     def _report(self, told: list[Answer], revisions: Sequence[SiteRevision] = ()) -> None:
         with self._reporting:
             report = GatewayToStation(self.slot, self._zero_s is not None, told, revisions=[*revisions])
-            report.sent_ms = int(1000 * steady_s())
+            report.sent_ms = sent_ms = int(1000 * steady_s())
+            report.not_before_ms = {station: sent_ms + lead_ms for station, lead_ms in self._leads_ms.items()}
             if report.running:
                 age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
                 report.began, report.saved = (age_ms, round(1000 * time.time()) - age_ms), self._saved
@@ -211,6 +233,8 @@ class Port:
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
         with self._reporting:
+            if reply.sent_ms is not None:
+                self._leads_ms[station] = reply.sent_ms - math.ceil(1000 * steady_s())
             self._take(station, reply)
         self._news.set()
 

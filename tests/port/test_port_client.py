@@ -123,3 +123,15 @@ def test_the_steady_clock_counts_the_time_of_a_suspension(monkeypatch):
     readings_s = {time.CLOCK_MONOTONIC: 10.0, getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC): 70.0}
     monkeypatch.setattr(time, "clock_gettime", readings_s.get)
     assert steady_s() == 70
+
+
+@pytest.mark.parametrize(("late_s", "tick"), [(1.5, 1), (2.5, 2), (12, 2), (30 + 12, 3)])
+def test_a_round_is_left_out_if_the_program_comes_to_it_after_its_beginning(rig, late_s, tick):
+    async def wait(round):
+        rig.now_s = 100 + 30 * round
+
+    rig.port._wait = wait
+    rig.reply(7, 0)
+    rig.begin()
+    rig.now_s += 30 + late_s
+    assert rig.begin() == tick

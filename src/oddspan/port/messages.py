@@ -22,6 +22,8 @@ REPEATED_SLOTS: Final = 1000
 LEAD_ROUNDS: Final = 2
 """A revision takes effect so many rounds after the present one, so every peer has a whole round to get it."""
 NEVER: Final = 1 << 62
+LAST_RESORT: Final = -1
+"""The term of a station whose log hangs. Nobody sees its verdicts meanwhile, so any other goes first."""
 
 Slot = Annotated[int, Meta(ge=0, le=NEVER)]
 """Counted from the start of its clock's tick 0."""
@@ -72,6 +74,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """By its own steady clock. Replies echo it."""
     fed: Fed | None = None
     """From a feed, which has no slot clock and tells no Answers."""
+    not_before_ms: dict[str, Milliseconds] = {}
+    """By station, the `sent_ms` of its last reply and the time since. So it can tell a delay from a drift."""
 
     def furthest(self, round_slots: int) -> int:
         """The last slot that it speaks of."""
@@ -122,9 +126,11 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     leads: bool = False
     """Only one log can have a leader, so a peer that serves another goes over to this station's."""
     borrows: bool = False
-    """It conducts by a revision that its log lacks."""
+    """It conducts by a revision that its log lacks, or as the LAST_RESORT."""
     receipt: Receipt | None = None
     """For a feed."""
+    sent_ms: Milliseconds | None = None
+    """For a real gateway, by the station's steady clock."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""

@@ -8,22 +8,38 @@ import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from typing import Final
 
-from oddspan.errors import DecodeError
+from oddspan.errors import DecodeError, UserError
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.transport import Endpoint, Handler, beats_of, stretch
 from oddspan.port.messages import REPORT_S, GatewayToStation, StationToGateway
 from oddspan.runtime.tasks import background
 
+_TAKEN: Final = "is served by another program already; stop that one first, or give this one its own row"
+
+
+def _raise(error: UserError) -> None:
+    raise error
+
 
 class Uplink:
-    """The handler's `message` and `down` run on the loop that made this. Its `up`, and `beat`, do not."""
+    """The handler's `message` and `down` run on the loop that made this. Its `up`, and `beat`, do not.
+
+    If the stations have another program under this name, it leaves them, and calls `fail` on that loop.
+    """
 
     def __init__(
-        self, cluster: Cluster, name: str, site: object, handler: Handler, beat: Callable[[], None]
+        self,
+        cluster: Cluster,
+        name: str,
+        site: object,
+        handler: Handler,
+        beat: Callable[[], None],
+        fail: Callable[[UserError], None] = _raise,
     ) -> None:
         self._cluster, self._name, self._site = cluster, name, site
-        self._handler, self._beat = handler, beat
+        self._handler, self._beat, self._fail = handler, beat, fail
         self.running = False
         """By its last report. A start rests on a recent one, so until then it beats more often."""
         self._caller = asyncio.get_running_loop()
@@ -74,6 +90,9 @@ class Uplink:
                     await self._closing.wait()
             except TimeoutError:
                 self._beat()
+                if self._endpoint.is_second():
+                    _soon(self._caller, self._fail, UserError(f"{self._name} {_TAKEN}"))
+                    break
         await self._endpoint.close()
 
     def _deliver(self, station: str, reply: StationToGateway) -> None:
@@ -83,6 +102,6 @@ class Uplink:
             _soon(self._loop, self._endpoint.refuse, station, f"sent a bad message: {error}")
 
 
-def _soon(loop: asyncio.AbstractEventLoop, work: Callable[..., None], *arguments: object) -> None:
+def _soon(loop: asyncio.AbstractEventLoop, work: Callable[..., object], *arguments: object) -> None:
     with suppress(RuntimeError):  # That loop has ended.
         loop.call_soon_threadsafe(work, *arguments)

@@ -161,7 +161,7 @@ class Clock:
         self._return_s = -math.inf
         """Until when the round stays open for the last peer, which owed an Answer as it went."""
         self._zero_s = math.inf
-        """When a live clock was at slot 0, by the report that was delayed least."""
+        """When a live clock that it has started was at slot 0. Once peers run, theirs count."""
         self._after: dict[int, Names] = {}
         """For each recent tick that has an Answer."""
         self._known: dict[int, Names] = {}
@@ -313,8 +313,8 @@ class Clock:
             self._muster = _Muster(at_s, self.slot if self._ticked else None)
             if not self._muster.misses_nothing(report):
                 self._witnessed = -(-report.slot // self.round_slots)
-        peers.set_running(peer, report)
-        self._ran_s, self._zero_s = at_s, min(self._zero_s, at_s - report.slot / SLOTS_PER_SECOND)
+        peers.set_running(peer, arrival)
+        self._ran_s = at_s
         self._review(peer)
         if self.state is ClockState.GATHERING:
             self._gather(peer, report, at_s)
@@ -498,8 +498,11 @@ class Clock:
         if self.state is not ClockState.STARTING and not self._peers.running:
             return None
         slot = self.latest if self._peers.running else self.start
-        # The last report may have waited through a pause of this station.
-        return max(slot, round((now_s - self._zero_s) * SLOTS_PER_SECOND)) if self._live else slot
+        if not self._live:
+            return slot
+        # Gateways take any later slot, so one that was rounded up would make the clock gain with each reply.
+        zero_s = min(self._peers.zeros_s.values(), default=self._zero_s)
+        return max(slot, int(round((now_s - zero_s) * SLOTS_PER_SECOND, 3)))
 
 
 def _tick_after(names: Names, clock_id: int) -> int:

@@ -10,7 +10,7 @@ from msgspec import structs
 from oddspan.api.times import readings_ms
 from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, dated, refused
 from oddspan.log.revisions import notes_of, seal_of
-from oddspan.port.messages import GatewayToStation, StationToGateway
+from oddspan.port.messages import LAST_RESORT, GatewayToStation, StationToGateway
 from oddspan.port.revisions import RevisionPull, RevisionPush
 from oddspan.site.history import History
 from oddspan.station.peers import Era, Peers
@@ -89,6 +89,7 @@ class ConfigSync:
         reply.digest = b"" if era.lost else self.logged.digests[-1]
         self._dispatch_to(peer).fill(peer, reply)
         self._loan.fill(peer, reply)
+        reply.borrows = reply.term == LAST_RESORT  # Or it would outrank a station that does.
         report = self._peers.last.get(peer)
         if report is None or not report.running or report.revision <= self.logged.site.revision:
             return

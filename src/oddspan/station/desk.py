@@ -40,7 +40,7 @@ Replies = list[tuple[int, Any]]
 class Desk:
     """Times are seconds of a steady clock."""
 
-    def __init__(self, cluster: Cluster, site: Site) -> None:
+    def __init__(self, cluster: Cluster, site: Site, station: str = "") -> None:
         self.era = Era()
         self.first_new = ENDLESS_ROUNDS
         """Earlier rounds may have been saved before this desk was made. Any thread may read it."""
@@ -53,7 +53,7 @@ class Desk:
         self._conductor = conductor = Succession(history, settings, cluster.lockstep)
         self.courier = conductor.courier
         self.courier.recorded = not cluster.gateways
-        self.peers = Peers(cluster, history.site)
+        self.peers = Peers(cluster, history.site, station)
         self.config = ConfigSync(history, self.peers, conductor)
         self.clock = Clock(cluster, settings.round_slots, self.peers, conductor)
         self.intake = Intake(self.config)
@@ -254,7 +254,7 @@ class Desk:
         reply = self._reply(now_s)
         if self._cluster.gateways:
             self._mind_change_of_clock()
-            reply.saved = self.era.last
+            reply.saved, reply.sent_ms = self.era.last, int(1000 * now_s)
             self.peers.due.update(self.intake.owed(self._conductor.wanted))
             reply.receipt = self.intake.receipt
         else:

@@ -15,7 +15,7 @@ from oddspan.log.calendar import Sighting, Sightings
 from oddspan.log.status import ReplicaStatus
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.transport import Endpoint, Handler, is_crowded
-from oddspan.port.messages import GatewayToStation, StationToGateway, stage
+from oddspan.port.messages import LAST_RESORT, GatewayToStation, StationToGateway, stage
 from oddspan.port.names import FIRST_CLOCK, RoundName
 from oddspan.runtime.steady import steady_s
 from oddspan.site.limits import MAX_ROUNDS
@@ -31,13 +31,15 @@ from oddspan.station.worker import Worker
 TICK_S: Final = 0.25
 FRESH_S: Final = 1.0
 """A replica node that hangs for longer, as on its disk, may have lost its pair without knowing."""
+LEASE_S: Final = 5.0
+"""One that hangs for longer has been given up, and cannot resign. So its desk steps down by itself."""
 
 
 class DeskThread(Worker):
     def __init__(self, cluster: Cluster, site: Site, pair: ReplicaThread) -> None:
         self._batched = is_crowded(cluster)
         super().__init__("desk", TICK_S)
-        self.desk = Desk(cluster, site)
+        self.desk = Desk(cluster, site, pair.replica_node.status.name)
         self._connected: set[str] = set()
         self.handler = Handler(self.desk.report_type, self._receive, self._connected.add, self._down)
         self._pair, self._cluster = pair, cluster
@@ -72,13 +74,14 @@ class DeskThread(Worker):
         error_s = wall_s() - now_s - true.lead_ms / 1000
         return error_s if abs(error_s) > AGREEMENT_MS / 1000 else 0
 
-    def _sight(self, report: GatewayToStation, arrived_s: float, arrived_wall_s: float) -> None:
+    def _sight(self, peer: int, report: GatewayToStation, arrived_s: float, arrived_wall_s: float) -> None:
         """The first peer to tell of a round speaks for all."""
         reached, (clock_id, sighted) = stage(report.slot, self._round_slots), self._sighted
         if not report.began or (report.clock_id == clock_id and reached <= sighted):
             return
         self._sighted = report.clock_id, reached
         age_ms, peer_ms = report.began
+        age_ms += round(1000 * self.desk.peers.delay_s(peer, arrived_s))
         sightings = Sightings(
             RoundName(report.clock_id, reached[0]),
             own_ms=round(1000 * arrived_wall_s) - age_ms,
@@ -107,6 +110,8 @@ class DeskThread(Worker):
                 earlier_losses=status.earlier_losses,
             )
         self.desk.era = self.desk.era._replace(saving=bool(status.pair) and current)
+        if duty and self._pair.busy_s > LEASE_S:
+            duty = duty._replace(term=LAST_RESORT)
         if (term := duty.term if duty else None) != self.desk.clock.term:
             self.desk.lead(term, duty.next_round if duty else 0)
         if duty:
@@ -120,7 +125,7 @@ class DeskThread(Worker):
         if history is None or (cluster.lockstep and any(True for _ in history.unplayed())):
             return False
         if history.sites[0] is not self._site:
-            self._site, self.desk = history.sites[0], Desk(cluster, history.sites[0])
+            self._site, self.desk = history.sites[0], Desk(cluster, history.sites[0], status.name)
         if self._followed != (len(history.revisions), status.revision):
             self._followed = len(history.revisions), status.revision
             self.desk.follow(history, status.revision)
@@ -145,7 +150,7 @@ class DeskThread(Worker):
                 if report is None:
                     desk.peer_down(peer)
                 elif desk.receive(peer, report, arrived_s):
-                    self._sight(report, arrived_s, arrived_wall_s)
+                    self._sight(peer, report, arrived_s, arrived_wall_s)
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
         desk.intake.answer(replica_node.reader, status)

@@ -23,7 +23,7 @@ class PeerClocks:
         self._peers = peers
         self.shown_error_s: Callable[[], float] = lambda: 0
         """How far ahead the rounds show this clock to be. Each station corrects its own by that."""
-        self._send: Callable[[str, ClockSample], None] = lambda peer, sample: None
+        self._send: Callable[[str, ClockSample], object] = lambda peer, sample: None
         self._answers: dict[str, tuple[float, float]] = {}
 
     async def run(self, endpoint: Endpoint) -> None:

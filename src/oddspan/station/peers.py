@@ -3,6 +3,7 @@
 A *peer* is the process at the port's other end: a gateway, or a host that simulates any number of them.
 """
 
+import math
 from collections import defaultdict, deque
 from typing import Final, NamedTuple
 
@@ -12,6 +13,7 @@ from oddspan.net.config import Cluster
 from oddspan.port.messages import GatewayToStation, Saved
 from oddspan.port.names import Names, RoundName
 from oddspan.site.model import Site
+from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.setup import peer_of
 from oddspan.telemetry.health import HostHealth
 
@@ -46,7 +48,7 @@ class Arrival(NamedTuple):
 class Peers:
     """Peers go by index. Each is in at most one of `ready`, `running` and `apart`."""
 
-    def __init__(self, cluster: Cluster, site: Site) -> None:
+    def __init__(self, cluster: Cluster, site: Site, station: str = "") -> None:
         self.connected = 0
         """How many connections are open. A host that is getting ready has one, and says nothing."""
         self.last: dict[int, GatewayToStation] = {}
@@ -55,6 +57,8 @@ class Peers:
         """Those that wait to be started, and the slot that each had reached before."""
         self.running: dict[int, GatewayToStation] = {}
         """Those that run on this station's clock."""
+        self.zeros_s: dict[int, float] = {}
+        """When the clock of each of those was at slot 0, by this station's steady clock."""
         self.apart: dict[int, deque[Arrival]] = {}
         """Those that run on another clock, or ahead of this one, with the reports that may count later."""
         self.held: set[int] = set()
@@ -64,7 +68,7 @@ class Peers:
         self.reached: set[int] = set()
         """The gateways whose Answers this station could judge by its own log."""
         self.health: dict[int, HostHealth] = {}
-        self._cluster = cluster
+        self._cluster, self._station = cluster, station
         self.assign(site)
 
     def assign(self, site: Site) -> None:
@@ -88,10 +92,21 @@ class Peers:
         self.discount(peer)
         self.ready[peer] = slot
 
-    def set_running(self, peer: int, report: GatewayToStation) -> None:
+    def set_running(self, peer: int, arrival: Arrival) -> None:
+        """Its zero stays as it was, unless the report would then have left too soon, or after it came."""
+        report, at_s = arrival
         self.ready.pop(peer, None)
         self.apart.pop(peer, None)
         self.running[peer] = report
+        left_s = report.not_before_ms.get(self._station, -math.inf) / 1000
+        zero_s = max(self.zeros_s.get(peer, math.inf), left_s - (report.slot + 1) / SLOTS_PER_SECOND)
+        self.zeros_s[peer] = min(zero_s, at_s - report.slot / SLOTS_PER_SECOND)
+
+    def delay_s(self, peer: int, at_s: float) -> float:
+        """Of a running peer's last report, which came then. It is 0 unless a drift can be ruled out."""
+        if self._station not in (report := self.running[peer]).not_before_ms:
+            return 0
+        return at_s - self.zeros_s[peer] - report.slot / SLOTS_PER_SECOND
 
     def set_apart(self, peer: int, arrival: Arrival) -> None:
         before = self.apart.get(peer, ())
@@ -102,7 +117,7 @@ class Peers:
         self.apart[peer] = deque([*kept, arrival], KEPT_REPORTS)
 
     def discount(self, peer: int) -> None:
-        for table in self.ready, self.running, self.apart:
+        for table in self.ready, self.running, self.zeros_s, self.apart:
             table.pop(peer, None)
 
     def drop(self, peer: int) -> None:
