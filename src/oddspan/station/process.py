@@ -80,6 +80,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     def from_station(peer: str, message: object) -> None:
         if isinstance(message, ClockSample):
             clocks.receive(peer, message)
+            pair.window.hear(endpoint, peer, message)
         elif isinstance(message, Borrowing | Lending):
             lender.receive(peer, message)
         else:

@@ -14,6 +14,7 @@ from oddspan.log.store import Store
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.site.model import Site
+from oddspan.station.beat_window import BeatWindow
 from oddspan.station.dating import ClockCalendar
 from oddspan.station.revisions import Revisions
 from oddspan.station.worker import Worker
@@ -44,6 +45,7 @@ class ReplicaThread(Worker):
         )
         self.revisions = Revisions(self.replica_node, site, cluster)
         self.handler = Handler(Message, self._receive)
+        self.window = BeatWindow()
         self.subscribers: list[Callable[[], None]] = [self._log_standing]
         """Called on the event loop after the replica node's status has changed."""
         self.caught_up = False
@@ -74,11 +76,11 @@ class ReplicaThread(Worker):
         return partial(self._announce, sends, changed) if sends or changed else None
 
     def _send_early(self, peer: str, message: Message) -> None:
-        self._soon(lambda endpoint: endpoint.send(peer, message))
+        self._soon(lambda endpoint: self.window.send(endpoint, peer, message))
 
     def _announce(self, sends: list[tuple[str, Message]], changed: bool, endpoint: Endpoint) -> None:
         for peer, message in sends:
-            endpoint.send(peer, message)
+            self.window.send(endpoint, peer, message)
         for subscriber in self.subscribers if changed else ():
             subscriber()
 
