@@ -262,3 +262,39 @@ def test_the_old_answers_of_a_host_that_ran_on_through_a_standstill_turn_no_time
     times_ms = [calendar.date(tick(number), heard=True) for number in range(11, 18)]
     assert 16 * round_ms <= times_ms[0] and times_ms == sorted(times_ms)
     assert times_ms[-1] == 17 * round_ms
+
+
+@pytest.mark.parametrize("error_s", [-20, 3600])
+@pytest.mark.parametrize("machine", "abc")
+@pytest.mark.parametrize("since", ["the start", "later"])
+def test_one_machine_s_wrong_clock_is_outvoted_though_it_runs_the_gateway_too(
+    tmp_path, machine, error_s, since
+):
+    with wired(tmp_path, 1, 4) as cluster:
+        cluster.stations.weather.delay_s = 0.3
+        cluster.run(13 * (since == "later"))
+        cluster.errors_s = {machine: error_s, 0: error_s}
+        cluster.run(24)
+        for cluster._machine in "abc":
+            found_s = cluster.desks[cluster._machine].clock_error_s()
+            assert found_s == pytest.approx(cluster.errors_s.get(cluster._machine, 0), abs=1)
+        cluster.errors_s = {}
+        cluster.run(12)
+        assert max(map(abs, cluster.misdated_s())) <= 2
+
+
+@pytest.mark.parametrize("gain_s", [-0.3, 0.3])
+def test_a_machine_that_runs_the_gateway_and_drifts_along_with_its_rounds_is_outvoted(gain_s):
+    stations, began_s = settled(), [number * (30 - gain_s) for number in range(30)]
+    for number, true_s in enumerate(began_s):
+        sight(stations, number, true_s, a=number * gain_s, host=number * gain_s)
+        stations.decide("a", exact(number))
+        stations.run(1)
+    assert times_s(stations) == pytest.approx(began_s, abs=3)
+
+
+def test_two_stations_whose_clocks_leap_do_not_outvote_the_third_and_the_gateway():
+    stations = settled()
+    for number, error_s in enumerate([0, 600, 600]):
+        play(stations, number, 30 * number, a=error_s, b=error_s)
+    assert times_s(stations) == [0, 30, 60]

@@ -95,7 +95,7 @@ class Calendar:
         """That of any one clock."""
 
     def awaits(self, name: RoundName, latest: Iterable[Sighting | None]) -> bool:
-        """Whether its time is disputed, and a peer, by its `latest` sighting, may yet settle that."""
+        """Whether its time is in doubt, and a peer, by its `latest` sighting, may yet settle that."""
         return False
 
     def label(self, decision: Decision) -> tuple[int | None, bool]:

@@ -1,7 +1,9 @@
 """When a round began, by the clocks of a cluster in real time.
 
 1. Each station and one host note by their own clocks when the round began. The middle one of these
-   *sightings* counts, so one wrong clock is outvoted.
+   *sightings* counts, so one wrong clock is outvoted. The host may share a station's machine. So a time that
+   is in doubt waits for the other stations, and of three stations the middle one counts, unless it has leapt
+   away from two clocks that continue the log evenly.
 2. Of two in the middle, one that continues the log evenly counts, or else the one that has kept step with
    this station's steady clock. A gateway may know a later end of the log than this station does.
 3. Time goes back only if the clocks say that the log is far ahead. Less is made up for by the next rounds.
@@ -72,7 +74,9 @@ class ClockCalendar(Calendar):
 
     def awaits(self, name: RoundName, latest: Iterable[Sighting | None]) -> bool:
         sightings = (on_clock(name.clock, each) for each in latest)
-        return self._disputed(name) and any(each is None or each.round < name.tick for each in sightings)
+        # A host's radios take seconds, so a station that has not spoken by now has most likely seen nothing.
+        in_doubt = self._disputed(name) if self._replayed else self._in_doubt(name)
+        return in_doubt and any(each is None or each.round < name.tick for each in sightings)
 
     def label(self, decision: Decision) -> tuple[int | None, bool]:
         if (own_ms := super().label(decision)[0]) is not None:
@@ -133,6 +137,11 @@ class ClockCalendar(Calendar):
         if steady and self._lead_ms is not None:
             likely_ms = self._after(steady, name.tick) + self._lead_ms
 
+        for voted_ms in self._voted(name):
+            even = any(abs(ms - expected_ms) <= AGREEMENT_MS for ms in times_ms)
+            if not even or abs(voted_ms - expected_ms) <= 2 * AGREEMENT_MS:
+                return voted_ms
+
         def doubts(ms: int) -> tuple[bool, bool, bool, int]:
             """Time can have stood still, but not gone back. A pause makes both of a station's clocks late."""
             uneven = missed is not None and abs(ms - self._after(missed, name.tick)) > AGREEMENT_MS
@@ -143,13 +152,24 @@ class ClockCalendar(Calendar):
 
     def _keep_step(self) -> None:
         if (steady := self._steady) and len(seen := self._seen(steady.name)) > 1:
-            earlier_ms, later_ms = _middle(seen)
+            earlier_ms, later_ms = _middle(self._voted(steady.name) or seen)
             if later_ms - earlier_ms <= AGREEMENT_MS and not self._disputed(steady.name):
                 self._lead_ms = earlier_ms - steady.time_ms
                 if self.own and self.own.name == steady.name:
                     outvoted = abs(self.own.time_ms - earlier_ms) > AGREEMENT_MS
                     until_ms = None if outvoted else steady.time_ms + 2 * self.round_ms
                     self.true_time = TrueTime(self._lead_ms, until_ms)
+
+    def _voted(self, name: RoundName) -> list[int]:
+        """The middle sighting of three stations, if there are so many."""
+        seen = sorted(ms for witness, ms in self._sightings.get(name, {}).items() if witness != _HOST)
+        return seen[1:-1]
+
+    def _in_doubt(self, name: RoundName) -> bool:
+        """Whether a clock breaks the even spacing, or the clocks differ on this round or the one before."""
+        seen, before = self._seen(name), self._seen(RoundName(name.clock, name.tick - 1))
+        even = [*seen, self._after(self._known(name), name.tick)]
+        return bool(seen) and any(each and max(each) - min(each) > AGREEMENT_MS for each in (even, before))
 
     def _disputed(self, name: RoundName) -> bool:
         """Whether it was seen to begin, but no two clocks agree on when."""
