@@ -83,7 +83,9 @@ def extends(new, old):
         return False
     added = [required for name, (_, required) in new["fields"].items() if name not in old["fields"]]
     kept = (
-        name in new["fields"] and extends(new["fields"][name][0], each) and new["fields"][name][1] == required
+        extends(new["fields"][name][0], each) and new["fields"][name][1] == required
+        if name in new["fields"]
+        else not required and new["form"] != "tuple"  # The other takes its default.
         for name, (each, required) in old["fields"].items()
     )
     return all(kept) and not any(added) and not (added and new["form"] == "tuple")

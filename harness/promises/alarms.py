@@ -1,7 +1,8 @@
 """The alarms that the saved rounds imply, as docs/alarms.md has it, and whether each station listed those.
 
 The stations' events are asked only when something happened between two rounds: an action, or a rise from
-late verdicts or from a page. Whether it was allowed to happen is judged here.
+a page. Whether it was allowed to happen is judged here. `late_alarms.py` judges what late verdicts have a
+part in.
 """
 
 from collections import defaultdict
@@ -11,7 +12,7 @@ from itertools import count, takewhile
 
 import numpy as np
 
-from harness.promises import limits
+from harness.promises import late_alarms, limits
 from harness.promises.outliers import Episode, Outliers, in_steps, new_id
 from harness.promises.truth import EXACT
 
@@ -47,19 +48,14 @@ def _delay(kind, truth):
     return truth.alarms["on_rounds" if kind == "outlier" else "unreached_rounds"]
 
 
-def late_rises(history, truth):
-    """The kinds and the sensors for which a run of late verdicts reaches the delay."""
-    reached, runs = set(), {}
-    for verdict in max((each["verdicts"] for each in history.events["late"]), key=len, default=()):
-        terms, (last, counts) = truth.of(verdict), runs.get(verdict["clock"], (-np.inf, {}))
-        if verdict["status"] == "refused" or verdict["tick"] == last:
-            continue
-        counts = counts if 0 < verdict["tick"] - last <= terms.alarms["off_rounds"] else {}
-        for kind, (present, absent) in _evidence(verdict, terms).items():
-            counts[kind] = np.maximum(counts.get(kind, 0) + present - absent / 2, 0)
-            reached |= {(kind, sensor) for sensor in np.flatnonzero(counts[kind] >= _delay(kind, terms))}
-        runs[verdict["clock"]] = verdict["tick"], counts
-    return reached
+def _ticks(history, truth):
+    """By kind."""
+    return {
+        kind: late_alarms.Ticks(
+            history, truth, lambda *of, kind=kind: _evidence(*of)[kind], _delay(kind, truth)
+        )
+        for kind in ("outlier", "unreached", "no_reading")
+    }
 
 
 def _pages(history):
@@ -90,23 +86,20 @@ def _logged_early(history):
     return {event["alarm"] for event in served if event["round"] < named.get(event["alarm"], 0)}
 
 
-def _between_rounds(history, truth):
-    """By the round before, the actions that an operator sent, and the rises that have other grounds."""
-    late, pages = late_rises(history, truth), paged(history) | {*history.events["paged before"]}
+def _between_rounds(history):
+    """By the round before: the actions that were sent, the ends of shelves, and the rises from pages."""
+    pages = paged(history) | {*history.events["paged before"]}
     resets = {act["comment"]: act for act in history.events["resetting"]}
-    served = {event["number"]: event for page in history.events["events"] for event in page["events"]}
-    between = defaultdict(list)
-    for _, event in sorted(served.items()):
-        act = resets.get(event["comment"])
+    between, events = defaultdict(list), late_alarms.served(history)
+    for event, following in zip(events, [*events[1:], None], strict=False):
+        act, kind = resets.get(event["comment"]), event["alarm"].split("-")[0]
+        is_for_a_reset = event["change"] == "unshelved" and following and following["change"] == "reset"
         if event["change"] == "reset" and act and act["alarm"] == event["alarm"]:
             between[event["round"]].append(event | {"seen": act["round"]})
-        elif event["change"] == "acknowledged" and event["alarm"].startswith("outlier"):
-            between[event["round"]].append(event)
-        elif event["change"] == "raised" and (event.get("late") or event["alarm"] in pages):
-            kind = event["alarm"].split("-")[0]
-            sensors = [sensor for span in event["sensors"]["ranges"] for sensor in range(*span)]
-            if event["alarm"] in pages or all((kind, sensor) in late for sensor in sensors):
-                between[event["round"]].append(event | {"kind": kind, "sensors": sensors})
+        elif event["change"] in ("acknowledged", "shelved", "unshelved") and kind == "outlier":
+            between[event["round"]] += [event] * (not is_for_a_reset or following["alarm"] != event["alarm"])
+        elif event["change"] == "raised" and event["alarm"] in pages:
+            between[event["round"]].append(event | {"kind": kind, "sensors": late_alarms.sensors_of(event)})
     return between
 
 
@@ -147,8 +140,8 @@ class Shared:
 
 def episodes(history, truth):
     """Every alarm by its id, and how many rounds that was worked out from."""
-    found, revision, between = {}, 0, _between_rounds(history, truth)
-    taken = _logged_early(history)
+    found, revision, between = {}, 0, _between_rounds(history)
+    taken, ticks = _logged_early(history), _ticks(history, truth)
     outliers = Outliers(found, len(truth.names), taken)
     shared = {kind: Shared(kind, found, len(truth.names), taken) for kind in ("unreached", "no_reading")}
     numbers = list(takewhile(history.rounds.__contains__, count()))
@@ -169,21 +162,29 @@ def episodes(history, truth):
                 outliers.reset(event["alarm"], number, event["seen"])
             elif event["change"] == "acknowledged":
                 outliers.acknowledge(event["alarm"])
-            elif event["kind"] == "outlier" and event.get("late") and event["escalated"]:
-                outliers.relapse_late(event["alarm"], in_steps(event["reading"], truth), number, truth)
+            elif event["change"] != "raised":
+                outliers.shelve(event["alarm"], number, event["change"] == "shelved")
             elif event["alarm"] not in found and event["kind"] in shared:
                 shared[event["kind"]].open(event["alarm"], number, event["sensors"], between=True)
             elif event["alarm"] not in found and event["kind"] == "outlier":
                 entry = in_steps(event["reading"], truth)
                 outliers.open(event["alarm"], Episode(number, 1, between=True), entry, truth)
+    for kind, own in ticks.items() if history.events["events"] else ():
+        # Whether one sensor joins a shared alarm can change the ids of all the later ones.
+        stirred = own.stirred if kind == "outlier" else np.full_like(own.stirred, own.stirred.any())
+        for alarm in [each for each in found if each.split("-")[0] == kind]:
+            if stirred[int(alarm.split("-")[1]) if kind == "outlier" else 0]:
+                del found[alarm]
+        found |= late_alarms.episodes(history, truth, kind, stirred)
     return found | limits.episodes(history, truth), len(numbers)
 
 
-def late_alarms(history, truth, found):
-    alarmed = {tag(alarm) for alarm in found}
-    for kind, sensor in sorted(late_rises(history, truth)):
-        if kind == "outlier" and f"outlier-{sensor}" not in alarmed:
-            yield "alarms", f"a run of late verdicts lists {truth.names[sensor]}, which has had no alarm"
+def of_late_verdicts(history, truth, found):
+    for kind, ticks in (
+        *_ticks(history, truth).items(),
+        *(("limit", each) for each in limits.ticks(history, truth)),
+    ):
+        yield from late_alarms.breaches(history, truth, kind, ticks, found)
 
 
 def _states(episode, number):
@@ -238,9 +239,10 @@ def listings(history, found, rounds):
                 allowed.add("closed")
             # A station that cannot save its events judges on, ahead of the list's round.
             ready = {each in episode.resettable for each in range(number, max(number, newest) + 1)}
-            if any(number <= each <= max(number, newest) for each in episode.late_relapses):
-                ready.add(False)
-                allowed.add(unseen)
+            if episode.is_read:
+                ready = {False, True}
+                allowed |= {unseen} if raised_again is not None and state != "closed" else set()
+                allowed |= {*_states(episode, number - 1)} if number == episode.cleared else set()
             if state in ("new", "standing") and (alarm in listing.get("resettable", ())) not in ready:
                 yield "alarms", f"{who} is wrong about whether {alarm} can be reset"
             if state not in allowed and (listing["whole"] or state != "closed"):
@@ -248,17 +250,25 @@ def listings(history, found, rounds):
 
 
 def refusals(history, found):
-    """An action gets 409 only if its alarm was raised again while it was on its way, or cannot be reset."""
+    """An action gets 409 only if its alarm got worse meanwhile, has been reset, or cannot be."""
     for event in (each for each in history.events["reset"] if each["code"] == 409):
         episode, last = found.get(event["alarm"]), history.newest_before(event["t"]) + LAG_ROUNDS
         rounds = range(event["round"], last + 1)
-        if episode and all(episode.can_be_reset(each, event["round"]) for each in rounds):
+        if (
+            episode
+            and not episode.is_read
+            and all(episode.can_be_reset(each, event["round"]) for each in rounds)
+        ):
             yield "answers", f"refused, though {event['alarm']} could be reset: {event}"
     asked = {event["comment"]: event for event in history.events["act"] + history.events["shelving"]}
     for event in history.events["ack"] + history.events["try"] + history.events["shelved"]:
         if event["code"] == 409:
             act = asked[event["comment"]]
             first, last = history.newest_before(act["t"]), history.newest_before(event["t"])
-            rises = found[act["alarm"]].escalations if act["alarm"] in found else ()
-            if not any(first - LAG_ROUNDS <= each <= last + LAG_ROUNDS for each in rises):
+            episode = found.get(act["alarm"]) or Episode(0, 0)
+            is_over = "seconds" in act and episode.resettable and episode.cleared <= last + LAG_ROUNDS
+            rises = *episode.escalations, *episode.relapses
+            if not (is_over or episode.is_read) and not any(
+                first - LAG_ROUNDS <= each <= last + LAG_ROUNDS for each in rises
+            ):
                 yield "answers", f"refused, though {act['alarm']} was not raised again just then: {event}"

@@ -79,7 +79,7 @@ def judge(truth, history, faults, speed, before=None, lost=None):
         *rules.answers(history),
         *rules.nothing_lost(history),
         *alarms.listings(history, episodes, rounds),
-        *alarms.late_alarms(history, truth, episodes),
+        *alarms.of_late_verdicts(history, truth, episodes),
         *alarms.groundless_pages(history, truth),
         *limits.breaches(history, truth, episodes),
         *alarms.refusals(history, episodes),

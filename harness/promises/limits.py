@@ -1,7 +1,6 @@
 """The rules for limits' alarms. Which sensors share one depends on shelves, so that is read from the events.
 
-Every sensor of a rise must have been due, and one that is due must be in an alarm within `off_rounds`, or
-by the next round that is not refused.
+Every sensor of a rise must have been due, and one that is due must be in an alarm within `off_rounds`.
 Only a reset ends such an alarm, once its sensors have been within the limits for `off_rounds`.
 """
 
@@ -9,6 +8,7 @@ from collections import defaultdict
 
 import numpy as np
 
+from harness.promises import late_alarms
 from harness.promises.outliers import Episode
 from harness.promises.truth import EXACT, LIMITS
 
@@ -35,6 +35,13 @@ def _due(verdicts, truth):
         yield verdict, np.flatnonzero(due).tolist()
 
 
+def ticks(history, truth):
+    """For each limit."""
+    for limit in LIMITS:
+        delay = 1 if "_" in limit else truth.alarms["on_rounds"]
+        yield late_alarms.Ticks(history, truth, lambda *of, limit=limit: beyond(*of, [limit]), delay)
+
+
 def _events(history):
     """By alarm."""
     served = {event["number"]: event for page in history.events["events"] for event in page["events"]}
@@ -51,13 +58,17 @@ def _sensors(events, number):
 
 
 def episodes(history, truth):
-    found = {}
+    found, stirred = {}, np.any([each.stirred for each in ticks(history, truth)], axis=0)
+    due = [*_due((round for _, round in sorted(history.rounds.items())), truth)]
     for alarm, events in _events(history).items():
         first, *again = rises = [each for each in events if each["change"] == "raised"]
         episode = found[alarm] = Episode(first["round"], rises[-1]["sensors"]["count"], between=True)
         episode.escalations += [each["round"] for each in again]
         episode.hidden += [each["round"] for each in events if each["change"] == "hidden"]
         episode.sizes = {each["round"]: len(_sensors(events, each["round"])) for each in events}
+        sensors = _sensors(events, np.inf)
+        episode.is_read = bool(stirred[sensors].any())
+        episode.relapses += [round["round"] for round, own in due if {*own} & {*sensors}]
         within = np.zeros(len(truth.names))
         for number, round in sorted(history.rounds.items()):
             present, absent = beyond(round, truth)
@@ -66,22 +77,23 @@ def episodes(history, truth):
             if number >= episode.raised and is_calm[_sensors(events, number)].all():
                 episode.resettable.add(number)
         resets = {each["round"] for each in events if each["change"] == "reset"}
-        episode.cleared = min(resets & episode.resettable, default=episode.cleared)
+        episode.cleared = min(
+            resets if episode.is_read else resets & episode.resettable, default=episode.cleared
+        )
     return found
 
 
 def breaches(history, truth, found):
     events = _events(history)
-    late = max((each["verdicts"] for each in history.events["late"]), key=len, default=())
-    grounds = {sensor for _, due in _due(late, truth) for sensor in due}
+    stirred = np.any([each.stirred for each in ticks(history, truth)], axis=0)
+    enough = np.any([each.listings >= each.delay for each in ticks(history, truth)], axis=0)
+    grounds = {*np.flatnonzero(stirred & enough).tolist()}
     last = max((stop["last"] for stop in history.events["stop"]), default=-1)
     for round, due in _due((round for _, round in sorted(history.rounds.items())), truth):
         number, by = round["round"], round["round"] + truth.of(round).alarms["off_rounds"]
-        while history.rounds.get(by, {}).get("status") == "refused":
-            by += 1
         active = [own for alarm, own in events.items() if found[alarm].cleared >= number]
         grave = beyond(round, truth, ["low_low", "high_high"])[0]
-        for sensor in due if by <= last else ():
+        for sensor in [each for each in due if not stirred[each]] if by <= last else ():
             if not any(sensor in _sensors(own, by) for own in active) or (
                 grave[sensor] and not any(sensor in _sensors(own, number) for own in active)
             ):

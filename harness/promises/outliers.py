@@ -20,8 +20,10 @@ class Episode:
     listed: list[int] = field(default_factory=list)
     resettable: set[int] = field(default_factory=set)
     """Those after which it can be."""
-    late_relapses: list[int] = field(default_factory=list)
-    """Those after which late verdicts raised it again."""
+    relapses: list[int] = field(default_factory=list)
+    """Those in which it failed again, whether or not that raised it."""
+    is_read: bool = False
+    """Late verdicts have a part in it, so it is read from the events, and judged by `late_alarms.py`."""
     between: bool = False
     """It rose between two rounds, from late verdicts or from a page."""
     sizes: dict = field(default_factory=dict)
@@ -52,6 +54,11 @@ class Growth:
         self.size, self.distance = round(self.size * scale), self.distance * scale
         self.truth, self.revised = new, True
 
+    def begin_anew(self, entry, has_risen):
+        self.baseline, self.size, self.streak = *entry[:2], 0
+        if has_risen:
+            (self.value, self.distance, self.certain), self.revised = entry, False
+
     def doubled(self, entry, number, truth):
         (value, distance, certain), d = entry, truth.d(self.sensor)
         if truth is not self.truth:
@@ -80,18 +87,15 @@ class Case:
     unlisted: int = 0
     owes_hidden: bool = True
     acknowledged: bool = False
-    far_out: float | None = None
+    shelved: bool = False
+    muted: bool = False
+    """It last rose under a shelf."""
+    relapse: float | None = None
     """Once it has been resettable, its count towards a relapse."""
 
     def rise(self, number):
         self.episode.escalations.append(number)
-        self.owes_hidden, self.acknowledged, self.far_out = True, False, None
-
-    def relapse(self, entry, number, truth):
-        self.far_out = None
-        if self.acknowledged:
-            self.growth, self.unlisted = Growth(self.growth.sensor, entry, number, truth), 0
-            self.rise(number)
+        self.owes_hidden, self.acknowledged, self.muted = True, False, self.shelved
 
 
 class Outliers:
@@ -111,17 +115,21 @@ class Outliers:
         number, listed, unsettled = round["round"], entries(round, truth), self._unsettled(round, truth)
         self.counts = np.maximum(self.counts - absent / 2, 0)
         for sensor, case in self.cases.items():
-            if case.far_out is not None and (sensor in listed or absent[sensor]):
-                is_far = sensor in listed and _is_far_out(sensor, listed[sensor], truth)
-                case.far_out = max(case.far_out + (1 if is_far else -1 / 2), 0)
+            if case.relapse is not None and absent[sensor]:
+                case.relapse = max(case.relapse - 1 / 2, 0)
         for sensor, entry in listed.items():
             trusted = entry[2] or truth.channel_of[sensor] not in unsettled
             if case := self.cases.get(sensor):
-                if case.growth.doubled(entry, number, truth):
+                has_grown = case.growth.doubled(entry, number, truth)
+                is_due = case.relapse is not None and case.relapse + 1 >= truth.alarms["on_rounds"]
+                if case.relapse is not None and not is_due:
+                    case.relapse += 1
+                if has_grown or (is_due and trusted and (case.acknowledged or case.shelved)):
                     case.rise(number)
-                is_due = (case.far_out or 0) >= truth.alarms["on_rounds"]
-                if is_due and trusted and _is_far_out(sensor, entry, truth):
-                    case.relapse(entry, number, truth)
+                if is_due and trusted:
+                    case.episode.relapses.append(number)
+                    case.relapse = None
+                    case.growth.begin_anew(entry, number in case.episode.escalations)
             elif self.counts[sensor] + 1 < truth.alarms["on_rounds"]:
                 self.counts[sensor] += 1
             elif trusted:
@@ -133,7 +141,7 @@ class Outliers:
             if not queried or case.unlisted >= truth.alarms["off_rounds"]:
                 case.episode.resettable.add(number)
                 case.episode.hidden += [number] * case.owes_hidden
-                case.owes_hidden, case.far_out = False, case.far_out or 0
+                case.owes_hidden, case.relapse = False, case.relapse or 0
 
     def hold(self, number):
         """A refused round changes nothing."""
@@ -149,13 +157,15 @@ class Outliers:
 
     def acknowledge(self, alarm):
         if case := self._active(alarm):
-            case.acknowledged = True
+            case.acknowledged, case.muted = True, False
 
-    def relapse_late(self, alarm, entry, number, truth):
-        case = self._active(alarm)
-        if case and case.far_out is not None and _is_far_out(case.growth.sensor, entry, truth):
-            case.episode.late_relapses.append(number)
-            case.relapse(entry, number, truth)
+    def shelve(self, alarm, number, is_shelved):
+        """What rose under a shelf rises again when that ends."""
+        if case := self._active(alarm):
+            case.shelved = is_shelved
+            if case.muted and not is_shelved:
+                case.episode.escalations.append(number)
+                case.muted = False
 
     def _active(self, alarm):
         case = self.cases.get(int(alarm.split("-")[1]))
@@ -177,10 +187,6 @@ class Outliers:
 
 def new_id(alarm, taken):
     return f"{alarm}.1" if alarm in taken else alarm
-
-
-def _is_far_out(sensor, entry, truth):
-    return entry[1] >= 4 * truth.d(sensor)
 
 
 def in_steps(entry, truth):

@@ -81,7 +81,7 @@ def _of_rounds(history, changes, found):
             *(("hidden", each) for each in episode.hidden),
             ("cleared", episode.cleared),
         ):
-            due[number, change, alarm, episode.sizes.get(number, episode.sensors)] = int(number <= last)
+            due[number, change, alarm, episode.sizes.get(number, episode.sensors)] += int(number <= last)
     given = Counter(
         (change["round"], change["change"], change["alarm"], change["sensors"]["count"])
         for change in changes
@@ -145,14 +145,19 @@ def _shelves(history, changes):
         (number, datetime.fromisoformat(each["time"])) for number, each in sorted(history.rounds.items())
     ]
     until, freed = {}, {}
-    for change in changes:
+    for change, following in zip(changes, [*changes[1:], None], strict=False):
         shelf, number = tag(change["alarm"]), change["round"]
         if change["change"] == "unshelved":
             # A shelf may hold several alarms of one sensor, and frees each once.
             due, alarms = (until.pop(shelf), ()) if shelf in until else freed.get((shelf, number), (None, ()))
             freed[shelf, number] = due, (*alarms, change["alarm"])
             due = None if change["alarm"] in alarms else due
-            if due != number and not (due == math.inf and number not in history.rounds):
+            is_reset = (
+                due is not None
+                and following
+                and (following["change"], following["alarm"]) == ("reset", change["alarm"])
+            )
+            if due != number and not is_reset and not (due == math.inf and number not in history.rounds):
                 yield f"{change['alarm']} was unshelved in round {number}, when no shelving of it ran out"
             continue
         for overdue in [each for each, end in until.items() if end <= number]:

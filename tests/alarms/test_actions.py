@@ -222,21 +222,46 @@ def test_a_shelving_replaces_no_shelf_that_overtakes_it(cluster):
 
 
 @pytest.mark.parametrize("ended", [True, False], ids=["ended", "runs out"])
-def test_each_alarm_that_a_shelf_takes_or_frees_has_an_event(cluster, ended):
-    url, later = cluster.urls[0], "outlier-4-15"
-    mend(cluster)
-    cluster.save(outliers=[4], times=3)
-    post(url, "shelve", seconds=60)
+def test_an_alarm_that_rose_under_a_shelf_pages_when_that_ends(cluster, ended):
+    url, worse = cluster.urls[0], {4: (12026, 9632)}
+    post(url, "shelve", seconds=150)
+    cluster.save(outliers=worse, times=3)
     if ended:
         post(url, "shelve", seconds=0)
-    cluster.save(outliers=[4], times=2)
-    assert states(url) == {later: "new"}
-    for alarm in ALARM, later:
-        events = get(f"{url}/api/events", alarm=alarm)[-2:]
-        assert [(each["change"], each["shelved"]) for each in events] == [
-            ("shelved", True),
-            ("unshelved", False),
-        ]
+    cluster.save(outliers=worse, times=9)
+    assert states(url) == {ALARM: "new"}
+    events = [(each["change"], each["shelved"]) for each in get(f"{url}/api/events")[1:]]
+    assert events == [("shelved", True), ("raised", True), ("unshelved", False), ("raised", False)]
+
+
+@pytest.mark.parametrize(("action", "more"), [("acknowledge", {"round": 12}), ("shelve", {"seconds": 600})])
+def test_an_action_on_an_alarm_that_a_colleague_has_reset_is_refused(cluster, action, more):
+    mend(cluster)
+    assert post(cluster.urls[0], action, **more).status_code == 409
+    cluster.save(outliers=[4], times=3)
+    assert states(cluster.urls[0]) == {"outlier-4-15": "new"}
+
+
+def test_an_acknowledgement_covers_no_second_failure_that_its_operator_has_not_seen(cluster):
+    url = cluster.urls[0]
+    cluster.save(times=10)
+    seen = answered(f"{url}/api/alarms")["round"]
+    cluster.save(outliers=[4], times=3)
+    assert (post(url, "acknowledge", round=seen).status_code, states(url)) == (409, {ALARM: "new"})
+    assert post(url, "acknowledge", round=seen + 3).is_success
+
+
+def test_shelves_and_works_last_as_long_as_was_asked_though_the_records_clock_is_slow(standstill):
+    url, slow_s = standstill.urls[0], NEXT_NOON_S - 3600
+    save_at(standstill, slow_s)
+    post(url, "shelve", seconds=300).raise_for_status()
+    http.post(f"{url}/api/works", json={"sensors": ["S5"], "seconds": 600}).raise_for_status()
+    for number in range(1, 32):
+        save_at(standstill, slow_s + 30 * number, unreached=[(5, 6)])
+        if number == 5:
+            assert [each["state"] for each in answered(f"{url}/api/works")] == ["active"]
+    events = [(each["round"], each["change"]) for each in answered(f"{url}/api/events")[3:]]
+    assert events == [(14, "unshelved"), (33, "raised")]
 
 
 def test_works_that_ran_out_in_a_standstill_cannot_be_ended(standstill, monkeypatch):

@@ -111,17 +111,16 @@ def test_requests_with_one_key_are_saved_once_at_any_station_even_if_both_reach_
     assert [event["change"] for event in get(f"{a}/api/events")] == ["raised", "acknowledged"]
 
 
-def test_a_shelf_in_force_is_listed_after_its_alarm_has_closed_and_can_be_ended(cluster):
+def test_a_reset_ends_its_alarms_shelf_so_that_new_damage_pages(cluster):
     url = cluster.urls[0]
     post(url, "acknowledge")
     post(url, "shelve", seconds=7 * 86_400)
     mend(cluster)
-    cluster.save(times=10)
-    assert states(url) == {ALARM: "shelved"}
+    assert states(url) == {}
     cluster.save(outliers=[4], times=3)
-    assert states(url) == {"outlier-4-25": "shelved"}
-    post(url, "shelve", seconds=0)
-    assert states(url) == {"outlier-4-25": "new"}
+    assert states(url) == {"outlier-4-15": "new"}
+    events = [(each["change"], each["shelved"]) for each in get(f"{url}/api/events")[-4:]]
+    assert events == [("unshelved", False), ("reset", False), ("cleared", False), ("raised", False)]
 
 
 def test_a_shelf_is_not_printed_on_older_alarms(cluster):
@@ -187,14 +186,14 @@ def test_events_are_one_ordered_record_that_can_be_paged_and_selected(cluster):
         assert [each["number"] for each in get(url, **query)] == numbers, query
 
 
-def test_a_shelf_holds_a_sensors_later_alarms_and_ends_on_time(cluster):
+def test_a_shelf_holds_a_sensors_later_rises_and_ends_on_time(cluster):
     url = cluster.urls[0]
     assert post(url, "shelve", seconds=600).json()["alarms"][0]["shelved"]["until_round"] == 22
-    mend(cluster)
+    cluster.save(times=10)
     cluster.save(outliers=[4], times=9)
-    assert states(url) == {"outlier-4-15": "shelved"}
+    assert states(url) == {ALARM: "shelved"}
     cluster.save(outliers=[4])
-    assert states(url) == {"outlier-4-15": "new"}
+    assert states(url) == {ALARM: "new"}
 
 
 def test_a_shelf_can_be_ended_early(cluster):

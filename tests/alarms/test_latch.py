@@ -20,6 +20,7 @@ from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.watched import wanted
+from oddspan.log.values import Value
 from oddspan.site.nearest import nearest
 
 FIVE = [2, 5, 11, 14, 17]
@@ -117,7 +118,7 @@ def test_damage_just_after_a_reset_raises_a_new_alarm_however_small_it_is(tmp_pa
 
 
 @pytest.mark.parametrize("seen", [10, 35], ids=["while listed", "once resettable"])
-@pytest.mark.parametrize("again", [4000, 5200], ids=["as much", "by 4 d"])
+@pytest.mark.parametrize("again", [4000, 5200, 5700], ids=["as much", "by 4 d", "by under 2 d"])
 def test_an_acknowledged_alarm_that_was_not_reset_rises_when_its_sensor_fails_again(tmp_path, seen, again):
     rows = bridge(80)
     rows[5:15, SLACK], rows[40:60, SLACK] = 4000, again
@@ -132,11 +133,10 @@ def test_an_acknowledged_alarm_that_was_not_reset_rises_when_its_sensor_fails_ag
     ("rounds", "again", "seen"),
     [
         (slice(40, 80), 4000, 50),
-        (slice(40, 80), 5250, 10),
         (slice(40, 42), 4000, 10),
         (slice(24, 80), 4000, 10),
     ],
-    ids=["unacknowledged", "under 4 d", "a spike", "never resettable"],
+    ids=["unacknowledged", "a spike", "never resettable"],
 )
 def test_a_new_listing_that_is_no_relapse_raises_nothing(tmp_path, rounds, again, seen):
     rows = bridge(80)
@@ -144,10 +144,11 @@ def test_a_new_listing_that_is_no_relapse_raises_nothing(tmp_path, rounds, again
     assert Played(tmp_path, rows, seen=[seen]).changes("raised") == [(7, SLACK)]
 
 
-def test_a_relapse_that_creeps_up_to_4_d_rises_and_then_grows_from_its_own_size(tmp_path):
+def test_a_slight_relapse_rises_and_then_grows_from_its_own_size(tmp_path):
     rows = bridge(100)
-    rows[5:15, SLACK], rows[40:, SLACK], rows[70:, SLACK], rows[90:, SLACK] = 20_000, 6400, 7000, 8200
-    assert Played(tmp_path, rows, seen=[10]).changes("raised") == [(7, SLACK), (72, SLACK), (92, SLACK)]
+    rows[5:15, SLACK], rows[40:, SLACK], rows[70:, SLACK], rows[90:, SLACK] = 20_000, 6400, 7400, 9200
+    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
+    assert rises == [(7, SLACK), (42, SLACK), (72, SLACK), (92, SLACK)]
 
 
 def test_an_alarm_that_is_raised_again_is_announced_again(tmp_path):
@@ -320,3 +321,22 @@ def test_an_alarm_is_not_shown_with_a_later_shelf_whose_event_may_not_be_saved_y
         deed = StoredAction(9, None, "", "", "shelved", Shelf(note, 20, None))
         saved += panel.take_act(act, note, deed, panel.alarms.get)
     assert [panel.now(event.alarm).shelf.act for event in saved] == [1, 2]
+
+
+@pytest.mark.parametrize("is_pinned", [True, False])
+def test_damage_that_a_load_hid_at_first_is_not_shown_as_the_value_from_before(tmp_path, is_pinned):
+    rows = bridge(30)
+    rows[10:20, :HANGERS] += 900
+    rows[20:, SLACK] += 900
+    gone = {} if is_pinned else during(0, 10, (SLACK, SLACK + 1))
+    before = Played(tmp_path, rows, named=[SLACK], gone=gone).active[SLACK].before
+    assert (before and before[:2]) == ((rows[9, SLACK], 9) if is_pinned else None)
+
+
+def test_among_thousands_of_saved_values_each_alarm_has_its_value_from_before(tmp_path):
+    site, panel = small_site(tmp_path, 6000), Panel()
+    for number in range(4):
+        failing = [50, 5000] * bool(number)
+        values = [Value(sensor, 0, 1) for sensor in range(6000) if sensor not in failing]
+        panel.take_round(decide(site, number, failing, values=values), site)
+    assert [each.before[:2] for each in panel.alarms.values()] == [(0, 0)] * 2

@@ -1,10 +1,15 @@
-"""A run of late verdicts raises the alarms that it would have raised in time, and ends none."""
+"""Late verdicts raise the alarms that they would have raised in time, and end none."""
 
 import pytest
 from msgspec.structs import replace
 
+from harness.late_alarms import LateAlarms
+from harness.web.alarms import post
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, http, small_site
+from oddspan.alarms.panel import Panel
+from oddspan.log.decision import LACKS_RECORDS
+from oddspan.log.values import Value
 
 
 @pytest.fixture
@@ -15,6 +20,7 @@ def cluster(tmp_path):
 
 
 def save_late(cluster, ticks, clock=7, **made_up):
+    """The rounds are on clock 0."""
     for tick in ticks:
         time_ms = 1000 * (int(START.timestamp()) - 3600 + 30 * tick)
         cluster.save_late(replace(decide(cluster.site, tick, **made_up), clock=clock, time_ms=time_ms))
@@ -46,18 +52,150 @@ def test_late_verdicts_neither_clear_an_alarm_nor_make_one_resettable(cluster):
     assert alarms(cluster) == before
 
 
-def test_late_verdicts_of_other_clocks_of_one_tick_or_far_apart_are_no_run(cluster):
-    for clock in 1, 2, 3:
-        save_late(cluster, [clock], clock, outliers=[4])
-        save_late(cluster, [0], outliers=[4], unreached=[(10, 11 + clock)])
-    save_late(cluster, [100, 200, 300], outliers=[4])
+def test_a_reading_counts_once_however_many_verdicts_have_it(cluster):
+    for missing in 1, 2, 3:
+        save_late(cluster, [0, 1], outliers=[4], unreached=[(10, 11 + missing)])
     assert [*alarms(cluster)] == ["outlier-6-2"]
+
+
+@pytest.mark.parametrize("ticks", [[2, 0, 1], [100, 200, 300]], ids=["in any order", "far apart"])
+def test_three_late_listings_with_no_sound_reading_between_them_raise_an_alarm(cluster, ticks):
+    save_late(cluster, ticks, outliers=[4])
+    assert {*alarms(cluster)} == {"outlier-4-2", "outlier-6-2"}
+
+
+def test_two_late_loggers_whose_verdicts_alternate_hide_no_damage(cluster):
+    cluster.save(unreached=[(10, 30)], times=9)
+    for tick in range(3, 6):
+        save_late(cluster, [tick + 6], 0, unreached=[(20, 30)])
+        save_late(cluster, [tick], 0, outliers=[24])
+    assert "outlier-24-11" in alarms(cluster)
+
+
+def test_damage_that_grows_in_late_verdicts_is_raised_again(cluster):
+    act(cluster, "acknowledge")
+    cluster.save(unreached=[(6, 7)], times=5)
+    save_late(cluster, range(3, 6), 0, outliers={6: (12026, 9632)})
+    (alarm,) = alarms(cluster).values()
+    assert (alarm["state"], alarm["severity"], alarm["value"]) == ("new", 8, 1202.6)
+
+
+def act(cluster, action, **more):
+    return post(cluster.urls[0], action, "outlier-6-2", **more).status_code
+
+
+@pytest.mark.parametrize(("action", "more"), [("acknowledge", {}), ("shelve", {"seconds": 600})])
+@pytest.mark.parametrize("given", [["round"], ["round", "notes"]], ids=str)
+def test_no_action_covers_a_late_rise_that_its_operator_has_not_seen(cluster, action, more, given):
+    def seen(keys):
+        return {key: answered(f"{cluster.urls[0]}/api/alarms")[key] for key in keys}
+
+    cluster.save(unreached=[(6, 7)], times=5)
+    before = seen(given)
+    save_late(cluster, range(3, 6), 0, outliers={6: (12026, 9632)})
+    assert act(cluster, action, **before, **more) == 409
+    assert act(cluster, action, **seen(["round", "notes"]), **more) == 200
+
+
+def test_a_late_listing_stops_a_reset(cluster):
+    cluster.save(unreached=[(6, 7)])
+    cluster.save(times=10)
+    save_late(cluster, [3], 0, outliers=[6])
+    assert act(cluster, "reset", round=13) == 409
+
+
+def test_a_backlog_that_repeats_the_listings_of_an_alarm_that_was_reset_raises_none(cluster):
+    cluster.save(outliers=[6], unreached=[(20, 30)], times=4)
+    cluster.save(times=10)
+    assert act(cluster, "reset") == 200
+    save_late(cluster, range(3, 7), 0, outliers=[6])
+    assert alarms(cluster) == {}
+
+
+def test_a_logger_that_is_always_late_lets_its_mended_sensors_alarm_be_reset(cluster):
+    for tick in range(3, 13):
+        cluster.save(unreached=[(6, 7)])
+        save_late(cluster, [tick], 0)
+    assert alarms(cluster)["outlier-6-2"]["resettable"]
+
+
+def test_a_late_absence_within_works_that_are_over_raises_nothing(cluster):
+    def dated(tick, **made_up):
+        return replace(
+            decide(cluster.site, tick, **made_up), time_ms=1000 * (int(START.timestamp()) + 30 * tick)
+        )
+
+    http.post(
+        f"{cluster.urls[0]}/api/works", json={"sensors": ["S8", "S9"], "seconds": 450}
+    ).raise_for_status()
+    for tick in range(3, 22):
+        cluster.save(dated(tick, unreached=[(7, 9)]))
+    for tick in range(3, 17):
+        cluster.save_late(dated(tick, no_reading=[(7, 9)]))
+    assert [
+        each["sensors"]["names"] for each in alarms(cluster).values() if each["kind"] == "no_reading"
+    ] == [["S7"]]
+
+
+def test_a_late_verdict_that_covers_less_than_its_round_did_raises_nothing(cluster):
+    cluster.save(times=12)
+    save_late(cluster, range(3, 15), 0, outliers=[4], unreached=[(10, 40)], certain=False)
+    assert [*alarms(cluster)] == ["outlier-6-2"]
+
+
+def test_an_alarm_whose_listings_a_fuller_verdict_overrules_says_so_and_can_be_reset(cluster):
+    cluster.save(outliers=[4], unreached=[(10, 40)], certain=False, times=3)
+    save_late(cluster, [3], 0)
+    alarm, event = alarms(cluster)["outlier-4-5"], answered(f"{cluster.urls[0]}/api/events")[-1]
+    assert (alarm["disproved"], alarm["resettable"], event["change"]) == (True, True, "hidden")
+    assert event["disproved"] and "disproved" in event["reason"]
+
+
+@pytest.mark.parametrize(("lag", "value", "raised"), [(8, 4026, []), (99, 4026, [16]), (8, 3000, [6])])
+def test_an_uncertain_listing_of_a_sensor_that_has_not_moved_awaits_a_feeds_late_records(
+    cluster, lag, value, raised
+):
+    cluster.save(values=[Value(4, value, 1)])
+    for tick in range(4, 40):
+        partial = decide(cluster.site, tick, [4], unreached=[(10, 40)], certain=False)
+        cluster.save(replace(partial, reason=LACKS_RECORDS))
+        save_late(cluster, [tick - lag] * (tick - lag >= 4), 0)
+    events = answered(f"{cluster.urls[0]}/api/events", sensor="S4")
+    assert [each["round"] for each in events if each["change"] == "raised"] == raised
+
+
+def test_a_long_backlog_amid_a_flood_completes_what_the_rounds_after_it_began(tmp_path):
+    site, panel, flood = small_site(tmp_path, 6000), Panel(), range(1, 4200, 2)
+    for tick in range(310):
+        made_up = {"outliers": flood} if tick == 305 else {"status": "refused"} if 5 <= tick < 305 else {}
+        panel.take_round(decide(site, tick, top=[], **made_up), site)
+    for tick in range(5, 305):
+        panel.take_late(
+            decide(site, tick, flood if tick >= 303 else range(4200, 6000, 180), top=[]), site, {}.get
+        )
+    assert {*flood} <= {*panel.tracker.outliers.cases}
+
+
+@pytest.mark.parametrize("backlog_first", [True, False])
+def test_an_overload_that_flickers_across_the_end_of_an_outage_raises_its_alarm(cluster, backlog_first):
+    cluster.save(unreached=[(4, 5)], times=6)
+    backlog = [(cluster.save_late, decide(cluster.site, tick, [4] * (tick % 2))) for tick in range(3, 9)]
+    live = [(cluster.save, decide(cluster.site, tick, [4] * (tick in (9, 11)))) for tick in range(9, 20)]
+    for save, decision in backlog + live if backlog_first else live + backlog:
+        save(decision)
+    assert sum(name.startswith("outlier-4-") for name in alarms(cluster)) == 1
+
+
+@pytest.mark.parametrize("seed", [*range(36), 56, 80, 86, 125, 217, 376, 382])
+def test_records_that_are_late_repeated_and_reordered_hide_no_damage_from_racing_operators(tmp_path, seed):
+    assert LateAlarms(tmp_path, seed).breaches() == []
 
 
 def test_a_late_absence_gets_its_own_id_for_the_sensors_that_have_no_alarm(cluster):
     cluster.save(unreached=[(8, 10)], times=10)
     save_late(cluster, range(10), unreached=[(9, 12)])
-    shared = {name: each["sensors"]["names"] for name, each in alarms(cluster).items() if not each["reading"]}
+    events = answered(f"{cluster.urls[0]}/api/events")
+    shared = {each["alarm"]: each["sensors"]["names"] for each in events if not each["reading"]}
     assert shared == {"unreached-12": ["S8", "S9"], "unreached-12.1": ["S10", "S11"]}
 
 

@@ -13,8 +13,9 @@ from harness.sites import random_site
 from harness.web.fake import Log, decide_exactly, served
 from harness.web.helpers import answered
 from oddspan.alarms.events import Shelf
+from oddspan.alarms.latch import Seen
 from oddspan.alarms.panel import Panel
-from oddspan.log.decision import members
+from oddspan.log.decision import members, refused
 
 SENSORS = 40
 CHANNELS = {"cables": {"low": -100, "high": 100, "high_high": 1000}}
@@ -49,7 +50,7 @@ class Bridge:
         return [(each.change, each.alarm.id, [*members(each.rise.sensors)]) for each in events]
 
     def why_no_reset(self, alarm):
-        return self.panel.tracker.latches[alarm].why_no_reset(None)
+        return self.panel.tracker.latches[alarm].why_no_reset(Seen(None))
 
 
 @pytest.fixture
@@ -248,3 +249,61 @@ def test_a_breach_that_begins_in_rounds_and_ends_in_a_late_verdict_raises_its_al
     assert bridge.play({5: 200}) == bridge.play({5: 200, 6: 200}) == []
     (event,) = bridge.play_late([{5: 200, 6: 200}])
     assert event.rise.sensors == [(5, 6)]
+
+
+def shelve(bridge, alarm):
+    bridge.panel.shelves[alarm] = Shelf(0, 1000, None)
+
+
+def test_shelving_a_railed_gauge_hides_no_sensor_that_an_earlier_overload_put_into_its_alarm(bridge):
+    bridge.play({5: 9999, 6: 2000})
+    acknowledge_all(bridge.panel)
+    bridge.play({5: 9999}, 25)
+    shelve(bridge, "limit-0")
+    assert bridge.play({5: 9999, 6: 2000}, 20) == [("raised", "limit-26", [6])]
+
+
+def test_a_late_verdict_puts_no_waiting_sensor_into_a_shelved_alarm(bridge):
+    bridge.play({5: 9999})
+    bridge.play({5: 9999, 6: 200}, 3)
+    shelve(bridge, "limit-0")
+    (event,) = bridge.play_late([{5: 9999, 6: 200}])
+    assert (event.rise.sensors, event.alarm.state) == ([(6, 7)], "new")
+
+
+def test_a_second_late_verdict_on_one_tick_raises_the_strike_that_it_adds(bridge):
+    bridge.play({}, 3, unreached=[(10, 30)])
+    for values, unreached, events in ({}, [(20, 30)], 0), ({25: 2000}, [], 1):
+        late = verdict(bridge.site, 1, values, unreached)
+        assert len(bridge.panel.take_late(late, bridge.site, bridge.panel.alarms.get)) == events
+
+
+def test_waiting_sensors_raise_their_alarm_again_while_rounds_are_refused(bridge):
+    bridge.play({5: 200}, 3)
+    bridge.play({5: 200, 6: 200}, 3)
+    rounds = (refused(number, "no gateway", SENSORS) for number in range(6, 14))
+    (event,) = [each for decision in rounds for each in bridge.panel.take_round(decision, bridge.site)]
+    assert (event.round, event.rise.sensors) == (12, [(5, 7)])
+
+
+@pytest.mark.parametrize(("then", "rises"), [(-190, []), (-600, [22])])
+def test_an_acknowledged_limit_alarm_rises_once_when_a_sensor_gets_much_worse(bridge, then, rises):
+    bridge.play({4: -5000, 5: -105}, 20)
+    acknowledge_all(bridge.panel)
+    bridge.play({4: -5000, 5: then}, 40)
+    assert [each.round for each in bridge.events[1:]] == rises
+
+
+def test_a_limit_alarm_says_which_sensor_is_furthest_which_is_new_and_which_are_still_beyond(
+    bridge, tmp_path
+):
+    with served(bridge.site, tmp_path) as cluster:
+        for round, values in enumerate([{3: 2000, 4: 1500}, *[{3: 2000, 9: 110}] * 12, {9: 120}]):
+            cluster.save(verdict(cluster.site, round, values))
+        (alarm,) = answered(f"{cluster.urls[0]}/api/alarms")["alarms"]
+    beyond, now = alarm["beyond"], alarm["beyond_now"]
+    assert (beyond["furthest"], beyond["newest"]) == (
+        {"sensor": "S3", "value": 2000},
+        {"sensor": "S9", "value": 110},
+    )
+    assert (now["sensors"]["names"], now["limits"], now["furthest"]["value"]) == (["S9"], {"high": 1}, 120)

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from harness.alarm_rules import play
-from harness.web.fake import decide
+from harness.web.fake import Log, decide
 from harness.web.helpers import bridge, small_site
 from oddspan.alarms.notes import decode_note
 from oddspan.alarms.rules import AlarmId, Tracker
@@ -136,7 +136,7 @@ def test_millions_of_unreached_sensors_are_one_alarm_and_a_few_bytes(tmp_path):
     for number in range(12):
         tracker.take(decide(site, number, unreached=[(6000, 5_000_000)]), site)
     assert tracker.active() == {AlarmId("unreached", -1, 9): [(6000, 5_000_000)]}
-    assert len(msgspec.msgpack.encode(tracker)) < 200
+    assert len(msgspec.msgpack.encode(tracker)) < 500
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -193,3 +193,17 @@ def test_random_bytes_are_not_a_note():
     for _ in range(2000):
         with pytest.raises(DecodeError):
             decode_note(b"\x96\x01" + rng.randbytes(rng.randrange(30)))
+
+
+def test_a_slow_loggers_dead_gauges_alarm_though_no_other_sensor_is_read_when_they_are_due(tmp_path):
+    log = Log(small_site(tmp_path))
+    log.edit(toml={"[alarms]": "[readings]\ndue_seconds = {strain = 90, vibration = 90}\n[alarms]"})
+    turns = [{"no_reading": [(20, 40)]}, {"no_reading": [(0, 40)]}, {"no_reading": [(0, 40)]}]
+    assert play(log.site, turns * 12, "no_reading") == ([29], [])
+
+
+def test_a_gauge_that_flickers_for_days_keeps_a_short_track_and_its_count(site):
+    tracker, rounds = Tracker(), [FLAGGED, *[FLAGGED, {}, {}] * 2000, FLAGGED, FLAGGED]
+    steps = [tracker.take(decide(site, number, **made_up), site) for number, made_up in enumerate(rounds)]
+    assert [number for number, step in enumerate(steps) if step.raised] == [len(rounds) - 1]
+    assert len(msgspec.msgpack.encode(tracker)) < 2000

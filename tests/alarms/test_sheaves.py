@@ -9,7 +9,7 @@ import pytest
 from harness.known import known_issue, symptom
 from harness.web.fake import FakeBackend, Log, indexed, served
 from harness.web.helpers import answered, small_site
-from oddspan.alarms import histories, snapshot
+from oddspan.alarms import chronology, histories, snapshot
 from oddspan.alarms.index import AlarmIndex
 from oddspan.log.decision import ranges
 from oddspan.log.values import Value
@@ -21,6 +21,7 @@ SENSORS = 300
 @pytest.fixture(autouse=True)
 def small_sheaves(monkeypatch):
     monkeypatch.setattr(histories, "SHEAF_ROWS", 500, raising=False)
+    monkeypatch.setattr(chronology, "_MOST_RANGES", 2000)
 
 
 def patchy(log, rounds, seed=0):

@@ -41,6 +41,8 @@ def struct(*fields, **options):
         (Literal["a"], Literal["a", "b"], True),
         (struct(("a", int)), struct(("a", int), ("b", int)), False),
         (struct(("a", int)), struct(("z", int)), False),
+        (struct(("a", int), ("b", int, 0)), struct(("a", int)), True),
+        (struct(("a", int), ("b", int)), struct(("a", int)), False),
         (list[struct(("a", int))], list[struct(("a", str))], False),
         (struct(("a", int), tag="x"), struct(("a", int), tag="y"), False),
         (NamedTuple("Pair", [("a", int)]), NamedTuple("Pair", [("a", int), ("b", int)]), False),

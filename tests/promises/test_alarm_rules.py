@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import with_doubts
-from harness.promises.alarms import episodes, refusals
+from harness.promises.alarms import episodes, of_late_verdicts, refusals
 from harness.promises.history import History
 from harness.promises.truth import Truth
 from harness.promises.webhook import _of_rounds
@@ -135,3 +135,17 @@ def test_a_reset_may_be_refused_only_with_cause(record, alarm, breaches):
     found, _ = episodes(history, record[0])
     history.first_s = {50: 0}
     assert len(list(refusals(history, found))) == breaches
+
+
+@pytest.mark.parametrize(
+    ("doctor", "breaches"),
+    [
+        pytest.param(list, 0, id="as saved"),
+        pytest.param(
+            lambda events: [each for each in events if "-30-" not in each["alarm"]], 1, id="unalarmed"
+        ),
+        pytest.param(also("outlier-25-40", 40, "raised", late=True), 1, id="groundless"),
+    ],
+)
+def test_the_checker_judges_the_alarms_of_late_verdicts(record, doctor, breaches):
+    assert len(list(of_late_verdicts(history_of(record, doctor(record[3])), record[0], {}))) == breaches

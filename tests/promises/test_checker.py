@@ -255,10 +255,12 @@ def serve_late(run, *verdicts, station=0):
 
 
 def save_late_verdicts(run):
-    """Without its neighbours, S0 is an outlier."""
+    """On a clock that no round has, and without its neighbours, S0 is an outlier."""
     rows, unreached = ((0, 800), (8, 405), (6, 400), (7, 400)), [f"S{n}" for n in (1, 2, 3, 4, 5, 10, 11)]
     lists = {"too_few": False, "threshold": entries(*rows, certain=False), "top": entries(*rows[:2])}
-    serve_late(run, *(saved_round(n, unreached) | {"channels": {"strain": lists}} for n in range(3)))
+    serve_late(
+        run, *(saved_round(n, unreached) | {"channels": {"strain": lists}, "clock": 7} for n in range(3))
+    )
 
 
 def count_a_late_verdict(run):

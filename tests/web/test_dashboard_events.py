@@ -48,14 +48,13 @@ def test_two_acknowledgements_of_one_alarm_are_both_shown(cluster, visit):
     expect(page.locator("#history .remark")).to_have_text(both)
 
 
-def test_a_shelf_stays_listed_after_its_alarm_has_cleared_and_can_be_ended(cluster, visit):
+def test_a_shelf_stays_listed_while_its_sensor_is_back_and_can_be_ended(cluster, visit):
     cluster.save(outliers=[3], times=ALARM_ROUNDS)
     act(cluster, "acknowledge", "day shift", "Seen")
     act(cluster, "shelve", "day shift", "Painting", seconds=7 * 86_400)
     cluster.save(times=CLEAR_ROUNDS)
-    act(cluster, "reset", "day shift", "Painted")
     page = visit(cluster.urls[0])
-    expect(alarms(page, "shelved")).to_contain_text(re.compile("S3.*Cleared.*Shelved until 2027-03-09"))
+    expect(alarms(page, "shelved")).to_contain_text(re.compile("S3.*Shelved until 2027-03-09"))
     cluster.save(outliers=[3], times=ALARM_ROUNDS)
     expect(alarms(page, "shelved").filter(has_text="Latest")).to_contain_text("by day shift: Painting")
     page.get_by_role("button", name="Unshelve S3").first.click()

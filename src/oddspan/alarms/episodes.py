@@ -15,6 +15,7 @@ from oddspan.alarms.findings import LogPosition, WorksEvent
 from oddspan.alarms.histories import Histories
 from oddspan.alarms.judge import ChargeReport, JudgeState, Planned, Unsaved
 from oddspan.alarms.ledger import SPACING, STATES, Filed
+from oddspan.alarms.limits import Incident
 from oddspan.alarms.rules import LATCHED, Tracker
 from oddspan.alarms.runs import ListRun, Runs, blocks_holding
 from oddspan.alarms.works import Booking
@@ -71,6 +72,8 @@ class Episode(NamedTuple):
     deeds: list[StoredAction]
     revision: int
     """The last round's while it is active, and then the one under which it rose."""
+    incident: Incident | None = None
+    """Of an active `limit` alarm."""
 
 
 class IndexProgress(Struct):
@@ -152,6 +155,13 @@ class Episodes:
             WHERE id = ?1 AND EXISTS (SELECT 1 FROM events WHERE alarm = ?1 AND number <= ?2)"""
         body = self._value(query, name, events)
         return _ALARM.decode(body) if body else None
+
+    def rose_shelved(self, name: str, events: int) -> bool:
+        """Whether it last rose under a shelf, within the first so many events."""
+        query = """SELECT body FROM events WHERE alarm = ? AND number <= ? AND change = 'raised'
+            ORDER BY number DESC LIMIT 1"""
+        body = self._value(query, name, events)
+        return bool(body and _EVENT.decode(body).alarm.shelf)
 
     def episode(self, alarm: str) -> Episode | None:
         return next(self._episodes("id = :alarm", alarm=alarm), None)
@@ -310,6 +320,7 @@ class Episodes:
                 None if shelf is None else self._deed(shelf.act)._replace(shelf=shelf),
                 [self._deed(act) for (act,) in self._db.execute(actions, (alarm.id, SHOWN_ACTIONS))][::-1],
                 self.site.revision if active else alarm.origin.revision,
+                panel.tracker.limits.incidents.get(alarm.id) if active else None,
             )
 
     def _happenings(self, clauses: str, **bindings: Any) -> Iterator[NumberedEvent | NumberedWorksEvent]:

@@ -143,6 +143,10 @@ class StoredAlarm(Struct, frozen=True, array_like=True, omit_defaults=True):
     """It has sent `hidden` since it was last raised."""
     same_as: str | None = None
     """Its id was paged, but turned out to be another name of this alarm."""
+    furthest: tuple[int, StoredSample] | None = None
+    """The sensor that was furthest beyond a limit at its last raising, if that is not the rise's `shown`."""
+    disproved: bool = False
+    """A fuller verdict has overruled the listings that last raised it."""
 
     @property
     def id(self) -> str:

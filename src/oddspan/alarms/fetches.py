@@ -8,7 +8,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from oddspan.alarms.events import Rise
-from oddspan.alarms.limits import WIDER
+from oddspan.alarms.overshoots import WIDER
 from oddspan.alarms.stretches import common, is_among, without
 from oddspan.errors import DecodeError, UserError
 from oddspan.log.decision import Decision, members, ranges
@@ -155,10 +155,10 @@ class Fetches:
         round = decision.round
         for rise in sorted(rises, key=lambda rise: -rise.severity):
             cause, alarm = rise.alarm.kind, str(rise.alarm)
-            if rise.late or (HISTORY, cause) not in BUDGETS:
+            if (HISTORY, cause) not in BUDGETS:
                 continue
             is_taken = snapshot_id(round) in self._requests or any(
-                each.alarm and each.id.startswith(SNAPSHOT) and each.round > round - _SAME_EVENT_ROUNDS
+                each.alarm and each.id.startswith(SNAPSHOT) and abs(each.round - round) < _SAME_EVENT_ROUNDS
                 for each in self._requests.values()
             )
             if _is_grave(rise) and not (is_taken or self.spent(SNAPSHOT, cause, round, site)):

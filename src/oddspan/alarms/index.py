@@ -27,7 +27,7 @@ from oddspan.site.history import History
 CHECKPOINT_ROUNDS: Final = 2880
 """A start without a snapshot judges up to so many rounds. Fewer make the log grow faster."""
 
-_VERSION: Final = 37
+_VERSION: Final = 38
 _NOTES_AT_ONCE: Final = 2048
 _FILED_AT_ONCE: Final = 64
 """Rounds of the histories. A question about alarms waits for one such batch."""
@@ -203,6 +203,7 @@ class AlarmIndex(Episodes):
             JudgeState.at(progress.filed.checkpoint[1]) if progress.filed.checkpoint else JudgeState()
         )
         progress.unsaved, progress.began = [], progress.memory.mark
+        self._find_muted()
 
     def _judge(self, log: ReadableLog, rounds: int, notes: int) -> None:
         mark = self.memory.mark
@@ -230,16 +231,23 @@ class AlarmIndex(Episodes):
             self._go_to_checkpoint()
 
     def _overrule(self) -> None:
-        """The judge takes over the saved alarms, and its delays begin anew."""
+        """The judge takes over the saved alarms, and keeps its own counts."""
         own, panel = self.memory.panel, Panel(self.tracker)
         for alarm in self.open_alarms():
             panel.restate(alarm)
             if alarm.shelf:
                 moved = own.shelves.get(alarm.tag, alarm.shelf)
                 panel.shelves[alarm.tag] = moved if moved.act == alarm.shelf.act else alarm.shelf
-        panel.resume(self.memory.mark.rounds, self.site)
+        panel.resume(self.memory.mark.rounds, self.site, self.memory.mark.notes, own.alarms)
         self.memory.panel, self.memory.mark = panel, self.progress.filed.mark
         self.progress.overruled = True
+        self._find_muted()
+
+    def _find_muted(self) -> None:
+        """By the saved events, as the checkpoints of 0.4.0 do not say."""
+        panel, events = self.memory.panel, self.memory.mark.events
+        shelved = (each for each in panel.alarms.values() if each.shelf and each.acknowledged is None)
+        panel.muted = {each.id for each in shelved if self.rose_shelved(each.id, events)}
 
     def _fill_gap(self, end: LogPosition) -> None:
         """Findings that were given up are found again. The next ones' checksum shows if they are the same."""

@@ -131,7 +131,7 @@ class AlarmJudge:
         if revised := decision.revision != self._panel.tracker.revision:
             memory.charges = {s: charge for s, charge in memory.charges.items() if is_among(s, site.roster)}
         events = self._panel.take_round(decision, site)
-        if revised or self._schedule.leap:
+        if revised or self._schedule.leap or self._schedule.lag:
             for works_id, booking in self._schedule.bookings.items():
                 memory.works[works_id] = memory.works[works_id]._replace(booking=booking)
         memory.inexact += decision.status in ("incomplete", "refused")
@@ -149,7 +149,7 @@ class AlarmJudge:
         if is_late(note):
             verdict = verdict_of(note)
             site = self._history.sites[verdict.revision]
-            finding = Finding(self._panel.take_late(verdict, site, self._finder()))
+            finding = Finding(self._panel.take_late(verdict, site, self._finder(), note.number))
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
         else:
@@ -233,7 +233,7 @@ class AlarmJudge:
             round_ms = schedule.time_ms(round, self._site)
             time_ms = act.stamp.now_ms and max(act.stamp.now_ms, round_ms)
             if isinstance(act, Act) and act.lasts_ms:
-                until_ms = (time_ms or round_ms) + act.lasts_ms
+                until_ms = max(schedule.clock_ms or round_ms, round_ms) + act.lasts_ms
                 rounds = math.ceil((until_ms - round_ms) / schedule.step(self._site))
                 shelf = Shelf(note, round + rounds, until_ms)
         change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
@@ -255,7 +255,7 @@ class AlarmJudge:
 
     def _are_over(self, act: EndWorks) -> bool:
         """In a standstill they run out by the clock."""
-        booking, now_ms = self._schedule.bookings.get(act.id), act.stamp.now_ms if act.stamp else None
+        booking, now_ms = self._schedule.bookings.get(act.id), self._schedule.clock_ms
         return booking is None or (now_ms is not None and booking.end_ms <= now_ms)
 
     def _retired_pins(self) -> list[int]:
@@ -279,6 +279,9 @@ class AlarmJudge:
             booking = self._schedule.book(works_id, act, self._memory.mark.rounds, self._site)
             works[works_id] = Planned(works_id, act.nonce, booking, deed, None)
         else:
-            del self._schedule.bookings[works_id := act.id]
+            works_id, schedule = act.id, self._schedule
+            schedule.end(
+                works_id, schedule.earliest_ms(self._memory.mark.rounds, self._site, schedule.clock_ms)
+            )
             works[works_id] = works[works_id]._replace(ended=deed)
         return WorksEvent(max(deed.round, 0), self._site.revision, works_id, works[works_id].booking, note)

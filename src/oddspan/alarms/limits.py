@@ -1,35 +1,35 @@
-"""What raises the alarm of readings beyond a limit, and what each round says of it. It ends by `latch.py`.
+"""What raises the alarm of readings beyond a limit, and what each verdict says of it. It ends by `latch.py`.
 
-1. A sensor is *due* after `on_rounds` beyond `low` or `high`, and at once beyond `low_low` or `high_high`.
-2. A channel's due sensors share one alarm. A further sensor, or a further limit, raises it again.
-3. Those that are due at `low` or `high` wait for that until `off_rounds` after its last raising. A channel
-   that crosses a limit sensor by sensor thus does not page in every round.
-4. Nobody joins a shelved alarm. They get a new one, so shelving a stuck gauge hides no other.
+Each sensor has a track for each limit, and an alarm only groups them.
+
+1. A sensor is *due* after `on_rounds` beyond `low` or `high`, and at once beyond `low_low` or `high_high`. It
+   is due again in each new spell, and when it has become much worse by `severity.py`.
+2. A channel's due sensors share one alarm, which they raise again. Only the relapse of an alarm that nobody
+   has acknowledged is silent.
+3. They wait for that until `off_rounds` after its last raising, unless they pass `low_low` or `high_high` for
+   the first time. A channel that crosses a limit sensor by sensor thus does not page in every round.
+4. Nobody joins a shelved alarm, or waits in one. They get a new one, so a shelf covers only what it showed.
 5. Its condition is absent once each of its sensors, when last covered, was within all limits.
-6. A sensor that has been within a limit for `off_rounds` can be due at it again, whatever the alarm's other
-   sensors do. Such a *relapse* raises an acknowledged alarm again, and always waits as in rule 3.
 """
 
-from collections.abc import Container, Iterable
-from itertools import chain
-from typing import Final, NamedTuple
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, field
 
+from oddspan.alarms.chronology import Placement
 from oddspan.alarms.events import GROUP, AlarmId, Rise, StoredAlarm, StoredExcursion, StoredSample
 from oddspan.alarms.latch import Condition, Observation, OperatorState
-from oddspan.alarms.outliers import ABSENCES_TO_FORGET
+from oddspan.alarms.overshoots import WIDER, WIDER_THAN, ByLimit, Overshoots, Shown, by_gravity, gravest
 from oddspan.alarms.severity import absence_severity
-from oddspan.alarms.stretches import common, is_among, joined, marked, overlay, without
-from oddspan.detect.limits import LIMIT_NAMES, LimitName, Reading, StepBreach
-from oddspan.log.decision import Decision, Ranges, ranges
+from oddspan.alarms.stretches import common, is_among, marked, union, without
+from oddspan.alarms.tracks import PRESENT, Delays, Presence, Tracks
+from oddspan.detect.limits import LIMIT_NAMES, LimitName
+from oddspan.log.decision import Decision, Ranges
 from oddspan.log.values import values_of
-from oddspan.site.model import Site
+from oddspan.site.model import Site, ranges_of
 
-_WIDER_THAN: Final[dict[LimitName, LimitName]] = {"low": "low_low", "high": "high_high"}
-WIDER: Final = frozenset(_WIDER_THAN.values())
-ByLimit = dict[LimitName, Ranges]
 Counts = dict[LimitName, list[tuple[int, int, int]]]
 """For each limit, a number for stretches of sensors."""
 
@@ -39,7 +39,9 @@ class Due(NamedTuple):
 
     channel: str
     sensors: ByLimit
-    values: list[tuple[int, StoredSample]]
+    worse: Ranges
+    """Those that are due for having become much worse."""
+    values: list[Shown]
     """Those that came, the gravest first."""
     revision: int
 
@@ -50,6 +52,7 @@ class Incident(Struct, array_like=True):
     alarm: AlarmId
     channel: str
     named: ByLimit = field(default_factory=dict)
+    """All that have raised it."""
     waiting: ByLimit = field(default_factory=dict)
     """Rule 3."""
     raised: int | None = None
@@ -57,208 +60,251 @@ class Incident(Struct, array_like=True):
     beyond: Ranges = field(default_factory=list)
     """Those that were beyond a limit when last covered."""
     shown: int | None = None
-    """The sensor whose values the alarm shows."""
+    """The furthest at its last raising. The alarm shows that sensor's values."""
     at_raising: StoredSample | None = None
     latest: StoredSample | None = None
-    to_show: tuple[int, StoredSample] | None = None
-    """One of those that are waiting."""
+    to_show: Shown | None = None
+    """The gravest of those that are waiting."""
     held: Counts = field(default_factory=dict)
-    """Rule 6: those that cannot be due, and for how many rounds running they have been within the limit."""
+    """`beyond`, by limit. Earlier releases also kept those that were back, with their rounds since."""
     revision: int = 0
     """The latest under which sensors joined. A later one may lack the channel."""
+    furthest: Shown | None = None
+    """Of those that are `beyond`."""
 
     @property
     def sensors(self) -> Ranges:
-        return _union([*self.named.values(), *self.waiting.values()])
+        return union(*self.named.values(), *self.waiting.values())
 
     @property
-    def newcomers(self) -> ByLimit:
-        """Those that are waiting, and not for a relapse."""
-        return _less(self.waiting, _with_narrower(self.named))
+    def now(self) -> ByLimit:
+        """Those of its raisings that were beyond each limit when last covered."""
+        named = union(*self.named.values())
+        held = {limit: union([(a, b) for a, b, back in own if not back]) for limit, own in self.held.items()}
+        return _merged({limit: common(own, named) for limit, own in held.items()})
 
-    def hold(self, sensors: ByLimit) -> None:
-        self.beyond = _union([self.beyond, *sensors.values()])
-        for limit, own in _with_narrower(sensors).items():
-            cut = overlay(self.held.get(limit, []), marked(own, 0))
-            self.held[limit] = joined(
-                (start, stop, old if new is None else new) for start, stop, old, new in cut
-            )
-
-    def join(self, due: Due) -> None:
-        """The gravest of them will be shown, if its value came."""
-        self.hold(due.sensors)
+    def join(self, due: Due, site: Site) -> None:
         self.waiting, self.revision = _merged(self.waiting, due.sensors), max(self.revision, due.revision)
-        sensors = _union(due.sensors.values())
-        self.to_show = next((each for each in due.values if is_among(each[0], sensors)), self.to_show)
+        sensors = union(*due.sensors.values())
+        own = (each for each in due.values if is_among(each[0], sensors))
+        self.to_show = gravest([next(own, None), self.to_show], site)
 
-    def give_up_newcomers(self) -> Due:
-        due = Due(self.channel, self.newcomers, [self.to_show] if self.to_show else [], self.revision)
-        self.waiting, self.to_show = _less(self.waiting, due.sensors), None
-        self.beyond = common(self.beyond, self.sensors)
+    def give_up_waiting(self) -> Due:
+        due = Due(self.channel, self.waiting, [], [self.to_show] if self.to_show else [], self.revision)
+        self.waiting, self.to_show = {}, None
         return due
-
-    def count_rounds_within(self, decision: Decision, site: Site) -> None:
-        for limit, held in self.held.items():
-            said = overlay(marked(_unknown(decision, site), True), marked(_beyond(decision, [limit]), True))
-            cut = overlay(held, ((start, stop, bool(beyond)) for start, stop, _, beyond in said))
-            counts = [
-                (start, stop, 0 if is_beyond else rounds + (is_beyond is None))
-                for start, stop, rounds, is_beyond in cut
-                if rounds is not None
-            ]
-            self.held[limit] = joined(each for each in counts if each[2] < site.alarms.off_rounds)
 
     def must_rise(self, round: int, off_rounds: int) -> bool:
         has_rested = self.raised is None or round >= self.raised + off_rounds
-        return bool(self.waiting) and (has_rested or not WIDER.isdisjoint(self.newcomers))
+        return bool(self.waiting) and (has_rested or not WIDER.isdisjoint(_less(self.waiting, self.named)))
 
-    def rise(self, round: int) -> Rise:
-        is_again = self.raised is not None
+    def rise(self, round: int, site: Site) -> Rise:
+        """It names the gravest of those that raise it now."""
+        is_again, newest = self.raised is not None, self.to_show or (self.shown, self.at_raising)
         self.named, self.waiting, self.raised = _merged(self.named, self.waiting), {}, round
-        if self.to_show:
-            self.shown, self.at_raising = self.to_show
-            self.latest, self.to_show = self.at_raising, None
+        if furthest := gravest([self.to_show, self.furthest], site):
+            (self.shown, self.at_raising), self.latest, self.to_show = furthest, furthest[1], None
         size = sum(stop - start for start, stop in self.sensors)
         severity = absence_severity(size) + any(limit in WIDER for limit in self.named)
-        excursion = StoredExcursion(self.channel, self.named, self.shown, self.at_raising)
+        excursion = StoredExcursion(self.channel, self.named, *newest)
         return Rise(self.alarm, self.sensors, None, severity, is_again, self.revision, excursion=excursion)
+
+
+class LimitNews(NamedTuple):
+    rises: list[Rise]
+    relapsed: list[AlarmId]
+    findings: dict[AlarmId, Observation]
 
 
 class LimitAlarms(Struct, omit_defaults=True):
     incidents: dict[str, Incident] = field(default_factory=dict)
     """By id, the oldest first."""
     counts: Counts = field(default_factory=dict)
-    """The rounds within that limit that would bring them back to none."""
+    """Only earlier releases kept these. They become tracks."""
+    tracks: dict[LimitName, Tracks] = field(default_factory=dict)
+    now: ByLimit = field(default_factory=dict)
+    """The sensors that were beyond each limit when last covered."""
+    overshoots: Overshoots = field(default_factory=Overshoots)
 
-    def take(self, decision: Decision, site: Site, heed: OperatorState) -> list[Rise]:
-        round, revision = decision.round, site.revision
+    def take(
+        self, decision: Decision, site: Site, at: Placement, round: int, heed: OperatorState, revision: int
+    ) -> LimitNews:
+        """`round` is the last, and `revision` the latest. A verdict under an earlier one releases none."""
+        listed, news = _listed(decision), LimitNews([], [], {})
+        if not (listed or self.tracks or self.incidents):
+            return news
+        new = _merged({limit: at.news(sensors, "read") for limit, sensors in listed.items()})
+        beyond, time_ms = union(*listed.values()), decision.time_ms if at.late else None
+        fresh = at.fresh(union(beyond, common(at.own.read, self._sensors)))
+        self.now = _merged(
+            {limit: without(own, fresh) for limit, own in self.now.items()},
+            {limit: common(own, fresh) for limit, own in listed.items()},
+        )
+        wanted = union(
+            beyond,
+            [(each.shown, each.shown + 1) for each in self.incidents.values() if each.shown is not None],
+        )
+        values = {
+            sensor: StoredSample(each.value, round, site.revision, time_ms)
+            for sensor, each in (values_of(decision) if wanted else {}).items()
+            if is_among(sensor, wanted) and sensor < site.sensors
+        }
+        worse = self.overshoots.take(new, union(*self.alarmed.values()), values, site, at)
+        due = _merged(
+            self._due(new, listed, site, at), {limit: common(own, worse) for limit, own in new.items()}
+        )
         for incident in [*self.incidents.values()]:
-            incident.count_rounds_within(decision, site)
-            if incident.alarm.tag in heed.shelved and incident.newcomers:
-                self._admit(incident.give_up_newcomers(), incident.alarm._replace(raised=round), heed)
-        due = {limit: self._count(limit, decision, site) for limit in LIMIT_NAMES}
-        for index, (channel, verdict) in enumerate(zip(site.channels, decision.channels, strict=True)):
-            found = {breach.limit: common(breach.sensors, due[breach.limit]) for breach in verdict.beyond}
-            if own := _merged(found):
-                values = [
-                    (s, StoredSample(value, round, revision)) for s, value in _gravest(verdict.beyond, found)
-                ]
+            if incident.alarm.tag in heed.shelved and incident.waiting:
                 self._admit(
-                    Due(channel.name, own, values, revision), AlarmId("limit", GROUP, round, index), heed
+                    incident.give_up_waiting(), incident.alarm._replace(raised=round), site, heed, news
                 )
-        return self._rises(round, site)
-
-    def take_late(self, rise: Rise, round: int, site: Site, heed: OperatorState) -> list[Rise]:
-        """The sensors that were due among late verdicts are due now, unless an alarm holds them."""
-        assert rise.excursion
-        channel, sensors, shown, sample = rise.excursion
-        own, values = _less(sensors, {limit: self._held(limit) for limit in sensors}), []
-        if shown is not None and sample:
-            values.append((shown, sample._replace(round=round, time_ms=rise.time_ms)))
-        self._admit(Due(channel, own, values, rise.revision), rise.alarm, heed)
-        return self._rises(round, site)
-
-    def findings(self, decision: Decision, site: Site, revision: int) -> dict[AlarmId, Observation]:
-        """`revision` is the latest of any round. One under an earlier revision releases nothing."""
-        if not self.incidents:
-            return {}
-        beyond, unknown = _beyond(decision, LIMIT_NAMES), _unknown(decision, site)
-        values, findings = values_of(decision), {}
+        for index, sensors in _by_channel(union(*due.values()), site):
+            shown = by_gravity((each for each in values.items() if is_among(each[0], sensors)), site)
+            own = _merged({limit: common(each, sensors) for limit, each in due.items()})
+            channel = Due(site.channels[index].name, own, worse, shown, site.revision)
+            self._admit(channel, AlarmId("limit", GROUP, round, index), site, heed, news)
+            self.overshoots.rebase(sensors, decision, values, fresh, site)
+        stirred = union(*new.values(), *due.values())
         for incident in self.incidents.values():
-            sensors = common(incident.sensors, site.roster)
-            present = common(sensors, beyond)
-            incident.beyond = _union([present, common(incident.beyond, unknown)])
-            if incident.shown in values:
-                incident.latest = StoredSample(values[incident.shown].value, decision.round, site.revision)
-            if present:
-                findings[incident.alarm] = Observation(Condition.PRESENT)
-            elif release := _release(sensors, site):
-                is_current = site.revision >= max(revision, incident.revision)
-                findings[incident.alarm] = Observation(Condition.UNKNOWN, release if is_current else None)
-            elif not incident.beyond and without(common(sensors, site.measuring), unknown):
-                findings[incident.alarm] = Observation(Condition.ABSENT)
-            else:
-                findings[incident.alarm] = Observation(Condition.UNKNOWN)
-        return findings
+            self._follow(incident, values, fresh, site)
+            if incident.must_rise(round, site.alarms.off_rounds):
+                news.rises.append(incident.rise(round, site))
+            is_current = not at.late and site.revision >= max(revision, incident.revision)
+            news.findings[incident.alarm] = _finding(
+                incident, stirred, common(fresh, at.own.read), site, is_current
+            )
+        return news
 
-    def rearm(self, alarm: AlarmId) -> None:
-        self.incidents[str(alarm)].held = {}
+    def revise(self, old: Site, new: Site) -> None:
+        gone = without([(0, new.sensors)], new.measuring)
+        for tracks in self.tracks.values():
+            tracks.drop(gone)
+        self.now = _less(self.now, dict.fromkeys(LIMIT_NAMES, gone))
+        self.overshoots.revise(old, new)
 
     def unalarmed(self, rise: Rise) -> Ranges:
         """Those of its sensors that no alarm has for the same limit, or for a wider one."""
         assert rise.excursion
-        alarmed = _merged(*(part for each in self.incidents.values() for part in (each.named, each.waiting)))
-        return common(_union(_less(rise.excursion.sensors, _with_narrower(alarmed)).values()), rise.sensors)
+        return common(union(*_less(rise.excursion.sensors, self.alarmed).values()), rise.sensors)
 
-    def adopt(self, alarm: StoredAlarm) -> None:
-        """Follows an alarm that other rounds raised."""
+    @property
+    def alarmed(self) -> ByLimit:
+        parts = (part for each in self.incidents.values() for part in (each.named, each.waiting))
+        return _with_narrower(_merged(*parts))
+
+    def adopt(self, alarm: StoredAlarm, own: Incident | None = None) -> Incident:
+        """Follows an alarm that other rounds raised. What its `own` judging has not told yet still waits."""
         round, rise = alarm.escalation or (alarm.origin.alarm.raised, alarm.origin)
         assert rise.excursion
-        channel, sensors, shown, sample = rise.excursion
-        named = _merged({limit: common(own, rise.sensors) for limit, own in sensors.items()})
+        channel, sensors, _, _ = rise.excursion
+        shown, sample = alarm.furthest or (rise.excursion.shown, rise.excursion.sample)
+        named = _merged({limit: common(each, rise.sensors) for limit, each in sensors.items()})
         incident = self.incidents[alarm.id] = Incident(
-            rise.alarm,
-            channel,
-            named,
-            {},
-            round,
-            [],
-            shown,
-            sample,
-            alarm.latest or sample,
-            revision=rise.revision,
+            rise.alarm, channel, named, {}, round, revision=rise.revision
         )
-        if not alarm.resettable:
-            incident.hold(named)
+        incident.shown, incident.at_raising, incident.latest = shown, sample, alarm.latest or sample
+        if own:
+            incident.waiting, incident.to_show = _merged(own.waiting, _less(own.named, named)), own.to_show
+            incident.beyond, incident.held, incident.furthest = own.beyond, own.held, own.furthest
+            incident.latest = own.latest if own.shown == shown else incident.latest
+        elif not alarm.resettable:
+            incident.beyond = rise.sensors
+            incident.held = {limit: marked(each, 0) for limit, each in _with_narrower(named).items()}
+        return incident
 
-    def _admit(self, due: Due, new: AlarmId, heed: OperatorState) -> None:
-        """A sensor that relapses stays with its alarm. The others join the last that is not shelved."""
-        own = [each for each in reversed(self.incidents.values()) if each.channel == due.channel]
-        for incident in sorted(own, key=lambda each: each.alarm.tag in heed.shelved):
-            others = _less(due.sensors, _with_narrower(incident.named))
-            relapsed = _less(due.sensors, others)
-            incident.hold(relapsed)
-            if relapsed and str(incident.alarm) in heed.acknowledged:
-                incident.join(due._replace(sensors=relapsed))
-            due = due._replace(sensors=others)
-        if due.sensors:
-            unshelved = (each for each in own if each.alarm.tag not in heed.shelved)
-            new = new.unused(lambda name: name in self.incidents or name in heed.paged)
-            incident = next(unshelved, None) or Incident(new, due.channel)
+    def hold(self, incident: Incident, instant: int) -> None:
+        """Its sensors are taken to be in told spells, up to that instant."""
+        for limit, held in incident.held.items():
+            for start, stop, back in held:
+                self.tracks.setdefault(limit, Tracks()).begin([(start, stop)], instant + 1, quiet=back)
+        self.now = _merged(self.now, incident.now)
+
+    def rearm(self, alarm: AlarmId) -> None:
+        """It can be reset, so its sensors' next listings are new spells."""
+        for tracks in self.tracks.values():
+            tracks.untell(self.incidents[str(alarm)].sensors, lasting=True)
+
+    def drop(self, alarm: AlarmId) -> None:
+        sensors = self.incidents.pop(str(alarm)).sensors
+        for tracks in self.tracks.values():
+            tracks.untell(sensors)
+        self.overshoots.drop(without(sensors, union(*self.alarmed.values())))
+
+    @property
+    def _sensors(self) -> Ranges:
+        return union(*self.now.values(), *(each.sensors for each in self.incidents.values()))
+
+    def _due(self, new: ByLimit, listed: ByLimit, site: Site, at: Placement) -> ByLimit:
+        """What is due at a wider limit is told for the narrower one too."""
+        due: ByLimit = {}
+        for limit in (each for each in LIMIT_NAMES if each in new or each in self.tracks):
+            tracks, rule = self.tracks.setdefault(limit, Tracks()), delays(limit, site)
+            tracks.take(marked(new.get(limit, []), Presence(PRESENT)), listed.get(limit, []), at, rule)
+            due[limit] = common(union([each[:2] for each in tracks.due()]), [(0, site.sensors)])
+        for limit, tracks in [*self.tracks.items()]:
+            rule, wider = delays(limit, site), WIDER_THAN.get(limit)
+            tracks.tell(due[limit])
+            tracks.tell_of(common(due.get(wider, []), new.get(limit, [])) if wider else [], at.instant)
+            tracks.rest(at, rule)
+            if not (tracks.awake or tracks.resting):
+                del self.tracks[limit]
+        return due
+
+    def _admit(self, due: Due, new: AlarmId, site: Site, heed: OperatorState, news: LimitNews) -> None:
+        """A sensor stays with an alarm that has it. The others join the last."""
+        own = (each for each in reversed(self.incidents.values()) if each.channel == due.channel)
+        unshelved, left = [each for each in own if each.alarm.tag not in heed.shelved], due.sensors
+        for incident in unshelved:
+            others = _less(left, _with_narrower(incident.named))
+            left, again = others, _less(left, others)
+            if again and str(incident.alarm) not in heed.acknowledged:
+                news.relapsed.append(incident.alarm)
+                again = _merged({limit: common(each, due.worse) for limit, each in again.items()})
+            if again:
+                incident.join(due._replace(sensors=again), site)
+        if left:
+            new = new.unused(lambda name: name in self.incidents or heed.is_taken(name))
+            incident = next(iter(unshelved), None) or Incident(new, due.channel)
             self.incidents[str(incident.alarm)] = incident
-            incident.join(due)
+            incident.join(due._replace(sensors=left), site)
 
-    def _count(self, limit: LimitName, decision: Decision, site: Site) -> Ranges:
-        """Returns the sensors that this round makes due."""
-        beyond = _beyond(decision, [limit])
-        if not beyond and limit not in self.counts:
-            return []
-        said = overlay(
-            marked(_unknown(decision, site), 0),
-            marked(without(beyond, self._held(limit)), ABSENCES_TO_FORGET),
+    def _follow(self, incident: Incident, values: dict[int, StoredSample], fresh: Ranges, site: Site) -> None:
+        now = _merged({limit: common(own, incident.sensors) for limit, own in self.now.items()})
+        incident.beyond = union(*now.values())
+        incident.held = {limit: marked(own, 0) for limit, own in now.items()}
+        if incident.shown in values and is_among(incident.shown, fresh):
+            incident.latest = values[incident.shown]
+        renewed, last = common(incident.beyond, fresh), incident.furthest
+        kept = last if last and is_among(last[0], without(incident.beyond, fresh)) else None
+        incident.furthest = gravest(
+            [kept, *(each for each in values.items() if is_among(each[0], renewed))], site
         )
-        changes = [(start, stop, gain or 0) for start, stop, _, gain in said]
-        counts = [
-            (start, stop, (count or 0) + (-1 if change is None else change))
-            for start, stop, count, change in overlay(self.counts.pop(limit, []), changes)
-        ]
-        enough = ABSENCES_TO_FORGET * (1 if limit in WIDER else site.alarms.on_rounds)
-        if running := joined(each for each in counts if 0 < each[2] < enough):
-            self.counts[limit] = running
-        return ranges((), [(start, stop) for start, stop, count in counts if count >= enough])
-
-    def _rises(self, round: int, site: Site) -> list[Rise]:
-        incidents, off_rounds = self.incidents.values(), site.alarms.off_rounds
-        return [incident.rise(round) for incident in incidents if incident.must_rise(round, off_rounds)]
-
-    def _held(self, limit: LimitName) -> Ranges:
-        return ranges((), (each[:2] for own in self.incidents.values() for each in own.held.get(limit, [])))
 
 
-def _gravest(breaches: Iterable[StepBreach], due: ByLimit) -> list[Reading]:
-    """The due sensors' values that came: those beyond the wider limits first, and then the furthest."""
-    ordered = sorted(breaches, key=lambda breach: breach.limit not in WIDER)
-    return [each for breach in ordered for each in breach.furthest if is_among(each[0], due[breach.limit])]
+def delays(limit: LimitName, site: Site) -> Delays:
+    return Delays(1 if limit in WIDER else site.alarms.on_rounds, site.alarms.off_rounds, "read", "read")
+
+
+def _finding(
+    incident: Incident, stirred: Ranges, covered: Ranges, site: Site, is_current: bool
+) -> Observation:
+    sensors = common(incident.sensors, site.roster)
+    if common(sensors, stirred):
+        return Observation(Condition.PRESENT)
+    if not incident.waiting and (release := _release(sensors, site)):
+        return Observation(Condition.UNKNOWN, release if is_current else None)
+    return Observation(
+        Condition.UNKNOWN if incident.beyond or not common(sensors, covered) else Condition.ABSENT
+    )
+
+
+def _by_channel(sensors: Ranges, site: Site) -> Iterator[tuple[int, Ranges]]:
+    found: dict[int, Ranges] = {}
+    for start, stop in sensors:
+        own = site.channel_of[start:stop]
+        for index in np.unique(own).tolist():
+            found.setdefault(index, []).extend((start + a, start + b) for a, b in ranges_of(own == index))
+    return iter(sorted(found.items()))
 
 
 def _release(sensors: Ranges, site: Site) -> str | None:
@@ -270,25 +316,14 @@ def _release(sensors: Ranges, site: Site) -> str | None:
     return None if any(site.channels[index].limits for index in channels) else "its channel has no limits now"
 
 
-def _beyond(decision: Decision, limits: Container[LimitName]) -> Ranges:
-    breaches = chain.from_iterable(channel.beyond for channel in decision.channels)
-    return _union(breach.sensors for breach in breaches if breach.limit in limits)
-
-
-def _unknown(decision: Decision, site: Site) -> Ranges:
-    """The sensors that may be beyond a limit though the round does not say so."""
-    return (
-        site.roster if decision.status == "incomplete" else _union([decision.unreached, decision.no_reading])
-    )
-
-
-def _union(parts: Iterable[Ranges]) -> Ranges:
-    return ranges((), chain.from_iterable(parts))
+def _listed(decision: Decision) -> ByLimit:
+    breaches = [breach for channel in decision.channels for breach in channel.beyond]
+    return _merged(*({breach.limit: breach.sensors} for breach in breaches)) if breaches else {}
 
 
 def _merged(*parts: ByLimit) -> ByLimit:
     """Without the limits that have no sensors."""
-    merged = {limit: _union(part.get(limit, []) for part in parts) for limit in LIMIT_NAMES}
+    merged = {limit: union(*(part.get(limit, []) for part in parts)) for limit in LIMIT_NAMES}
     return {limit: sensors for limit, sensors in merged.items() if sensors}
 
 
@@ -298,4 +333,4 @@ def _less(these: ByLimit, those: ByLimit) -> ByLimit:
 
 def _with_narrower(sensors: ByLimit) -> ByLimit:
     """What is beyond a wider limit is beyond the narrower one too."""
-    return _merged(sensors, {narrower: sensors.get(wider, []) for narrower, wider in _WIDER_THAN.items()})
+    return _merged(sensors, {narrower: sensors.get(wider, []) for narrower, wider in WIDER_THAN.items()})

@@ -1,27 +1,32 @@
-"""What raises an outlier's alarm, and what each round says of it. `latch.py` says how it ends.
+"""What raises an outlier's alarm, and what each verdict says of it. `latch.py` says how it ends.
 
-The values that are kept here decide nothing. They are for the person who decides on a reset.
+A listing that is not `certain` counts, but a verdict that covers more sensors may overrule it. Where that is
+likely, the rise waits for up to `unreached_rounds`: if a feed's records may still come and the sensor's own
+value has not moved, or if an earlier listing of the sensor has just been overruled.
 """
 
 from itertools import islice
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec import Struct, field
 
+from oddspan.alarms.chronology import Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
 from oddspan.alarms.latch import Condition, Observation, OperatorState
 from oddspan.alarms.letters import AwaitedUpdates
-from oddspan.alarms.severity import LEAST_GROWTH, Course, Terms
-from oddspan.alarms.stretches import is_among
+from oddspan.alarms.severity import Course, Terms
+from oddspan.alarms.stretches import common, is_among, sensors_of, without
+from oddspan.alarms.tracks import DOUBTFUL, PRESENT, Delays, Presence, Spell, Tracks
 from oddspan.api.views import values_in_roster
 from oddspan.detect.exact import StepOutlier
-from oddspan.log.decision import Decision
+from oddspan.log.decision import LACKS_RECORDS, Decision, members, ranges
 from oddspan.site.model import Site
 
-ABSENCES_TO_FORGET: Final = 2
-"""So many rounds without a condition take back one round with it. More raises more alarms from noise."""
-MOST_SAMPLES: Final = 2000
-"""A round saves about 500 values. More gives more alarms a value from before, but enlarges checkpoints."""
+DISPROVED: Final = "a fuller verdict has disproved the listings that raised it"
+MOST_SAMPLES: Final = 20_000
+"""Unless one verdict has more. More gives more alarms a value from before, but enlarges checkpoints."""
+_LEAP_ROUNDS: Final = 120
+"""After a leap, the value from before it is kept for so long. A load can hide damage for a while."""
 
 
 class OutlierCase(Struct, array_like=True):
@@ -31,152 +36,265 @@ class OutlierCase(Struct, array_like=True):
     course: Course
     latest: StoredSample
     before: StoredSample | None
-    relapse: int | None = None
-    """Once its alarm has been resettable: like the count towards an alarm, but of listings far out."""
+
+
+class Suspicion(NamedTuple):
+    """The last listing of a sensor that has a track."""
+
+    outlier: StepOutlier
+    instant: int
+    revision: int
+    time_ms: int | None
+    may_be_overruled: bool
+
+
+class OutlierNews(NamedTuple):
+    rises: list[Rise]
+    relapsed: list[AlarmId]
+    confirmed: list[AlarmId]
+    disproved: list[AlarmId]
+    findings: dict[AlarmId, Observation]
 
 
 class OutlierAlarms(Struct, omit_defaults=True):
     cases: dict[int, OutlierCase] = field(default_factory=dict)
     counts: dict[int, int] = field(default_factory=dict)
-    """For each sensor on its way to an alarm, the unlisted rounds that would bring it back to none."""
+    """Only earlier releases kept these. They become tracks."""
     samples: dict[int, StoredSample] = field(default_factory=dict)
-    """The last saved values of other sensors, the oldest first."""
+    """The values from before of other sensors, the least recently read first."""
     letters: AwaitedUpdates = field(default_factory=AwaitedUpdates)
+    tracks: Tracks = field(default_factory=Tracks)
+    suspicions: dict[int, Suspicion] = field(default_factory=dict)
+    overruled: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """By sensor, if a listing has just been overruled: after which round, and that listing's instant."""
+    disproved: set[int] = field(default_factory=set)
 
-    def take(self, decision: Decision, site: Site, heed: OperatorState) -> tuple[list[Rise], list[AlarmId]]:
-        """Returns the alarms that it raises or raises again, and those that it is the first to confirm."""
-        listed, unsettled = _listed(decision), self.letters.take(decision, site)
-        for sensor in [each for each in self.counts if each not in listed and _judges(decision, site, each)]:
-            self.counts[sensor] -= 1
-            if not self.counts[sensor]:
-                del self.counts[sensor]
-        rises, confirmed, relapsed = [], [], self._count_relapses(decision, site)
-        for sensor, outlier in sorted(listed.items()):
-            is_trusted = outlier.certain or site.channel_of[sensor] not in unsettled
-            if case := self.cases.get(sensor):
-                if outlier.certain and not case.course.certain:
-                    confirmed.append(case.alarm)
-                if case.course.take(outlier, decision.round, site):
-                    case.relapse = None
-                    rises.append(_rise(case, outlier, escalated=True))
-                elif sensor in relapsed and is_trusted:
-                    case.relapse = None
-                    if str(case.alarm) in heed.acknowledged:
-                        rises.append(_relapse(case, outlier, decision.round, site))
-                continue
-            count = self.counts.get(sensor, 0) + ABSENCES_TO_FORGET
-            if count < site.alarms.on_rounds * ABSENCES_TO_FORGET:
-                self.counts[sensor] = count
-            elif is_trusted:
-                rises.append(_rise(self._open(outlier, decision.round, site, heed), outlier, escalated=False))
-        self._note_values(decision, site)
-        return rises, confirmed
-
-    def findings(self, decision: Decision, site: Site, revision: int) -> dict[AlarmId, Observation]:
-        """`revision` is the latest of any round. One under an earlier revision releases nothing."""
-        listed = _listed(decision)
-
-        def finding(sensor: int, case: OutlierCase) -> Observation:
-            if sensor in listed:
-                return Observation(Condition.PRESENT)
-            if release := _release(sensor, site):
-                is_current = site.revision >= max(revision, case.latest.revision)
-                return Observation(Condition.UNKNOWN, release if is_current else None)
-            return Observation(Condition.ABSENT if _judges(decision, site, sensor) else Condition.UNKNOWN)
-
-        return {case.alarm: finding(sensor, case) for sensor, case in sorted(self.cases.items())}
+    def take(
+        self, decision: Decision, site: Site, at: Placement, round: int, heed: OperatorState, revision: int
+    ) -> OutlierNews:
+        """`round` is the last, and `revision` the latest. A verdict under an earlier one releases none."""
+        listed, rule, news = _listed(decision), delays(site), OutlierNews([], [], [], [], {})
+        unsettled = set() if at.late or decision.status == "refused" else self.letters.take(decision, site)
+        new = {*members(at.news(ranges(listed), "judged"))}
+        new |= {s for s in listed.keys() - new if listed[s].certain and self.tracks.doubts(s, at.instant)}
+        present = [(s, s + 1, Presence(PRESENT if listed[s].certain else DOUBTFUL)) for s in sorted(new)]
+        overruled = {*members(self.tracks.take(present, ranges(listed), at, rule))}
+        self.overruled = {
+            s: r for s, r in self.overruled.items() if round - r[0] < site.alarms.unreached_rounds
+        }
+        self.overruled |= dict.fromkeys(overruled, (round, at.instant))
+        time_ms = decision.time_ms if at.late else None
+        for sensor, outlier in listed.items():
+            if sensor in new or outlier.certain:
+                self.suspicions[sensor] = Suspicion(
+                    outlier, at.instant, site.revision, time_ms, decision.reason == LACKS_RECORDS
+                )
+        grown = self._follow_cases(listed, new, overruled, decision.time_ms, site, at, news)
+        told = []
+        for start, stop, spell in self.tracks.due():
+            for sensor in range(start, stop):
+                is_doubtful = sensor not in listed or not listed[sensor].certain
+                if is_doubtful and sensor in new and site.channel_of[sensor] in unsettled:
+                    self.tracks.unsay(sensor, at.instant)
+                elif sensor < site.sensors and not (is_doubtful and self._waits(sensor, spell, site, at)):
+                    told.append(sensor)
+                    self._raise(sensor, site, at, round, heed, news, grown.pop(sensor, None) is not None)
+        news.rises.extend(grown.values())
+        self.tracks.tell(ranges(told))
+        for sensor in sorted(overruled & self.cases.keys() - self.disproved):
+            if not (self.cases[sensor].course.certain or self.tracks.is_founded(sensor)):
+                self.disproved.add(sensor)
+                self.tracks.untell([(sensor, sensor + 1)])
+                news.disproved.append(self.cases[sensor].alarm)
+        news.rises.sort(key=lambda rise: rise.alarm.sensor)
+        news.findings.update(self._findings(listed, new, overruled, site, at, revision))
+        self._note_values(decision, listed, overruled, site, at, round)
+        self.tracks.rest(at, rule)
+        if len(self.suspicions) > 2 * len(self.tracks.awake) + 2 * len(self.tracks.resting):
+            tracked = sensors_of([*self.tracks.awake, *self.tracks.resting])
+            self.suspicions = {s: each for s, each in self.suspicions.items() if is_among(s, tracked)}
+        return news
 
     def revise(self, old: Site, new: Site) -> None:
         self.letters.revise(old, new)
-        self.counts = {
-            sensor: count for sensor, count in self.counts.items() if is_among(sensor, new.measuring)
-        }
+        self.tracks.drop(without([(0, new.sensors)], new.measuring))
 
-    def adopt(self, alarm: StoredAlarm, site: Site) -> None:
+    def adopt(self, alarm: StoredAlarm, site: Site, instant: int) -> None:
         """Follows an alarm that other rounds raised. `site` is under their revision, or a later one."""
         round, rise = alarm.escalation or (alarm.origin.alarm.raised, alarm.origin)
         assert rise.reading
-        while site.previous and site.revision > rise.revision:
-            site = site.previous
         sensor, value, distance, _ = rise.reading
         outlier = StepOutlier(sensor, value, distance or 0, not alarm.uncertain)
-        course = Course.starting(outlier, round, Terms.of(sensor, site))
+        course = Course.starting(outlier, instant, Terms.of(sensor, _under(site, rise.revision)))
         course.size = max(course.size, course.terms.threshold << alarm.severity - 1)
         latest = alarm.latest or StoredSample(value, round, rise.revision, rise.time_ms)
-        self.cases[sensor] = OutlierCase(
-            rise.alarm, course, latest, alarm.before, 0 if alarm.announced else None
-        )
-        self.counts.pop(sensor, None)
-
-    def take_late(self, rise: Rise, round: int, site: Site, heed: OperatorState) -> list[Rise]:
-        """For a sensor in alarm, a rise among late verdicts is a relapse if it is far out."""
-        assert rise.reading
-        sensor, value, distance, certain = rise.reading
-        case, outlier = self.cases[sensor], StepOutlier(sensor, value, distance or 0, certain)
-        if case.relapse is None or not _is_far_out(outlier, site) or str(case.alarm) not in heed.acknowledged:
-            return []
-        return [_relapse(case, outlier, round, site)]
+        self.cases[sensor] = OutlierCase(rise.alarm, course, latest, alarm.before)
+        if alarm.disproved:
+            self.disproved.add(sensor)
 
     def rearm(self, alarm: AlarmId) -> None:
-        case = self.cases[alarm.sensor]
-        case.relapse = case.relapse or 0
+        """It can be reset, so its next listings are a new spell."""
+        self.tracks.untell([(alarm.sensor, alarm.sensor + 1)], lasting=True)
 
     def drop(self, alarm: AlarmId) -> None:
         self.samples[alarm.sensor] = self.cases.pop(alarm.sensor).latest
+        self.disproved.discard(alarm.sensor)
+        self.tracks.untell([(alarm.sensor, alarm.sensor + 1)])
 
-    def _count_relapses(self, decision: Decision, site: Site) -> set[int]:
-        """Returns the sensors whose listing in this round reaches the delay."""
-        listed, enough, due = _listed(decision), site.alarms.on_rounds * ABSENCES_TO_FORGET, set()
-        for sensor, case in self.cases.items():
-            if case.relapse is None:
-                continue
-            if sensor in listed and _is_far_out(listed[sensor], site):
-                case.relapse += ABSENCES_TO_FORGET
-                if case.relapse >= enough:
-                    due.add(sensor)
-            elif case.relapse and (sensor in listed or _judges(decision, site, sensor)):
-                case.relapse -= 1
-        return due
+    def _follow_cases(
+        self,
+        listed: dict[int, StepOutlier],
+        new: set[int],
+        overruled: set[int],
+        time_ms: int | None,
+        site: Site,
+        at: Placement,
+        news: OutlierNews,
+    ) -> dict[int, Rise]:
+        """Returns the rises of those that have grown."""
+        grown = {}
+        for sensor in sorted((listed.keys() | overruled) & self.cases.keys() - self.disproved):
+            case = self.cases[sensor]
+            if outlier := listed.get(sensor):
+                if outlier.certain and not case.course.certain:
+                    news.confirmed.append(case.alarm)
+                worse = case.course.take(outlier, at.instant, time_ms, site, sensor in new)
+            else:
+                case.course.overrule(at.instant)
+                worse = case.course.grow(at.instant, site.alarms.on_rounds)
+            if worse and worse.listing:
+                rise = _rise(case, worse.listing, case.course.terms.revision, True, worse.size)
+                grown[sensor] = rise._replace(time_ms=worse.time_ms if at.late else None)
+        return grown
 
-    def _open(self, outlier: StepOutlier, round: int, site: Site, heed: OperatorState) -> OutlierCase:
-        sensor = outlier.sensor
-        self.counts.pop(sensor, None)
-        self.cases[sensor] = OutlierCase(
-            AlarmId("outlier", sensor, round).unused(lambda name: name in heed.paged),
-            Course.starting(outlier, round, Terms.of(sensor, site)),
-            StoredSample(outlier.value, round, site.revision),
-            self.samples.pop(sensor, None),
-        )
-        return self.cases[sensor]
+    def _waits(self, sensor: int, spell: Spell, site: Site, at: Placement) -> bool:
+        assert at.chronology.newest is not None
+        if not (suspicion := self.suspicions.get(sensor)):
+            return True  # Its count is from an earlier release, and its next listing will tell.
+        if suspicion.outlier.certain:
+            return False
+        is_recent = at.chronology.newest - spell.due < site.alarms.unreached_rounds
+        before = self.samples.get(sensor)
+        is_unmoved = before is not None and _is_near(before, suspicion.outlier.value, sensor, site)
+        if sensor in self.overruled:
+            return spell.due > self.overruled[sensor][1]
+        return suspicion.may_be_overruled and is_recent and is_unmoved
 
-    def _note_values(self, decision: Decision, site: Site) -> None:
-        listed = _listed(decision)
-        for sensor, known in values_in_roster(decision, site).items():
-            sample = StoredSample(known.value, decision.round, site.revision)
-            if sensor in self.cases:
-                self.cases[sensor].latest = sample
-            elif sensor not in self.counts and sensor not in listed:
-                self.samples.pop(sensor, None)
+    def _raise(
+        self,
+        sensor: int,
+        site: Site,
+        at: Placement,
+        round: int,
+        heed: OperatorState,
+        news: OutlierNews,
+        has_grown: bool,
+    ) -> None:
+        """For a spell that is due. It rises by its last listing, which may be an earlier verdict's."""
+        outlier, instant, revision, time_ms, _ = self.suspicions[sensor]
+        site = _under(site, revision)
+        if not (case := self.cases.get(sensor)):
+            before = self.samples.pop(sensor, None)
+            if before and (
+                _is_near(before, outlier.value, sensor, site) or not at.fresh([(sensor, sensor + 1)])
+            ):
+                before = None
+            case = self.cases[sensor] = OutlierCase(
+                AlarmId("outlier", sensor, round).unused(heed.is_taken),
+                Course.starting(outlier, instant, Terms.of(sensor, site)),
+                StoredSample(outlier.value, round, site.revision, time_ms),
+                before,
+            )
+            news.rises.append(_rise(case, outlier, site.revision, False)._replace(time_ms=time_ms))
+            return
+        case.course.relapse(outlier, instant, site)
+        if worse := case.course.grow(instant, site.alarms.on_rounds):  # Later listings came first.
+            outlier, time_ms, has_grown = worse.listing or outlier, worse.time_ms, True
+        if has_grown or sensor in self.disproved or heed.has_set_aside(case.alarm):
+            self.disproved.discard(sensor)
+            case.course.rise_anew(outlier)
+            rise = _rise(case, outlier, site.revision, True, outlier.distance)
+            news.rises.append(rise._replace(time_ms=time_ms))
+        else:
+            news.relapsed.append(case.alarm)
+
+    def _findings(
+        self,
+        listed: dict[int, StepOutlier],
+        new: set[int],
+        overruled: set[int],
+        site: Site,
+        at: Placement,
+        revision: int,
+    ) -> dict[AlarmId, Observation]:
+        if not self.cases:
+            return {}
+        judged = at.fresh(common(ranges(self.cases), at.own.judged), "judged")
+
+        def finding(sensor: int, case: OutlierCase) -> Observation:
+            is_dubious = sensor in self.overruled or sensor in self.disproved
+            if sensor in new and (listed[sensor].certain or not is_dubious):
+                return Observation(Condition.PRESENT)
+            if sensor in self.disproved:
+                return Observation(Condition.UNKNOWN, DISPROVED)
+            if release := _release(sensor, site):
+                is_current = not at.late and site.revision >= max(revision, case.latest.revision)
+                return Observation(Condition.UNKNOWN, release if is_current else None)
+            is_absent = sensor in overruled or (sensor not in listed and is_among(sensor, judged))
+            return Observation(Condition.ABSENT if is_absent else Condition.UNKNOWN)
+
+        return {case.alarm: finding(sensor, case) for sensor, case in sorted(self.cases.items())}
+
+    def _note_values(
+        self,
+        decision: Decision,
+        listed: dict[int, StepOutlier],
+        overruled: set[int],
+        site: Site,
+        at: Placement,
+        round: int,
+    ) -> None:
+        if decision.status == "refused":
+            return
+        values, time_ms = values_in_roster(decision, site), decision.time_ms if at.late else None
+        suspects = {*listed, *members(self.tracks.counting())} - overruled
+        for sensor in [*members(at.fresh(ranges(values))), *overruled & values.keys()] if at.late else values:
+            sample = StoredSample(values[sensor].value, round, site.revision, time_ms)
+            if case := self.cases.get(sensor):
+                case.latest = (
+                    case.latest if sensor in overruled and not at.fresh([(sensor, sensor + 1)]) else sample
+                )
+            elif before := self.samples.pop(sensor, None):
+                has_leapt = before.revision == site.revision and not _is_near(
+                    before, sample.value, sensor, site
+                )
+                is_kept = sensor in suspects or (has_leapt and round - before.round <= _LEAP_ROUNDS)
+                self.samples[sensor] = before if is_kept else sample
+            elif sensor not in suspects:
                 self.samples[sensor] = sample
-        for sensor in [*islice(self.samples, max(len(self.samples) - MOST_SAMPLES, 0))]:
+        for sensor in [*islice(self.samples, max(len(self.samples) - max(MOST_SAMPLES, len(values)), 0))]:
             del self.samples[sensor]
 
 
+def delays(site: Site) -> Delays:
+    return Delays(site.alarms.on_rounds, site.alarms.off_rounds, "judged", "judged")
+
+
 def _listed(decision: Decision) -> dict[int, StepOutlier]:
-    return {outlier.sensor: outlier for channel in decision.channels for outlier in channel.threshold}
+    channels = () if decision.status == "refused" else decision.channels
+    return {outlier.sensor: outlier for channel in channels for outlier in channel.threshold}
 
 
-def _is_far_out(outlier: StepOutlier, site: Site) -> bool:
-    threshold = site.channels[site.channel_of[outlier.sensor]].threshold_steps
-    return outlier.distance >= LEAST_GROWTH * (threshold or 1)
+def _under(site: Site, revision: int) -> Site:
+    while site.previous and site.revision > revision:
+        site = site.previous
+    return site
 
 
-def _judges(decision: Decision, site: Site, sensor: int) -> bool:
-    """Whether the round would have listed the sensor, had it been an outlier."""
-    if decision.status not in ("complete", "partial") or not is_among(sensor, site.measuring):
-        return False
-    is_missing = is_among(sensor, decision.unreached) or is_among(sensor, decision.no_reading)
-    return not is_missing and not decision.channels[site.channel_of[sensor]].too_few
+def _is_near(sample: StoredSample, value: int, sensor: int, site: Site) -> bool:
+    """Within half a threshold, and under the same revision."""
+    threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
+    return sample.revision == site.revision and 2 * abs(value - sample.value) < threshold
 
 
 def _release(sensor: int, site: Site) -> str | None:
@@ -189,14 +307,6 @@ def _release(sensor: int, site: Site) -> str | None:
     return None
 
 
-def _relapse(case: OutlierCase, outlier: StepOutlier, round: int, site: Site) -> Rise:
-    """Growth is counted from the new failure."""
-    case.course, case.relapse = Course.starting(outlier, round, Terms.of(outlier.sensor, site)), None
-    return _rise(case, outlier, escalated=True)
-
-
-def _rise(case: OutlierCase, outlier: StepOutlier, escalated: bool) -> Rise:
-    sensors, course = [(outlier.sensor, outlier.sensor + 1)], case.course
-    return Rise(
-        case.alarm, sensors, StoredReading(*outlier), course.severity, escalated, course.terms.revision
-    )
+def _rise(case: OutlierCase, outlier: StepOutlier, revision: int, escalated: bool, size: int = 0) -> Rise:
+    sensors = [(outlier.sensor, outlier.sensor + 1)]
+    return Rise(case.alarm, sensors, StoredReading(*outlier), case.course.severity(size), escalated, revision)

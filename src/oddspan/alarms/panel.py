@@ -5,24 +5,20 @@ holds the same alarms and shelves as the one that made them.
 """
 
 from collections.abc import Callable
-from copy import deepcopy
 from typing import Final
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
-from oddspan.alarms.latch import OperatorState
+from oddspan.alarms.latch import LogPlace, OperatorState, Seen
 from oddspan.alarms.notes import Act
-from oddspan.alarms.rules import LATCHED, Tracker
-from oddspan.alarms.streaks import Streaks
+from oddspan.alarms.rules import LATCHED, Step, Tracker
 from oddspan.alarms.stretches import common
 from oddspan.api.models import ChangeKind
 from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
 
-_LATE_CLOCKS: Final = 4
-"""So many stations' backlogs may be saved by turns."""
 _ABSENCES: Final = {
     "unreached": "unreached",
     "no_reading": "with no reading",
@@ -41,13 +37,14 @@ class Panel(Struct, omit_defaults=True):
     """Their ids by tag."""
     shelves: dict[str, Shelf] = field(default_factory=dict)
     """By tag."""
-    late: dict[int, Tracker] = field(default_factory=dict)
-    """By clock, of the last run of late verdicts."""
-    streaks: Streaks = field(default_factory=Streaks)
     quiet: list[StoredAlarm] = field(default_factory=list)
     """Those that judging has changed without an event of their own. Whoever files them empties this."""
     paged: dict[str, int] = field(default_factory=dict)
     """The ids that pages have brought before the rounds that they name, and those rounds."""
+    muted: set[str] = field(default_factory=set)
+    """The alarms that last rose under a shelf, and so have paged nobody."""
+    newly_shelved: set[str] = field(default_factory=set)
+    """The tags that have been shelved since the last round."""
 
     def apply(self, event: StoredEvent) -> list[StoredAlarm]:
         """Returns the alarms that the event changes, its own first."""
@@ -56,6 +53,10 @@ class Panel(Struct, omit_defaults=True):
             self.shelves.pop(alarm.tag, None)
         elif alarm.shelf:
             self.shelves[alarm.tag] = alarm.shelf
+        if event.change == "raised" and alarm.shelf:
+            self.muted.add(alarm.id)
+        elif event.change in ("raised", "acknowledged", "cleared"):
+            self.muted.discard(alarm.id)
         changed = [alarm]
         if event.change == "raised" and not alarm.escalation:
             # A shelf is always listed, by its latest alarm. One before stays only if it awaits an operator.
@@ -76,15 +77,20 @@ class Panel(Struct, omit_defaults=True):
         if names:
             self.tagged[tag] = names
 
-    def resume(self, rounds: int, site: Site) -> None:
-        """Makes it ready to judge from that round on, by its alarms alone. Every delay begins anew."""
-        old = self.tracker
-        self.tracker = Tracker(rounds, runs=old.runs, revision=site.revision, schedule=old.schedule)
+    def resume(
+        self, rounds: int, site: Site, notes: int = 0, own: dict[str, StoredAlarm] | None = None
+    ) -> None:
+        """Makes it ready to judge from that place on, by its alarms. Its tracker had found the `own` ones."""
+
+        def is_own(alarm: StoredAlarm) -> bool:
+            found = (own or {}).get(alarm.id)
+            return found is not None and found.escalation == alarm.escalation
+
+        self.tracker.rounds, self.tracker.revision = rounds, site.revision
         # A sensor that was back may have left one shared alarm, and have raised a later one.
-        for alarm in sorted(self.alarms.values(), key=lambda each: -each.origin.alarm.raised):
-            if alarm.cleared is None:
-                self.tracker.adopt(alarm, site)
-            self.paged[alarm.id] = alarm.origin.alarm.raised
+        alarms = sorted(self.alarms.values(), key=lambda each: -each.origin.alarm.raised)
+        self.tracker.take_over([(each, is_own(each)) for each in alarms if each.cleared is None], site, notes)
+        self.paged |= {each.id: each.origin.alarm.raised for each in alarms}
 
     def now(self, alarm: StoredAlarm) -> StoredAlarm:
         """The alarm with all that changes without an event."""
@@ -95,39 +101,21 @@ class Panel(Struct, omit_defaults=True):
 
     def take_round(self, decision: Decision, site: Site) -> list[StoredEvent]:
         """`site` is under the decision's revision."""
-        self.streaks.credit(self.tracker, decision, site.alarms.on_rounds, late=False)
-        step = self.tracker.take(decision, site, self._heed())
+        step = self.tracker.take(decision, site, self._heed(self.paged.__contains__))
         self.paged = {name: round for name, round in self.paged.items() if round > decision.round}
         freed = [alarm for tag in self._run_out(site) for alarm in self._with_tag(tag) if alarm.shelf]
         events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
-        for name, ending in step.cleared.items():
-            ended_by, reason = ending or (None, None)
-            ended = replace(self.alarms[str(name)], cleared=decision.round, ended_by=ended_by, reason=reason)
-            events.append(self._record("cleared", ended))
-        events += [self._raise(rise) for rise in step.raised]
-        return events + [self._record(change, self.alarms[str(name)]) for change, name in step.remarked]
+        return events + self._events_of(step) + self._unmute(freed, None)
 
-    def take_late(self, decision: Decision, site: Site, find: Find) -> list[StoredEvent]:
-        """A run of late verdicts is judged apart. It raises alarms as of the last round, and ends none."""
-        run, events = self.late.get(decision.clock), []
-        if decision.status == "refused" or (run and decision.round == run.rounds - 1):
+    def take_late(self, decision: Decision, site: Site, find: Find, note: int = 0) -> list[StoredEvent]:
+        """Its events come after the last round, so other alarms may have the ids that they would take."""
+        if decision.status == "refused":
             return []
-        if run is None or not 0 <= decision.round - run.rounds < site.alarms.off_rounds:
-            run = Tracker(revision=site.revision, schedule=deepcopy(self.tracker.schedule))
-        others = [each for each in self.late.items() if each[0] != decision.clock]
-        self.late = dict([*others, (decision.clock, run)][-_LATE_CLOCKS:])
-        heed = self._heed()
-        self.streaks.credit(run, decision, site.alarms.on_rounds, late=True)
-        for rise in run.take(decision, site).raised:
-            if rise.alarm.kind in LATCHED:
-                run.reset(rise.alarm)  # It goes on among the saved rounds, where it can be reset.
-            name = rise.alarm._replace(raised=self._round).unused(find)
-            late = rise._replace(alarm=name, late=True, time_ms=decision.time_ms)
-            if rise.excursion or name.sensor in self.tracker.outliers.cases:
-                events += [self._raise(each) for each in self.tracker.take_late(late, site, heed)]
-            else:
-                events += self.adopt(late, site)
-        return events
+        step = self.tracker.take(
+            decision, site, self._heed(lambda name: name in self.paged or find(name)), note
+        )
+        self.paged |= {str(rise.alarm): rise.alarm.raised for rise in step.raised}
+        return self._events_of(step)
 
     def adopt(self, rise: Rise, site: Site) -> list[StoredEvent]:
         """Raises an alarm that the saved rounds did not, for those of its sensors that have none."""
@@ -162,11 +150,17 @@ class Panel(Struct, omit_defaults=True):
         if act.change in ("shelved", "unshelved"):
             moved = {each.id: each for alarm in named for each in self._sharing_a_shelf(alarm, deed.shelf)}
             others = [moved[name] for name in sorted(moved.keys() - {alarm.id for alarm in named})]
-            return [
+            self.newly_shelved |= {alarm.tag for alarm in named}
+            events = [
                 self._record(act.change, replace(each, shelf=deed.shelf), note) for each in named + others
             ]
+            return events + self._unmute(named + others, note)
         events = []
         for alarm in named:
+            if act.reset:  # What was shelved is over, and new damage must page.
+                freed = [each for each in self._with_tag(alarm.tag) if each.shelf]
+                events += [self._record("unshelved", replace(each, shelf=None)) for each in freed]
+                alarm = replace(alarm, shelf=None)
             first = note if alarm.acknowledged is None else alarm.acknowledged
             events.append(self._record(act.change, replace(alarm, acknowledged=first), note))
             if act.reset:
@@ -178,11 +172,28 @@ class Panel(Struct, omit_defaults=True):
 
     @property
     def _round(self) -> int:
-        return max(self.tracker.rounds - 1, 0)
+        return self.tracker.round
 
-    def _heed(self) -> OperatorState:
+    def _heed(self, is_taken: Callable[[str], object]) -> OperatorState:
         acknowledged = {name for name, each in self.alarms.items() if each.acknowledged is not None}
-        return OperatorState(acknowledged, self.shelves, self.paged)
+        return OperatorState(acknowledged, self.shelves, is_taken)
+
+    def _events_of(self, step: Step) -> list[StoredEvent]:
+        events = []
+        for name, ending in step.cleared.items():
+            ended_by, reason = ending or (None, None)
+            ended = replace(self.alarms[str(name)], cleared=self._round, ended_by=ended_by, reason=reason)
+            events.append(self._record("cleared", ended))
+        events += [self._raise(rise) for rise in step.raised]
+        return events + [self._record(change, self.alarms[str(name)]) for change, name in step.remarked]
+
+    def _unmute(self, alarms: list[StoredAlarm], note: int | None) -> list[StoredEvent]:
+        """What rose under a shelf that has ended rises again, so that it pages."""
+        muted = [self.alarms[each.id] for each in alarms if each.id in self.muted]
+        due = [each for each in muted if each.state == "new" and each.id in self.tracker.latches]
+        for each in due:
+            self.tracker.latches[each.id].worsened = LogPlace(self._round, note)
+        return [self._raise(each.last_rise._replace(escalated=True)) for each in due]
 
     def _title(self, alarm: StoredAlarm, site: Site) -> str:
         """Of a shared alarm, as the dashboard has it."""
@@ -221,6 +232,11 @@ class Panel(Struct, omit_defaults=True):
         schedule = self.tracker.schedule
         if schedule.leap:
             self.shelves.update({tag: shelf.after(schedule.leap) for tag, shelf in self.shelves.items()})
+        if lag := schedule.lag:
+            self.shelves.update(
+                {tag: own.after(lag) for tag, own in self.shelves.items() if tag in self.newly_shelved}
+            )
+        self.newly_shelved.clear()
 
         def is_over(shelf: Shelf) -> bool:
             if shelf.until_ms is None:
@@ -234,20 +250,28 @@ class Panel(Struct, omit_defaults=True):
         return list({alarm.id: self.alarms.get(alarm.id, alarm) for alarm in found}.values())
 
     def _objection(self, act: Act, alarm: StoredAlarm) -> str | None:
-        seen_round = act.stamp.last_round if act.seen_round is None and act.stamp else act.seen_round
-        shelf = self.shelves.get(alarm.tag)
-        if shelf and act.seen_notes is not None and shelf.act >= act.seen_notes:
+        round = act.stamp.last_round if act.seen_round is None and act.stamp else act.seen_round
+        seen, shelf = Seen(round, act.seen_notes), self.shelves.get(alarm.tag)
+        if (
+            shelf
+            and seen.notes is not None
+            and shelf.act >= seen.notes
+            and act.change in ("shelved", "unshelved")
+        ):
             return "was shelved after you saw it"
-        has_risen = alarm.escalation and seen_round is not None and alarm.escalation[0] > seen_round
-        if has_risen and act.change != "unshelved":
-            return "was raised again after you saw it; look at it once more"
+        if act.change == "unshelved":
+            return None
+        if alarm.cleared is not None and (act.reset or alarm.origin.alarm.kind in LATCHED):
+            is_harmless = act.change == "acknowledged" and (
+                alarm.acknowledged is None or act.seen_round is None
+            )
+            return None if is_harmless else "has already ended"
+        latch = self.tracker.latches.get(alarm.id)
+        if latch and latch.worsened and seen.misses(latch.worsened):
+            return "was raised again, or failed again, after you saw it; look at it once more"
         if not act.reset:
             return None
-        if alarm.cleared is not None:
-            return "has already ended"
-        if latch := self.tracker.latches.get(alarm.id):
-            return latch.why_no_reset(seen_round)
-        return "clears by itself, and cannot be reset"
+        return latch.why_no_reset(seen) if latch else "clears by itself, and cannot be reset"
 
 
 def _who(sensors: Ranges, site: Site) -> str:

@@ -1,38 +1,34 @@
-"""What the rounds raise and clear.
+"""What verdicts raise and clear. Rounds and late verdicts go the same way.
 
-Each round says one of three things about a sensor and a condition: present, absent or unknown. A timer raises
-an alarm once "present" has been said `on` times, each "absent" taking back half of one. It clears the alarm
-after `off` rounds of "absent" with no "present" among them. "Unknown" holds the timer, which is why missing
-data never clears an alarm, and why a lossy link cannot keep one from being raised.
+Each verdict says one of three things about a sensor and a condition: present, absent or unknown.
+`chronology.py` puts it in its place, and `tracks.py` says when that makes the sensor due. "Unknown" changes
+no count, which is why missing data never clears an alarm, and why a lossy link cannot keep one from being
+raised.
 
-Sensors that go missing and reach the delay in the same round share one alarm, which clears when the last of
-them is back. So do those that report a low battery together, or a stuck gauge. An outlier's alarm rises by
-the same count, in `outliers.py`, but it belongs to one sensor and it latches: see `latch.py`. So does that of
-`limits.py`.
+The alarms of `outliers.py` and `limits.py` latch: see `latch.py`. Those of `absences.py` clear by themselves.
 
-Timers are kept for stretches of sensor numbers, and a healthy sensor has none. A round therefore costs time
+Tracks are kept for stretches of sensor numbers, and a healthy sensor has none. A verdict therefore costs time
 in proportion to its lists of ranges, however many sensors they hold.
 """
 
-import math
-from collections.abc import Iterable
 from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct, field, structs
 
+from oddspan.alarms import absences
+from oddspan.alarms.absences import COUNTED, REPORTED, Timer, Timers, sensors_by_alarm
+from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import GROUP, AlarmId, Rise, StoredAlarm
-from oddspan.alarms.latch import UNHEEDED, Condition, Latch, OperatorState
-from oddspan.alarms.limits import LimitAlarms
-from oddspan.alarms.outliers import ABSENCES_TO_FORGET, OutlierAlarms
-from oddspan.alarms.runs import Evidence, ListRun, RunKind, Runs, absences
+from oddspan.alarms.latch import UNHEEDED, Latch, LogPlace, OperatorState
+from oddspan.alarms.limits import Incident, LimitAlarms
+from oddspan.alarms.outliers import OutlierAlarms
+from oddspan.alarms.runs import ListRun, RunKind, Runs
 from oddspan.alarms.severity import absence_severity
-from oddspan.alarms.stretches import common, joined, marked, overlay
+from oddspan.alarms.stretches import common, joined, marked, overlay, put_in, sensors_of, without
+from oddspan.alarms.tracks import Tracks
 from oddspan.alarms.works import WorksSchedule
 from oddspan.api.models import AlarmKind
 from oddspan.log.decision import Decision, Ranges, ranges
-from oddspan.mesh.battery import LOW_PARTS
-from oddspan.site.due import slow_stretches
-from oddspan.site.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import Site
 
 LATCHED: Final[dict[AlarmKind, str]] = {
@@ -40,12 +36,6 @@ LATCHED: Final[dict[AlarmKind, str]] = {
     "limit": "no longer beyond a limit",
 }
 """The kinds that only a reset ends, and what is said of each once its condition has gone."""
-
-
-class Timer(NamedTuple):
-    alarm: AlarmId | None
-    rounds: int
-    """The absences that would bring it back to zero or, with an alarm, the rounds towards clearing."""
 
 
 class RevisionEnding(NamedTuple):
@@ -62,11 +52,12 @@ class Step(NamedTuple):
 
 
 class Tracker(Struct, omit_defaults=True):
-    """Everything that must be remembered between rounds."""
+    """Everything that must be remembered between verdicts."""
 
     rounds: int = 0
     """The round after the last one that it has taken."""
-    timers: dict[AlarmKind, list[tuple[int, int, Timer]]] = field(default_factory=dict)
+    timers: dict[AlarmKind, Timers] = field(default_factory=dict)
+    """Of the sensors that are in a shared alarm."""
     runs: Runs = field(default_factory=Runs)
     ended: list[ListRun] = field(default_factory=list)
     """The runs that the last round ended."""
@@ -80,71 +71,42 @@ class Tracker(Struct, omit_defaults=True):
     schedule: WorksSchedule = field(default_factory=WorksSchedule)
     empty_rounds: int = 0
     """Those in which sensors were heard, since the last one in which any had a reading."""
+    chronology: Chronology = field(default_factory=Chronology)
+    tracks: dict[AlarmKind, Tracks] = field(default_factory=dict)
+    """Of the absences."""
+    excused_sensors: Ranges = field(default_factory=list)
+    """Those that were out of service in the last round."""
 
-    def take(self, decision: Decision, site: Site, heed: OperatorState = UNHEEDED) -> Step:
-        """`site` is under the decision's revision. Rounds that are skipped count as unknown."""
-        assert decision.round >= self.rounds
-        self.rounds, step = decision.round + 1, Step([], {}, [])
-        # Rounds may skip a revision, but what it changed is still put down to it.
-        for revised in site.revisions_after(self.revision):
-            self._revise(revised, step)
-        if decision.status != "refused":
-            self._follow_latched(decision, site, heed, step)
-        delays, evidence = site.alarms, absences(decision, site)
-        unlisted = Condition.ABSENT if decision.status in ("complete", "partial") else Condition.UNKNOWN
-        excused = self.schedule.take(decision, site)
-        unreached, no_reading = (_excusing(evidence[kind], excused) for kind in ("unreached", "no_reading"))
-        self.ended = self.runs.take(decision, site)
-        no_reading = _excusing(no_reading, self._not_due(decision.round, site))
-        due = self._readings_due(decision, site)
-        rules: list[tuple[AlarmKind, Evidence, Condition, int, int, int]] = [
-            ("unreached", unreached, unlisted, delays.unreached_rounds, delays.off_rounds, 1),
-            ("no_reading", no_reading, unlisted, delays.unreached_rounds, delays.off_rounds, due),
-            ("low_battery", _batteries(decision), Condition.UNKNOWN, 1, 1, 1),
-            ("stuck", _gauges(decision), Condition.UNKNOWN, 1, 1, 1),
-        ]
-        for kind, listed, otherwise, on, off, weight in rules:
-            before = self.timers.get(kind, [])
-            new = AlarmId(kind, GROUP, decision.round).unused(lambda name: name in heed.paged)
-            self.timers[kind] = joined(
-                (start, stop, _advance(timer, said or otherwise, new, on, off, weight))
-                for start, stop, timer, said in overlay(before, listed)
-            )
-            active = _members(self.timers[kind])
-            self._clear([alarm for alarm in _members(before) if alarm not in active], step)
-            if sensors := active.get(new):
-                severity = absence_severity(sum(stop - start for start, stop in sensors))
-                step.raised.append(Rise(new, sensors, None, severity, False, site.revision))
-        self._confirm_low_batteries(decision)
+    @property
+    def round(self) -> int:
+        """The last. A late verdict's events have it."""
+        return max(self.rounds - 1, 0)
+
+    def take(
+        self, decision: Decision, site: Site, heed: OperatorState = UNHEEDED, note: int | None = None
+    ) -> Step:
+        """`site` is under the decision's revision. A late one has a `note`. Skipped rounds are unknown."""
+        step, late = Step([], {}, []), note is not None
+        if self.chronology.newest is None:
+            self._begin(self.rounds - 1 if late else decision.round - 1)
+        if late:
+            excused = self.schedule.out_of_service_at(decision.time_ms)
+        else:
+            assert decision.round >= self.rounds
+            self.rounds = decision.round + 1
+            # Rounds may skip a revision, but what it changed is still put down to it.
+            for revised in site.revisions_after(self.revision):
+                self._revise(revised, step)
+            excused = self.excused_sensors = self.schedule.take(decision, site)
+            self.ended = self.runs.take(decision, site)
+        at = self.chronology.take(decision, site, late)
+        self._follow_latched(decision, site, at, heed, LogPlace(self.round, note), step)
+        self._follow_shared(decision, site, at, heed, excused, step)
+        if late:
+            step.raised[:] = [
+                r._replace(late=True, time_ms=r.time_ms or decision.time_ms) for r in step.raised
+            ]
         return step
-
-    def _not_due(self, round: int, site: Site) -> Ranges:
-        """The slow sensors that lack a reading, but for the rounds in which they miss one that was due."""
-        cut = overlay(slow_stretches(site), self.runs.open.get("no_reading", []))
-        return ranges((), [(a, b) for a, b, pace, run in cut if pace and run and (round + 1 - run[0]) % pace])
-
-    def _readings_due(self, decision: Decision, site: Site) -> int:
-        """For how many rounds a lacking reading counts in this one.
-
-        A logger may record less often than the rounds come, so those between its records are no fault. But if
-        the whole site is without a record for longer than any round may last, they all count.
-        """
-        if decision.covered:
-            self.empty_rounds = 0
-        if decision.covered or not decision.no_reading:
-            return 1
-        self.empty_rounds += 1
-        overdue = min(math.ceil(MAX_ROUND_SECONDS / site.round_seconds), site.alarms.unreached_rounds)
-        if self.empty_rounds < overdue:
-            return 0
-        return overdue if self.empty_rounds == overdue else 1
-
-    def take_late(self, rise: Rise, site: Site, heed: OperatorState) -> list[Rise]:
-        """What a late verdict's rise raises here. It is a limit's, or that of an outlier in alarm."""
-        round, kind = rise.alarm.raised, self.limits if rise.excursion else self.outliers
-        rises = kind.take_late(rise, round, site, heed)
-        self.latches.update((str(each.alarm), Latch(round)) for each in rises)
-        return [each._replace(late=True, time_ms=rise.time_ms) for each in rises]
 
     def now(self, alarm: StoredAlarm) -> StoredAlarm:
         """The alarm with what changes without an event: its values, and whether it can be reset."""
@@ -153,11 +115,15 @@ class Tracker(Struct, omit_defaults=True):
         cause = latch.release or LATCHED[alarm.origin.alarm.kind]
         reason = f"{cause}; check it, and reset the alarm if it is sound" if latch.resettable else None
         alarm = structs.replace(alarm, resettable=latch.resettable, announced=latch.announced, reason=reason)
-        if case := self.outliers.cases.get(alarm.origin.alarm.sensor):
-            doubt = not case.course.certain
-            return structs.replace(alarm, latest=case.latest, before=case.before, uncertain=doubt, hiders=())
-        if incident := self.limits.incidents.get(alarm.id):
-            return structs.replace(alarm, latest=incident.latest)
+        if case := self.outliers.cases.get(sensor := alarm.origin.alarm.sensor):
+            values = structs.replace(alarm, latest=case.latest, before=case.before, hiders=())
+            return structs.replace(
+                values, uncertain=not case.course.certain, disproved=sensor in self.outliers.disproved
+            )
+        if (incident := self.limits.incidents.get(alarm.id)) and (named := alarm.last_rise.excursion):
+            shown, sample = incident.shown, incident.at_raising
+            furthest = (shown, sample) if shown is not None and sample and shown != named.shown else None
+            return structs.replace(alarm, latest=incident.latest, furthest=furthest)
         return alarm
 
     def resettable(self) -> list[str]:
@@ -165,26 +131,55 @@ class Tracker(Struct, omit_defaults=True):
 
     def reset(self, alarm: AlarmId) -> None:
         del self.latches[str(alarm)]
-        if alarm.kind == "limit":
-            del self.limits.incidents[str(alarm)]
-        else:
-            self.outliers.drop(alarm)
+        (self.limits if alarm.kind == "limit" else self.outliers).drop(alarm)
 
     def adopt(self, alarm: StoredAlarm, site: Site) -> None:
         """Follows an active alarm that it has not raised itself. Sensors that have another keep that."""
-        name = alarm.origin.alarm
-        if name.kind in LATCHED:
-            listed = min(name.raised, self.rounds - 1)  # A paged id may name a round that is still to come.
-            self.latches[alarm.id] = Latch(listed, alarm.resettable, alarm.announced or alarm.resettable)
-            if name.kind == "limit":
-                self.limits.adopt(alarm)
-            else:
-                self.outliers.adopt(alarm, site)
-            return
-        cut = overlay(
-            self.timers.get(name.kind, []), marked(self.unalarmed(alarm.origin, site), Timer(name, 0))
+        name, newest = alarm.origin.alarm, self.chronology.newest
+        sensors = self.unalarmed(alarm.origin, site)
+        self._follow(alarm, site, sensors)
+        if newest is not None and name.kind == "limit":
+            self.limits.hold(self.limits.incidents[alarm.id], newest)
+        elif newest is not None and name.kind not in REPORTED:
+            self._tracks_of(name.kind).begin(sensors, newest + 1, quiet=0)
+
+    def take_over(self, alarms: list[tuple[StoredAlarm, bool]], site: Site, notes: int) -> None:
+        """These are the active alarms, whatever it has found. Each says if it found their last rise too.
+
+        It keeps its counts, but what it has told in vain counts from nothing.
+        """
+        cases, incidents, latches, timers = (
+            self.outliers.cases,
+            self.limits.incidents,
+            self.latches,
+            self._shared(),
         )
-        self.timers[name.kind] = joined((start, stop, new or old) for start, stop, old, new in cut)
+        kept = {kind: [each for each in own if not each[2].alarm] for kind, own in self.timers.items()}
+        self.outliers.cases, self.limits.incidents, self.latches, self.timers = {}, {}, {}, kept
+        self.outliers.disproved = set()
+        for alarm, is_own in alarms:
+            name, latch = alarm.origin.alarm, latches.get(alarm.id)
+            if name.kind not in LATCHED and name not in timers:
+                self.adopt(alarm, site)
+            else:
+                self._follow(alarm, site, timers.get(name, []), incidents.get(alarm.id))
+            if latch and (case := cases.get(name.sensor)):
+                adopted = self.outliers.cases[name.sensor]
+                adopted.latest, adopted.course = case.latest, case.course if is_own else adopted.course
+            if latch:
+                self.latches[alarm.id] = structs.replace(latch, announced=alarm.announced)
+            if alarm.escalation and not is_own:
+                round, rise = alarm.escalation
+                self.latches[alarm.id].worsened = LogPlace(round, notes - 1 if rise.late else None)
+        self.endings = {
+            name: each for name, each in self.endings.items() if name in {*map(str, self._shared())}
+        }
+        everyone = [(0, site.sensors)]
+        self.outliers.tracks.untell(without(everyone, ranges(self.outliers.cases)))
+        for limit, tracks in self.limits.tracks.items():
+            tracks.untell(without(everyone, self.limits.alarmed.get(limit, [])))
+        for kind, tracks in self.tracks.items():
+            tracks.untell(without(everyone, sensors_of(self.timers.get(kind, []))))
 
     def unalarmed(self, rise: Rise, site: Site) -> Ranges:
         """Those of its sensors that have no active alarm of its kind. A shared one loses the retired."""
@@ -192,9 +187,8 @@ class Tracker(Struct, omit_defaults=True):
             return [] if rise.alarm.sensor in self.outliers.cases else rise.sensors
         if rise.alarm.kind == "limit":
             return self.limits.unalarmed(rise)
-        alarmed = [each for each in self.timers.get(rise.alarm.kind, []) if each[2].alarm]
-        cut = overlay(marked(common(rise.sensors, site.roster), True), alarmed)
-        return ranges((), [(start, stop) for start, stop, _, timer in cut if not timer])
+        alarmed = sensors_of(each for each in self.timers.get(rise.alarm.kind, []) if each[2].alarm)
+        return without(common(rise.sensors, site.roster), alarmed)
 
     def active(self) -> dict[AlarmId, Ranges]:
         """Each active alarm, and the sensors that keep it so."""
@@ -204,7 +198,15 @@ class Tracker(Struct, omit_defaults=True):
 
     def wanting(self) -> dict[AlarmId, Ranges]:
         """The shared ones, without the sensors that are back and only await the delay."""
-        return _members(each for timers in self.timers.values() for each in timers if not each[2].rounds)
+        found: dict[AlarmId, Ranges] = {}
+        for kind, timers in self.timers.items():
+            is_listed = kind in ("unreached", "no_reading")
+            off = common(sensors_of(self.runs.listed(kind)), self.excused_sensors) if is_listed else []  # type: ignore[arg-type]
+            cut = overlay(timers, marked(off, True))
+            found |= sensors_by_alarm(
+                (a, b, timer) for a, b, timer, is_off in cut if timer and (is_off or not timer.rounds)
+            )
+        return found
 
     def listed(self, kind: RunKind) -> list[tuple[int, int, int]]:
         return self.runs.listed(kind)
@@ -216,22 +218,106 @@ class Tracker(Struct, omit_defaults=True):
         return sum(stop - start for start, stop, since, excuse in cut if excuse and since is not None)
 
     def _shared(self) -> dict[AlarmId, Ranges]:
-        return _members(stretch for timers in self.timers.values() for stretch in timers)
+        return sensors_by_alarm(stretch for timers in self.timers.values() for stretch in timers)
 
-    def _follow_latched(self, decision: Decision, site: Site, heed: OperatorState, step: Step) -> None:
-        rises, confirmed = self.outliers.take(decision, site, heed)
-        findings = self.outliers.findings(decision, site, self.revision)
-        rises += self.limits.take(decision, site, heed)
-        findings |= self.limits.findings(decision, site, self.revision)
-        step.raised.extend(rises)
-        step.remarked.extend(("confirmed", alarm) for alarm in confirmed)
-        self.latches.update((str(rise.alarm), Latch(decision.round)) for rise in rises)
-        for alarm, finding in findings.items():
+    def _tracks_of(self, kind: AlarmKind) -> Tracks:
+        return self.outliers.tracks if kind == "outlier" else self.tracks.setdefault(kind, Tracks())
+
+    def _follow(self, alarm: StoredAlarm, site: Site, sensors: Ranges, own: Incident | None = None) -> None:
+        name = alarm.origin.alarm
+        if name.kind not in LATCHED:
+            put_in(self.timers.setdefault(name.kind, []), marked(sensors, Timer(name, 0)))
+            return
+        listed = min(name.raised, self.rounds - 1)  # A paged id may name a round that is still to come.
+        self.latches[alarm.id] = Latch(listed, alarm.resettable, alarm.announced or alarm.resettable)
+        if name.kind == "limit":
+            self.limits.adopt(alarm, own)
+        else:
+            self.outliers.adopt(
+                alarm, site, self.round if self.chronology.newest is None else self.chronology.newest
+            )
+
+    def _begin(self, newest: int) -> None:
+        """Its alarms and counts may come from saved events, or an earlier release. They become tracks."""
+        dated = self.schedule.dated
+        self.chronology = Chronology(newest, dated[1] if dated and dated[0] == newest else None)
+        for sensor, case in self.outliers.cases.items():
+            case.course.seen = min(case.course.seen, newest)
+            if not (latch := self.latches[str(case.alarm)]).resettable:
+                self.outliers.tracks.begin([(sensor, sensor + 1)], newest + 1, quiet=latch.absent_rounds)
+        for sensor, score in self.outliers.counts.items():
+            self.outliers.tracks.begin([(sensor, sensor + 1)], newest + 1, score)
+        for limit, counts in self.limits.counts.items():
+            for start, stop, score in counts:
+                self.limits.tracks.setdefault(limit, Tracks()).begin([(start, stop)], newest + 1, score)
+        for incident in self.limits.incidents.values():
+            self.limits.hold(incident, newest)
+        for kind in COUNTED:
+            for start, stop, (alarm, rounds) in self.timers.get(kind, []):
+                self._tracks_of(kind).begin([(start, stop)], newest + 1, rounds, rounds if alarm else None)
+            self.timers[kind] = [each for each in self.timers.get(kind, []) if each[2].alarm]
+        self.outliers.counts, self.limits.counts = {}, {}
+
+    def _follow_latched(
+        self, decision: Decision, site: Site, at: Placement, heed: OperatorState, place: LogPlace, step: Step
+    ) -> None:
+        own = self.outliers.take(decision, site, at, self.round, heed, self.revision)
+        shared = self.limits.take(decision, site, at, self.round, heed, self.revision)
+        step.raised.extend(rises := own.rises + shared.rises)
+        step.remarked.extend(("confirmed", alarm) for alarm in own.confirmed)
+        for rise in rises:
+            self.latches[str(rise.alarm)] = Latch(place.round, present_note=place.note)
+        for alarm in (*own.relapsed, *shared.relapsed, *(rise.alarm for rise in rises if rise.escalated)):
+            self.latches[str(alarm)].worsened = place
+        for alarm in own.disproved:
+            self.latches[str(alarm)].announced = False
+        for alarm, finding in (
+            (own.findings | shared.findings).items() if decision.status != "refused" else ()
+        ):
             latch = self.latches[str(alarm)]
-            if latch.take(finding, decision.round, site.alarms.off_rounds):
+            was_resettable = latch.resettable
+            if latch.take(finding, place, at.instant, site.alarms.off_rounds):
                 step.remarked.append(("hidden", alarm))
-            if latch.resettable:
+            # Its sensors' spells need not be over, if one is missing or cannot be listed.
+            if latch.resettable and not was_resettable and (latch.release or alarm.kind == "limit"):
                 (self.limits if alarm.kind == "limit" else self.outliers).rearm(alarm)
+
+    def _follow_shared(
+        self, decision: Decision, site: Site, at: Placement, heed: OperatorState, excused: Ranges, step: Step
+    ) -> None:
+        is_empty = bool(decision.no_reading) and not decision.covered
+        self.empty_rounds = 0 if decision.covered else self.empty_rounds + is_empty
+        weight = absences.empty_weight(self.empty_rounds, site) if is_empty else 1
+        for kind in (*COUNTED, *REPORTED):
+            before, off = self.timers.setdefault(kind, []), site.alarms.off_rounds
+            if kind in COUNTED:
+                due, lasting = absences.count(
+                    kind, self._tracks_of(kind), decision, site, at, excused, weight
+                )
+            else:
+                due, lasting = absences.follow_reports(kind, before, decision, at)
+            if not (due or before):
+                continue
+            new = AlarmId(kind, GROUP, self.round).unused(heed.is_taken)
+            timers = absences.advanced(before, due, lasting, new, off)
+            if sensors := sensors_by_alarm(timers).get(new):
+                severity = absence_severity(sum(stop - start for start, stop in sensors))
+                step.raised.append(Rise(new, sensors, None, severity, False, site.revision))
+            self.timers[kind] = timers
+            if not at.late:
+                self.timers[kind] = [each for each in timers if each[2].rounds < off or each[2].alarm == new]
+                if site.revision == self.revision:
+                    self._keep_roster(kind, site)  # A late verdict may have been under an earlier revision.
+                active = sensors_by_alarm(self.timers[kind])
+                self._clear([alarm for alarm in sensors_by_alarm(before) if alarm not in active], step)
+        self._confirm_low_batteries(decision)
+
+    def _keep_roster(self, kind: AlarmKind, site: Site) -> None:
+        kept = site.measuring if kind in ("no_reading", "stuck") else site.roster
+        cut = overlay(self.timers.get(kind, []), marked(kept, True))
+        self.timers[kind] = joined((start, stop, timer) for start, stop, timer, is_kept in cut if is_kept)
+        if kind in self.tracks:
+            self.tracks[kind].drop(without([(0, site.sensors)], kept))
 
     def _revise(self, site: Site, step: Step) -> None:
         """Retired sensors leave the alarms that they share, and one that has none left clears."""
@@ -240,11 +326,9 @@ class Tracker(Struct, omit_defaults=True):
         self.revision = number
         self.schedule.revise(site)
         self.outliers.revise(site.previous, site)
-        for kind, timers in self.timers.items():
-            cut = overlay(
-                timers, marked(site.measuring if kind in ("no_reading", "stuck") else site.roster, True)
-            )
-            self.timers[kind] = joined((start, stop, timer) for start, stop, timer, kept in cut if kept)
+        self.limits.revise(site.previous, site)
+        for kind in (*COUNTED, *REPORTED):
+            self._keep_roster(kind, site)
         after, has_larger_batteries = (
             self._shared(),
             site.battery.capacity_mah > site.previous.battery.capacity_mah,
@@ -268,60 +352,12 @@ class Tracker(Struct, omit_defaults=True):
         """One that is low under the larger capacity too will not owe its end to that revision."""
         if not self.endings:
             return
-        for _, _, timer, said in overlay(self.timers["low_battery"], _batteries(decision)):
-            if timer and said is Condition.PRESENT:
-                ending = self.endings.get(str(timer.alarm))
-                if ending and ending.reason == _larger_batteries(ending.revision):
-                    del self.endings[str(timer.alarm)]
+        low, _ = absences.reports("low_battery", decision)
+        for alarm, sensors in sensors_by_alarm(self.timers.get("low_battery", [])).items():
+            ending = self.endings.get(str(alarm))
+            if ending and ending.reason == _larger_batteries(ending.revision) and common(sensors, low):
+                del self.endings[str(alarm)]
 
 
 def _larger_batteries(revision: int) -> str:
     return f"no longer low since revision {revision} raised the batteries' capacity"
-
-
-def _advance(
-    timer: Timer | None, condition: Condition, new: AlarmId, on: int, off: int, weight: int
-) -> Timer | None:
-    """A condition that is present counts for `weight` rounds."""
-    if condition is Condition.UNKNOWN or not weight:
-        return timer
-    alarm, count = timer or (None, 0)
-    if condition is Condition.ABSENT:
-        if alarm:
-            return Timer(alarm, count + 1) if count + 1 < off else None
-        return Timer(None, count - 1) if count > 1 else None
-    count += weight * ABSENCES_TO_FORGET
-    if alarm is None and count < on * ABSENCES_TO_FORGET:
-        return Timer(None, count)
-    return Timer(alarm or new, 0)
-
-
-def _members(timers: Iterable[tuple[int, int, Timer]]) -> dict[AlarmId, Ranges]:
-    members: dict[AlarmId, Ranges] = {}
-    for start, stop, alarm in joined((start, stop, timer.alarm) for start, stop, timer in timers):
-        members.setdefault(alarm, []).append((start, stop))
-    return members
-
-
-def _batteries(decision: Decision) -> Evidence:
-    """Reports are rare and free of noise, so one of them raises an alarm, and one clears it."""
-    return [
-        (sensor, sensor + 1, Condition.PRESENT if parts >= LOW_PARTS else Condition.ABSENT)
-        for sensor, parts in decision.charges
-    ]
-
-
-def _gauges(decision: Decision) -> Evidence:
-    """A sensor has waited before it calls its gauge stuck, or moving again."""
-    return [
-        (sensor, sensor + 1, Condition.PRESENT if stuck else Condition.ABSENT)
-        for sensor, stuck in decision.motions
-    ]
-
-
-def _excusing(absences: Evidence, excused: Ranges) -> Evidence:
-    """The absence of a sensor that is out of service says nothing about it."""
-    if not excused:
-        return absences
-    cut = overlay(absences, marked(excused, Condition.UNKNOWN))
-    return [(start, stop, excuse or said) for start, stop, said, excuse in cut if said]

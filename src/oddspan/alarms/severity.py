@@ -11,9 +11,11 @@ The value counts because a failing member can pass other members' readings, and 
 """
 
 import math
+from bisect import bisect_left
+from itertools import pairwise
 from typing import Final, NamedTuple, Self
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from oddspan.detect.exact import StepOutlier
 from oddspan.site.model import Site
@@ -22,6 +24,8 @@ CREEP_ROUNDS: Final = 4
 """The baseline follows the value by a threshold in so many rounds, which is faster than heat moves it."""
 LEAST_GROWTH: Final = 4
 """In thresholds. With less, noise at the threshold raises alarms again and again."""
+_TRAIL_DELAYS: Final = 8
+"""A trail holds so many times `on_rounds` listings."""
 
 
 class Terms(NamedTuple):
@@ -41,47 +45,137 @@ class Terms(NamedTuple):
         return cls(site.revision, channel.unit, resolution, zero, channel.threshold_steps or 1, per_kelvin)
 
 
+class Stride(Struct, array_like=True):
+    """One listing of an outlier that is in alarm."""
+
+    instant: int
+    value: float
+    distance: float
+    """As far as it is trusted."""
+    baseline: float
+    """Where its value would be if only heat had moved it."""
+    size: int
+    is_fixed: bool = True
+    """These two do not follow from the stride before it: it raised the alarm, or that one is gone."""
+    place: int = 0
+    """How many listings came straight before it."""
+    listing: StepOutlier | None = None
+    time_ms: int | None = None
+
+    def follow(self, earlier: "Stride", threshold: int) -> None:
+        creep = threshold * (self.instant - earlier.instant) / CREEP_ROUNDS
+        self.baseline = earlier.baseline + min(max(self.value - earlier.baseline, -creep), creep)
+        self.size = earlier.size
+
+    def fix(self, size: int) -> None:
+        self.size, self.baseline, self.is_fixed = size, self.value, True
+
+    @property
+    def growth(self) -> int:
+        return int(max(self.distance - self.size, abs(self.value - self.baseline)))
+
+
 class Course(Struct, array_like=True):
     """An outlier since it was last raised, in the steps of its `terms`."""
 
     terms: Terms
     size: int
     baseline: float
-    """Where its value would be if only heat had moved it."""
     seen: int
-    """The last round that listed it."""
+    """These three are of its newest listing."""
     value: float
     distance: float
     """These two are of its last certain listing or, unless it is `certain`, of the one that raised it."""
     certain: bool
     worse_rounds: int = 0
+    """Only 0.4.0 counted them here."""
     revised: bool = False
     """A revision has come since that listing."""
+    trail: list[Stride] = field(default_factory=list)
+    """By instant, the listings at each end of a row of them. A late one is judged between its neighbours."""
 
     @classmethod
-    def starting(cls, outlier: StepOutlier, round: int, terms: Terms) -> Self:
+    def starting(cls, outlier: StepOutlier, instant: int, terms: Terms) -> Self:
         _, value, distance, certain = outlier
-        return cls(terms, distance, value, round, value, distance, certain)
+        return cls(terms, distance, value, instant, value, distance, certain)
 
-    @property
-    def severity(self) -> int:
-        return max(1, (self.size // self.terms.threshold).bit_length())
+    def severity(self, size: int = 0) -> int:
+        return max(1, (max(size, self.size) // self.terms.threshold).bit_length())
 
-    def take(self, outlier: StepOutlier, round: int, site: Site) -> bool:
-        """Takes a listing, and returns whether that raises the alarm again."""
+    def take(
+        self, outlier: StepOutlier, instant: int, time_ms: int | None, site: Site, is_new: bool = True
+    ) -> Stride | None:
+        """Takes a listing. If that raises the alarm again, it returns the last of those that are worse."""
+        trail, on_rounds = self._trail(), site.alarms.on_rounds
         if site.revision != self.terms.revision:
             self._convert(Terms.of(outlier.sensor, site), outlier.value)
-        distance = self._trusted_distance(outlier)
-        creep = self.terms.threshold * max(round - self.seen, 0) / CREEP_ROUNDS
-        self.baseline += min(max(outlier.value - self.baseline, -creep), creep)
-        self.seen = round
-        growth = int(max(distance - self.size, abs(outlier.value - self.baseline)))
-        is_worse = growth >= max(self.size, LEAST_GROWTH * self.terms.threshold)
-        self.worse_rounds = self.worse_rounds + 1 if is_worse else 0
-        if self.worse_rounds < site.alarms.on_rounds:
-            return False
-        self.size, self.baseline, self.worse_rounds = self.size + growth, outlier.value, 0
-        return True
+        size, distance = self.size, self._trusted_distance(outlier)
+        for each in trail if self.size != size else ():
+            each.size = self.size if each.size == size else each.size
+        at = self._place(outlier, distance, instant, time_ms) if is_new else None
+        grown = self.grow(instant, on_rounds)
+        if at is not None and trail[at].place >= 2 * on_rounds and at > on_rounds:
+            self._forget(at - on_rounds)
+        elif at is not None and len(trail) > _TRAIL_DELAYS * on_rounds:
+            self._forget(0 if at > 3 * on_rounds else at + on_rounds + 1)
+        return grown
+
+    def relapse(self, outlier: StepOutlier, instant: int, site: Site) -> None:
+        """Growth is counted from the new failure."""
+        if site.revision != self.terms.revision:
+            self._convert(Terms.of(outlier.sensor, site), outlier.value)
+        self._trail()[self._place(outlier, outlier.distance, instant, None)].fix(outlier.distance)
+        self._follow()
+
+    def rise_anew(self, outlier: StepOutlier) -> None:
+        """The alarm is as certain as the listing that last raised it."""
+        _, self.value, self.distance, self.certain = outlier
+        self.revised = False
+
+    def overrule(self, instant: int) -> None:
+        if rest := [each for each in self.trail if each.instant != instant or each.is_fixed]:
+            self.trail = rest
+
+    def grow(self, instant: int, on_rounds: int) -> Stride | None:
+        """Rule 3, from that instant on. If that raises the alarm again, returns the last of its row."""
+        least, row = LEAST_GROWTH * self.terms.threshold, list[Stride]()
+        self._follow()
+        for each in self.trail:
+            row = [*row, each] if each.listing and each.growth >= max(each.size, least) else []
+            if len(row) >= on_rounds and each.instant >= instant:
+                size = each.size + each.growth
+                for worse in row:
+                    worse.fix(size)
+                self._follow()
+                return each
+        return None
+
+    def _follow(self) -> None:
+        for earlier, later in pairwise(trail := self._trail()):
+            if not later.is_fixed:
+                later.follow(earlier, self.terms.threshold)
+        self.size, self.baseline, self.seen = trail[-1].size, trail[-1].baseline, trail[-1].instant
+
+    def _trail(self) -> list[Stride]:
+        self.trail = self.trail or [Stride(self.seen, self.baseline, self.size, self.baseline, self.size)]
+        return self.trail
+
+    def _place(self, outlier: StepOutlier, distance: float, instant: int, time_ms: int | None) -> int:
+        """Returns its index. One that comes before all others is measured against what the first showed."""
+        trail, value = self._trail(), outlier.value
+        at = bisect_left(trail, instant, key=lambda each: each.instant)
+        if at == len(trail) or trail[at].instant != instant:
+            earlier = trail[max(at - 1, 0)]
+            place = earlier.place + 1 if earlier.instant == instant - 1 else 0
+            size = earlier.size if at else min(earlier.size, int(earlier.distance))
+            trail.insert(at, Stride(instant, value, distance, value, size, False, place))
+        own = trail[at]
+        own.value, own.distance, own.listing, own.time_ms = value, distance, outlier, time_ms
+        return at
+
+    def _forget(self, index: int) -> None:
+        del self.trail[index]
+        self.trail[index].is_fixed = True
 
     def _trusted_distance(self, outlier: StepOutlier) -> float:
         """A certain listing also corrects the size, for missing sensors and for revisions."""
@@ -112,6 +206,7 @@ class Course(Struct, array_like=True):
         if new.per_kelvin != old.per_kelvin:
             self.baseline = self.value = value
         self.size, self.distance = round(self.size * scale), self.distance * scale
+        self.trail[:] = [Stride(self.seen, self.baseline, self.size, self.baseline, self.size)]
         self.terms, self.revised = new, True
 
 

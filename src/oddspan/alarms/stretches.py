@@ -1,7 +1,8 @@
 """Rising, disjoint ranges of sensor numbers that each carry a value. As in `range`, stop is not included."""
 
-from bisect import bisect
-from collections.abc import Iterable, Iterator
+from bisect import bisect, bisect_left, insort
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 from typing import Final, TypeVar
 
 from oddspan.log.decision import Ranges, ranges
@@ -65,3 +66,36 @@ def without(these: Ranges, those: Ranges) -> Ranges:
 def is_among(sensor: int, sensors: Ranges) -> bool:
     after = bisect(sensors, sensor, key=lambda each: each[0])
     return after > 0 and sensor < sensors[after - 1][1]
+
+
+def union(*parts: Ranges) -> Ranges:
+    return ranges((), chain.from_iterable(parts))
+
+
+def sensors_of(stretches: Iterable[tuple[int, int, A]]) -> Ranges:
+    return ranges((), ((start, stop) for start, stop, _ in stretches))
+
+
+def value_at(sensor: int, stretches: Sequence[tuple[int, int, A]]) -> A | None:
+    after = bisect(stretches, sensor, key=lambda each: each[0])
+    return stretches[after - 1][2] if after and sensor < stretches[after - 1][1] else None
+
+
+def take_out(stretches: list[tuple[int, int, A]], sensors: Ranges) -> list[tuple[int, int, A]]:
+    """Removes these sensors, and returns what they had. It does not walk through the other stretches."""
+    taken = []
+    for start, stop in sensors if stretches else ():
+        first = bisect(stretches, start, key=lambda each: each[1])
+        last = bisect_left(stretches, stop, key=lambda each: each[0])
+        if own := stretches[first:last]:
+            taken += [(max(a, start), min(b, stop), value) for a, b, value in own]
+            rest = (own[0][0], start, own[0][2]), (stop, own[-1][1], own[-1][2])
+            stretches[first:last] = [each for each in rest if each[0] < each[1]]
+    return taken
+
+
+def put_in(stretches: list[tuple[int, int, A]], new: Iterable[tuple[int, int, A]]) -> None:
+    """In place of what those sensors had."""
+    for each in new:
+        take_out(stretches, [each[:2]])
+        insort(stretches, each, key=lambda each: each[0])

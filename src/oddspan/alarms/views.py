@@ -15,10 +15,11 @@ from oddspan.alarms.episodes import (
 from oddspan.alarms.events import Rise, StoredAction, StoredAlarm, StoredSample
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.judge import ChargeReport, Planned
+from oddspan.alarms.limits import Incident
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.runs import ListRun
 from oddspan.alarms.severity import absence_severity
-from oddspan.alarms.stretches import overlay
+from oddspan.alarms.stretches import is_among, overlay, union
 from oddspan.alarms.works import works_name
 from oddspan.api import models
 from oddspan.api.times import unix_ms
@@ -43,6 +44,7 @@ class _Outcome(TypedDict):
     uncertain: bool
     hidden_by: list[str]
     late: bool
+    disproved: bool
     beyond: models.Excursion | None
 
 
@@ -75,6 +77,7 @@ class AlarmViews(Views):
             raised_for=sum(stop - start for start, stop in alarm.last_rise.sensors),
             resettable=alarm.resettable,
             values=self._alarm_values(alarm),
+            beyond_now=self._beyond_now(episode.incident) if episode.incident else None,
             **outcome,
         )
 
@@ -143,6 +146,7 @@ class AlarmViews(Views):
             uncertain=alarm.uncertain,
             hidden_by=[self.under()._site.names[sensor] for sensor in alarm.hiders],
             late=alarm.origin.late or alarm.last_rise.late,
+            disproved=alarm.disproved,
             beyond=self._excursion(alarm),
         )
 
@@ -152,17 +156,28 @@ class AlarmViews(Views):
             return None
         _, sensors, shown, sample = rise.excursion
         counts = {limit: sum(stop - start for start, stop in own) for limit, own in sensors.items()}
-        furthest = None
-        if shown is not None and sample:
-            furthest = models.NamedReading(self.under()._site.names[shown], self._sample(shown, sample).value)
-        return models.Excursion(round, self._when(round, rise.time_ms), counts, furthest)
+        newest = self._named_reading((shown, sample) if shown is not None and sample else None)
+        furthest = self._named_reading(alarm.furthest) or newest
+        return models.Excursion(round, self._when(round, rise.time_ms), counts, furthest, newest)
+
+    def _beyond_now(self, incident: Incident) -> models.BeyondNow:
+        now = incident.now
+        counts = {limit: sum(stop - start for start, stop in own) for limit, own in now.items()}
+        sensors, furthest = union(*now.values()), incident.furthest
+        named = self._named_reading(furthest if furthest and is_among(furthest[0], sensors) else None)
+        return models.BeyondNow(self.under()._set(sensors, ALARM_RANGES), counts, named)
+
+    def _named_reading(self, reading: tuple[int, StoredSample] | None) -> models.NamedReading | None:
+        return reading and models.NamedReading(
+            self.under()._site.names[reading[0]], self._sample(*reading).value
+        )
 
     def _alarm_values(self, alarm: StoredAlarm) -> models.AlarmValues | None:
         origin, sensor, excursion = alarm.origin, _shown(alarm), alarm.last_rise.excursion
         if origin.reading:
             raised = StoredSample(origin.reading.value, origin.alarm.raised, origin.revision, origin.time_ms)
         elif excursion and excursion.sample:
-            raised = excursion.sample
+            raised = alarm.furthest[1] if alarm.furthest else excursion.sample
         else:
             return None
         before = self._sample(sensor, alarm.before) if alarm.before else None
@@ -245,6 +260,7 @@ class AlarmViews(Views):
 
     def works(self, episodes: Episodes, listed: Iterable[Planned], now_ms: int | None) -> list[models.Works]:
         schedule, latest = episodes.tracker.schedule, self.under()
+        now_ms = schedule.now_ms(now_ms)
 
         def state(works: Planned) -> Literal["planned", "active", "over"]:
             earliest_ms = schedule.earliest_ms(episodes.rounds, episodes.site, now_ms)
@@ -343,6 +359,8 @@ def _channel(rise: Rise, settings: models.ChannelInfo | None) -> str | None:
 
 def _shown(alarm: StoredAlarm) -> int:
     """The sensor whose values it has."""
+    if alarm.furthest:
+        return alarm.furthest[0]
     excursion = alarm.last_rise.excursion
     return excursion.shown if excursion and excursion.shown is not None else alarm.origin.alarm.sensor
 

@@ -4,7 +4,7 @@ Works go by the times of the rounds, not by their numbers, since a standstill mo
 Like every action they count from their place in the log, so they never reach back into a saved round.
 """
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import Struct, field
@@ -14,6 +14,10 @@ from oddspan.alarms.notes import ActionStamp, PlanWorks
 from oddspan.api.models import Region
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.site.model import Site, ranges_of
+
+_PAST_WORKS: Final = 64
+_LAG_ROUNDS: Final = 2
+"""A round that is dated by the true time begins up to so many rounds before it is saved."""
 
 
 class Booking(NamedTuple):
@@ -69,25 +73,43 @@ class WorksSchedule(Struct, omit_defaults=True):
     """The true time of the last action, if no round has come since."""
     leap: Leap | None = None
     """The one that the last round made."""
+    past: list[Booking] = field(default_factory=list)
+    """The last works that are over, as far as they went. A late verdict may lie in them."""
+    behind_ms: int = 0
+    """How far the rounds' times were behind the true time after the last action, as with a slow logger."""
+    lag: Leap | None = None
+    """By how much the last round showed that to have grown. It moves what began since the round before."""
+    newly_booked: list[int] = field(default_factory=list)
+
+    def now_ms(self, true_ms: int | None) -> int | None:
+        """The true time, as the rounds would have it."""
+        return true_ms and true_ms - self.behind_ms
 
     def date(self, stamp: ActionStamp) -> None:
         """Makes `time_ms` known, even if no round has a time of its own."""
         self.dated = self.dated or (0, stamp.first_round_ms)
-        self.step_ms, self.clock_ms = stamp.step_ms, stamp.now_ms
+        self.step_ms, self.clock_ms = stamp.step_ms, self.now_ms(stamp.now_ms)
 
     def book(self, works_id: int, works: PlanWorks, next_round: int, site: Site) -> Booking:
         self.date(works.stamp or ActionStamp(works.first_round_ms, None))
-        period = works.period(self.earliest_ms(next_round, site, works.stamp and works.stamp.now_ms))
+        period = works.period(self.earliest_ms(next_round, site, self.clock_ms))
         booking = Booking(*period, works.sensors, works.region, []).placed(site)
         self.bookings[works_id] = booking
+        self.newly_booked.append(works_id)
         return booking
+
+    def end(self, works_id: int, end_ms: int) -> None:
+        booking = self.bookings.pop(works_id)
+        self.past = [*self.past[1 - _PAST_WORKS :], booking._replace(end_ms=min(booking.end_ms, end_ms))]
 
     def revise(self, site: Site) -> None:
         self.bookings = {works_id: booking.placed(site) for works_id, booking in self.bookings.items()}
 
     def take(self, decision: Decision, site: Site) -> Ranges:
         """Returns the sensors that are out of service in this round."""
-        self.leap, self.clock_ms = self._leap(decision, site), None
+        self.leap = self._leap(decision, site)
+        self._mind_lag(decision, site)
+        self.clock_ms, self.newly_booked = None, []
         if self.leap:
             leap, step_ms = self.leap, self.step(site)
             self.bookings = {works_id: each.after(leap, step_ms) for works_id, each in self.bookings.items()}
@@ -99,9 +121,30 @@ class WorksSchedule(Struct, omit_defaults=True):
             return []
         now_ms = self.time_ms(decision.round, site)
         for works_id in [works_id for works_id, each in self.bookings.items() if each.end_ms <= now_ms]:
-            del self.bookings[works_id]
+            self.end(works_id, now_ms)
             self.over[works_id] = decision.round
         return self.out_of_service(decision.round, site)
+
+    def out_of_service_at(self, time_ms: int | None) -> Ranges:
+        """For a late verdict."""
+        works = (*self.past, *self.bookings.values()) if time_ms is not None else ()
+        return ranges(
+            (), (span for w in works if w.start_ms <= (time_ms or 0) < w.end_ms for span in w.sensors)
+        )
+
+    def _mind_lag(self, decision: Decision, site: Site) -> None:
+        """An action takes its round's lack for a standstill. The next round shows whether it was one."""
+        self.lag, clock_ms, time_ms = None, self.clock_ms, decision.time_ms
+        if clock_ms is None or time_ms is None or (self.leap and self.leap.back_ms):
+            return
+        if clock_ms - time_ms <= _LAG_ROUNDS * self.step(site):
+            self.behind_ms = max(self.behind_ms + min(clock_ms - time_ms, 0), 0)
+            return
+        self.lag = Leap(clock_ms, time_ms)
+        self.behind_ms += self.lag.back_ms
+        for works_id in self.newly_booked:
+            if works_id in self.bookings:
+                self.bookings[works_id] = self.bookings[works_id].after(self.lag, self.step(site))
 
     def _leap(self, decision: Decision, site: Site) -> Leap | None:
         if decision.time_ms is None or not self.dated:

@@ -8,6 +8,7 @@ import asyncio
 from bisect import bisect_left
 from contextlib import suppress
 from itertools import groupby
+from operator import itemgetter
 from typing import Final
 
 import msgspec
@@ -118,12 +119,12 @@ class Fetching:
             return page[-1].number if page else after, rises
 
         last, events = await self._indexer.ask(risen, yielding=True)
-        for (round, revision), own in groupby(events, lambda each: (each.round, each.revision)):
-            site, rises = (
-                (await asyncio.to_thread(self._backend.history)).sites[revision],
-                [e.rise for e in own],
-            )
-            decision = await asyncio.to_thread(self.decision, round)
+        rounds = await asyncio.to_thread(lambda: [self._round_of(each, oldest) for each in events])
+        for round, own in groupby(zip(rounds, events, strict=True), itemgetter(0)):
+            if round is None:
+                continue
+            decision, rises = await asyncio.to_thread(self.decision, round), [event.rise for _, event in own]
+            site = (await asyncio.to_thread(self._backend.history)).sites[decision.revision]
             async with self.turn:
                 await self.catch_up()
                 with suppress(UserError):  # On a vast site, for an alarm whose sensor has no mesh.
@@ -132,3 +133,20 @@ class Fetching:
                     ):
                         await self.save(request)
         self._followed, self._events = notes if last == self._events else -1, last
+
+    def _round_of(self, event: StoredEvent, oldest: int) -> int | None:
+        """That of the readings which raised it. Late ones may have none, or none that sensors still hold."""
+        rise, backend = event.rise, self._backend
+        sample = rise.excursion and rise.excursion.sample
+        if (time_ms := sample.time_ms if sample else rise.time_ms) is None:
+            return None if rise.late and not sample else event.round
+        rounds, slack_ms = (
+            range(max(oldest, 0) * backend.recorded, event.round + 1),
+            500 * backend.site.round_seconds,
+        )
+        at = bisect_left(rounds, time_ms - slack_ms, key=lambda round: backend.time_ms(round) or 0)
+        return (
+            rounds[at]
+            if at < len(rounds) and (backend.time_ms(rounds[at]) or 0) < time_ms + slack_ms
+            else None
+        )

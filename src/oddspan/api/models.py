@@ -418,12 +418,23 @@ class Reading:
 class Excursion:
     """How many of a `limit` alarm's `sensors` have been beyond each limit, as of its raising in `round`.
 
-    `furthest` is the furthest reading of those that raised it then. The alarm's values are that sensor's.
+    `furthest` is the furthest reading of its sensors then. The alarm's values are that sensor's. `newest` is
+    the furthest of those that brought that raising about.
     """
 
     round: int
     time: str
     sensors: dict[LimitName, int]
+    furthest: NamedReading | None
+    newest: NamedReading | None = None
+
+
+@dataclass(frozen=True)
+class BeyondNow:
+    """An active `limit` alarm's sensors that were beyond a limit when last read, and the `furthest`."""
+
+    sensors: SensorSet
+    limits: dict[LimitName, int]
     furthest: NamedReading | None
 
 
@@ -451,7 +462,7 @@ class Sample:
 
 @dataclass(frozen=True)
 class AlarmValues:
-    """An outlier's last saved value `before` it was listed, the one that `raised` it, and the `latest`."""
+    """An outlier's last saved value `before` it moved, the one that `raised` it, and the `latest`."""
 
     before: Sample | None
     raised: Sample
@@ -482,6 +493,7 @@ class Alarm:
     round has proved that no unreached sensor could make it ordinary. It stays active until it is reset.
     While it is `resettable`, `reason` says why, and `values` has what to judge it by. Only earlier releases
     named the sensors that it was `hidden_by`. Verdicts that came too late for a number raised a `late` one.
+    It is `disproved`, and can be reset, if a fuller verdict has overruled the listings that raised it.
     """
 
     id: str
@@ -512,6 +524,8 @@ class Alarm:
     values: AlarmValues | None = None
     late: bool = False
     beyond: Excursion | None = None
+    beyond_now: BeyondNow | None = None
+    disproved: bool = False
 
 
 @dataclass(frozen=True)
@@ -582,6 +596,7 @@ class Change:
     uncertain: bool = field(default=False, kw_only=True)
     hidden_by: list[str] = field(default_factory=list, kw_only=True)
     late: bool = field(default=False, kw_only=True)
+    disproved: bool = field(default=False, kw_only=True)
     beyond: Excursion | None = field(default=None, kw_only=True)
     place: Place | None = field(default=None, kw_only=True)
     places: list[Place] = field(default_factory=list, kw_only=True)

@@ -12,6 +12,7 @@ from msgspec.msgpack import Decoder, decode, encode
 from msgspec.structs import replace
 
 from oddspan.alarms import rules
+from oddspan.alarms.absences import Timer
 from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent, StoredSample
 from oddspan.alarms.findings import ActionOutcome, Finding, Findings, LogPosition, WorksEvent
 from oddspan.alarms.judge import ChargeReport, JudgeState, Planned
@@ -98,7 +99,7 @@ def _resume(panel: Panel, index: LegacyIndex) -> None:
             tracker.outliers.counts = {s: timer.rounds for a, b, timer in rising for s in range(a, b)}
         else:
             tracker.timers[kind] = [
-                (start, stop, rules.Timer(alarm and AlarmId(*alarm), rounds))
+                (start, stop, Timer(alarm and AlarmId(*alarm), rounds))
                 for start, stop, (alarm, rounds) in timers
             ]
     for name, ending in former.endings.items():

@@ -35,6 +35,12 @@ class Acknowledgement(Signed):
         le=2**62,
         description="That of the list that you saw, or else the last. One raised again since is refused",
     )
+    notes: int | None = Field(
+        None,
+        ge=0,
+        le=2**62,
+        description="That of the same list. Without it, all that came after that round is taken as unseen",
+    )
 
 
 class Reset(Acknowledgement):
@@ -44,9 +50,6 @@ class Reset(Acknowledgement):
 
 class Shelving(Acknowledgement):
     seconds: float = Field(ge=0, le=MAX_SHELVE_S, description="In the site's time; 0 ends a shelving")
-    notes: int | None = Field(
-        None, ge=0, le=2**62, description="That of the list in which they were seen. A newer shelf is refused"
-    )
 
 
 @router.get("/alarms", response_model=AlarmList)
@@ -174,6 +177,7 @@ async def _act(
     station: WebService, request: Acknowledgement, lasts_ms: int | None, key: str | None
 ) -> Response:
     alarms, signed = tuple(dict.fromkeys(request.alarms)), (request.operator, request.comment)
+    is_unguarded = request.round is None and request.notes is None
     act = Act(
         nonce_for(key),
         alarms,
@@ -182,7 +186,7 @@ async def _act(
         seen_round=request.round,
         reset=isinstance(request, Reset),
         partial=isinstance(request, Reset) and request.partial,
-        seen_notes=request.notes if isinstance(request, Shelving) else None,
+        seen_notes=station.watch.timed_status().notes if is_unguarded else request.notes,
     )
     await save_once(station, act, lambda: _require_alarms(station, act.alarms))
     return await _list(station, None, 0, LISTED, to_reset=alarms if act.partial else ())

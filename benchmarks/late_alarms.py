@@ -1,0 +1,44 @@
+"""Late, repeated and reordered records through the alarm rules, on many seeds.
+
+python -m benchmarks.late_alarms --seeds 2000
+"""
+
+import argparse
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from harness.late_alarms import LateAlarms
+
+
+def play(seed):
+    with TemporaryDirectory() as folder:
+        played = LateAlarms(Path(folder), seed)
+        late = sum(verdict.late for verdict in played.watch.verdicts)
+        rises = (sum(e.change == "raised" for _, e in each.events) for each in (played.timely, played.watch))
+        return played.breaches(), late, *rises
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--seeds", type=int, default=2000)
+    parser.add_argument("--jobs", type=int)
+    options = parser.parse_args()
+    seeds = range(options.first, options.first + options.seeds)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        breaches, *counts = zip(*pool.map(play, seeds, chunksize=8), strict=True)
+    for seed, found in zip(seeds, breaches, strict=True):
+        for text in found:
+            print(f"seed {seed}: {text}")
+    late, timely, risen = map(sum, counts)
+    failed = sum(map(bool, breaches))
+    print(
+        f"{failed} of {len(seeds):,} seeds fail; {late:,} late verdicts, {risen:,} rises ({timely:,} in time)"
+    )
+    return bool(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,249 @@
+"""Plays `late_records.py` through the alarm rules, amid restarts and racing operators, and judges the events.
+
+The spells are worked out here from the true values. Growth is what the rules find of the same records in
+time.
+"""
+
+from collections import defaultdict
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import msgpack
+
+from harness.late_records import HIGH, HIGH_HIGH, LOW, ROUND_MS, SENSORS, THRESHOLD, TICKS, Records
+from oddspan.alarms.events import Shelf, StoredAction
+from oddspan.alarms.notes import Act
+from oddspan.alarms.panel import Panel
+from oddspan.log.decision import members
+
+
+class Deed(NamedTuple):
+    """An action that took effect. A step counts the verdicts so far."""
+
+    step: int
+    seen_step: int
+    alarm: str
+    change: str
+
+
+class Watch:
+    """The operators are `careless` if they act on old lists. Otherwise each page is acknowledged at once."""
+
+    def __init__(self, records, verdicts, careless):
+        self.site, self.dice, self.verdicts = records.site, records.dice, verdicts
+        self.panel, self.closed, self.notes = Panel(), {}, 0
+        self.events, self.deeds, self.lists, self.rounds = [], [], [], []
+        for self.step, verdict in enumerate(verdicts):
+            self._take(verdict)
+            self.rounds.append(self.panel.tracker.rounds)
+            self.lists.append((self.panel.tracker.rounds - 1, self.notes, dict(self.panel.alarms)))
+            if not careless:
+                for name in [name for name, alarm in self.panel.alarms.items() if alarm.state == "new"]:
+                    self._act(self.step, name, "acknowledged", True)
+            elif self.dice.random() < 0.3 and verdict.tick < TICKS - 40:
+                self._act_carelessly()
+            if careless and self.dice.random() < 0.02:
+                self._restart()
+
+    def _take(self, verdict):
+        if verdict.late:
+            self.notes += 1
+            events = self.panel.take_late(verdict.decision, self.site, self.closed.get, self.notes - 1)
+        else:
+            events = self.panel.take_round(verdict.decision.numbered(self.panel.tracker.rounds), self.site)
+        self._file(events)
+
+    def _file(self, events):
+        self.events += [(self.step, event) for event in events]
+        self.closed |= {event.alarm.id: event.alarm for event in events}
+
+    def _act_carelessly(self):
+        seen = max(self.step - self.dice.choice([0, 0, 1, 3, 12]), 0)
+        if alarms := sorted(self.lists[seen][2]):
+            change = self.dice.choice(["acknowledged"] * 3 + ["reset"] * 3 + ["shelved", "unshelved"])
+            self._act(seen, self.dice.choice(alarms), change, self.dice.random() < 0.5)
+
+    def _act(self, seen, name, change, with_notes):
+        round, notes, _ = self.lists[seen]
+        rounds = {"shelved": self.dice.choice([5, 30]), "unshelved": 0}.get(change)
+        more = {"seen_round": round, "seen_notes": notes if with_notes else None, "reset": change == "reset"}
+        act, last = (
+            Act(b"", (name,), "", "", lasts_ms=rounds and rounds * ROUND_MS, **more),
+            self.panel.tracker.round,
+        )
+        self.notes += 1
+        if self.panel.refusal(act, self.site, self.closed.get) is None:
+            shelf = Shelf(self.notes - 1, last + rounds, None) if rounds else None
+            deed = StoredAction(last, None, "", "", change, shelf)
+            self._file(self.panel.take_act(act, self.notes - 1, deed, self.closed.get))
+            self.deeds.append(Deed(self.step, seen, name, change))
+
+    def _restart(self):
+        """From a checkpoint, and sometimes overruled by the saved alarms."""
+        own = self.panel = msgpack.decode(msgpack.encode(self.panel), type=Panel)
+        if self.dice.random() < 0.3:
+            self.panel = Panel(own.tracker)
+            for _, event in self.events:
+                self.panel.apply(event)
+            self.panel.resume(own.tracker.rounds, self.site, self.notes, own.alarms)
+
+    def rises(self, kind, sensor):
+        raised = ((step, event) for step, event in self.events if event.change == "raised")
+        return [(s, e) for s, e in raised if e.rise.alarm.kind == kind and sensor in members(e.rise.sensors)]
+
+
+def spells(said, on_rounds, off_rounds):
+    """`said` is 1, 0 or NaN by tick. Yields the listed ticks of each spell, and the one that makes it due."""
+    count, quiet, ticks, due = 0, 0, [], None
+    for tick, is_listed in enumerate([*said, *[0] * off_rounds]):
+        if is_listed == 1:
+            count, quiet = count + 1, 0
+            ticks.append(tick)
+            due = tick if due is None and count >= on_rounds else due
+        elif is_listed == 0:
+            count, quiet = max(count - 0.5, 0), quiet + 1
+            if quiet >= off_rounds:
+                if due is not None:
+                    yield ticks, due
+                count, ticks, due = count * (due is None), [], None
+
+
+class LateAlarms:
+    def __init__(self, folder, seed):
+        self.records = records = Records(folder, seed)
+        self.delays, whole = records.site.alarms, records.in_time()
+        self.listed = np.zeros((TICKS, SENSORS))
+        for tick, verdict in enumerate(whole):
+            self.listed[tick, [each.sensor for each in verdict.decision.channels[0].threshold]] = 1
+        self.timely = Watch(records, whole, careless=False)
+        self.watch = Watch(records, records.delivered(), careless=records.dice.random() < 0.6)
+        self.came = defaultdict(list)
+        """By tick and sensor, the steps whose verdicts had its record."""
+        for step, verdict in enumerate(self.watch.verdicts):
+            for sensor in verdict.sensors:
+                self.came[verdict.tick, sensor].append(step)
+
+    def breaches(self):
+        checks = (
+            self._missed_spells,
+            self._missed_growth,
+            self._blind_actions,
+            self._muted,
+            self._false_alarms,
+        )
+        return [text for check in checks for text in check()]
+
+    def _conditions(self):
+        rows, on = self.records.rows, self.delays.on_rounds
+        unknown = np.where(np.isnan(rows), np.nan, 0)
+        yield "outlier", "an outlier", self.listed + unknown, on
+        yield "limit", "beyond low", (rows < LOW) + unknown, on
+        yield "limit", "beyond high", (rows > HIGH) + unknown, on
+        yield "limit", "beyond high_high", (rows > HIGH_HIGH) + unknown, 1
+        yield "no_reading", "without a reading", np.isnan(rows) * 1, self.delays.unreached_rounds
+
+    def _window(self, sensor, ticks, due):
+        """The steps from the first of these records, until all up to `due` have come and waits are over."""
+        first = min(self.came[tick, sensor][0] for tick in ticks)
+        whole = max(self.came[tick, each][0] for tick in range(due + 1) for each in range(SENSORS))
+        rounds = self.watch.rounds
+        return first, int(np.searchsorted(rounds, rounds[whole] + self.delays.off_rounds + 10, "right"))
+
+    def _is_open(self, kind, sensor, first, last):
+        """Whether an alarm of the sensor still awaited an operator, and none acted without seeing that."""
+        for step, (_, _, alarms) in enumerate(self.watch.lists[first : last + 1], first):
+            for name, alarm in alarms.items():
+                is_own = alarm.origin.alarm.kind == kind and sensor in members(alarm.last_rise.sensors)
+                if is_own and (alarm.state == "new" or (kind == "no_reading" and alarm.cleared is None)):
+                    deeds = (each for each in self.watch.deeds if each.alarm == name and each.step >= step)
+                    deeds = (each for each in deeds if each.change != "unshelved")
+                    if kind == "no_reading" or all(each.seen_step >= first for each in deeds):
+                        return True
+        return False
+
+    def _missed_spells(self):
+        for kind, words, said, on in self._conditions():
+            for sensor in range(SENSORS):
+                for ticks, due in spells(said[:, sensor], on, self.delays.off_rounds):
+                    first, last = self._window(sensor, ticks, due)
+                    rises = (e for step, e in self.watch.rises(kind, sensor) if first <= step <= last)
+                    is_paged = any(kind == "outlier" or not each.alarm.shelf for each in rises)
+                    is_ended = kind == "outlier" and self._was_reset(sensor, due, due, last)
+                    if not (is_paged or is_ended or self._is_open(kind, sensor, first, last)):
+                        yield f"S{sensor} was {words} from tick {ticks[0]} to {ticks[-1]}, unpaged"
+
+    def _missed_growth(self):
+        """Some rise must show as much, or else follow a record that does."""
+        for sensor in range(SENSORS):
+            values, rises = self.records.rows[:, sensor], self.timely.rises("outlier", sensor)
+            said = np.where(np.isnan(values), np.nan, self.listed[:, sensor])
+            for ticks, _ in spells(said, 1, self.delays.off_rounds):
+                for (_, earlier), (tick, event) in pairwise(each for each in rises if each[0] in ticks):
+                    if _is_as_bad(earlier.rise.reading, event.rise.reading):
+                        continue
+                    worse, row = event.rise.reading, [t for t in ticks if t <= tick][-self.delays.on_rounds :]
+                    came = min(self.came[each, sensor][0] for each in row)
+                    last = max(self.came[each, sensor][-1] for each in row)
+                    shown = self.watch.rises("outlier", sensor)
+                    is_told = any(
+                        came <= step <= last or _is_as_bad(e.rise.reading, worse) for step, e in shown
+                    )
+                    is_known = self._is_open("outlier", sensor, came, last) or self._was_reset(
+                        sensor, ticks[0], tick
+                    )
+                    if not (is_told or is_known):
+                        yield f"S{sensor} grew to {worse.value} by tick {tick}, and no rise showed as much"
+
+    def _was_reset(self, sensor, first, tick, last=0):
+        """By an operator who knew of the spell, before all of it had come. Its count then begins anew."""
+        steps = [step for each in range(first, tick + 1) for step in self.came[each, sensor]]
+        own = (each for each in self.watch.deeds if each.alarm.startswith(f"outlier-{sensor}-"))
+        return any(
+            d.change == "reset" and min(steps) <= d.seen_step and d.step < max(*steps, last) for d in own
+        )
+
+    def _blind_actions(self):
+        for step, seen, name, change in self.watch.deeds:
+            unseen = (e for at, e in self.watch.events if seen < at <= step and e.alarm.id == name)
+            if change != "unshelved" and any(each.change == "raised" for each in unseen):
+                yield f"{name} was {change} at step {step}, though it had risen since the list of step {seen}"
+
+    def _muted(self):
+        muted = set()
+        for _, event in self.watch.events:
+            if event.change == "raised" and event.alarm.shelf:
+                muted.add(event.alarm.id)
+            elif event.change in ("raised", "acknowledged", "reset"):
+                muted.discard(event.alarm.id)
+        yield from (
+            f"{name} rose under a shelf, and never paged"
+            for name in sorted(muted)
+            if not self.watch.closed[name].shelf
+        )
+
+    def _false_alarms(self):
+        rows, ids = self.records.rows, []
+        sound = {
+            "outlier": ~self.listed.any(axis=0),
+            "limit": ~((rows < LOW) | (rows > HIGH)).any(axis=0),
+            "no_reading": ~np.isnan(rows).any(axis=0),
+        }
+        for _, event in self.watch.events:
+            name, alarm = event.alarm.id, self.watch.closed[event.alarm.id]
+            if event.change == "raised" and not event.rise.escalated:
+                ids.append(name)
+                is_false = (
+                    event.rise.alarm.kind in sound
+                    and sound[event.rise.alarm.kind][[*members(event.rise.sensors)]].any()
+                )
+                if is_false and not (alarm.disproved or (alarm.uncertain and alarm.cleared is not None)):
+                    yield f"{name} is false, and does not say so"
+        yield from (f"{name} rose twice" for name in {*ids} if ids.count(name) > 1)
+
+
+def _is_as_bad(shown, worse):
+    """Whether an operator who has seen the one would not be raised again by the other."""
+    return shown.distance >= worse.distance or abs(worse.value - shown.value) < max(
+        shown.distance, 4 * THRESHOLD
+    )

@@ -1,0 +1,146 @@
+"""Puts rounds and late verdicts into one order, and knows which sensors they have covered.
+
+An *instant* is a place in that order, one for each round's time. Ticks of one clock keep their distances. A
+clock that is new is placed by its time or, if that cannot be compared, before all others. Each round comes
+after everything that is known, whatever its time says.
+"""
+
+from bisect import bisect
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import Final, Literal, NamedTuple
+
+from msgspec import Struct, field
+
+from oddspan.alarms.stretches import common, joined, put_in, union, value_at, without
+from oddspan.log.decision import Decision, Ranges
+from oddspan.site.model import Site, ranges_of
+
+_MOST_RANGES: Final = 16_384
+_LEAST_SPANS: Final = 8
+"""The oldest coverage is forgotten beyond so many ranges. A listing that is then repeated counts as new."""
+_CLOCKS: Final = 64
+_LONG_AGO: Final = 2**41
+"""More instants than a clock has ticks."""
+
+Aspect = Literal["heard", "read", "judged"]
+
+
+class Covered(NamedTuple):
+    """The sensors of which verdicts can tell."""
+
+    clock: int
+    heard: Ranges
+    read: Ranges
+    """Those that had a reading too."""
+    judged: Ranges
+    """Those whose channel had enough readings too."""
+
+    @classmethod
+    def by(cls, decision: Decision, site: Site) -> "Covered":
+        if decision.status not in ("complete", "partial"):
+            return cls(decision.clock, [], [], [])
+        heard = without(site.roster, decision.unreached)
+        read = without(common(heard, site.measuring), decision.no_reading)
+        sparse = tuple(index for index, channel in enumerate(decision.channels) if channel.too_few)
+        return cls(decision.clock, heard, read, without(read, _members(site, sparse)) if sparse else read)
+
+    def of(self, aspect: Aspect) -> Ranges:
+        sensors: Ranges = getattr(self, aspect)
+        return sensors
+
+    @property
+    def size(self) -> int:
+        return 1 + sum(map(len, self[1:]))
+
+
+class Chronology(Struct, omit_defaults=True):
+    newest: int | None = None
+    """The instant of the last round."""
+    newest_ms: int | None = None
+    offsets: dict[int, int] = field(default_factory=dict)
+    """By clock, how far its instants are ahead of its ticks."""
+    spans: list[tuple[int, int, Covered]] = field(default_factory=list)
+    """Stretches of instants, with what all their verdicts have covered."""
+    size: int = 0
+
+    def take(self, decision: Decision, site: Site, late: bool) -> "Placement":
+        own, instant = Covered.by(decision, site), self._place(decision, site, late)
+        earlier = value_at(instant, self.spans)
+        both = earlier and Covered(earlier.clock, *map(union, earlier[1:], own[1:]))
+        first, last = (max(self._index(instant + side), 0) for side in (-2, 2))
+        around = self.spans[first : last + 1]
+        self.size -= sum(each[2].size for each in around)
+        put_in(around, [(instant, instant + 1, both or own)])
+        self.spans[first : last + 1] = around = joined(around)
+        self.size += sum(each[2].size for each in around)
+        while self.size > _MOST_RANGES and len(self.spans) > _LEAST_SPANS:
+            self.size -= self.spans.pop(0)[2].size
+        is_rival = earlier is not None and (earlier.clock != own.clock or earlier == own)
+        return Placement(instant, late, own, earlier, is_rival, self)
+
+    def after(self, instant: int) -> Iterator[tuple[int, int, Covered]]:
+        for first, stop, covered in self.spans[self._index(instant + 1) :]:
+            yield max(first, instant + 1), stop, covered
+
+    def gaps(self, sensors: tuple[int, int], first: int, stop: int, aspect: Aspect) -> int:
+        """At how many of these instants it does not know that they were all covered."""
+        known = 0
+        for start, end, covered in self.spans[self._index(first) : self._index(stop - 1) + 1]:
+            own = covered.of(aspect)
+            before = bisect(own, sensors[0], key=lambda each: each[0])
+            if before and own[before - 1][1] >= sensors[1]:
+                known += max(min(end, stop) - max(start, first), 0)
+        return stop - first - known
+
+    def _index(self, instant: int) -> int:
+        """Of the first span that has this instant, or comes after it."""
+        return bisect(self.spans, instant, key=lambda span: span[1])
+
+    def _place(self, decision: Decision, site: Site, late: bool) -> int:
+        assert self.newest is not None
+        offset, tick, gap = self.offsets.pop(decision.clock, None), decision.tick, None
+        if decision.time_ms is not None and self.newest_ms is not None:
+            gap = round((decision.time_ms - self.newest_ms) / 1000 / site.round_seconds)
+        if late and offset is None:
+            is_placed = gap is not None and gap <= 0
+            offset = (
+                self.newest + (gap or 0) - tick if is_placed else min([0, *self.offsets.values()]) - _LONG_AGO
+            )
+        elif offset is None or (not late and tick + offset <= self.newest):
+            offset = max(self.newest + max(gap or 1, 1), self.spans[-1][1] if self.spans else 0) - tick
+        self.offsets[decision.clock] = offset
+        if len(self.offsets) > _CLOCKS:
+            del self.offsets[next(iter(self.offsets))]
+        if not late:
+            self.newest, self.newest_ms = tick + offset, decision.time_ms
+        return tick + offset
+
+
+class Placement(NamedTuple):
+    """One verdict, among those that came before it."""
+
+    instant: int
+    late: bool
+    own: Covered
+    earlier: Covered | None
+    """By the other verdicts on its instant."""
+    is_rival: bool
+    """It has other readings than those, and not more or fewer of the same."""
+    chronology: Chronology
+
+    def news(self, listed: Ranges, aspect: Aspect) -> Ranges:
+        """Those whose readings no other verdict has had. So a reading counts once."""
+        return without(listed, self.earlier.of(aspect)) if self.earlier and not self.is_rival else listed
+
+    def fresh(self, sensors: Ranges, aspect: Aspect = "read") -> Ranges:
+        """Those of which nothing later is known."""
+        for _, _, covered in self.chronology.after(self.instant) if self.late else ():
+            if not (sensors := without(sensors, covered.of(aspect))):
+                break
+        return sensors
+
+
+@lru_cache(8)
+def _members(site: Site, channels: tuple[int, ...]) -> Ranges:
+    return union(*(ranges_of(site.channel_of == index) for index in channels))

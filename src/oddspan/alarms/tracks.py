@@ -1,0 +1,334 @@
+"""The one count by which a condition raises an alarm, in whatever order its verdicts come.
+
+A sensor's *track* holds the instants at which the condition was present, and those around them at which it
+was absent. It is read in the order of the instants:
+
+1. A presence adds two to the count, and an absence takes one back. An instant that is unknown changes
+   nothing.
+2. With `on` presences' worth the sensor is *due*, and a *spell* has begun. That ends with `off` absences in a
+   row, after which the count begins anew.
+3. Each spell is *told* once. A verdict that fills a gap may complete a spell, or split a told one in two.
+4. An absence overrules a presence that was `DOUBTFUL`.
+
+Sensors with equal tracks share a stretch, and a sound one has none. A track that no verdict can change any
+more is dropped. Any other rests until one does.
+"""
+
+from bisect import bisect, bisect_left
+from collections.abc import Iterator
+from functools import lru_cache
+from itertools import pairwise
+from typing import Final, NamedTuple
+
+from msgspec import Struct, field
+
+from oddspan.alarms.chronology import Aspect, Placement
+from oddspan.alarms.stretches import joined, marked, overlay, put_in, sensors_of, take_out, value_at
+from oddspan.log.decision import Ranges
+
+ABSENCES_TO_FORGET: Final = 2
+"""So many rounds without a condition take back one round with it. More raises more alarms from noise."""
+ABSENT, DOUBTFUL, PRESENT, GRAVE = range(4)
+"""What is known of an instant. One that is `GRAVE` is due at once."""
+_TOLD: Final = 4
+"""A bit beside those."""
+_MOST_RUNS: Final = 64
+_KEPT_RUNS: Final = 16
+"""A longer track has its beginning summed up, but never so near the last verdict's instant, or its end."""
+_RESTING_INSTANTS: Final = 100_000
+"""Five weeks of usual rounds."""
+_SWEEP_INSTANTS: Final = 1024
+
+_Run = tuple[int, int, int]
+
+
+class Delays(NamedTuple):
+    on: int
+    off: int
+    aspect: Aspect
+    """The sensors that would have been listed, had the condition been present."""
+    awaited: Aspect | None
+    """Those of which no late verdict can still bring a presence. With None, any that a verdict has met."""
+
+    @property
+    def reach(self) -> int:
+        """So many absences part what comes before them from what comes after."""
+        return max(self.off, ABSENCES_TO_FORGET * self.on)
+
+
+class Presence(NamedTuple):
+    level: int
+    pace: int = 1
+    """Only one presence in so many instants counts."""
+    instants: int = 1
+    """It stands for so many, up to its verdict's."""
+
+
+class SensorTrack(NamedTuple):
+    runs: tuple[_Run, ...] = ()
+    """Stretches of instants, with their levels."""
+    pace: int = 1
+
+    def doubts(self, instant: int) -> bool:
+        return (value_at(instant, self.runs) or 0) & ~_TOLD == DOUBTFUL
+
+    def with_run(self, first: int, stop: int, level: int, over: tuple[int, ...]) -> "SensorTrack":
+        """It fills what is unknown, and replaces the levels in `over`."""
+        runs = self.runs
+        if not runs or runs[-1][1] <= first:
+            return SensorTrack((*runs[:-1], *joined([*runs[-1:], (first, stop, level)])), self.pace)
+        start, end = max(bisect_left(runs, (first,)) - 2, 0), bisect(runs, (stop + 1,))
+        cut = overlay(runs[start:end], [(first, stop, level)])
+        own = (
+            (
+                a,
+                b,
+                old
+                if new is None or (old is not None and old & ~_TOLD not in over)
+                else new | _told(old, new),
+            )
+            for a, b, old, new in cut
+        )
+        return SensorTrack((*runs[:start], *joined(own), *runs[end:]), self.pace)
+
+
+class Spell(NamedTuple):
+    first: int
+    due: int
+    stop: int | None
+    """None while it lasts."""
+    told: bool
+
+    def has(self, instant: int) -> bool:
+        return self.first <= instant and (self.stop is None or instant < self.stop)
+
+
+class TrackCount(NamedTuple):
+    spells: tuple[Spell, ...]
+    score: int
+    """The count of rule 1."""
+    quiet: int
+    """The absences since the last presence that counted."""
+
+    @property
+    def lasts(self) -> bool:
+        return bool(self.spells) and self.spells[-1].stop is None
+
+
+@lru_cache(4096)
+def _tally(track: SensorTrack, on: int, off: int) -> TrackCount:
+    spells: list[Spell] = []
+    score = quiet = began = 0
+    due, told, last = None, False, track.runs[0][0] - 1 if track.runs else 0
+    for first, stop, level in track.runs:
+        if level == ABSENT:
+            score, quiet, last = max(score - (stop - first), 0), quiet + stop - first, stop - 1
+            if due is not None and quiet >= off:
+                spells.append(Spell(began, due, stop, told))
+                score, due, told = 0, None, False
+        elif counted := range(first if level & _TOLD else max(first, last + track.pace), stop, track.pace):
+            if due is None:
+                lacking = 1 if level >= GRAVE else max(on - score // ABSENCES_TO_FORGET, 1)
+                began, due = began if score else first, next(iter(counted[lacking - 1 :]), None)
+                score += ABSENCES_TO_FORGET * len(counted)
+            quiet, last, told = 0, counted[-1], told or bool(level & _TOLD)
+    return TrackCount((*spells, *([] if due is None else [Spell(began, due, None, told)])), score, quiet)
+
+
+class Tracks(Struct, omit_defaults=True):
+    """Of one condition. For each verdict: `take` it, `tell` those that are `due`, and then `rest`."""
+
+    awake: list[tuple[int, int, SensorTrack]] = field(default_factory=list)
+    resting: list[tuple[int, int, SensorTrack]] = field(default_factory=list)
+    on: int = 1
+    off: int = 1
+    """The delays at the last verdict."""
+
+    def take(
+        self, present: list[tuple[int, int, Presence]], listed: Ranges, at: Placement, rule: Delays
+    ) -> Ranges:
+        """`present` is what is new among the `listed`. Returns those whose presence it has overruled."""
+        self.on, self.off = rule.on, rule.off
+        if not (present or self.awake or (at.late and self.resting)):
+            return []
+        now, overruled = at.instant, []
+        near = (each for each in self.resting if each[2].runs[0][0] <= now < each[2].runs[-1][1])
+        self._wake(sensors_of([*present, *(near if at.late else ())]))
+
+        def changed() -> Iterator[tuple[int, int, SensorTrack | None]]:
+            cut = overlay(self.awake, present)
+            tracks = [(a, b, (track or SensorTrack(), presence)) for a, b, track, presence in cut]
+            absent = overlay(marked(at.own.of(rule.aspect), True), marked(listed, True))
+            for a, b, both, is_absent in overlay(tracks, ((a, b, not on) for a, b, _, on in absent)):
+                track, presence = both or (None, None)
+                if track and presence:
+                    level, pace, instants = presence
+                    track = SensorTrack(track.runs, pace).with_run(
+                        now + 1 - instants, now + 1, level, (*range(level),)
+                    )
+                elif track and is_absent:
+                    if not at.is_rival and track.doubts(now):
+                        overruled.append((a, b))
+                    track = track.with_run(now, now + 1, ABSENT, () if at.is_rival else (DOUBTFUL,))
+                yield a, b, track
+
+        self.awake = joined(changed())
+        self._catch_up(sensors_of(present), at, rule)
+        return overruled
+
+    def due(self) -> list[tuple[int, int, Spell]]:
+        """The sensors that have a spell which is not told, each with the first such."""
+        untold = ((a, b, [s for s in tally.spells if not s.told]) for a, b, tally in self._tallies())
+        return [(start, stop, spells[0]) for start, stop, spells in untold if spells]
+
+    def lasting(self) -> list[tuple[int, int, int]]:
+        """The sensors that are in a spell, with their absences so far."""
+        return [(start, stop, tally.quiet) for start, stop, tally in self._tallies() if tally.lasts]
+
+    def counting(self) -> Ranges:
+        """The sensors that are in a spell, or on their way to one."""
+        return sensors_of(each for each in self._tallies() if each[2].score or each[2].lasts)
+
+    def doubts(self, sensor: int, instant: int) -> bool:
+        track = value_at(sensor, self.awake) or value_at(sensor, self.resting)
+        return track is not None and track.doubts(instant)
+
+    def is_founded(self, sensor: int) -> bool:
+        """Whether what has been told of it would still make it due."""
+        track = value_at(sensor, self.awake) or SensorTrack()
+        told = (each for each in track.runs if each[2] == ABSENT or each[2] & _TOLD)
+        return bool(
+            _tally(
+                SensorTrack(tuple((a, b, level & ~_TOLD) for a, b, level in told)), self.on, self.off
+            ).spells
+        )
+
+    def tell(self, sensors: Ranges) -> None:
+        def told(track: SensorTrack) -> SensorTrack:
+            spells = _tally(track, self.on, self.off).spells
+            runs = ((a, b, v | _TOLD if v and any(s.has(a) for s in spells) else v) for a, b, v in track.runs)
+            return SensorTrack(tuple(joined(runs)), track.pace)
+
+        put_in(self.awake, [(a, b, told(track)) for a, b, track in take_out(self.awake, sensors)])
+
+    def tell_of(self, sensors: Ranges, instant: int) -> None:
+        """Their presence at that instant has been told, whatever their count."""
+        for start, stop, track in take_out(self.awake, sensors):
+            put_in(
+                self.awake, [(start, stop, track.with_run(instant, instant + 1, PRESENT | _TOLD, (PRESENT,)))]
+            )
+
+    def untell(self, sensors: Ranges, lasting: bool = False) -> None:
+        """Forgets their told spells, so that only further presences count. With `lasting`, only the last."""
+        self._wake([] if lasting else sensors)
+        for start, stop, track in take_out(self.awake, sensors):
+            told = [
+                s
+                for s in _tally(track, self.on, self.off).spells
+                if s.told and (s.stop is None or not lasting)
+            ]
+            if runs := tuple(run for run in track.runs if not any(spell.has(run[0]) for spell in told)):
+                put_in(self.awake, [(start, stop, SensorTrack(runs, track.pace))])
+
+    def unsay(self, sensor: int, instant: int) -> None:
+        ((start, stop, track),) = take_out(self.awake, [(sensor, sensor + 1)])
+        take_out(runs := list(track.runs), [(instant, instant + 1)])
+        put_in(self.awake, [(start, stop, SensorTrack(tuple(runs), track.pace))] * bool(runs))
+
+    def drop(self, sensors: Ranges) -> None:
+        take_out(self.awake, sensors)
+        take_out(self.resting, sensors)
+
+    def begin(self, sensors: Ranges, stop: int, score: int = 0, quiet: int | None = None) -> None:
+        """Gives them that count before the instant `stop` or, with `quiet`, a told spell."""
+        self.drop(sensors)
+        if runs := _summed_up(stop, score, quiet):
+            put_in(self.awake, marked(sensors, SensorTrack(runs)))
+
+    def rest(self, at: Placement, rule: Delays) -> None:
+        awake, resting = [], list[tuple[int, int, SensorTrack]]()
+        for start, stop, track in self.awake:
+            tally, runs = _tally(track, *rule[:2]), track.runs
+            if (
+                tally.score
+                or tally.lasts
+                or runs[-1][2] != ABSENT
+                or not all(spell.told for spell in tally.spells)
+            ):
+                awake.append((start, stop, _shortened(track, at.instant, rule)))
+            elif _may_change(runs[(last := _last_part(runs, rule.reach)) :], (start, stop), at, rule):
+                (awake if tally.quiet < rule.reach else resting).append((start, stop, track))
+            elif last:
+                resting.append((start, stop, SensorTrack(runs[:last], track.pace)))
+        self.awake = joined(awake)
+        put_in(self.resting, resting)
+        if not at.late and not at.instant % _SWEEP_INSTANTS:
+            self.resting = [
+                each for each in self.resting if each[2].runs[-1][1] > at.instant - _RESTING_INSTANTS
+            ]
+
+    def _tallies(self) -> Iterator[tuple[int, int, TrackCount]]:
+        return ((start, stop, _tally(track, self.on, self.off)) for start, stop, track in self.awake)
+
+    def _wake(self, sensors: Ranges) -> None:
+        put_in(self.awake, take_out(self.resting, sensors))
+
+    def _catch_up(self, sensors: Ranges, at: Placement, rule: Delays) -> None:
+        """Gives them the absences that came after this instant, but before its verdict."""
+        lacking = marked(sensors, rule.reach)
+        for first, stop, covered in at.chronology.after(at.instant):
+            if not lacking:
+                break
+            cut = [each for each in overlay(lacking, marked(covered.of(rule.aspect), True)) if each[2]]
+            for start, end, track in take_out(self.awake, [(a, b) for a, b, _, known in cut if known]):
+                put_in(self.awake, [(start, end, track.with_run(first, stop, ABSENT, ()))])
+            left = ((a, b, (count or 0) - (stop - first) * bool(known)) for a, b, count, known in cut)
+            lacking = [each for each in left if each[2] > 0]
+
+
+def _last_part(runs: tuple[_Run, ...], reach: int) -> int:
+    """The index of the last presence that follows so many absences, or else 0."""
+    last = quiet = 0
+    for index, (first, stop, level) in enumerate(runs):
+        last = index if level != ABSENT and quiet >= reach else last
+        quiet = quiet + stop - first if level == ABSENT else 0
+    return last
+
+
+def _may_change(runs: tuple[_Run, ...], sensors: tuple[int, int], at: Placement, rule: Delays) -> bool:
+    """Whether a late verdict could still complete, split or disprove a spell."""
+    present = [run for run in runs if run[2] != ABSENT]
+    if any(level == DOUBTFUL | _TOLD for _, _, level in present) and rule.aspect == "judged":
+        return True
+    if rule.awaited is None:
+        gaps = sum(later[0] - earlier[1] for earlier, later in pairwise(runs))
+    else:
+        gaps = at.chronology.gaps(sensors, runs[0][0] - rule.reach, runs[-1][1], rule.awaited)
+    is_told = any(level & _TOLD for _, _, level in present)
+    return bool(present and gaps) and (is_told or gaps + sum(b - a for a, b, _ in present) >= rule.on)
+
+
+def _told(old: int | None, new: int) -> int:
+    return (old or 0) & _TOLD if new != ABSENT else 0
+
+
+def _summed_up(stop: int, score: int, quiet: int | None, pace: int = 1) -> tuple[_Run, ...]:
+    """Runs up to `stop` that leave this count or, with `quiet`, a told spell with so many absences."""
+    if quiet is not None:
+        runs = (stop - quiet - 1, stop - quiet, PRESENT | _TOLD), (stop - quiet, stop, ABSENT)
+    else:
+        presences, absences = -(-score // ABSENCES_TO_FORGET) * pace, -score % ABSENCES_TO_FORGET
+        runs = (stop - absences - presences, stop - absences, PRESENT), (stop - absences, stop, ABSENT)
+    return tuple(run for run in runs if run[0] < run[1])
+
+
+def _shortened(track: SensorTrack, instant: int, rule: Delays) -> SensorTrack:
+    runs = track.runs
+    cut = min(bisect(runs, (instant + 1,)), len(runs) - _KEPT_RUNS) - _KEPT_RUNS
+    if len(runs) <= _MOST_RUNS or cut < _KEPT_RUNS:
+        return track
+    tally = _tally(SensorTrack(runs[:cut], track.pace), *rule[:2])
+    if not all(spell.told for spell in tally.spells):
+        return track
+    head = _summed_up(runs[cut][0], tally.score, tally.quiet if tally.lasts else None, track.pace)
+    return SensorTrack((*head, *runs[cut:]), track.pace)
