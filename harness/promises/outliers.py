@@ -45,14 +45,15 @@ class Growth:
     def _revise(self, new, value):
         old, sensor = self.truth, self.sensor
         units = {each.query(sensor).get("unit", "") for each in (old, new)}
-        if len(units) == 1 or math.isclose(*(each.d(sensor) * each.step[sensor] for each in (old, new))):
+        is_relabelled = math.isclose(*(each.d(sensor) * each.step[sensor] for each in (old, new)))
+        if is_comparable := len(units) == 1 or is_relabelled:
             scale = old.step[sensor] / new.step[sensor]
             added = (old.zero[sensor] - new.zero[sensor]) / new.step[sensor]
             self.baseline, self.value = self.baseline * scale + added, self.value * scale + added
         else:
             scale, self.baseline, self.value = new.d(sensor) / old.d(sensor), value, value
         self.size, self.distance = round(self.size * scale), self.distance * scale
-        self.truth, self.revised = new, True
+        self.truth, self.revised = new, is_comparable
 
     def begin_anew(self, entry, has_risen):
         self.baseline, self.size, self.streak = *entry[:2], 0

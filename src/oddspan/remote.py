@@ -57,11 +57,14 @@ class Remote(StationSource):
         return self._post("works/end", Works, **ending)
 
     def resettable(self) -> AlarmList:
-        """All the alarms that can be reset. Give the list's `round` to `reset`."""
+        """All the alarms that can be reset. Give the list's `round` and `notes` to `reset`."""
+        return self._all_alarms(resettable=True)
+
+    def _all_alarms(self, **query: bool) -> AlarmList:
         with self._reading() as client:
 
             def page(after: str) -> AlarmList:
-                return self._page(client, "alarms", AlarmList, resettable=True, after=after, limit=_LISTED)
+                return self._page(client, "alarms", AlarmList, after=after, limit=_LISTED, **query)
 
             first = page("")
             while first.alarms and (more := page(first.alarms[-1].id).alarms):
@@ -73,20 +76,34 @@ class Remote(StationSource):
         alarms: Iterable[Alarm | str],
         round: int | None,
         *,
+        notes: int | None = None,
         operator: str | None = None,
         comment: str = "",
     ) -> list[str]:
-        """Ends alarms that were seen in the list of that `round`. Each 10,000 are one action.
+        """Ends alarms that were seen in the list with that `round` and `notes`. Each 10,000 are one action.
 
         Returns the ids of those that stay active, as they have been listed since. If all do, it raises.
         """
-        ids, left = [each if isinstance(each, str) else each.id for each in alarms], []
-        request = {"round": round, "partial": True, "operator": operator, "comment": comment}
+        ids, left = [each if isinstance(each, str) else each.id for each in alarms], list[str]()
+        request = {"round": round, "notes": notes, "partial": True, "operator": operator, "comment": comment}
+        failed, errors = list[str](), list[UserError]()
         for start in range(0, len(ids), MOST_RESET):
-            left += self._post(
-                "alarms/reset", AlarmList, alarms=ids[start : start + MOST_RESET], **request
-            ).not_reset
-        return left
+            batch = ids[start : start + MOST_RESET]
+            try:
+                left += self._post("alarms/reset", AlarmList, alarms=batch, **request).not_reset
+            except UserError as error:
+                failed += batch
+                errors.append(error)
+        if errors and len(failed) == len(ids):
+            raise errors[0]
+        try:
+            active = (
+                {each.id for each in self._all_alarms().alarms if each.cleared is None} if failed else set()
+            )
+        except UserError as error:
+            done = len(ids) - len(failed) - len(left)
+            raise UserError(f"{done:,} alarms were reset, but {len(failed):,} may not be: {error}") from None
+        return left + [each for each in failed if each in active]
 
     def take_snapshot(
         self,

@@ -293,3 +293,19 @@ def test_a_shelf_of_ten_minutes_ends_though_the_logs_times_go_back(cluster):
     for number in range(40):
         save_at(cluster, START.timestamp() - 86_400 + 30 * number)
     assert [each["state"] for each in answered(f"{cluster.urls[0]}/api/alarms")["alarms"]] == ["new"]
+
+
+def test_unshelving_what_is_not_shelved_is_no_event(cluster):
+    post(cluster.urls[0], "shelve", seconds=0).raise_for_status()
+    assert [each["change"] for each in get(f"{cluster.urls[0]}/api/events")] == ["raised"]
+
+
+def test_a_sensor_that_is_off_again_during_works_is_not_said_to_be_back(cluster):
+    cluster.save(no_reading=[(9, 10)], times=10)
+    http.post(f"{cluster.urls[0]}/api/works", json={"sensors": ["S9"], "seconds": 3600}).raise_for_status()
+    cluster.save()
+    cluster.save(no_reading=[(9, 10)])
+    alarms = answered(f"{cluster.urls[0]}/api/alarms")["alarms"]
+    assert [(each["sensors"]["names"], each["reason"]) for each in alarms if not each["reading"]] == [
+        (["S9"], None)
+    ]

@@ -8,7 +8,7 @@ from msgspec import structs
 from harness.log.stores import execute
 from harness.web.fake import START, Log, decide, indexed, save_findings
 from harness.web.helpers import small_site
-from oddspan.alarms.notes import Act, Pin, encode_note
+from oddspan.alarms.notes import Act, EndWorks, Pin, PlanWorks, encode_note
 from oddspan.errors import UserError
 from oddspan.exports.stored import StoreSource
 from oddspan.log.decision import refused
@@ -101,3 +101,23 @@ def test_a_damaged_round_does_not_stop_the_export_of_another_period(tmp_path):
     with suppress(UserError):
         found = period()
     assert found == sound
+
+
+def test_works_keep_their_ids_when_earlier_ones_are_given_up(log):
+    places = []
+    for sensor in range(4):
+        places.append(log.tip.notes)
+        log.save_note(
+            encode_note(
+                PlanWorks(b"w%d" % sensor, [(sensor, sensor + 1)], None, None, None, 10**8, 0, "", "")
+            )
+        )
+        save_findings(log)
+    log.save_note(encode_note(EndWorks(b"end", 3, "", "")))
+    save_findings(log)
+    for number in places[1], places[1] + 1:
+        give_up_note(log, number)
+    log.save()
+    index = save_findings(log)
+    assert {each.id: each.booking.sensors[0][0] for each in index.works(0, 9)} == {1: 0, 3: 2, 4: 3}
+    assert [*index.tracker.schedule.bookings] == [1, 4]

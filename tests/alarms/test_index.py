@@ -161,12 +161,12 @@ def test_a_round_that_contradicts_itself_does_not_stop_the_alarms(cluster):
 
 def test_events_are_one_ordered_record_that_can_be_paged_and_selected(cluster):
     url = f"{cluster.urls[0]}/api/events"
-    post(cluster.urls[1], "shelve", seconds=0, comment="it was not shelved")
+    post(cluster.urls[1], "acknowledge")
     cluster.save(outliers=[6], unreached=[(20, 30)], times=10)
     events = get(url)
     assert [(each["number"], each["round"], each["change"], each["alarm"]) for each in events] == [
         (1, 2, "raised", ALARM),
-        (2, 2, "unshelved", ALARM),
+        (2, 2, "acknowledged", ALARM),
         (3, 5, "raised", "outlier-6-5"),
         (4, 12, "raised", "unreached-12"),
         (5, 12, "hidden", ALARM),

@@ -19,7 +19,9 @@ from oddspan.alarms.events import Shelf, StoredAction
 from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
+from oddspan.alarms.severity import Course, Terms
 from oddspan.alarms.watched import wanted
+from oddspan.detect.exact import StepOutlier
 from oddspan.log.values import Value
 from oddspan.site.nearest import nearest
 
@@ -340,3 +342,13 @@ def test_among_thousands_of_saved_values_each_alarm_has_its_value_from_before(tm
         values = [Value(sensor, 0, 1) for sensor in range(6000) if sensor not in failing]
         panel.take_round(decide(site, number, failing, values=values), site)
     assert [each.before[:2] for each in panel.alarms.values()] == [(0, 0)] * 2
+
+
+@pytest.mark.parametrize(("value", "rises"), [(5400, 0), (5350, 0), (3000, 1)])
+@pytest.mark.parametrize("terms", [{"per_kelvin": 1}, {"unit": "b", "threshold": 210}], ids=str)
+def test_growth_in_the_round_of_a_new_slope_or_unit_is_not_lost(tmp_path, monkeypatch, terms, value, rises):
+    site, old = small_site(tmp_path), Terms(1, "a", 1, 0, 200)
+    monkeypatch.setattr(Terms, "of", lambda *_: old._replace(revision=0, **terms))
+    course = Course.starting(StepOutlier(4, 5400, 600), 0, old)
+    grown = [course.take(StepOutlier(4, value, 6000 - value), instant, None, site) for instant in (1, 2, 3)]
+    assert sum(map(bool, grown)) == rises

@@ -307,3 +307,10 @@ def test_a_limit_alarm_says_which_sensor_is_furthest_which_is_new_and_which_are_
         {"sensor": "S9", "value": 110},
     )
     assert (now["sensors"]["names"], now["limits"], now["furthest"]["value"]) == (["S9"], {"high": 1}, 120)
+
+
+def test_an_alarm_whose_limit_was_raised_says_that_a_revision_ended_its_condition(bridge):
+    bridge.play({5: 200}, 3)
+    bridge.log.edit(toml={"high = 100\n": "high = 300\n"})
+    bridge.play({5: 200}, 10)
+    assert bridge.events[-1].alarm.reason.startswith("no longer beyond a limit since revision 1;")

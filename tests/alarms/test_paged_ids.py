@@ -1,11 +1,15 @@
 """A page can bring an id into the log before the round that the id names."""
 
 import pytest
+from msgspec import msgpack
 
 from harness.hangers import acknowledge_all, reset
 from harness.sites import random_site
-from harness.web.fake import decide_exactly
-from oddspan.alarms.events import Shelf
+from harness.web.fake import Log, decide_exactly, save_findings
+from harness.web.helpers import small_site
+from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredReading
+from oddspan.alarms.findings import Paged
+from oddspan.alarms.notes import Act, encode_note
 from oddspan.alarms.panel import Panel
 
 SENSORS = 20
@@ -35,3 +39,15 @@ def test_no_round_raises_an_id_that_a_page_has_already_brought_into_the_log(tmp_
     later = rises(panel, range(20, 30), 5 if is_closed else 6)
     assert len(later) == 3 and name not in later
     assert any(rise.alarm.tag in ("outlier-5", "outlier-6") for rise in later.values())
+
+
+@pytest.mark.parametrize(("paged_round", "change"), [(3, "merged"), (14, "raised")])
+def test_an_old_page_of_damage_whose_alarm_has_been_reset_raises_none(tmp_path, paged_round, change):
+    log = Log(small_site(tmp_path))
+    log.save(outliers=[4], times=4)
+    log.save(times=10)
+    log.save_note(encode_note(Act(b"1", ("outlier-4-2",), "", "", reset=True)))
+    log.save(times=2)
+    rise = Rise(AlarmId("outlier", 4, paged_round), [(4, 5)], StoredReading(4, 4026, 1632, True), 6)
+    log.save_note(msgpack.encode(Paged([rise])))
+    assert save_findings(log).events(0, 9)[-1].event.change == change

@@ -182,3 +182,14 @@ def test_a_refusal_names_a_shared_alarm_as_the_dashboard_does(cluster, missing, 
     cluster.save(unreached=[(8, 11)], times=10)
     cluster.save(unreached=missing)
     assert f"the alarm “{title}” clears by itself" in reset(cluster, "unreached-9").json()["detail"]
+
+
+@pytest.mark.parametrize("listed_again", [4, 8], ids=["in the first action", "in the last"])
+def test_a_reset_of_several_actions_goes_on_past_one_that_is_refused(cluster, monkeypatch, listed_again):
+    monkeypatch.setattr("oddspan.remote.MOST_RESET", 1)
+    cluster.save(outliers=[4, 6, 8], times=3)
+    cluster.save(times=10)
+    seen = (station := oddspan.Remote(cluster.urls[0])).resettable()
+    cluster.save(outliers=[listed_again])
+    assert station.reset(seen.alarms, seen.round, notes=seen.notes) == [f"outlier-{listed_again}-2"]
+    assert alarm(cluster)["id"] == f"outlier-{listed_again}-2"

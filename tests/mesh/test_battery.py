@@ -19,6 +19,7 @@ from oddspan.mesh.settings import Settings
 from oddspan.sim.local import play
 from oddspan.sim.meter import PER_UC, Meters
 from oddspan.site.load import load_site
+from oddspan.site.motion import Motion
 
 
 def reports(node, spent_uc, sensors=6000, rebooted=False):
@@ -115,3 +116,16 @@ def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path
         played(site, event(site, changed, 1, "battery_change", fresh), rounds=within + 120, on_decision=note)
     with symptom():
         assert True in shifts[:within] and all(shifts[shifts.index(True) :])
+
+
+@pytest.mark.parametrize("sensors", [10, 6000])
+@pytest.mark.parametrize("news", ["stuck", "low"])
+def test_news_that_raises_an_alarm_is_told_again_after_an_outage_of_any_length(sensors, news):
+    reporter, told = Reporter(0, Settings("detector", 3000, 2, sensors)), []
+    for number in filter(reporter.has_turn, range(4000)):
+        next(steps := reporter.report(motion=Motion.STUCK if news == "stuck" else Motion.MOVING))
+        with pytest.raises(StopIteration) as end:
+            steps.send(7_000_000_000 * (news == "low"))
+        told += [number] * (end.value.value is not None)
+    assert all(any(outage < each <= 2 * outage + 100 for each in told) for outage in (12, 200, 1500))
+    assert len(told) < 12

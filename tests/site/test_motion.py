@@ -1,6 +1,7 @@
 """A gauge that was lively and stands still is stuck, and one that was never lively is not."""
 
 import numpy as np
+import pytest
 
 from oddspan.site.motion import Motion, Motions
 
@@ -44,3 +45,10 @@ def test_no_sound_gauge_is_stuck_however_quiet_coarse_or_loaded():
     for row in steps:
         motions.take(row, np.ones(2000))
         assert not any(stuck for _, stuck in motions.reports(everyone))
+
+
+@pytest.mark.parametrize("forget_at", [None, 400], ids=["the start", "a reboot"])
+def test_a_gauge_that_sticks_twenty_lively_readings_after_its_start_is_stuck(forget_at):
+    steps, sticks = noisy(900), (forget_at or 0) + 20
+    steps[sticks:] = 4000
+    assert changes(steps, forget_at)[-1] == (sticks + 30, Motion.STUCK)

@@ -218,6 +218,19 @@ class Episodes:
         ordered = sorted(self.memory.works.values(), key=lambda each: (each.id not in live, -each.id))
         return ordered[offset:][:limit]
 
+    def saved_works(self) -> dict[int, Planned]:
+        """By id, as their events have them."""
+        query = """SELECT events.body, nonce FROM events INDEXED BY by_alarm JOIN acts ON note = act
+            WHERE alarm > 'works-' AND alarm < 'works.' ORDER BY number"""
+        found: dict[int, Planned] = {}
+        for body, nonce in self._db.execute(query).fetchall():
+            event = _WORKS.decode(body)
+            if (deed := self._deed(event.act)).change == "works_planned":
+                found[event.id] = Planned(event.id, nonce, event.booking, deed, None)
+            elif event.id in found:
+                found[event.id] = found[event.id]._replace(ended=deed)
+        return found
+
     def works_with(self, works_id: int) -> list[Planned]:
         return [self.memory.works[works_id]] if works_id in self.memory.works else []
 

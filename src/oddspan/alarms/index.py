@@ -242,6 +242,26 @@ class AlarmIndex(Episodes):
         self.memory.panel, self.memory.mark = panel, self.progress.filed.mark
         self.progress.overruled = True
         self._find_muted()
+        self._take_over_works()
+
+    def _take_over_works(self) -> None:
+        """Saved works keep their ids and their ends. Its own judging knows how far they have run."""
+        schedule, saved = self.tracker.schedule, self.saved_works()
+        own, live, over = (
+            {each.nonce: each for each in self.memory.works.values()},
+            schedule.bookings,
+            schedule.over,
+        )
+        nonces, schedule.bookings, schedule.over = {each.nonce for each in saved.values()}, {}, {}
+        unsaved = {each.id: each for each in own.values() if each.nonce not in nonces}
+        self.memory.works = {}
+        for works_id, works in sorted((unsaved | saved).items()):
+            found = own.get(works.nonce)
+            self.memory.works[works_id] = works = works._replace(booking=(found or works).booking)
+            if found and found.id in over:
+                schedule.over[works_id] = over[found.id]
+            elif not works.ended:
+                schedule.bookings[works_id] = live.get(found.id, works.booking) if found else works.booking
 
     def _find_muted(self) -> None:
         """By the saved events, as the checkpoints of 0.4.0 do not say."""

@@ -21,6 +21,7 @@ from typing import Final, NamedTuple
 from msgspec import Struct
 
 from oddspan.alarms.events import AlarmId
+from oddspan.site.model import Site
 
 
 class Condition(Enum):
@@ -87,21 +88,28 @@ class Latch(Struct, array_like=True):
     """Where it last rose again, or relapsed."""
     counted: int | None = None
     """The instant of the last of its `absent_rounds`, which several verdicts may share."""
+    revision: int | None = None
+    """Under which its condition was last shown."""
+    gone_with: int | None = None
+    """The revision with which that stopped."""
 
     @property
     def resettable(self) -> bool:
         return self.settled or self.release is not None
 
-    def take(self, finding: Observation, place: LogPlace, instant: int, off_rounds: int) -> bool:
+    def take(self, finding: Observation, place: LogPlace, instant: int, site: Site) -> bool:
         """Returns whether it must now be announced as resettable. A late verdict takes no release back."""
         if place.note is None or finding.release or finding.condition is Condition.PRESENT:
             self.release = finding.release
         if finding.condition is Condition.PRESENT:
             (self.last_present, self.present_note), self.absent_rounds, self.settled = place, 0, False
+            self.revision, self.gone_with = site.revision, None
         elif finding.condition is Condition.ABSENT and not self.settled:
+            if not self.absent_rounds and self.revision not in (None, site.revision):
+                self.gone_with = site.revision
             if place.note is None or self.counted is None or instant > self.counted:
                 self.absent_rounds, self.counted = self.absent_rounds + 1, instant
-            self.settled = self.absent_rounds >= off_rounds
+            self.settled = self.absent_rounds >= site.alarms.off_rounds
         is_news = self.resettable and not self.announced
         self.announced |= is_news
         return is_news

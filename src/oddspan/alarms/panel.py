@@ -14,11 +14,12 @@ from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredAction, StoredAlar
 from oddspan.alarms.latch import LogPlace, OperatorState, Seen
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import LATCHED, Step, Tracker
-from oddspan.alarms.stretches import common
+from oddspan.alarms.stretches import common, union, without
 from oddspan.api.models import ChangeKind
 from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
 
+_ENDED_ALARMS: Final = 1024
 _ABSENCES: Final = {
     "unreached": "unreached",
     "no_reading": "with no reading",
@@ -43,6 +44,8 @@ class Panel(Struct, omit_defaults=True):
     """The ids that pages have brought before the rounds that they name, and those rounds."""
     muted: set[str] = field(default_factory=set)
     """The alarms that last rose under a shelf, and so have paged nobody."""
+    ended: list[tuple[AlarmId, Ranges, int]] = field(default_factory=list)
+    """The last alarms that have cleared, with their sensors and that round. An old page may be of one."""
     newly_shelved: set[str] = field(default_factory=set)
     """The tags that have been shelved since the last round."""
 
@@ -57,6 +60,9 @@ class Panel(Struct, omit_defaults=True):
             self.muted.add(alarm.id)
         elif event.change in ("raised", "acknowledged", "cleared"):
             self.muted.discard(alarm.id)
+        if event.change == "cleared":
+            self.ended.append((alarm.origin.alarm, alarm.last_rise.sensors, event.round))
+            del self.ended[:-_ENDED_ALARMS]
         changed = [alarm]
         if event.change == "raised" and not alarm.escalation:
             # A shelf is always listed, by its latest alarm. One before stays only if it awaits an operator.
@@ -120,7 +126,8 @@ class Panel(Struct, omit_defaults=True):
     def adopt(self, rise: Rise, site: Site) -> list[StoredEvent]:
         """Raises an alarm that the saved rounds did not, for those of its sensors that have none."""
         self.paged[str(rise.alarm)] = rise.alarm.raised
-        if not (sensors := self.tracker.unalarmed(rise, site)):
+        over = union(*(sensors for _, sensors in self._ended_since(rise)))
+        if not (sensors := without(self.tracker.unalarmed(rise, site), over)):
             return []
         rise = rise._replace(sensors=sensors, escalated=False)
         self.tracker.adopt(
@@ -129,9 +136,11 @@ class Panel(Struct, omit_defaults=True):
         return [self._raise(rise)]
 
     def covering(self, rise: Rise) -> AlarmId | None:
-        """An active alarm of the same kind that has any of its sensors."""
+        """An alarm of the same kind that has any of its sensors, and is active or has ended since it rose."""
         alike = (each for each in self.tracker.active().items() if each[0].kind == rise.alarm.kind)
-        return next((name for name, sensors in alike if common(sensors, rise.sensors)), None)
+        return next(
+            (name for name, own in (*alike, *self._ended_since(rise)) if common(own, rise.sensors)), None
+        )
 
     def refusal(self, act: Act, site: Site, find: Find) -> str | None:
         """Why the act can have no effect. `site` is the latest, and names the sensors."""
@@ -148,6 +157,7 @@ class Panel(Struct, omit_defaults=True):
         """For an act that has no `refusal`."""
         named = [alarm for alarm in self._named(act, find) if not self._objection(act, alarm)]
         if act.change in ("shelved", "unshelved"):
+            named = [alarm for alarm in named if deed.shelf or alarm.tag in self.shelves]
             moved = {each.id: each for alarm in named for each in self._sharing_a_shelf(alarm, deed.shelf)}
             others = [moved[name] for name in sorted(moved.keys() - {alarm.id for alarm in named})]
             self.newly_shelved |= {alarm.tag for alarm in named}
@@ -173,6 +183,12 @@ class Panel(Struct, omit_defaults=True):
     @property
     def _round(self) -> int:
         return self.tracker.round
+
+    def _ended_since(self, rise: Rise) -> list[tuple[AlarmId, Ranges]]:
+        """Those of its kind that have ended after its round."""
+        name = rise.alarm
+        alike = (each for each in self.ended if each[0].kind == name.kind and each[0] != name)
+        return [(other, sensors) for other, sensors, round in alike if round > name.raised]
 
     def _heed(self, is_taken: Callable[[str], object]) -> OperatorState:
         acknowledged = {name for name, each in self.alarms.items() if each.acknowledged is not None}

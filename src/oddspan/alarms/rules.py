@@ -112,7 +112,8 @@ class Tracker(Struct, omit_defaults=True):
         """The alarm with what changes without an event: its values, and whether it can be reset."""
         if (latch := self.latches.get(alarm.id)) is None:
             return alarm
-        cause = latch.release or LATCHED[alarm.origin.alarm.kind]
+        since = "" if latch.gone_with is None else f" since revision {latch.gone_with}"
+        cause = latch.release or LATCHED[alarm.origin.alarm.kind] + since
         reason = f"{cause}; check it, and reset the alarm if it is sound" if latch.resettable else None
         alarm = structs.replace(alarm, resettable=latch.resettable, announced=latch.announced, reason=reason)
         if case := self.outliers.cases.get(sensor := alarm.origin.alarm.sensor):
@@ -276,7 +277,7 @@ class Tracker(Struct, omit_defaults=True):
         ):
             latch = self.latches[str(alarm)]
             was_resettable = latch.resettable
-            if latch.take(finding, place, at.instant, site.alarms.off_rounds):
+            if latch.take(finding, place, at.instant, site):
                 step.remarked.append(("hidden", alarm))
             # Its sensors' spells need not be over, if one is missing or cannot be listed.
             if latch.resettable and not was_resettable and (latch.release or alarm.kind == "limit"):

@@ -24,6 +24,7 @@ CREEP_ROUNDS: Final = 4
 """The baseline follows the value by a threshold in so many rounds, which is faster than heat moves it."""
 LEAST_GROWTH: Final = 4
 """In thresholds. With less, noise at the threshold raises alarms again and again."""
+_MOST_CELSIUS: Final = 80
 _TRAIL_DELAYS: Final = 8
 """A trail holds so many times `on_rounds` listings."""
 
@@ -191,23 +192,23 @@ class Course(Struct, array_like=True):
         return outlier.distance
 
     def _convert(self, new: Terms, value: int) -> None:
-        """Between two units the thresholds stand for each other, and moves count from the present `value`.
+        """Between two units the thresholds stand for each other, and only the distance can show growth.
 
-        So they do after a new `per_kelvin`, as no station knows what that adds.
+        No station knows what a new `per_kelvin` adds, so it excuses any move that a temperature could give.
         """
         old = self.terms
         is_relabelled = math.isclose(old.threshold * old.resolution, new.threshold * new.resolution)
-        if new.unit == old.unit or is_relabelled:
+        if is_comparable := new.unit == old.unit or is_relabelled:
             scale, jump = old.resolution / new.resolution, (old.zero - new.zero) / new.resolution
+            reach = abs(new.per_kelvin - old.per_kelvin) * _MOST_CELSIUS / new.resolution
+            jump += min(max(value - (self.value * scale + jump), -reach), reach)
             self.baseline, self.value = self.baseline * scale + jump, self.value * scale + jump
         else:
             scale = new.threshold / old.threshold
             self.baseline = self.value = value
-        if new.per_kelvin != old.per_kelvin:
-            self.baseline = self.value = value
         self.size, self.distance = round(self.size * scale), self.distance * scale
         self.trail[:] = [Stride(self.seen, self.baseline, self.size, self.baseline, self.size)]
-        self.terms, self.revised = new, True
+        self.terms, self.revised = new, is_comparable
 
 
 def absence_severity(sensors: int) -> int:

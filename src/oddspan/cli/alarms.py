@@ -40,7 +40,7 @@ def reset(
         return print("Nothing was reset. Name the sensors that are sound, or give --all.")
     if not yes:
         typer.confirm(f"End {len(alarms):,} of the alarms, as shown above?", abort=True)
-    left = set(station.reset(alarms, seen.round, operator=operator, comment=comment))
+    left = set(station.reset(alarms, seen.round, notes=seen.notes, operator=operator, comment=comment))
     print(f"Reset {len(alarms) - len(left):,} of {len(alarms):,}.")
     if left:
         titles = ", ".join(_title(alarm) for alarm in alarms if alarm.id in left)

@@ -27,6 +27,8 @@ _LEAST_STEPS: Final = 16
 """In the life of a battery too small for that."""
 _NEWS_REPORTS: Final = 2
 """Nobody confirms a report, so one that may raise or end an alarm is repeated in the next turn."""
+_ECHO_ROUNDS: Final = range(8, 8192)
+"""Within these it is repeated whenever its age has doubled, as the stations may have been down."""
 _TURN_SENSORS: Final = 64
 _MOST_TURNS: Final = 240
 _GOLDEN: Final = 0.6180339887
@@ -64,12 +66,14 @@ def report_step_uc(capacity_uc: float) -> float:
 
 
 class Reporter:
-    __slots__ = ("_capacity_uc", "_motion", "_node", "_owed", "_spent_uc", "_turns")
+    __slots__ = ("_age", "_capacity_uc", "_motion", "_node", "_owed", "_spent_uc", "_turns")
 
     def __init__(self, node: int, settings: Settings) -> None:
         self._node, self._capacity_uc = node, settings.capacity_uc
         self._turns = min(_MOST_TURNS, 1 + settings.sensors // _TURN_SENSORS)
         self._spent_uc = self._owed = 0
+        self._age = _ECHO_ROUNDS.stop
+        """The rounds since it had news that raises or ends an alarm."""
         self._motion: int = Motion.MOVING
         """What the stations take it to be."""
 
@@ -82,14 +86,19 @@ class Reporter:
 
     def report(self, revised_uc: float = 0, motion: int = Motion.UNKNOWN) -> Steps[int | None]:
         """Call this in its turn. Returns its report, if it has anything to tell."""
+        age, self._age = self._age, min(self._age + self._turns, _ECHO_ROUNDS.stop)
+        is_echo = self._age in _ECHO_ROUNDS and self._age.bit_length() > age.bit_length()
         if motion not in (Motion.UNKNOWN, self._motion):
+            self._age = 0 if Motion.STUCK in (motion, self._motion) else self._age
             self._motion, self._owed = motion, _NEWS_REPORTS
         if revised_uc not in (0, self._capacity_uc):
             self._capacity_uc, self._owed = revised_uc, _NEWS_REPORTS
         before, self._spent_uc = self._spent_uc, (yield (CHARGE,))
         if self._spent_uc < before or self._low(self._spent_uc) > self._low(before):
             self._owed = _NEWS_REPORTS
-        due = self._owed or self._step(before) != self._step(self._spent_uc)
+        if self._low(self._spent_uc) != self._low(before):
+            self._age = 0
+        due = self._owed or is_echo or self._step(before) != self._step(self._spent_uc)
         self._owed = max(0, self._owed - 1)
         return motion << _CODE_BITS | code_of(self._spent_uc) if due else None
 

@@ -16,6 +16,8 @@ LIVELY_STEPS: Final = 2
 _MOST_STEPS: Final = 4
 """A larger change counts as this, so that a few lorries do not make a quiet gauge lively."""
 _MEAN_READINGS: Final = 120
+_LEAST_WEIGHT: Final = 1 - (1 - 1 / _MEAN_READINGS) ** STILL_READINGS
+"""After a start the mean is of the readings so far, but is never taken over fewer than `STILL_READINGS`."""
 _MOVES: Final = 10
 """So many changes without a long stillness between them show that it moves."""
 
@@ -31,7 +33,7 @@ class Motions:
     """By row. A round without a value changes nothing."""
 
     def __init__(self, packed: bytes = b"") -> None:
-        self._table = np.frombuffer(packed, "<f8").reshape(5, -1).copy()
+        self._table = np.frombuffer(packed, "<f8").reshape(6, -1).copy()
 
     def packed(self) -> bytes:
         return self._table.astype("<f8").tobytes()
@@ -46,7 +48,7 @@ class Motions:
         """Takes a round's raw values. Returns whose motion has changed."""
         if more := len(values) - self._table.shape[1]:
             self._table = np.pad(self._table, ((0, 0), (0, max(more, 0))))[:, : len(values)]
-        motion, last, still, moves, lively = self._table
+        motion, last, still, moves, lively, weight = self._table
         with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
             steps = np.rint(values / resolutions)
             read = np.isfinite(steps)
@@ -55,13 +57,14 @@ class Motions:
         # The readings that stood still count once the next change comes, unless the gauge was stuck.
         kept = (1 - 1 / _MEAN_READINGS) ** np.where(motion == Motion.STUCK, 1, still + 1)
         np.copyto(lively, kept * lively + change / _MEAN_READINGS, where=moved)
+        np.copyto(weight, kept * weight + 1 - kept, where=moved)
         np.copyto(last, steps, where=read)
         still[:] = (still + read) * ~moved
         stopped = still >= STILL_READINGS
         moves[:] = (moves + moved) * ~stopped
         before = motion.copy()
         motion[moves >= _MOVES] = Motion.MOVING
-        motion[stopped & (lively >= LIVELY_STEPS)] = Motion.STUCK
+        motion[stopped & (lively >= LIVELY_STEPS * np.maximum(weight, _LEAST_WEIGHT))] = Motion.STUCK
         return np.asarray(motion != before)
 
     def reports(self, rows: NDArray[np.bool_]) -> list[tuple[int, bool]]:
