@@ -177,9 +177,9 @@ class StationSource:
                 yield from page
                 first = page[-1].round + 1
 
-    def late(self) -> Iterator[bytes]:
+    def late(self, values: bool = False) -> Iterator[bytes]:
         self.catch_up()
-        return self._pages("late", -1, self.status().late)
+        return self._pages("late/values" if values else "late", -1, self.status().late)
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         with self._reading() as client:

@@ -112,6 +112,18 @@ class Results:
         verdicts = (decode(body, Round) for body in self._source.late())
         return (each for each in verdicts if earliest <= moment(each.time, time.min) <= latest)
 
+    def late_rows(
+        self, table: tables.Table, start: When | None = None, end: When | None = None
+    ) -> Iterator[tables.Row]:
+        """As `rows`, of the late verdicts."""
+        verdicts, meanings = self.late(start, end), self.meanings()
+        if table != "values":
+            return tables.rows(verdicts, table, meanings)
+        revisions = {each.round: each.revision for each in verdicts}
+        values = (decode(body, RoundValues) for body in self._source.late(values=True))
+        chosen = (each for each in values if each.round in revisions)
+        return tables.value_rows(chosen, lambda number, channel: meanings.under(revisions[number], channel))
+
     def round_values(self, rounds: Rounds | None = None) -> Iterator[RoundValues]:
         """Every exact value that is saved, round by round."""
         parts = parts_of(self._within(rounds))
@@ -194,7 +206,7 @@ class Results:
         if table not in tables.COLUMNS:
             raise UserError(f"the tables are {', '.join(tables.COLUMNS)}; there is no {table!r}")
         if table == "values":
-            return tables.value_rows(self.round_values(rounds), self.meanings())
+            return tables.value_rows(self.round_values(rounds), self.meanings().in_round)
         if table == "revisions":
             return tables.revision_rows(self.revisions(rounds))
         if table == "events":

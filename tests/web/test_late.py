@@ -10,6 +10,7 @@ from harness.web.helpers import get, small_site
 from oddspan.cli import client
 from oddspan.errors import UserError
 from oddspan.log.decision import LACKS_REVISION, Withheld, refused
+from oddspan.log.values import Value
 from oddspan.results import Results
 
 DAY_MS = 86_400_000
@@ -66,3 +67,15 @@ def test_an_export_tells_of_late_verdicts_and_writes_them_on_request(cluster, tm
     ]
     with pytest.raises(UserError, match="--from"):
         client.export(cluster.urls[0], out, late=True, first=1)
+
+
+def test_the_values_of_late_verdicts_are_exported(cluster, tmp_path_factory):
+    verdict = decide(cluster.site, 10, values=[Value(4, 1234, None)])
+    cluster.save_late(structs.replace(verdict, clock=55, time_ms=10 * DAY_MS))
+    out, where = tmp_path_factory.mktemp("export") / "late.csv", cluster.urls[0]
+    client.export(where, out, client.TableName.values, late=True, start="1970-01-10")
+    rows = list(csv.DictReader(out.read_text("utf-8-sig").splitlines()))
+    assert [(row["time"][:10], row["sensor"], row["value"], row["values_are"]) for row in rows] == [
+        ("1970-01-10", "S6", "402.6", "raw"),
+        ("1970-01-11", "S4", "123.4", "raw"),
+    ]

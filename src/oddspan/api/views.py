@@ -134,6 +134,13 @@ class Views:
     def values(self, entry: RoundRecord) -> bytes:
         """The JSON of a `models.RoundValues`."""
         decision = Decision.decode(entry.body, explained=False)
+        return self._values(entry.round, self._times.of_record(entry.round, decision.time_ms), decision)
+
+    def late_values(self, number: int, note: Note) -> bytes:
+        """As `values`, for the late verdict that has so many before it."""
+        return self._values(number, self.pending_time(decision := verdict_of(note)), decision)
+
+    def _values(self, number: int, time: str, decision: Decision) -> bytes:
         then = self.under(decision.revision)
         channels = {channel.name: models.ChannelValues([], [], []) for channel in then._site.channels}
         for saved in sorted(values_in_roster(decision, then._site).values()):
@@ -141,9 +148,8 @@ class Views:
             channels[channel].sensors.append(then._flagged_name(saved.sensor))
             channels[channel].values.append(value)
             channels[channel].distances.append(distance)
-        time = self._times.of_record(entry.round, decision.time_ms)
         lines = [models.Line(then._site.names[sensor], *read_line(line)) for sensor, line in decision.lines]
-        return msgspec.json.encode(models.RoundValues(entry.round, time, channels, lines))
+        return msgspec.json.encode(models.RoundValues(number, time, channels, lines))
 
     def sensor_values(self, decision: Decision, sensors: Sequence[int]) -> list[models.SensorValue | None]:
         saved, head = values_of(decision), (decision.round, decision.time_ms, decision.revision)

@@ -124,8 +124,8 @@ def export(
         raise UserError(f"{out} must end in .csv, .jsonl or .parquet, or have a --format")
     if last is not None and last < first:
         raise UserError(f"--last {last} comes before --first {first}")
-    if late and table not in (None, TableName.flags, TableName.rounds, TableName.missing):
-        raise UserError("--late goes with the tables flags, rounds and missing")
+    if late and table not in (None, TableName.flags, TableName.rounds, TableName.missing, TableName.values):
+        raise UserError("--late goes with the tables flags, rounds, missing and values")
     if late and (first or last is not None):
         raise UserError("late verdicts have no round's number: choose among them with --from and --to")
     file = target(out, source)
@@ -140,7 +140,7 @@ def export(
 
     def rows() -> Iterable[tables.Row]:
         if late:
-            return tables.rows(results.late(start, end), name, results.meanings())
+            return results.late_rows(name, start, end)
         if name not in ("events", "alarms"):
             return results.rows(name, wanted)
         # An action in a standstill, or a late verdict's alarm, is far from its round: both go by their times.

@@ -44,8 +44,8 @@ class ResultSource(Protocol):
     def histograms(self, wanted: range) -> Iterator[bytes]:
         """Of a few of these rounds, as `Histograms` or a wider model. It may have none."""
 
-    def late(self) -> Iterator[bytes]:
-        """The late verdicts, in the order in which they were saved."""
+    def late(self, values: bool = False) -> Iterator[bytes]:
+        """The late verdicts, or their `values`, in the order in which they were saved."""
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         """It may leave out those before the first round, and as `/api/events` does with `open_in`."""
@@ -102,7 +102,7 @@ class RunSource:
         """Of a file that earlier releases did not write."""
         return self._lines(what) if (self._folder / RUN_FILES[what]).exists() else iter(())
 
-    def late(self) -> Iterator[bytes]:
+    def late(self, values: bool = False) -> Iterator[bytes]:
         """In a run one station judges every round, and in order."""
         return iter(())
 

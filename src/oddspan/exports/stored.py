@@ -105,12 +105,12 @@ class StoreSource:
     def histograms(self, wanted: range) -> Iterator[bytes]:
         return map(self._views.round_view, self._entries(with_histograms(wanted)))
 
-    def late(self) -> Iterator[bytes]:
+    def late(self, values: bool = False) -> Iterator[bytes]:
         with self._reading():
             for first in range(0, self._reader.late_count(), _PAGE):
                 for number, note in enumerate(self._reader.late(first, _PAGE), first):
                     if note.number < self._tip.notes:
-                        yield whole(self._views.late(number, note))
+                        yield whole((self._views.late_values if values else self._views.late)(number, note))
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         with self._index() as index:

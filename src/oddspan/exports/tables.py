@@ -114,10 +114,11 @@ def _flags(verdict: Verdict) -> Iterator[Row]:
             yield breach.limit, None, sensor, None, None, None
 
 
-def value_rows(rounds: Iterable[RoundValues], meanings: Meanings) -> Iterator[Row]:
+def value_rows(rounds: Iterable[RoundValues], meaning: Callable[[int, str], str | None]) -> Iterator[Row]:
+    """`meaning` gives a channel's `values_are` in a round."""
     for each in rounds:
         for name, channel in each.channels.items():
-            are = meanings.in_round(each.round, name)
+            are = meaning(each.round, name)
             for columns in zip(channel.sensors, channel.values, channel.distances, strict=True):
                 yield each.round, each.time, name, *columns, are
 

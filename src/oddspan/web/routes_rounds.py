@@ -1,19 +1,29 @@
 """Rounds: one at a time, in pages, as a stream, while they are pending, and when they are late."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import aclosing
 from dataclasses import replace
 from datetime import UTC, datetime
-from functools import cache
+from functools import cache, partial
 from typing import Annotated, Any, Final
 
 from fastapi import APIRouter, Header, HTTPException, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from oddspan.api.long import Body, Long
-from oddspan.api.models import PendingRound, Problem, RangedRound, Round, RoundView, Status, Tally
+from oddspan.api.models import (
+    PendingRound,
+    Problem,
+    RangedRound,
+    Round,
+    RoundValues,
+    RoundView,
+    Status,
+    Tally,
+)
 from oddspan.api.periods import NEVER_MS
+from oddspan.log.record import Note
 from oddspan.web.access import is_still_admitted
 from oddspan.web.pages import JsonPage, streamed
 from oddspan.web.rendered import PAGE_BYTES, RenderedRounds, size_of
@@ -24,6 +34,7 @@ router = APIRouter(prefix="/api")
 MAX_PAGE: Final = 1000
 _LATE_AT_ONCE: Final = 250
 After = Annotated[int, Query(ge=-1, description="The last round that the client has; -1 for none")]
+AfterLate = Annotated[int, Query(ge=-1, description="The `round` of the last that the client has")]
 Limit = Annotated[int, Query(ge=0, description="At most 1,000 are given, and fewer if they pass 8 MiB")]
 AsRanges = Annotated[bool, Query(description="Give each list of sensors as ranges, as in a RangedRound")]
 NOT_SAVED: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "Not saved"}}
@@ -53,7 +64,7 @@ async def rounds(
 @router.get("/late", response_model=list[Round] | list[RangedRound])
 async def late(
     station: Station,
-    after: Annotated[int, Query(ge=-1, description="The `round` of the last that the client has")] = -1,
+    after: AfterLate = -1,
     limit: Limit = 100,
     ranges: AsRanges = False,
 ) -> Response:
@@ -62,6 +73,18 @@ async def late(
     Here `round` counts the late verdicts from 0. `time`, `clock` and `tick` say which readings each is of.
     A page may be short; only an empty one means that there are no more.
     """
+    return await _late_page(station, after, limit, partial(station.views.late, ranges=ranges))
+
+
+@router.get("/late/values", response_model=list[RoundValues])
+async def late_values(station: Station, after: AfterLate = -1, limit: Limit = 100) -> Response:
+    """Every exact value that those verdicts hold, in the same order and with the same `round`."""
+    return await _late_page(station, after, limit, station.views.late_values)
+
+
+async def _late_page(
+    station: WebService, after: int, limit: int, view: Callable[[int, Note], Body]
+) -> Response:
     station.require_serving()
     if station.backend.status().late <= after + 1:
         await station.catch_up()
@@ -70,7 +93,7 @@ async def late(
     def render() -> Iterator[Body]:
         for first in numbers[::_LATE_AT_ONCE]:
             notes = station.backend.late(first, min(_LATE_AT_ONCE, numbers.stop - first))
-            yield from (station.views.late(number, note, ranges) for number, note in enumerate(notes, first))
+            yield from (view(number, note) for number, note in enumerate(notes, first))
 
     return JsonPage(await asyncio.to_thread(_one_page, render()))
 
