@@ -105,7 +105,9 @@ class ByWebhook:
     def rises(self):
         """The severities with which that was."""
         told = (change for each in list(self.hook.accepted) for change in each["changes"])
-        return {each["severity"] for each in told if each["change"].endswith("raised")}
+        return {
+            each["severity"] for each in told if each["change"].endswith("raised") and not each["shelved"]
+        }
 
     def open(self):
         """Those of the ids for which somebody is still being called."""

@@ -102,6 +102,14 @@ def test_a_page_under_another_id_than_the_logs_ends_with_its_alarm(tmp_path, pag
         eventually(lambda: not (pager.open() or pager.calling()))
 
 
+def test_an_alarm_that_rose_under_a_shelf_pages_when_that_ends(tmp_path, pager):
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers={4: (4026, 50)}, times=3)
+        eventually(lambda: pager.open() and post(cluster.urls[0], "shelve", seconds=300).is_success)
+        cluster.save(outliers={4: (9000, 5000)}, times=12)
+        eventually(lambda: len(pager.rises()) == 2)
+
+
 def test_a_paged_alarm_that_no_saved_round_raises_can_be_acknowledged(tmp_path, pager):
     with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         cluster.pending += [decide(site, number, [4]) for number in range(3)]
@@ -215,6 +223,8 @@ def test_late_verdicts_that_wait_at_a_survivor_page_each_rise(tmp_path, pager):
         cluster.pending_late += [LateVerdict(3, late(cluster, tick, {4: (4026, 50)})) for tick in range(3)]
         eventually(lambda: (pager.paged(), pager.rises()) == ({ALARM}, {1}))
         assert [each["late"] for each in get(f"{cluster.urls[0]}/api/pending/alarms")] == [True]
+        cluster.pending_late += [LateVerdict(3, late(cluster, n, {4: (9000, 5000)})) for n in range(3, 6)]
+        eventually(lambda: len(pager.rises()) == 2)
 
 
 def test_the_first_alarm_of_a_long_queue_does_not_wait_for_its_end(tmp_path, pager, monkeypatch):
