@@ -17,7 +17,7 @@ from harness.processes import assert_refused, oddspan, until
 from harness.sites import random_site
 from harness.web import dashboard, pagers
 from harness.web.alarms import post
-from harness.web.fake import decide, served
+from harness.web.fake import decide, decide_exactly, served
 from harness.web.helpers import http, small_site
 from harness.web.pagers import ALERTMANAGER, Manager
 from oddspan import Remote
@@ -63,6 +63,15 @@ def test_an_alert_says_what_and_where_and_a_worse_reading_is_a_new_one(manager, 
         assert first["annotations"].items() >= told.items()
         cluster.save(outliers={4: (9000, 5000)}, times=3)
         until(lambda: [each["annotations"]["value"] for each in manager.firing()] == ["900"])
+
+
+def test_a_limits_alert_names_the_sensor_that_has_just_passed_it_and_not_the_furthest(manager, tmp_path):
+    site = random_site(tmp_path / "site", sensors=8, channels={"cables": {"high_high": 1000}})
+    with served(site, tmp_path, alertmanagers=[manager.url]) as cluster:
+        for number, second in enumerate((0, 2000)):
+            cluster.save(decide_exactly(site, number, [0, 9000, second, 0, 0, 0, 0, 0]))
+        (alert,) = until(lambda: [each for each in manager.firing() if each["labels"]["round"] == "1"])
+        assert alert["labels"]["sensor"] == site.names[2]
 
 
 def test_another_station_resolves_what_a_dead_leader_sent_and_refills_a_restarted_manager(

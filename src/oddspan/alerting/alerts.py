@@ -48,10 +48,10 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
         if again := alarm.beyond or alarm.escalated:
             round, time = again.round, again.time
         reading = alarm.escalated.reading if alarm.escalated else reading
-    sensors, place, furthest = alarm.sensors, alarm.place, alarm.beyond.furthest if alarm.beyond else None
+    sensors, place, newest = alarm.sensors, alarm.place, alarm.beyond.newest if alarm.beyond else None
     names = ", ".join(sensors.names[:_NAMED])
     names += f" and {sensors.count - _NAMED:,} more" if sensors.count > _NAMED else ""
-    shown = furthest or reading
+    shown = newest or reading
     unit = alarm.settings.unit if alarm.settings else ""
     value = f"{shown.value:.12g} {unit}".strip() if shown else ""
     condition = _CONDITIONS[alarm.kind].format(alarm.channel)
