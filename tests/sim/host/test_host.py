@@ -207,6 +207,26 @@ def test_a_restarted_cluster_plays_no_round_again_and_a_host_far_behind_jumps(tm
     asyncio.run(main())
 
 
+def test_a_host_that_is_stopped_amid_its_answers_stays_until_the_round_has_its_verdict(tmp_path, cluster):
+    site = random_site(tmp_path / "site", sensors=120, gateways=2, rounds=100, loss=0)
+    cluster = with_hosts(cluster, 1, speed=10)
+
+    async def main():
+        async with desk_of(cluster, site) as station:
+            host, receive = asyncio.create_task(serve(cluster, site, 0)), station.desk.receive
+
+            def stopping(peer, report, now_s):
+                if report.told and not host.cancelling():
+                    host.cancel()
+                return receive(peer, report, now_s)
+
+            station.desk.receive = stopping
+            await until(host.done)
+            return station.decisions
+
+    assert [each.status for each in asyncio.run(main())][:1] == ["complete"]
+
+
 def test_the_lower_term_takes_the_round_over_when_the_higher_one_goes(tmp_path, cluster):
     site = random_site(tmp_path / "site", "star", 10, rounds=3000, loss=0)
     cluster = with_hosts(cluster, 1, speed=100)

@@ -33,6 +33,7 @@ from msgspec import structs
 
 from oddspan.errors import DecodeError, UserError
 from oddspan.mesh.radio import SLOTS_PER_SECOND
+from oddspan.mesh.wire import Finish
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.transport import beats_of, stretch
 from oddspan.port.client import PortClient
@@ -110,6 +111,8 @@ class PacedHost(Host):
         self._met: set[int] = set()
         self._lived = self._booted = 0
         """The slot before which neighbours heard earlier lives, and the one in which this life began."""
+        self._finished = -1
+        """The last round whose verdict it has heard of."""
         self._report_due_s = self._saved_s = -math.inf
         self._stage, self._began_s = (-1, False), 0.0
         self._saving: asyncio.Future[None] | None = None
@@ -276,11 +279,24 @@ class PacedHost(Host):
                     self._world = replace(self._medium.world, flash=self._medium.flash())
                     self._changes = [*self._medium.changes]
                     await self._start(max(self._clock(), self._medium.now + 1))
+        except asyncio.CancelledError:
+            with suppress(NewLogError):
+                while self._owes_answers:
+                    await self._change(self._step())
+            raise
         finally:
             if self._saving:
                 await asyncio.wait([self._saving])
             if self._running and self._medium.now:
                 self._checkpoints.save(self._snapshot())
+
+    @property
+    def _owes_answers(self) -> bool:
+        """A round is played again only if no station has an Answer to it. So a stop awaits its verdict."""
+        if not (self._running and self._client.voice) or self._medium.finished:
+            return False
+        present = self._medium.now // self._world.round_slots
+        return present > self._finished and any(each.round == present for each in self._client.repeated)
 
     def _snapshot(self) -> Checkpoint:
         digests = self._history.digests[: self._share.site.revision + 1]
@@ -501,6 +517,8 @@ class PacedHost(Host):
         for word in self._client.take_words():
             if word[2].round == present or word in new:
                 self._medium.deliver(*word)
+            if isinstance(word[2], Finish):
+                self._finished = max(self._finished, word[2].round)
 
     def _repeat(self, station: str, revisions: list[SiteRevision]) -> None:
         """Tell one station where it stands."""
