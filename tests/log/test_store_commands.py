@@ -184,6 +184,7 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
     tmp_path, capsys, answering, hears, refusal
 ):
     site = random_site(tmp_path / "site", sensors=10)
+    (site.folder / "sensors.csv").write_text("half edited")  # It needs only the length of a round.
     identity = Identity("log", 0, site.fingerprint, ("a", "b", "c"))
     beat = Heartbeat(identity, ReplicaReport(State(3, LogHead(7)), Role.FOLLOWER, 1, None), hears=hears)
 

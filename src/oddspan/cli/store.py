@@ -61,11 +61,11 @@ def replace_station(
     from oddspan.log.tools import prepare_replacement, unproved
     from oddspan.net.config import load_cluster
     from oddspan.runtime.files import exclusive
-    from oddspan.site.load import load_site
+    from oddspan.site.load import load_settings
 
     config = load_cluster(cluster, site=site, keys=keys)
     folder = data or config.folder(config.station(name).name)
-    round_slots = load_site(Path(config.site), need_readings=False).round_slots
+    round_slots = load_settings(Path(config.site)).round_slots
     with (
         exclusive(folder),
         asyncio.Runner() as runner,
