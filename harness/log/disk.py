@@ -156,6 +156,9 @@ class FakeStore:
     def check_small_tables(self):
         pass
 
+    def rebuild(self):
+        return None
+
     def set_aside(self):
         self.disk.set_aside += 1
         self.disk.restore(Image())

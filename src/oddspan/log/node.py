@@ -7,7 +7,8 @@ If a write fails the station *stalls*: it keeps that write, tries it again, and 
 except that it tells its peers why, answers those that recover with its last synced state, offers its pending
 rounds, and may stand in as conductor. A store that can only be read at a start stalls it in the same way. One
 whose files were changed under it is opened again, and one whose structure is damaged is set aside first.
-Each of these is just another start.
+Unless the others have a whole copy, its sound records then go into a new one. Each of these is just another
+start.
 """
 
 import secrets
@@ -55,7 +56,7 @@ MAX_LAG_S: Final = 10.0
 SLOW_S: Final = 1.0
 """An action waits for several of the leader's writes. A smaller lag is not worth a failover."""
 _STALLING: Final = "this station takes no part, and keeps trying"
-_REPLACING: Final = "it will be set aside, and the log copied from the other stations"
+_REPLACING: Final = "it will be set aside, and what it lacks copied from the other stations"
 _REOPENING: Final = "this station starts again from what is in its folder"
 _REPLACED: Final = (
     "is from before `oddspan replace-station` gave this station another disk, and may hold other rounds."
@@ -64,6 +65,14 @@ _REPLACED: Final = (
 
 
 _Sends = list[tuple[int, Message]]
+
+
+class _CopiedStoreError(BrokenStoreError):
+    """Another station has a whole copy."""
+
+
+class _NeededStoreError(BrokenStoreError):
+    """It is asked for records that no other station may have. Kept as it is, it can still give some."""
 
 
 class Ready(NamedTuple):
@@ -112,6 +121,8 @@ class ReplicaNode:
         self._dating_s = float("inf")
         """Since when decisions have waited for sightings."""
         self._open = False
+        self._may_rebuild = True
+        """Unless that has failed for this file."""
         # Until the store is first open, these only remember what to tell the peers.
         self._replica = Replica(self._names.index(name), len(self._names), State(), 0)
         self._members = Membership(self._replica, self._names, None, Disks(), 0)
@@ -246,7 +257,7 @@ class ReplicaNode:
         try:
             if isinstance(error, BrokenStoreError):
                 self._damage.report(f"{self._store.path}: {error}", _REPLACING)
-                self._store.set_aside()
+                self._replace_file(error)
             elif isinstance(error, DisplacedStoreError):
                 self._damage.report(f"{self._store.path.parent}: {error}", _REOPENING)
                 self._store.close()
@@ -256,6 +267,18 @@ class ReplicaNode:
         except StoreError as further:
             self._stall.report(failed_write(self._store.path, further), _STALLING)
 
+    def _replace_file(self, error: BrokenStoreError) -> None:
+        self._may_rebuild = False
+        if isinstance(error, _NeededStoreError):
+            self._retry_s = float("-inf")  # The request is still queued.
+        if not isinstance(error, _CopiedStoreError) and (missing := self._store.rebuild()) is not None:
+            self._complaints.extend(missing)
+        elif isinstance(error, _NeededStoreError):
+            return
+        else:
+            self._store.set_aside()
+        self._may_rebuild = True
+
     def _work(self, now_s: float, early: Callable[[str, Message], None] | None) -> _Sends:
         replica, election, members, repair = self._replica, self._election, self._members, self._repair
         sends: _Sends = []
@@ -263,6 +286,10 @@ class ReplicaNode:
             peer, message = self._messages.popleft()
             if (reply := self._take(peer, message, now_s)) is not None:
                 sends.append((peer, reply))
+            is_needed = isinstance(message, Fetch | RepairRequest) and not election.voters
+            if is_needed and repair.transfer.broken and self._may_rebuild:
+                self._messages.appendleft((peer, message))  # Or sound records would be given up as damaged.
+                raise _NeededStoreError(repair.transfer.broken)
         if early and replica.unstored:
             for peer, request in repair.transfer.requests(replica.state.saved, election.beats, now_s):
                 early(self._names[peer], request)
@@ -452,7 +479,7 @@ class ReplicaNode:
         else:
             self._blindness.end()
         if self._repair.may_set_aside(now_s) and not self._queue.forecast:
-            raise BrokenStoreError(transfer.broken)
+            raise _CopiedStoreError(transfer.broken)
 
     def _beat(self, peer: int) -> Heartbeat:
         election, theirs = self._election, self._election.beats.get(peer)

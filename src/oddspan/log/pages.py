@@ -4,18 +4,19 @@ This follows SQLite's published file format. Nothing here is trusted: a row coun
 """
 
 import os
+import re
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from oddspan.log.file_identity import WAL
+from oddspan.log.wal import PAGE_BYTES, frames
 
-PAGE_BYTES: Final = 16384
-"""A page of 4 KiB holds two typical rounds and wastes a quarter of itself."""
 _TABLE_LEAF: Final = b"\x0d"
-_WAL_HEADER_BYTES: Final = 32
-_FRAME_HEADER_BYTES: Final = 24
+_META_PAGE: Final = 2
+"""It is the first table that a store makes."""
+_META_ROW: Final = re.compile(rb"(?=\x04..\x4c|\x05...\x4c)", re.DOTALL)
+"""The header of three columns, of which the last is a digest."""
 _MOST_LOCAL_BYTES: Final = PAGE_BYTES - 35
 _LEAST_LOCAL_BYTES: Final = (PAGE_BYTES - 12) * 32 // 255 - 23
 
@@ -24,37 +25,56 @@ Row = tuple[int, list[bytes]]
 _Page = Callable[[int], bytes]
 
 
-def rows(path: Path, wanted: Callable[[Row], bool]) -> Iterator[Row]:
-    """Those of each page whose first row is `wanted`. Call it only while the store is closed."""
-    logged = _logged_pages(Path(f"{path}{WAL}"))
+def rows(path: Path, wanted: Callable[[Row], bool], superseded: bool = False) -> Iterator[Row]:
+    """Those of each page whose first row is `wanted`. Call it only while the store is closed.
+
+    With `superseded`, earlier versions of the pages count too, and come first.
+    """
+    logged = _logged_pages(path)
     with path.open("rb", buffering=0) as file:
 
+        def versions(number: int) -> Iterator[bytes]:
+            with suppress(OSError):
+                yield os.pread(file.fileno(), PAGE_BYTES, (number - 1) * PAGE_BYTES)
+            yield from logged.get(number, ())
+
         def page(number: int) -> bytes:
-            return logged.get(number) or os.pread(file.fileno(), PAGE_BYTES, (number - 1) * PAGE_BYTES)
+            return b"".join([*versions(number)][-1:])
 
         for number in sorted({*range(1, path.stat().st_size // PAGE_BYTES + 1), *logged}):
-            with suppress(OSError):
-                found = _leaf_rows(page(number), page)
+            for leaf in versions(number) if superseded else [page(number)]:
+                found = _leaf_rows(leaf, page)
                 if (first := next(found, None)) and wanted(first):
                     yield first
                     yield from found
 
 
-def _logged_pages(path: Path) -> dict[int, bytes]:
-    """The latest version of each page in the write-ahead log."""
-    pages = {}
+def meta_rows(path: Path) -> Iterator[list[bytes]]:
+    """Whatever looks like a row of `meta`, in each version of its page. It needs no header of that page."""
+    versions = _logged_pages(path).get(_META_PAGE, [])
     with suppress(OSError), path.open("rb") as file:
-        salt = file.read(_WAL_HEADER_BYTES)[16:24]
-        while frame := file.read(_FRAME_HEADER_BYTES + PAGE_BYTES):
-            if frame[8:16] == salt and (number := int.from_bytes(frame[:4])):
-                pages[number] = frame[_FRAME_HEADER_BYTES:]
+        versions.insert(0, os.pread(file.fileno(), PAGE_BYTES, (_META_PAGE - 1) * PAGE_BYTES))
+    for page in versions:
+        for header in _META_ROW.finditer(page):
+            with suppress(IndexError):
+                if len(columns := _columns(page[header.start() :])) == 3:
+                    yield columns
+
+
+def _logged_pages(path: Path) -> dict[int, list[bytes]]:
+    """Each page's versions in the write-ahead log."""
+    pages: dict[int, list[bytes]] = {}
+    with suppress(OSError):
+        for frame in frames(path):
+            if frame.number:
+                pages.setdefault(frame.number, []).append(frame.page)
     return pages
 
 
 def _leaf_rows(leaf: bytes, page: _Page) -> Iterator[Row]:
     cells = int.from_bytes(leaf[3:5]) if leaf.startswith(_TABLE_LEAF) else 0
     for pointer in range(8, min(8 + 2 * cells, PAGE_BYTES), 2):
-        with suppress(IndexError, OSError):
+        with suppress(IndexError):
             size, at = _varint(leaf, int.from_bytes(leaf[pointer : pointer + 2]))
             key, at = _varint(leaf, at)
             yield key, _columns(_payload(leaf[at:], size, page))[1:]
@@ -79,7 +99,7 @@ def _columns(payload: bytes) -> list[bytes]:
     while at < header_bytes:
         kind, at = _varint(payload, at)
         size = (kind - 12) // 2 if kind >= 12 else (0, 1, 2, 3, 4, 6, 8, 8, 0, 0)[kind]
-        columns.append(payload[start : start + size])
+        columns.append(b"\1" if kind == 9 else payload[start : start + size])
         start += size
     return columns
 

@@ -50,14 +50,26 @@ _NUMBERED: Final = "pending"
 """These two go into a draft's digest. An earlier release stored its round, its merit and its body."""
 
 
+def create(db: sqlite3.Connection) -> None:
+    for statement in SCHEMA:
+        db.execute(statement)
+    set_meta(db, "version", VERSION)
+
+
 def read_meta(db: sqlite3.Connection, key: str, kind: type[T], absent: T | None = None) -> T:
     rows = db.execute("SELECT value, digest FROM meta WHERE key = ?", (key,)).fetchall()
-    if not rows and absent is not None:
+    if not rows and absent is not None and _has_sound_keys(db):
         return absent
     for value, digest in rows:
         if digest == digest_of(key, value):
             return msgspec.msgpack.decode(value, type=kind)
     raise BrokenStoreError(f"the record of {key!r} is damaged")
+
+
+def _has_sound_keys(db: sqlite3.Connection) -> bool:
+    """Otherwise a row that seems absent may only have a damaged key. The state can be large."""
+    rows = db.execute("SELECT key, value, digest FROM meta WHERE key IS NOT 'state'").fetchall()
+    return all(digest == digest_of(key, value) for key, value, digest in rows)
 
 
 def set_meta(db: sqlite3.Connection, key: str, value: object) -> None:

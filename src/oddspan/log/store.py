@@ -6,6 +6,7 @@
 import itertools
 import logging
 import os
+import shutil
 import sqlite3
 import threading
 from collections.abc import Iterator, Sequence
@@ -18,7 +19,7 @@ import msgspec
 from msgspec import structs
 
 from oddspan.errors import UserError
-from oddspan.log import pages
+from oddspan.log import pages, wal
 from oddspan.log.database import (
     FILE,
     BrokenStoreError,
@@ -31,7 +32,8 @@ from oddspan.log.database import (
 from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft
 from oddspan.log.file_identity import WAL, FileIdentity
-from oddspan.log.reader import Complain, StoreReader
+from oddspan.log.reader import Complain, Span, StoreReader
+from oddspan.log.rebuild import rebuild
 from oddspan.log.record import (
     Identity,
     LogHead,
@@ -43,10 +45,9 @@ from oddspan.log.record import (
 from oddspan.log.replica import State
 from oddspan.log.schema import (
     QUEUED,
-    SCHEMA,
     TABLES,
-    VERSION,
     check_format,
+    create,
     drop_damaged_drafts,
     holds_draft,
     insert_records,
@@ -66,6 +67,7 @@ log = logging.getLogger(__name__)
 UNFINISHED: Final = "is from a `replace-station --accept-loss` that did not finish: repeat that command"
 _MIXED_ROWS: Final = 2000
 """Only the write-ahead log outlasts an overwritten main file, and it holds the last rows, not the first."""
+_REBUILDING: Final = ".rebuilding"
 _OVERWRITTEN: Final = "something else has written to it"
 
 
@@ -143,8 +145,10 @@ class Store(StoreReader):
         with self._turn, translated():
             self.close()
             self.path.parent.mkdir(parents=True, exist_ok=True)
+            if wal.is_cut_short(self.path):  # SQLite would write over what it has cut off.
+                raise BrokenStoreError(wal.CUT_SHORT)
             self._db = db = connect(self.path, "rwc")
-            db.execute(f"PRAGMA page_size = {pages.PAGE_BYTES}")
+            db.execute(f"PRAGMA page_size = {wal.PAGE_BYTES}")
             db.execute("PRAGMA journal_mode = WAL")
             db.execute("PRAGMA synchronous = FULL")
             db.execute("PRAGMA fullfsync = ON")
@@ -153,9 +157,7 @@ class Store(StoreReader):
             db.execute(f"PRAGMA journal_size_limit = {64 << 20}")
             if db.execute("PRAGMA page_count").fetchone()[0] <= 1:
                 with self._transaction():
-                    for statement in SCHEMA:
-                        db.execute(statement)
-                    set_meta(db, "version", VERSION)
+                    create(db)
                     set_head(db, None, State(lost=True))
                 sync(self.path.parent)
                 sync(self.path.parent.parent)
@@ -311,6 +313,29 @@ class Store(StoreReader):
         origin = next((row[1][0] for row in rows if is_first_round(row)), None)
         drafts = (stored_draft(*row[1]) for row in rows if is_draft(row))
         return origin, sorted(drafts, key=lambda draft: draft.position)
+
+    def rebuild(self) -> list[Span] | None:
+        """Sets a broken file aside, and puts one with its sound records, but no queue, in its place.
+
+        Returns where records are missing. If too little is left, it returns None and moves nothing.
+        """
+        self.close()
+        folder = self.path.parent / _REBUILDING
+        shutil.rmtree(folder, ignore_errors=True)
+        try:
+            with translated():
+                if not self.path.exists():
+                    return None
+                folder.mkdir()
+                is_current = not (self._suspect or wal.is_cut_short(self.path))
+                if (missing := rebuild(self.path, folder / FILE, is_current)) is not None:
+                    self.set_aside()
+                    (folder / FILE).rename(self.path)
+                    sync(self.path.parent)
+                    log.warning("%s was made anew from its sound records", self.path)
+                return missing
+        finally:
+            shutil.rmtree(folder, ignore_errors=True)
 
     def set_aside(self) -> None:
         """Moves the files into a new subfolder, where they stay until an operator deletes them."""

@@ -13,6 +13,7 @@ from typing import Final, get_args
 from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.log import wal
 from oddspan.log.database import (
     FILE,
     BrokenStoreError,
@@ -72,6 +73,8 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
         raise UserError(f"{folder} is not a station's folder or a backup: it has no {FILE}")
     saved, faults, late = LogHead(), [], 0
     try:
+        with translated():
+            faults += [wal.CUT_SHORT] * wal.is_cut_short(reader.path)
         identity, state = reader.head()
         if identity is None:
             raise UserError(f"{folder} holds no log: its station has not yet had a copy from another")
@@ -130,6 +133,8 @@ def backup(folder: Path, target: Path, progress: Progress = lambda done, total: 
     if target.exists() and (not target.is_dir() or {*target.iterdir()} - {*target.glob(f"{_PARTIAL}*")}):
         raise UserError(f"{target} exists, and is not an empty folder")
     with exclusive(target), _afresh(target) as partial, _refusing(f"cannot back up {folder}"):
+        if wal.is_cut_short(folder / FILE):
+            raise UserError(f"{folder} is damaged, so back up another station: {wal.CUT_SHORT}")
         copy = Path(partial, FILE)
         with closing(connect(copy, "rwc")) as db:
             with reading(folder / FILE) as source:
