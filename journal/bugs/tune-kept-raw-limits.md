@@ -14,4 +14,4 @@ names any limit that a sound gauge will pass. [`tune` backtests what it writes](
 
 **Test.** `test_limits_that_tune_wrote_for_raw_values_do_not_outlast_the_baselines`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The comment was at first lost in an inline table, as a model testing the fix found. Such a table now becomes an ordinary one.

@@ -157,16 +157,33 @@ def test_a_changed_slope_counts_among_the_moves_of_a_new_baseline(calibrated, tm
     assert name == "S9" and abs(float(move)) == pytest.approx(2 * swing, rel=0.15)
 
 
-def test_a_gauge_that_a_revision_replaces_is_fitted_to_its_own_readings(calibrated, tmp_path):
+@pytest.mark.parametrize(("at", "spell", "step"), [(7000, "0 to 6,999", 0), (3, "3 to 11,519", 500)])
+def test_a_gauge_that_a_revision_replaces_is_fitted_to_its_own_readings(
+    calibrated, tmp_path, at, spell, step
+):
     hangers = Hangers(rounds=4 * 2880)
-    hangers.strain[2880:, 3] += 500
+    hangers.strain[at:, 3] += 500
     hangers.write(tmp_path)
-    edit_site(tmp_path, tmp_path / "revisions/2880", sensors=with_cells("zero", S3=500))
-    assert error_at(8, calibrated(None)[0], hangers)[3] < 1
+    edit_site(tmp_path, tmp_path / f"revisions/{at}", sensors=with_cells("zero", S3=500))
+    site, said = calibrated(None)
+    hangers.zero[3] += step
+    assert error_at(8, site, hangers)[3] < 1 and line(said, "longest spell").endswith(f": S3 ({spell}).")
 
 
-def test_limits_that_tune_wrote_for_raw_values_do_not_outlast_the_baselines(calibrated, tmp_path, capsys):
+@pytest.mark.parametrize(
+    "form",
+    [
+        "[channels.hangers]\nresolution = 0.1\nk = 3",
+        "[channels]\nhangers = {resolution = 0.1, k = 3}",
+        "channels = {hangers = {resolution = 0.1, k = 3}}\nname = 'A'",
+        "channels.hangers.resolution = 0.1\nchannels.hangers.k = 3",
+    ],
+)
+def test_limits_that_tune_wrote_for_raw_values_do_not_outlast_the_baselines(
+    calibrated, tmp_path, capsys, form
+):
     Hangers().write(tmp_path)
+    (tmp_path / "site.toml").write_text(form)
     tuning.tune(tmp_path, out=tmp_path / "site.toml")
     assert "every sound gauge will now read about 0, which is beyond low" in calibrated(None)[1]
     tuning.tune(tmp_path, out=tmp_path / "site.toml")

@@ -120,10 +120,10 @@ def test_a_limit_alarm_names_its_limit_and_furthest_sensor_and_can_be_reset(tmp_
             cluster.save(decide_exactly(site, number, [150, 300, *[0] * 38] if number < 3 else [7] * 40))
         page, log = visit(f"{cluster.urls[0]}/#sensor=S1"), visit(f"{cluster.urls[0]}/#tab=log")
         for part in alarms(page, "new"), log.locator("#list"):
-            expect(part).to_contain_text("2 sensors beyond a limit of cables")
+            expect(part).to_contain_text(re.compile("2 sensors (that had been )?beyond a limit of cables"))
             expect(part).to_contain_text(
                 re.compile(r"2 sensors above high \(100 kN\); furthest S1 at 300 kN")
             )
         expect(page.locator("#history")).to_contain_text("Limit alarm raised in round 2")
-        send_note(page, "Reset 2 sensors beyond a limit of cables", "A convoy")
+        send_note(page, "Reset 2 sensors that had been beyond a limit of cables", "A convoy")
         expect(alarms(page, "new")).to_have_count(0)

@@ -67,3 +67,20 @@ def test_the_question_for_a_token_can_be_put_off(tmp_path, visit):
         page.fill("#token", TOKEN)
         page.press("#token", "Enter")
         dashboard.expect_round(page, 0)
+
+
+def test_a_limit_alarm_is_shown_by_the_sensors_that_are_beyond_now(tmp_path, visit):
+    site = dashboard.small_site(tmp_path, channels={"cables": {"k": 3, "threshold": 50, "high": 100}})
+    with served(site, tmp_path) as cluster:
+        for number in range(40):
+            convoy, crack = 120 * (number < 5), 300 * (number >= 20)
+            cluster.save(decide_exactly(site, number, [convoy] * 9 + [0] * 30 + [crack]))
+        page = visit(f"{cluster.urls[0]}/#sensor=S39")
+        row = alarms(page, "new").filter(has_text="S39 beyond a limit of cables")
+        expect(row).to_contain_text(re.compile("Now 1 sensor above high .*furthest S39.*9 others are back"))
+        expect(page.locator("#why")).to_contain_text("It also read 300, beyond the limit high = 100")
+        expect(page.locator("#history")).to_contain_text(
+            re.compile("in round 2 .*for this sensor in round 22")
+        )
+        page.goto(f"{cluster.urls[0]}/#sensor=S0")
+        expect(page.locator("#sensor-title")).to_have_text("S0")

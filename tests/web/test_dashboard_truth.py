@@ -109,7 +109,7 @@ def test_a_shelf_says_how_far_it_reaches_and_a_colleagues_newer_one_is_spared(cl
     cluster.save(outliers=[3], times=3)
     page = visit(cluster.urls[0])
     send_note(page, "Shelve S3", "Painting")
-    expect(page.locator("#note-effect")).to_contain_text("every outlier alarm of its sensor")
+    expect(page.locator("#note-effect")).to_contain_text("If it gets worse meanwhile, that pages then")
     page.get_by_role("button", name="Unshelve S3").click()
     post(cluster, "alarms/shelve", alarms=["outlier-3-2"], seconds=86_400).raise_for_status()
     page.click("#note-send")

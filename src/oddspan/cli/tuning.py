@@ -91,6 +91,7 @@ def calibrate(
             rounds = _sound_rounds(site, sound_from, sound_to, site.rounds - 1) or range(site.rounds)
             fits, hours = calibration.calibrate(site, rounds, channels), len(rounds) * site.interval_s / 3600
             basis = f"Fitted to rounds {rounds[0]:,} to {rounds[-1]:,}: {hours:,.1f} hours."
+            basis += _shorter_periods(site, np.flatnonzero(np.isin(site.channel_of, channels)), rounds)
         if not any(len(fit.sensors) for fit in fits):
             raise UserError(f"there is nothing to go by in these channels. {basis}")
         calibration.write_roster(site, fits, out)
@@ -99,6 +100,22 @@ def calibrate(
     for fit in fits:
         print(_heading(fit.channel), *(f"  {line}" for line in _fit_lines(fit, site)), sep="\n")
     print(f"\nWrote {out}. It takes effect as the site's sensors.csv, in a cluster by `oddspan revise`.")
+
+
+def _shorter_periods(site: "Site", sensors: "NDArray[np.int64]", rounds: range) -> str:
+    from oddspan.site.calibrate import periods_of
+
+    labels = {
+        sensor: f"{site.names[sensor]} ({start:,} to {stop - 1:,})"
+        for sensor, start, stop in zip(
+            sensors.tolist(), *periods_of(site, sensors, rounds).tolist(), strict=True
+        )
+        if stop - start < len(rounds)
+    }
+    words = (
+        "\nA revision changes the baselines of these, so each goes by its longest spell of rounds with one"
+    )
+    return f"{words}: {listed(list(labels), labels, NAMED)}." if labels else ""
 
 
 def _learned(results: "Results", site: "Site") -> tuple["NDArray[np.int64]", "Lines", str]:

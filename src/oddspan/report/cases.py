@@ -109,6 +109,10 @@ class Case:
         return [each for each in self.events if each.alarm == self.rises[-1].alarm][-1]
 
     @property
+    def disproved(self) -> bool:
+        return self.latest.disproved
+
+    @property
     def shelved(self) -> bool:
         return self.latest.shelved
 
@@ -223,7 +227,7 @@ def _gravity(case: Case) -> tuple[float | str, ...]:
     Among equals the order is the dashboard's: new, standing, shelved, and then the newest first.
     """
     kind = _GRAVER_KINDS.get(case.worst.kind, 0) - case.slight
-    doubt = bool(case.cleared), not kind, bool(case.awaits_reset), case.uncertain
+    doubt = bool(case.cleared), case.disproved, not kind, bool(case.awaits_reset), case.uncertain
     heed = case.shelved, case.acknowledged
     return *doubt, -kind, -case.thresholds, *heed, -case.since.round, case.since.alarm
 

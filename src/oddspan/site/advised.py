@@ -16,26 +16,41 @@ FITTED_TO: Final = "# by oddspan tune, for "
 def advised_files(site: Site, advice: Advice) -> SiteFiles:
     """The site's own, with these settings. Comments, other settings and limits that still hold stay."""
     import tomlkit
+    from tomlkit.items import InlineTable
 
     def own_key(table: Any, key: str) -> str:
         return next((each for each in table if each.lower() == key), key)
 
+    def opened(parent: Any, key: str) -> Any:
+        """An inline table becomes an ordinary one, as it can hold no comment."""
+        if isinstance(inline := parent[key], InlineTable):
+            parent[key] = tomlkit.table()
+            parent[key].update(inline)
+        return parent[key]
+
     document = tomlkit.parse(site.files.content("site.toml").decode("utf-8-sig"))
-    tables: Any = document[own_key(document, "channels")]
+    channels = own_key(document, "channels")
+
+    def table_of(name: str) -> Any:
+        """Anew for each edit, as a view of dotted keys does not outlast a deletion."""
+        tables: Any = document[channels]
+        return tables[name]
+
     for channel, are, tuning, suggested in zip(
         site.channels, site.values_are, advice.tunings, advice.limits, strict=True
     ):
-        table, remark, kept = tables[channel.name], f"{FITTED_TO}{are} values", []
+        table, remark, kept = table_of(channel.name), f"{FITTED_TO}{are} values", []
         if best := tuning and tuning.suggestion:
             table[own_key(table, "k")] = best.k
             table[own_key(table, "threshold")] = tomlkit.value(channel.in_units(best.threshold_steps))
         for limit in channel.limits:
-            comment = table[key := own_key(table, limit.name)].trivia.comment
+            comment = table_of(channel.name)[key := own_key(table, limit.name)].trivia.comment
             if comment.startswith(FITTED_TO) and not comment.startswith(remark):
-                del table[key]
+                del table_of(channel.name)[key]
             else:
                 kept.append(limit)
         for name, steps in _beside(tuple(kept), suggested):
+            table = opened(opened(document, channels), channel.name)
             table[name] = tomlkit.value(channel.in_units(steps)).comment(remark)
     if advice.on_rounds != site.alarms.on_rounds:
         alarms = document.setdefault(own_key(document, "alarms"), {})

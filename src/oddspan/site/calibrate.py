@@ -94,24 +94,31 @@ def calibrate(site: Site, rounds: range, channels: list[int]) -> list[Fit]:
     readers, hours = (site.values(sensors), site.temperatures(sensors)), []
     # What is beyond 32 bits of steps is no reading, and could overflow a square.
     most = 2**32 * site.resolutions(sensors) + np.abs(site.zeros(sensors))
-    ends, (low, high) = _first_regauged(site, sensors, rounds), np.full((2, len(sensors)), np.nan)
+    (starts, stops), (low, high) = periods_of(site, sensors, rounds), np.full((2, len(sensors)), np.nan)
     for start in range(0, len(rounds), size):
         numbers = rounds[start : start + size]
         values, celsius = (np.array([*map(read, numbers)]) for read in readers)
-        values = np.where((np.abs(values) < most) & (np.array(numbers)[:, None] < ends), values, np.nan)
+        column = np.array(numbers)[:, None]
+        values = np.where((np.abs(values) < most) & (starts <= column) & (column < stops), values, np.nan)
         low, high = np.fmin(low, np.fmin.reduce(values)), np.fmax(high, np.fmax.reduce(values))
         hours.append(medians(values, celsius))
     readings = np.array(hours)[:, -1].sum(0)
     return fits_of(site, sensors, fit_lines(np.array(hours)), np.where(readings > 1, high - low, np.nan))
 
 
-def _first_regauged(site: Site, sensors: Sensors, rounds: range) -> NDArray[np.int64]:
-    """For each, the round in which `revisions/` first changes its baseline. It may then be another gauge."""
-    ends = np.full(len(sensors), rounds.stop)
-    for revised, own in History.played(site).spells(rounds)[:0:-1]:
-        if rounds.start < own.start < rounds.stop:
-            ends[revised.regauged(sensors)] = own.start
-    return ends
+def periods_of(site: Site, sensors: Sensors, rounds: range) -> NDArray[np.int64]:
+    """A row of their starts, and one of their stops.
+
+    A sensor whose baseline `revisions/` changes may then be another gauge. It gets its longest spell.
+    """
+    best, starts = np.full((2, len(sensors)), rounds.start), np.full(len(sensors), rounds.start)
+    spells = History.played(site).spells(rounds)[1:]
+    ends = [(own.start, revised.regauged(sensors)) for revised, own in spells if own.start in rounds]
+    for end, ended in [*ends, (rounds.stop, np.ones(len(sensors), bool))]:
+        longer = ended & (end - starts > best[1] - best[0])
+        best[0, longer], best[1, longer] = starts[longer], end
+        starts[ended] = end
+    return best
 
 
 def fits_of(site: Site, sensors: Sensors, lines: Lines, swing: Floats | None = None) -> list[Fit]:

@@ -50,7 +50,7 @@ NEVER_STALE: Final = {
     *("/api/status", "/api/me", "/metrics", "/api/pending", "/api/pending/alarms"),
     # These give what never changes, and catch up before they deny anything.
     *("/api/rounds", "/api/rounds/{number}", "/api/rounds/{number}/view", "/api/stream", "/api/late"),
-    *("/api/values", "/api/sensor/values", "/api/revisions/{number}/{file}"),
+    *("/api/values", "/api/late/values", "/api/sensor/values", "/api/revisions/{number}/{file}"),
     # These always catch up.
     *("/api/period", "/api/users"),
 }

@@ -74,12 +74,19 @@ function namedSensors({ id, sensors }) {
 }
 
 function aboutLimit(alarm, { newest }) {
-  const { id, beyond } = alarm;
+  const { id, beyond, beyond_now: now, sensors, settings } = alarm;
+  const still = now?.sensors.count > 0;
   const again = beyond.round > alarm.raised_round;
   const latest = alarm.cleared === null && aboutSample("Latest", alarm, newest);
   return [
     h("strong", null, alarmTitle(alarm)),
-    [namedSensors(alarm), "Raised ", ago(alarm.raised_round, alarm.raised, newest, id)],
+    still && `Now ${limitWords({ beyond: { sensors: now.limits, furthest: now.furthest }, settings })}. It can be reset once all have been back for a while.`,
+    [
+      namedSensors(still ? { id, sensors: now.sensors } : alarm),
+      "Raised ",
+      ago(alarm.raised_round, alarm.raised, newest, id),
+      still && sensors.count > now.sensors.count && ` · ${count(sensors.count - now.sensors.count)} others are back`,
+    ],
     [again && [h("strong", null, "Raised again"), " ", ago(beyond.round, beyond.time, newest, id), ": "], limitWords(alarm)],
     latest && beyond.furthest && [`${beyond.furthest.sensor}: `, latest],
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],

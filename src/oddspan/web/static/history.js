@@ -91,9 +91,12 @@ function runRow(run, runs, intervalSeconds) {
   ]);
 }
 
-function episode(alarm) {
+/** `rises` are the sensor's own events. A shared limit alarm may be older than the sensor's part in it. */
+function episode(alarm, rises) {
   const when = (round, time) => [roundLink(round, `round ${round}`, alarm.id), ` (${moment(time)})`];
-  const raised = when(alarm.raised_round, alarm.raised);
+  const own = alarm.kind === "limit" && rises.find((each) => each.alarm === alarm.id);
+  const joined = own && own.round > alarm.raised_round && [", and for this sensor in ", when(own.round, own.time)];
+  const raised = [when(alarm.raised_round, alarm.raised), joined];
   const cleared = alarm.cleared !== null && [", cleared in ", when(alarm.cleared_round, alarm.cleared)];
   const again = alarm.escalated && [", again in ", when(alarm.escalated.round, alarm.escalated.time)];
   const company = alarm.raised_for > 1 && ` (one of ${count(alarm.raised_for)} sensors)`;
@@ -126,7 +129,7 @@ function batteryWords({ left_share, time, dead, unreached_since }) {
   return `Battery: ${report}`;
 }
 
-export function showHistory(history, intervalSeconds, held, changed) {
+export function showHistory(history, rises, intervalSeconds, held, changed) {
   byId("history").hidden = !history;
   if (!history) return;
   const turn = (words, before) => {
@@ -161,7 +164,7 @@ export function showHistory(history, intervalSeconds, held, changed) {
   );
   fill(
     byId("history-rows"),
-    h("ul", { class: "episodes" }, history.alarms.map(episode)),
+    h("ul", { class: "episodes" }, history.alarms.map((alarm) => episode(alarm, rises))),
     rows.length > 0 && table(headings, rows),
   );
 }

@@ -21,7 +21,7 @@ import { Mesh } from "./mesh.js";
 import { Notes } from "./notes.js";
 import { pastPath, showPast, withPast } from "./past.js";
 import { Resource } from "./resource.js";
-import { RELAY, Roster } from "./roster.js";
+import { holds, RELAY, Roster } from "./roster.js";
 import { MARK_NAMES, Scene } from "./scene.js";
 import { showSnapshots, watchSnapshots } from "./snapshots.js";
 import { HOME, Stations } from "./stations.js";
@@ -136,7 +136,11 @@ function renderSensor(site, name, version, held) {
         : "Choose a sensor to see more of it.";
   const alarm = !held && history?.alarms.find(({ kind, cleared }) => kind === "outlier" && cleared === null);
   showWhy(scene, place, instead, alarm);
-  showHistory(history, site.interval_seconds, held, changed);
+  const shared = history?.alarms.find(({ kind, raised_for: raisedFor }) => kind === "limit" && raisedFor > 1);
+  const query = shared && new URLSearchParams({ alarm: shared.id, limit: MOST_ALARMS });
+  const events = (shared && want("its limit alarm’s events", `/api/events?${query}`, version).value) || [];
+  const rises = events.filter(({ change, sensors }) => change === "raised" && holds(sensors, history.place.number));
+  showHistory(history, rises, site.interval_seconds, held, changed);
   return { place, episodes: history?.alarms };
 }
 

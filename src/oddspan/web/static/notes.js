@@ -17,14 +17,10 @@ const RESEND_MS = 5000;
 const MOST_NAMES = 10;
 
 // Each gives what an action is about: in words, and as fields of its request.
-const ofAlarms = (alarms, { round }) => [
+const ofAlarms = (alarms, { round, notes }) => [
   alarms.length === 1 ? alarmTitle(alarms[0]) : plural(alarms.length, "alarm"),
-  { alarms: alarms.map(({ id }) => id), round },
+  { alarms: alarms.map(({ id }) => id), round, notes },
 ];
-const ofShelves = (alarms, seen) => {
-  const [words, fields] = ofAlarms(alarms, seen);
-  return [words, { ...fields, notes: seen.notes }];
-};
 const ofWorks = (id) => [`works ${id}`, { id }];
 const ofSensor = (pinned) => (name) => [name, { name, pinned }];
 
@@ -38,16 +34,15 @@ const VERBS = {
   shelve: {
     word: "Shelve",
     effect:
-      "A shelved alarm is set aside for everyone, and comes back by itself when the time is up. An outlier’s shelf holds every outlier alarm of its sensor: also one that is active now, and any that is raised meanwhile.",
+      "A shelved alarm is set aside for everyone, and comes back by itself when the time is up. If it gets worse meanwhile, that pages then. A limit’s shelf covers only the sensors that are beyond it now.",
     path: "/api/alarms/shelve",
-    of: ofShelves,
     typed: () => ({ seconds: Number(byId("note-seconds").value) }),
   },
   unshelve: {
     word: "Unshelve",
     effect: "The alarm comes back now, with any others that the same shelf holds.",
     path: "/api/alarms/shelve",
-    of: (alarms, { notes }) => ofShelves(alarms, { notes }),
+    of: (alarms, { notes }) => ofAlarms(alarms, { notes }),
     typed: () => ({ seconds: 0 }),
   },
   reset: {

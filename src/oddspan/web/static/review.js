@@ -23,7 +23,7 @@ function moved({ values }, since = "raised") {
 function isNotBack(alarm) {
   const d = alarm.values?.latest.settings.threshold ?? alarm.settings?.threshold;
   const [sinceBefore, sinceRaised] = [moved(alarm, "before"), moved(alarm)];
-  if (!d) return false;
+  if (!d || alarm.disproved || alarm.kind === "limit") return false;
   return sinceBefore === null ? sinceRaised !== null && Math.abs(sinceRaised) < d : Math.abs(sinceBefore) >= d;
 }
 
@@ -50,22 +50,22 @@ function sampleCell(alarm, which, round) {
   return [sampleWords(alarm, which), h("time", null, moment(sample.time).replace(" UTC", "")), old];
 }
 
-/** Every alarm that can be reset, as far as one request can reset them, and the round of the first page. */
+/** Every alarm that can be reset, as far as one request can reset them, and where the first page was read. */
 async function allResettable(stations) {
   const alarms = [];
-  for (let round; ; ) {
+  for (let seen; ; ) {
     const query = new URLSearchParams({ resettable: true, limit: PAGE_ALARMS, after: alarms.at(-1)?.id ?? "" });
     const page = await stations.ask(`/api/alarms?${query}`);
-    round ??= page.round;
+    seen ??= { round: page.round, notes: page.notes };
     alarms.push(...page.alarms);
-    if (page.alarms.length < PAGE_ALARMS || alarms.length >= MOST_RESET) return { alarms, round };
+    if (page.alarms.length < PAGE_ALARMS || alarms.length >= MOST_RESET) return { alarms, seen };
   }
 }
 
 /** The table in the dialog. It does not follow later rounds, so a reset is of exactly what was seen. */
 export class Review {
   #alarms = [];
-  #round;
+  #seen;
   #chosen = new Set();
   #trouble = "Loading.";
   #isOpen = true;
@@ -76,12 +76,12 @@ export class Review {
     this.#changed = changed;
     toFirstPage("review");
     this.#show();
-    if (alarms) this.#take({ alarms, round: seen.round });
+    if (alarms) this.#take({ alarms, seen: { round: seen.round, notes: seen.notes } });
     else allResettable(stations).then(this.#take.bind(this), this.#fail.bind(this));
   }
 
   get fields() {
-    return { alarms: [...this.#chosen], round: this.#round, partial: this.#chosen.size > 1 };
+    return { alarms: [...this.#chosen], ...this.#seen, partial: this.#chosen.size > 1 };
   }
 
   titleOf(id) {
@@ -93,10 +93,10 @@ export class Review {
     fill(byId("note-review"));
   }
 
-  #take({ alarms, round }) {
+  #take({ alarms, seen }) {
     const size = (alarm) => Math.abs(moved(alarm) ?? 0) / (alarm.values?.latest.settings.threshold || 1);
     this.#alarms = alarms.toSorted((a, b) => isNotBack(b) - isNotBack(a) || size(b) - size(a));
-    this.#round = round;
+    this.#seen = seen;
     this.#trouble = alarms.length === 0 && "No alarm can be reset now.";
     this.#choose(alarms, alarms.length === 1);
   }
@@ -120,7 +120,7 @@ export class Review {
       onchange: ({ target }) => this.#choose([alarm], target.checked),
     });
     const shown = alarm.beyond?.furthest && `; the values are those of ${alarm.beyond.furthest.sensor}`;
-    const samples = ["before", "raised", "latest"].map((which) => sampleCell(alarm, which, this.#round));
+    const samples = ["before", "raised", "latest"].map((which) => sampleCell(alarm, which, this.#seen.round));
     const mark = isNotBack(alarm) && h("strong", { class: "not-back" }, "Its value has not come back");
     const line = row([[h("label", null, box, alarmTitle(alarm), shown), mark], ...samples, movedWords(alarm)]);
     VALUES.forEach((label, at) => (line.cells[at + 1].dataset.label = label));

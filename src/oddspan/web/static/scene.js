@@ -58,9 +58,9 @@ export class Scene {
     this.omissions = roster.sampled
       ? [`grey and blue sensors are a sample of all ${count(site.sensors)}`]
       : [];
-    const placesOf = ({ kind, place, sensors, cleared }) => {
+    const placesOf = ({ kind, place, sensors, cleared, beyond_now: now }) => {
       if (cleared !== null) return [];
-      return kind === "limit" ? roster.within(sensors) : kind === "outlier" ? [place] : [];
+      return kind === "limit" ? roster.within(now?.sensors ?? sensors) : kind === "outlier" ? [place] : [];
     };
     for (const state of alarms ? ["new", "standing", "shelved"] : []) {
       const listed = alarms.alarms.filter((alarm) => alarm.state === state);

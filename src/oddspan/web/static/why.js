@@ -33,6 +33,16 @@ function flagged(flag) {
   ];
 }
 
+/** The widest limit that it is beyond, in words. */
+function limitPassed({ name, number, channel }, verdict) {
+  const breaches = verdict.beyond.filter(({ sensors }) => holds(sensors, number));
+  const breach = breaches.find(({ limit }) => limit.includes("_")) ?? breaches[0];
+  if (!breach) return null;
+  const own = breach.furthest.find(({ sensor }) => sensor === name);
+  const limit = `${breach.limit} = ${measure(channel.limits[breach.limit], channel)}`;
+  return `${own ? `${measure(own.value, channel)}, ` : ""}beyond the limit ${limit}.`;
+}
+
 function unflagged(scene, place, verdict) {
   const { round, status, unreached, no_reading } = scene.view;
   const absence = scene.absence(place);
@@ -41,13 +51,8 @@ function unflagged(scene, place, verdict) {
   if (absence === "relay") return `Heard in round ${round}. A relay measures nothing.`;
   if (absence === "lost") return `Not heard in round ${round}. A relay measures nothing, but others may depend on it.`;
   if (absence === "silent") return `Heard in round ${round}, but it had no reading.`;
-  const breach = verdict.beyond.find(({ sensors }) => holds(sensors, place.number));
-  if (breach) {
-    const { channel } = place;
-    const own = breach.furthest.find(({ sensor }) => sensor === place.name);
-    const limit = `${breach.limit} = ${measure(channel.limits[breach.limit], channel)}`;
-    return `In round ${round} it read ${own ? `${measure(own.value, channel)}, ` : ""}beyond the limit ${limit}.`;
-  }
+  const passed = limitPassed(place, verdict);
+  if (passed) return `In round ${round} it read ${passed}`;
   if (verdict.too_few && needsDistances(place.channel)) return `In round ${round} its channel had too few readings to have a distance.`;
   const sets = [unreached, no_reading, ...verdict.beyond.map(({ sensors }) => sensors)];
   if (sets.some(({ exact }) => !exact) || verdict.flagged > verdict.flags.length) {
@@ -74,10 +79,12 @@ export function showWhy(scene, place, instead, alarm) {
   );
   const flag = place && scene?.flags.get(place.name);
   const verdict = place && scene?.view.channels[place.channel.name];
+  const passed = flag && verdict && limitPassed(place, verdict);
   fill(
     byId("why"),
     place ? note(`${place.channel.name} at ${where(place)}`) : note(instead),
     place && scene && (flag ? flagged(flag) : h("p", null, unflagged(scene, place, verdict), alarm && standing(alarm))),
+    passed && h("p", null, `It also read ${passed}`),
   );
   showHistogram(place?.channel, verdict, flag, scene?.view.passes);
 }

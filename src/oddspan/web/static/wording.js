@@ -10,10 +10,12 @@ export const ABSENCES = {
   stuck: "stuck at one value",
 };
 
-export function alarmTitle({ kind, channel, sensors, works, raised_for: raisedFor }) {
+export function alarmTitle({ kind, channel, sensors, works, raised_for: raisedFor, beyond_now: now }) {
   if (kind === "outlier") return sensors.names[0];
-  if (kind === "limit")
-    return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} beyond a limit of ${channel}`;
+  if (kind === "limit") {
+    const { count, names } = now?.sensors.count > 0 ? now.sensors : sensors;
+    return `${count === 1 ? names[0] : plural(count, "sensor")} ${now?.sensors.count === 0 ? "that had been " : ""}beyond a limit of ${channel}`;
+  }
   if (works) return `Works ${works.id}: ${plural(sensors.count, "sensor")}`;
   if (sensors.count === 0) return `${plural(raisedFor, "sensor")} back after being ${ABSENCES[kind]}`;
   return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} ${ABSENCES[kind]}`;
@@ -35,11 +37,15 @@ export function outlierWords({ reading: { value, distance }, settings: channel }
 }
 
 const DOUBT = "Other sensors are unreached, so it may only lack its twins";
+const DISPROVED = "A fuller verdict has shown that the readings which raised it were ordinary";
 const LATE = "Verdicts that were saved too late for a round’s number raised it";
 
 const tag = (title, word) => [" ", h("span", { class: "severity doubt", title }, word)];
 
-export const doubtTag = ({ uncertain, late }) => [uncertain && tag(DOUBT, "Uncertain"), late && tag(LATE, "Late")];
+export const doubtTag = ({ uncertain, late, disproved }) => [
+  disproved ? tag(DISPROVED, "Disproved") : uncertain && tag(DOUBT, "Uncertain"),
+  late && tag(LATE, "Late"),
+];
 
 /** How many sensors were beyond each limit when the alarm was last raised, and the furthest. */
 export function limitWords({ beyond: { sensors, furthest }, settings }) {
