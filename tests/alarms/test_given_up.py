@@ -121,3 +121,21 @@ def test_works_keep_their_ids_when_earlier_ones_are_given_up(log):
     index = save_findings(log)
     assert {each.id: each.booking.sensors[0][0] for each in index.works(0, 9)} == {1: 0, 3: 2, 4: 3}
     assert [*index.tracker.schedule.bookings] == [1, 4]
+
+
+def test_an_alarm_whose_events_and_action_are_given_up_rises_again_from_its_sound_rounds(tmp_path):
+    log = Log(small_site(tmp_path))
+    log.save(outliers=[7], times=3)
+    save_findings(log)
+    log.save_note(encode_note(Act(b"1", ("outlier-7-2",), "day shift", "")))
+    save_findings(log)
+    lost = range(log.tip.notes)
+    log.save(times=2)
+    log.save_note(encode_note(Pin(b"2", 9, True, "day shift", "")))
+    save_findings(log)
+    for number in lost:
+        give_up_note(log, number)
+    log.save()
+    index = save_findings(log)
+    assert [(each.id, each.state) for each in index.open_alarms()] == [("outlier-7-2", "new")]
+    assert changes(indexed(log)) == changes(index)

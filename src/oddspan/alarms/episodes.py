@@ -170,6 +170,10 @@ class Episodes:
         query = "SELECT body FROM alarms WHERE state < 4 ORDER BY raised, id"
         return [_ALARM.decode(body) for (body,) in self._db.execute(query)]
 
+    def last_ended(self, limit: int) -> list[StoredAlarm]:
+        query = "SELECT body FROM alarms WHERE cleared NOT NULL ORDER BY cleared DESC, id LIMIT ?"
+        return [_ALARM.decode(body) for (body,) in self._db.execute(query, (limit,))][::-1]
+
     def counts(self) -> dict[str, int]:
         counts = dict(self._db.execute("SELECT state, count(*) FROM alarms WHERE state < 4 GROUP BY state"))
         return {state: counts.get(place, 0) for place, state in enumerate(STATES[:-1])}

@@ -13,9 +13,10 @@ import msgspec
 
 from oddspan.alarms import histories, ledger, snapshot
 from oddspan.alarms.episodes import Episodes, IndexProgress
+from oddspan.alarms.events import Rise
 from oddspan.alarms.findings import Findings, LogPosition
 from oddspan.alarms.judge import AlarmJudge, JudgeState
-from oddspan.alarms.panel import Panel
+from oddspan.alarms.panel import ENDED_ALARMS, Panel
 from oddspan.alarms.reading import ReadableLog, first_notes, first_records, first_rounds
 from oddspan.alarms.snapshot import Untrusted
 from oddspan.alarms.watched import wanted
@@ -238,11 +239,24 @@ class AlarmIndex(Episodes):
             if alarm.shelf:
                 moved = own.shelves.get(alarm.tag, alarm.shelf)
                 panel.shelves[alarm.tag] = moved if moved.act == alarm.shelf.act else alarm.shelf
+        panel.ended, panel.unraised = own.ended, self._unraised(own)
+        if panel.unraised:
+            panel.ended = []
+            for alarm in self.last_ended(ENDED_ALARMS):
+                panel.note_end(alarm, alarm.cleared or 0)
         panel.resume(self.memory.mark.rounds, self.site, self.memory.mark.notes, own.alarms)
         self.memory.panel, self.memory.mark = panel, self.progress.filed.mark
         self.progress.overruled = True
         self._find_muted()
         self._take_over_works()
+
+    def _unraised(self, own: Panel) -> list[Rise]:
+        """Only a reset ends damage that sound verdicts show, even if the log has no event of it."""
+        latched = (
+            each for each in own.alarms.values() if each.id in own.tracker.latches and not each.disproved
+        )
+        rises = (*own.unraised, *(each.last_rise for each in latched))
+        return [rise for rise in rises if not self.has_alarm(str(rise.alarm))]
 
     def _take_over_works(self) -> None:
         """Saved works keep their ids and their ends. Its own judging knows how far they have run."""

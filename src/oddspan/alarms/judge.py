@@ -158,6 +158,8 @@ class AlarmJudge:
 
     def _go_past(self, finding: Finding, rounds: int = 0, notes: int = 0) -> None:
         before = self._memory.mark
+        if self._panel.unraised:
+            finding.events = [*finding.events, *self._panel.raise_unraised(self._latest_site)]
         events, checksum = before.events, before.checksum
         if finding.events or finding.outcome:
             finding.restated, self._panel.quiet = self._panel.quiet, []

@@ -19,7 +19,7 @@ from oddspan.api.models import ChangeKind
 from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
 
-_ENDED_ALARMS: Final = 1024
+ENDED_ALARMS: Final = 1024
 _ABSENCES: Final = {
     "unreached": "unreached",
     "no_reading": "with no reading",
@@ -46,6 +46,8 @@ class Panel(Struct, omit_defaults=True):
     """The alarms that last rose under a shelf, and so have paged nobody."""
     ended: list[tuple[AlarmId, Ranges, int]] = field(default_factory=list)
     """The last alarms that have cleared, with their sensors and that round. An old page may be of one."""
+    unraised: list[Rise] = field(default_factory=list)
+    """Latched alarms that it had found, and that the saved events lack. They rise with the next record."""
     newly_shelved: set[str] = field(default_factory=set)
     """The tags that have been shelved since the last round."""
 
@@ -61,8 +63,7 @@ class Panel(Struct, omit_defaults=True):
         elif event.change in ("raised", "acknowledged", "cleared"):
             self.muted.discard(alarm.id)
         if event.change == "cleared":
-            self.ended.append((alarm.origin.alarm, alarm.last_rise.sensors, event.round))
-            del self.ended[:-_ENDED_ALARMS]
+            self.note_end(alarm, event.round)
         changed = [alarm]
         if event.change == "raised" and not alarm.escalation:
             # A shelf is always listed, by its latest alarm. One before stays only if it awaits an operator.
@@ -71,6 +72,10 @@ class Panel(Struct, omit_defaults=True):
         for each in changed:
             self.restate(each)
         return changed
+
+    def note_end(self, alarm: StoredAlarm, round: int) -> None:
+        self.ended.append((alarm.origin.alarm, alarm.last_rise.sensors, round))
+        del self.ended[:-ENDED_ALARMS]
 
     def restate(self, alarm: StoredAlarm) -> None:
         name, tag = alarm.id, alarm.tag
@@ -134,6 +139,10 @@ class Panel(Struct, omit_defaults=True):
             StoredAlarm(rise, rise.severity, uncertain=bool(rise.reading and not rise.reading.certain)), site
         )
         return [self._raise(rise)]
+
+    def raise_unraised(self, site: Site) -> list[StoredEvent]:
+        rises, self.unraised = self.unraised, []
+        return [event for rise in rises for event in self.adopt(rise, site)]
 
     def covering(self, rise: Rise) -> AlarmId | None:
         """An alarm of the same kind that has any of its sensors, and is active or has ended since it rose."""
