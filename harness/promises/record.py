@@ -262,12 +262,14 @@ class Recorder:
         self.log("late", station=station, verdicts=verdicts)
 
     async def shelve(self, station, alarm, comment, rounds):
+        """Returns whether that was confirmed."""
         if not (site := (await self.ask(station, "/api/site"))[1]):
-            return
+            return False
         request = {"alarms": [alarm], "comment": comment, "seconds": (rounds - 0.5) * site["round_seconds"]}
         self.log("shelving", alarm=alarm, comment=comment, seconds=request["seconds"])
         fields, _ = await self.ask(station, "/api/alarms/shelve", request)
         self.log("shelved", **fields, comment=comment)
+        return fields["code"] == 200
 
     async def drain(self, receiver, until_s):
         """Deliveries come in order, so all are in once that of one last action is.
@@ -280,13 +282,11 @@ class Recorder:
                 came, until_s = len(receiver.comments), time.time() + SETTLE_S
             if not self.last_alarm or last in receiver.comments or time.time() > until_s:
                 return
-            if not last:
-                named = {"alarm": self.last_alarm, "comment": f"last-{turn}"}
-                self.log("act", **named)
-                request = {"alarms": [self.last_alarm], "operator": "recorder", "comment": named["comment"]}
-                fields, answer = await self.ask(turn % len(self.urls), "/api/alarms/acknowledge", request)
-                self.log("ack", **fields, **named, sensor=None, notes=answer and answer["notes"])
-                last = answer and named["comment"]
+            station = turn % len(self.urls)
+            if not last and await self.shelve(station, self.last_alarm, f"last-{turn}", 1):
+                last = f"last-{turn}"
+            elif not last and (listed := (await self.ask(station, "/api/alarms"))[1]) and listed["alarms"]:
+                self.last_alarm = listed["alarms"][0]["id"]  # One that has been reset cannot be shelved.
             await asyncio.sleep(0.1)
 
     async def audit(self, station, last, until_s):
