@@ -12,4 +12,4 @@
 
 **Test.** `test_the_file_that_a_link_has_left_is_read_to_its_end`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The first rule for names [took other loggers' files for copies](neighbours-rotated-file-was-judged.md).

@@ -8,8 +8,8 @@
 
 **Fix.** Habits are kept for each logger, which is known by its source, header and sensors. A habit counts only as an earlier line would, so it never makes a mark group thousands.
 
-**Cost.** After an upgrade, a long file's date order and decimal mark must be shown again, or set.
+**Cost.** None is known.
 
 **Test.** `test_one_logger_s_decimal_comma_makes_no_thousands_of_another_s_point`, `test_one_logger_s_order_of_dates_decides_nothing_for_another`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** Dropping the shared habits at the upgrade [held sound records](upgrade-forgot-a-loggers-date-order.md).

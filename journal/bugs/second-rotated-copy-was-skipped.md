@@ -12,4 +12,4 @@
 
 **Test.** `test_lines_that_were_rotated_away_twice_while_the_feed_was_down_are_found`, `test_another_logger_s_file_is_never_taken_for_a_copy`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** The first rule for names [took other loggers' files for copies](neighbours-rotated-file-was-judged.md).

@@ -1,12 +1,14 @@
 """What a record means depends only on its own logger and the site."""
 
 import json
+import zlib
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from oddspan.feed.spool import Habits
 
 NORTH, SOUTH = ["H1", "H2", "H3", "H4"], ["H5", "H6", "H7", "H8"]
 TIME = "2027-03-25T08:00:00Z"
@@ -154,6 +156,23 @@ def test_a_temperature_beside_the_readings_needs_no_option(begin, path, text):
     bench, _ = begin(path.parent, columns=BASELINES)
     bench.hear(("all", text)) if text.startswith("{") else append(path, text)
     assert [readings(each) for each in bench.run()] == [[1] * 8] and "kept" not in bench.warning
+
+
+def test_a_logger_that_changes_a_whole_channel_s_unit_is_held_until_the_site_does_too(begin, path, tmp_path):
+    bench, logger = begin(at=1)
+    for record, unit in enumerate(["um/m", "mm/m"]):
+        path.write_text(f"time,{','.join(f'{x} ({unit})' for x in logger.names)}\n{logger.lines([record])}")
+        bench.run()
+    assert len(bench.verdicts()) == 1 and "mm/m" in bench.warning
+    bench.revise(wired_site(tmp_path / "revised", more='unit = "mm/m"'))
+    assert [readings(each) for each in bench.run()] == [logger.values(1)]
+
+
+def test_a_long_file_keeps_the_order_of_dates_that_0_4_0_had_learnt(begin, path):
+    bench, _ = begin(start_s=datetime(2027, 4, 3, 8, tzinfo=UTC).timestamp())
+    bench.spool.state.habits = {zlib.crc32(b"time,sensor,value"): Habits(date_order="dmy")}
+    append(path, long("03/04/2027 08:00:00", NORTH + SOUTH, "601"))
+    assert [each.time_ms / 1000 for each in bench.run()] == [bench.now_s]
 
 
 def test_a_wide_file_s_temperature_yields_to_a_source_of_temperatures(begin, path):

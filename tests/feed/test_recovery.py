@@ -143,3 +143,12 @@ def test_a_second_record_for_a_round_whose_values_are_forgotten_is_judged(begin,
     judged = [readings(each) for each in saved(bench, 100)]
     with symptom():
         assert logger.values(2) in judged
+
+
+def test_a_from_that_lies_ahead_is_told_and_ends_with_its_option(begin, path):
+    bench, logger = begin(since="2028-03-25T08:00Z")
+    assert bench.run() == [] and "--from passes over all records until 2028" in bench.warning
+    bench.close()
+    bench, _ = begin()
+    append(path, logger.header + logger.lines([0]))
+    assert [readings(each) for each in bench.run()] == [logger.values(0)]

@@ -179,3 +179,51 @@ def test_a_folder_s_dated_file_is_read_though_its_namesake_is_a_source_too(begin
     bench.run()
     append(path.with_name("pier-2027-03-25.csv"), logger.header + logger.lines([1]))
     assert_all_judged(bench, logger, range(2))
+
+
+@pytest.mark.parametrize("other", ["pier2.csv", "pier-2.csv", "pier_20417.csv"])
+def test_a_neighbour_that_is_rotated_too_is_no_copy(begin, path, other):
+    bench, logger = begin(at=3)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    for name in other, f"{other}.1":
+        append(path.with_name(name), logger.header + logger.lines([2]))
+    path.rename(path.with_name("pier.csv.1"))
+    append(path, logger.lines([1]))
+    assert_all_judged(bench, logger, range(2))
+
+
+def test_a_link_s_missed_day_is_read_but_not_another_table_s(begin, path):
+    bench, logger = begin(at=9)
+    (days := path.parent / "days").mkdir()
+    for day in range(3):
+        for table, record in (1, day), (2, day + 5):
+            append(days / f"Table{table}_2027030{day}.csv", logger.header + logger.lines([record]))
+        path.unlink(missing_ok=True)
+        path.symlink_to(f"days/Table1_2027030{day}.csv")
+        if day == 0:
+            bench.run()
+    assert_all_judged(bench, logger, range(3))
+
+
+@pytest.mark.parametrize("other", ["pier_20417.csv", "pier_20260101.csv", "pier.csv.7"])
+def test_another_file_s_head_in_a_fed_folder_never_becomes_a_truncated_file_s(begin, path, other):
+    bench, logger = begin(path.parent, at=1)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    append(path.with_name(other), f"time,{','.join(logger.names[::-1])}\n")
+    bench.run()
+    path.write_text(logger.lines([1]))
+    assert_all_judged(bench, logger, range(2))
+
+
+def test_a_copy_is_found_in_the_folder_of_earlier_ones_though_only_its_head_was_seen(begin, path):
+    bench, logger = begin(at=3)
+    (old := path.parent / "old").mkdir()
+    append(path, logger.header + logger.lines([0]))
+    for number in 1, 2:
+        bench.run()
+        append(path, logger.lines([number]))
+        shutil.copy(path, old / f"pier.csv-2027030{number}")
+        path.write_text(logger.header)
+    assert_all_judged(bench, logger, range(3))

@@ -83,7 +83,7 @@ class RoundRecords:
         return (self._state.phase_us or 0) + place * self.round_us
 
     def take(self, layer: int, taken: Taken, now_s: float) -> None:
-        state, wanted = self._state, taken.times >= (self._state.since_us or 0)
+        state, wanted = self._state, taken.times >= self._spool.since_us
         times, values = taken.times[wanted], taken.values[wanted]
         sensors = self.columns[taken.sensors[wanted]]
         if not len(times):

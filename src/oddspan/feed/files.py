@@ -40,7 +40,9 @@ _TABLE: Final = re.compile(
     rf"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))([._-](\d[\d:_T-]*|bak|backup|old))*{_PACKING}", re.I
 )
 _ALSO_A_TABLE: Final = re.compile(r"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))[._-]\d[\w.:-]*", re.I)
-_DATED: Final = re.compile(r"(\.\d+|[._ -]*\d{4}[\dT._ -]+)(?=\.\w+$)")
+_DATE: Final = r"(\.\d+|[._ -]*(20\d\d[-_.]?[01]\d|\d{10})[\dT._ -]*)"
+"""What a rotation may put before a name's suffix. A serial number is none of these."""
+_DATED: Final = re.compile(rf"{_DATE}(?=\.\w+$)")
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}")
 _NOT_READY: Final = re.compile(r"\..*|.*(~|\.(tmp|temp|part|partial|filepart|crdownload))", re.I)
 _SEALED: Final = (".zip", ".zst", ".7z", ".lz4")
@@ -84,8 +86,7 @@ def file_sources(options: FeedOptions, spool: FeedSpool, notices: Notices) -> li
 def _copies_of(name: str) -> re.Pattern[str]:
     """The names that a rotation may give to a file, and that no other logger's is likely to have."""
     stem, suffix = map(re.escape, os.path.splitext(name))
-    dated = rf"(\.\d+|[._ -]*\d{{4}}[\dT._ -]+){suffix}"
-    return re.compile(rf"{stem}({suffix}[._-].+|{dated}|\.bak|\.old)(\.\w{{2,3}})?")
+    return re.compile(rf"{stem}({suffix}[._-].+|{_DATE}{suffix}|\.bak|\.old)(\.\w{{2,3}})?")
 
 
 def _base(name: str) -> str | None:
@@ -98,8 +99,17 @@ def _undated(name: str) -> str:
     return _DATED.sub("", _base(name) or name)
 
 
-def _family(name: str) -> str:
-    return re.sub(rf"\d+|{_PACKING}$", "", name)
+def _family(name: str, stem: str) -> str:
+    """Equal for names that differ only in the numbers after this stem."""
+    return re.sub(r"\d+", "#", re.sub(rf"{_PACKING}$", "", Path(name).name.removeprefix(stem)))
+
+
+def _is_between(name: str, first: str, last: str) -> bool:
+    """Whether it differs from a link's earlier and present targets only in numbers in which those differ."""
+    own, *ends = (re.split(r"(\d+)", each) for each in (name, first, last))
+    parts = enumerate(zip(own, *ends, strict=False))
+    alike = all(part == one == other or (n % 2 and one != other) for n, (part, one, other) in parts)
+    return alike and len(own) == len(ends[0]) == len(ends[1])
 
 
 class FileSource:
@@ -125,6 +135,8 @@ class FileSource:
         """The files whose last lines lack their ends: each one's version, and since when it has had that."""
         self._copies: set[str] = set()
         """The rotated copies that have been found, and are yet to be read."""
+        self._rotating: set[str] = set()
+        """The names that have lost their content at the last look."""
         self._looked_s = -math.inf
         self._unfinished: Files = {}
         """Those that had more to give at the last look."""
@@ -242,17 +254,20 @@ class FileSource:
         is_same = is_there and last.offset > 0 and own is not None and own.st_ino == last.inode
         if is_same and last.dated:
             return found
-        fitting: list[str] = []
-        for folder in [self._folder] if is_same or (is_there and last.dated) else self._folders(last):
+        fitting, is_watched = list[str](), time.monotonic() - self._looked_s < WATCHED_S
+        # Only content shows that another folder holds its copies, and not another logger's.
+        proved = [*{self._folder: 0} | {(self._folder / other).parent: 0 for other in self._cursors}]
+        for folder in proved if is_same or (is_there and last.dated) else self._folders(last, proved):
             near = self._near(folder, last)
             own_fits = [other for other, stat in near.items() if self._is_content(other, stat, last)]
-            # Only content shows that a folder beside its own holds its copies, and not another logger's.
-            if own_fits or folder == self._folder or (not last.inode and self._folder in folder.parents):
-                known = [*own_fits, *found.keys() - {name}]
-                found |= self._copies_among(near, known, not (own_fits or is_there) or not last.offset)
-            if fitting := own_fits:
+            if own_fits or folder in proved or (not last.inode and self._folder in folder.parents):
+                is_unsure = (
+                    not (own_fits or is_there) or not last.offset or bool(last.target and not is_watched)
+                )
+                found |= self._copies_among(near, [*own_fits, *found.keys() - {name}], last, is_unsure)
+            fitting += own_fits
+            if fitting and (folder not in proved or folder == proved[-1]):
                 break
-        is_watched = time.monotonic() - self._looked_s < WATCHED_S
         if own and last.offset and not (fitting or is_there or is_watched):
             self._notices.warn(
                 f"{_shown(self._path)} was replaced while the feed was away, and no copy of it is found;"
@@ -260,9 +275,9 @@ class FileSource:
             )
         return found
 
-    def _folders(self, last: Cursor) -> Iterator[Path]:
+    def _folders(self, last: Cursor, proved: list[Path]) -> Iterator[Path]:
         """Where a rotation may have put the followed file, as with logrotate's `olddir`."""
-        yield self._folder
+        yield from proved
         if last.target:
             yield Path(os.fsdecode(last.target)).parent
         for parent in self._folder, self._folder.resolve().parent:
@@ -289,11 +304,15 @@ class FileSource:
         is_same = stat.st_ino == last.inode or os.fsencode(self._folder.resolve() / name) == last.target
         return (is_same or (last.dated and last.offset > 0)) and self._fits(name, last)
 
-    def _copies_among(self, near: Files, known: list[str], is_unsure: bool) -> Files:
+    def _copies_among(self, near: Files, known: list[str], last: Cursor, is_unsure: bool) -> Files:
         """Those that are named as copies are, or like the `known` ones. If `is_unsure`, it names the rest."""
-        alike, families, found = _copies_of(self._path.name), {*map(_family, known)}, {}
+        alike, stem, found = _copies_of(self._path.name), self._path.stem, {}
+        families = {_family(name, stem) for name in known}
+        targets = [Path(os.fsdecode(each)).name for each in (last.target, _target(self._path))]
         for name, stat in near.items():
-            is_copy = _family(name) in families or alike.fullmatch(Path(name).name)
+            own = Path(name).name
+            is_named = _is_between(own, *targets) if all(targets) else _family(name, stem) in families
+            is_copy = name in known or is_named or alike.fullmatch(own)
             if is_copy and not name.endswith(_SEALED):
                 found[name] = stat
             elif is_copy or is_unsure:
@@ -320,6 +339,7 @@ class FileSource:
         before = {name: each for name, each in self._cursors.items() if each.offset} if changed else {}
         strays = [name for name in changed if not (name in before and self._fits(name, before[name]))]
         gone = sorted(self._cursors.keys() - found.keys(), key=lambda name: self._cursors[name].modified_ns)
+        self._rotating = {*strays, *gone}
         by_inode, by_origin = {}, defaultdict[str, list[Cursor]](list)
         for name, cursor in before.items() if strays else ():
             by_inode[cursor.inode] = cursor
@@ -339,10 +359,18 @@ class FileSource:
         for name in {*gone[:-KEPT_CURSORS]}.difference(origins):
             self._keep(name, None)
 
-    def _predecessor(self, name: str) -> Cursor | None:
+    def _predecessor(self, name: str, is_headless: bool) -> Cursor | None:
         """A logger may write no header after a rotation, so a new file goes on in the stream of its name."""
-        known = self._cursors.get(self._origin(name)) or self._cursors.get(name)
-        return known or self._by_undated.get(_base(name) or name)
+        own, theirs = self._cursors.get(name), self._cursors.get(origin := self._origin(name))
+        if (
+            theirs
+            and origin != name
+            and self._folder == self._path
+            and not (is_headless or origin in self._rotating)
+        ):
+            # Its head must not become that of the file which is still being written.
+            return own if own and own.stream != theirs.stream else None
+        return theirs or own or self._by_undated.get(_base(name) or name)
 
     def _successor(self, earlier: Cursor | None) -> Cursor:
         if earlier is None:
@@ -364,8 +392,10 @@ class FileSource:
             if before is None or not before.offset or mark_of(file, before.offset) != before.mark:
                 if before and version_of(path.stat()) != version_of(stat):
                     return 0  # It was rotated just now, and the next look finds where to.
-                before = self._successor(self._predecessor(name))
-                before.first = before.offset = first_byte(file) or 0
+                top = Text(file, first := first_byte(file) or 0).between(first, first + 400)
+                is_headless = any(map(_A_TIME.search, lines_of(top)[:1])) and "TOA5" not in top
+                before = self._successor(self._predecessor(name, is_headless))
+                before.first = before.offset = first
                 before.mark, before.dated = mark_of(file, before.offset), False
             cursor = structs.replace(before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns)
             cursor.target = _target(path)

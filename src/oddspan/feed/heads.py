@@ -98,7 +98,8 @@ class Heads:
 
     def _has_head(self, piece: Piece, before: HeadedLines, opening: list[str]) -> bool:
         """It has none if a record of the table before comes first, or after nothing but remarks."""
-        if isinstance(source := self.source(piece, before), str):
+        source = self.source(piece, before)
+        if isinstance(source, str) or logger_format(self._layouts[piece.layer].held(opening[:1])):
             return True
         width = max(source.columns.read) + 1
         for line in opening:

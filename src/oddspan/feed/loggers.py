@@ -9,19 +9,26 @@ import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Final
 
 from msgspec import msgpack, structs
 
+from oddspan.feed.repeated_hour import Trail
 from oddspan.feed.spool import FeedSpool, Habits, draw_id
+from oddspan.site.formats.times import SECOND_US
 from oddspan.site.formats.units import require_one_unit, unit_of
 from oddspan.site.recording import Gauges
+
+INHERITED_US: Final = 7 * 86_400 * SECOND_US
 
 
 class Loggers:
     def __init__(self, spool: FeedSpool) -> None:
         self._db, self._state = spool.db, spool.state
 
-    def identify(self, layer: int, source: str, separator: str, header: list[str], names: list[str]) -> int:
+    def identify(
+        self, layer: int, source: str, separator: str, header: list[str], names: list[str], now_us: int
+    ) -> int:
         """`names` has some of a long table's sensors. A wide one's are in its header."""
         form = hashlib.sha256(repr((layer, source, separator, header)).encode()).hexdigest()[:32]
         sensors = names or [""]
@@ -31,12 +38,18 @@ class Loggers:
         logger: int = next((known[name] for name in sensors if name in known), 0) or draw_id()
         new = [(form, name, logger) for name in {*sensors} - known.keys()]
         self._db.executemany("INSERT INTO writers VALUES (?, ?, ?)", new)
-        # 0.4.0 kept habits by the header alone, which tells loggers apart only if it is wide.
-        if not (names or known) and (
-            old := self._state.habits.get(zlib.crc32(",".join(header).encode(), layer))
-        ):
-            self._keep(logger, old)
+        if not known and (old := self._earlier(zlib.crc32(",".join(header).encode(), layer), now_us)):
+            self._keep(logger, structs.replace(old, trail=Trail()) if names else old)
         return logger
+
+    def _earlier(self, key: int, now_us: int) -> Habits | None:
+        """0.4.0 kept habits by the header alone. They go to the loggers that write soon after the upgrade."""
+        state = self._state
+        if state.habits and now_us > (until_us := state.habits_until_us or now_us + INHERITED_US):
+            state.habits = {}
+        elif state.habits:
+            state.habits_until_us = until_us
+        return state.habits.get(key)
 
     @contextmanager
     def habits(self, logger: int) -> Iterator[Habits]:
@@ -81,17 +94,23 @@ class Units:
             return require_one_unit(path, named, settings.readings)  # type: ignore[arg-type]
 
         notices = check(own)
+        stated = {
+            n
+            for n, _, label in own
+            if unit_of(label) and unit_of(label) == unit_of(settings.channels[n].unit)
+        }
+        check(
+            [*((n, *self.chosen[n]) for n in ({each[0] for each in own} - stated) & self.chosen.keys()), *own]
+        )
         changed = [
             (name, label)
             for _, name, label in own
             if label != self._labels.get(name)
             and unit_of(label) not in (None, unit_of(self._labels.get(name, "")))
+            if label not in (settings.readings.ignore_units or ())
         ]
-        for name, label in changed:
-            self._labels.pop(name, None)
-            self._labels[name] = label
         if changed:
+            self._labels |= changed
             self._db.executemany("REPLACE INTO units VALUES (?, ?)", changed)
             self._choose()
-        check([*((n, *self.chosen[n]) for n in {each[0] for each in own} & self.chosen.keys()), *own])
         return notices

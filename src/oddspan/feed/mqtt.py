@@ -64,24 +64,36 @@ def mqtt_sources(
     }
     with spool.transaction():
         sessions = [_session(spool, *key, given) for key in given]
-    sources = []
-    for session, broker in zip(sessions, given.values(), strict=True):
-        # A message belongs to the narrower topic, as when the temperatures' lies under the readings'.
-        narrower = [
-            other.topic
-            for (layer, _), other in given.items()
-            if layer != session.layer and other[:3] == broker[:3] and other.topic != broker.topic
-            if topic_matches_sub(broker.topic, other.topic)
-        ]
-        sources.append(MqttSource(broker, session, narrower, options, spool, notices, wake))
-    successors = [*sources]
-    for session in (each for each in spool.state.sessions if each not in sessions):
-        old = Broker.of(session.source)
-        assert old
+    sources = [
+        MqttSource(broker, session, _narrower(session, sessions), options, spool, notices, wake)
+        for session, broker in zip(sessions, given.values(), strict=True)
+    ]
+    successors, every = [*sources], spool.state.sessions
+    for session in (each for each in every if each not in sessions):
+        old, others = _broker(session), _narrower(session, every)
         if same := next((each for each in given.values() if each[:3] == old[:3]), None):
             old = same._replace(topic=old.topic)
-            sources.append(MqttSource(old, session, [], options, spool, notices, wake, successors))
+            sources.append(MqttSource(old, session, others, options, spool, notices, wake, successors))
     return sources
+
+
+def _broker(session: Session) -> Broker:
+    broker = Broker.of(session.source)
+    assert broker
+    return broker
+
+
+def _narrower(session: Session, among: list[Session]) -> list[str]:
+    """A message belongs to the narrower topic, as when the temperatures' lies under the readings'."""
+    own, others = _broker(session), (_broker(each) for each in among if each.layer != session.layer)
+    topics = (each.topic for each in others if each[:3] == own[:3])
+    return [each for each in topics if _lies_within(each, own.topic) and not _lies_within(own.topic, each)]
+
+
+def _lies_within(inner: str, outer: str) -> bool:
+    """A last `#` stands for one level, and for more than the other has."""
+    samples = (inner.replace("#", "/".join("+" * count)) for count in (1, 2 + outer.count("/")))
+    return all(topic_matches_sub(outer, each.replace("+", "\0")) for each in samples)
 
 
 def _session(spool: FeedSpool, layer: Layer, source: str, given: dict[tuple[Layer, str], Broker]) -> Session:

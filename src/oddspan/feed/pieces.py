@@ -199,14 +199,15 @@ class PieceReader:
             return list(source.read(table.lines, table.row % FILE_ROWS, task))
         first = table.lines if table.made else table.opening[source.head_lines :]
         where, names = piece.source or piece.origin, source.names_in(first[:KNOWN_BY_LINES])
-        logger = self._loggers.identify(layer, where, source.separator, source.header, names)
+        logger = self._loggers.identify(layer, where, source.separator, source.header, names, self._now_us)
         with self._loggers.habits(logger) as habits:
             before = structs.replace(habits)
             if self._stage == Stage.AGAIN:
                 habits.trail = self._trails.get(logger, Trail())
             found = list(source.read(table.lines, table.row % FILE_ROWS, task._replace(habits=habits)))
             if self._stage == Stage.AGAIN:
-                self._trails[logger], habits.trail = habits.trail, before.trail
+                self._trails[logger] = habits.trail
+                habits.trail = max(before.trail, habits.trail, key=lambda each: each.last_us or 0)
             elif (habits.decimal_mark, habits.date_order) != (before.decimal_mark, before.date_order):
                 self._held.again(where)
         return found

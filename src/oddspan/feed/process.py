@@ -38,7 +38,7 @@ from oddspan.port.names import Names
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import run_process
 from oddspan.runtime.steady import steady_s
-from oddspan.site.formats.times import SECOND_US, as_us
+from oddspan.site.formats.times import SECOND_US, as_datetime, as_us
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 
@@ -61,8 +61,9 @@ class Feed:
         self._files = file_sources(options, spool, self.notices)
         with spool.transaction():
             if since := options.since_time:
-                spool.state.since_us = as_us(since)
+                spool.state.since_us = None
                 self._held.forget_before(as_us(since))
+            spool.since_us = as_us(since) if since else spool.state.since_us or 0
         self._brokers = mqtt_sources(options, spool, self.notices, wake)
         self._sources: list[FileSource | MqttSource] = [*self._files, *self._brokers]
         self._digest = self._vouched = b""
@@ -84,7 +85,9 @@ class Feed:
 
     def gather(self, now_s: float, at_once: bool = False) -> bool:
         """From the sources that are due, or `at_once` from all. Returns whether any has more to give."""
-        due_s = time.monotonic()
+        due_s, since_us = time.monotonic(), self._spool.since_us
+        waits = f"--from passes over all records until {as_datetime(since_us):%F %T} UTC"
+        self.notices.state(self, waits if since_us > now_s * SECOND_US + AHEAD_US else None)
         self._spool.now_us = now_us = round(now_s * SECOND_US) if self._is_sure(now_s) else None
         if now_us:
             self._came_us = [min(self._came_us[0], now_us), max(self._came_us[1], now_us)]

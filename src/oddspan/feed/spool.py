@@ -135,7 +135,7 @@ class FeedState(Struct):
     asks: tuple[int, int] | None = None
     """While it reads the log, how many rounds and late verdicts it has read."""
     since_us: int | None = None
-    """That of `--from`. Earlier records are passed over."""
+    """As 0.4.0 left it, which knew no other way to tell that the log has the earlier records."""
     phase_us: int | None = None
     clock: int = field(default_factory=draw_id)
     origin: int = 0
@@ -155,12 +155,15 @@ class FeedState(Struct):
     """Of the next verdict."""
     habits: dict[int, Habits] = field(default_factory=dict)
     """As 0.4.0 left them, by a checksum of the header."""
+    habits_until_us: int | None = None
     sessions: list[Session] = []
 
 
 class FeedSpool:
     def __init__(self, folder: Path) -> None:
         self.path = folder / FILE
+        self.since_us = 0
+        """Earlier records are passed over."""
         self.now_us: int | None = None
         """At which a piece that is added has come, if that is known."""
         self.db = sqlite3.connect(self.path)
