@@ -13,4 +13,5 @@ alike in the coverage.
 
 **Test.** `test_coverage_is_the_share_of_the_due_readings_that_came`.
 
-**Attempts that failed.** None.
+**Attempts that failed.** At first every slow sensor was taken to have been read just before the period. A model testing the fix got
+"monitored all the time" for a channel that had been dead for hours. The report now reads as far back as its slowest sensor needs.

@@ -87,3 +87,12 @@ def test_coverage_is_the_share_of_the_due_readings_that_came(tmp_path, seed):
 def test_a_limit_outside_the_range_is_said_not_to_alarm(tmp_path):
     out = backtested(tmp_path, np.zeros((5, 8)), {"strain": {"range": [-20, 20], "high": 25}})
     assert "cannot alarm by high" in words(out)
+
+
+@pytest.mark.parametrize(("last_read", "available"), [(0, "0.00%"), (100, "100%")])
+def test_a_short_period_knows_when_a_slow_sensor_was_last_read(tmp_path, last_read, available):
+    readings = np.zeros((130, 20))
+    readings[(np.arange(130) % 50 > 0) | (np.arange(130) > last_read), 10:] = np.nan
+    channels, toml = {"strain": QUERY, "tilt": QUERY}, "[readings]\ndue_seconds = {tilt = 1500}\n"
+    out = backtested(tmp_path, readings, channels, toml, channel_of=np.arange(20) // 10)
+    assert f"Availability {available}" in words(out, start=time_of(out, 110))

@@ -148,6 +148,11 @@ class Losses:
         self._parts: dict[range, dict[str, Place | None]] = defaultdict(dict)
         """The sensors that have left it, by the rounds in which they were in it."""
 
+    def recall(self, earlier: Round, revision: int) -> None:
+        """Before the period, it takes as many rounds as the slowest sensor of its first revision needs."""
+        if earlier.status in ("complete", "partial"):
+            self._overdue(earlier, self.roster(revision))
+
     def take(self, round: Round, time_s: float) -> RoundLoss:
         if round.revision != self._revision:
             self._credit()

@@ -81,6 +81,9 @@ def report(results: Results, start: When | None = None, end: When | None = None)
 
     revisions = results.revisions(judged)
     losses, listings = Losses(revisions, results.layout), Listings(revisions)
+    slowest = max((pace for *_, pace in revisions[0].slow), default=0)
+    for each in results.rounds(range(max(rounds.start - slowest, 0), rounds.start)):
+        losses.recall(each, revisions[0].revision)
     service = Availability.of(map(listings.take, results.rounds(selected)), losses, intervals, period)
     criteria = losses.criteria or {last.revision: losses.roster(last.revision).criteria}
     if service.end_s <= service.start_s:
