@@ -11,13 +11,14 @@ from unittest.mock import Mock
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from harness.feeds import FEED, Fed, Logger, wired_site
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import random_site
 from harness.web import dashboard, pagers
 from harness.web.alarms import post
-from harness.web.fake import decide, decide_exactly, served
+from harness.web.fake import START, decide, decide_exactly, served
 from harness.web.helpers import http, small_site
 from harness.web.pagers import ALERTMANAGER, Manager
 from oddspan import Remote
@@ -72,6 +73,14 @@ def test_a_limits_alert_names_the_sensor_that_has_just_passed_it_and_not_the_fur
             cluster.save(decide_exactly(site, number, [0, 9000, second, 0, 0, 0, 0, 0]))
         (alert,) = until(lambda: [each for each in manager.firing() if each["labels"]["round"] == "1"])
         assert alert["labels"]["sensor"] == site.names[2]
+
+
+def test_an_alert_says_when_its_alarm_is_disproved(manager, tmp_path):
+    with served(site := small_site(tmp_path), tmp_path, alertmanagers=[manager.url]) as cluster:
+        cluster.save(outliers=[4], unreached=[(10, 40)], certain=False, times=3)
+        until(manager.firing)
+        cluster.save_late(replace(decide(site, 0), time_ms=int(1000 * START.timestamp())))
+        until(lambda: "disproved" in manager.firing()[0]["annotations"])
 
 
 def test_another_station_resolves_what_a_dead_leader_sent_and_refills_a_restarted_manager(

@@ -77,6 +77,7 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
         if names
         else dashboard,
         "uncertain": "Other sensors are unreached, so it may only lack its twins" * alarm.uncertain,
+        "disproved": "A fuller verdict has overruled what raised it" * alarm.disproved,
         "unsaved": "The stations cannot save, so it cannot be acknowledged yet" * isinstance(alarm, Change),
     }
     return Alert(_given(labels), _given(annotations))
