@@ -18,6 +18,7 @@ from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import load_site
 from oddspan.station.desk import Desk
+from oddspan.station.downloads import PlacingNotes
 
 STATIONS = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
 CLUSTER = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10)
@@ -96,6 +97,48 @@ def test_a_station_dates_rounds_by_the_placing_and_not_by_a_file_of_its_own(rig,
     desk.lead(1, 0)
     desk.receive(0, HostToStation(5 * own.round_slots, download=Playing(rig.download.placing)), 0)
     assert f"{own.time_of(4):%d %H}" == "01 04" and desk.standstill == "the readings have ended"
+
+
+def without_readings(rig, folder):
+    """The history of a station whose copy of the site has none, once it has heard the rig's host."""
+    dated(folder, 1)
+    (folder / "readings.csv").unlink()
+    desk = Desk(CLUSTER, load_site(folder, need_readings=False))
+    desk.receive(0, HostToStation(5, download=rig.download.report(rig.history, {})), 0)
+    return desk.config.history
+
+
+def test_a_station_without_the_readings_takes_no_slopes_while_a_host_lacks_temperatures(rig, tmp_path):
+    history = without_readings(rig, tmp_path / "own")
+    listed = "".join(f"{name},strain,{5 + place},0,0,1\n" for place, name in enumerate("ABC"))
+    (sensors := tmp_path / "sensors.csv").write_text(f"sensor,channel,x,y,z,per_kelvin\n{listed}")
+    files = history.site.files.replacing({"sensors.csv": sensors})
+    with pytest.raises(UserError, match="finds that file only as it starts"):
+        history.draft(files)
+    (tmp_path / "played/temperatures.csv").write_text("time,A,B,C\n2027-03-01 00:00,0,0,0\n")
+    assert rig.place(load_site(tmp_path / "played")) is None
+    assert without_readings(rig, tmp_path / "later").draft(files).changes
+
+
+def test_a_station_without_the_readings_takes_no_interval_but_that_of_the_played_file(rig, tmp_path):
+    history = without_readings(rig, tmp_path / "own")
+
+    def stating(seconds):
+        edited = dated(tmp_path / str(seconds), 1, settings=f"interval_seconds = {seconds}").folder
+        return history.draft(history.site.files.replacing({"site.toml": edited / "site.toml"}))
+
+    assert stating(3600).changes
+    with pytest.raises(UserError, match="interval_seconds cannot change"):
+        stating(7200)
+
+
+def test_a_log_that_has_given_up_its_first_placing_still_finds_its_bookmark(rig, monkeypatch):
+    reader = rig.stations.machines["a"].replica_node.reader
+    bookmark = Decision.decode(reader.rounds(2, 1)[0].body).bookmark
+    monkeypatch.setattr(reader, "note", lambda note_id: None)
+    notes = PlacingNotes(reader)
+    notes.read()
+    assert bookmark and notes.end(3).bookmark == bookmark
 
 
 def test_a_host_gets_no_clock_until_it_has_the_revisions_and_the_placing(rig, tmp_path):

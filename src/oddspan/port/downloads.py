@@ -103,3 +103,5 @@ class Playing(Struct, frozen=True, array_like=True, tag="playing"):
     placing: Placing
     bookmarks: dict[_Count, Annotated[bytes, Meta(max_length=200)]] = {}
     """Of its latest rounds."""
+    lacks_temperatures: bool = False
+    """It found no such file as it started."""

@@ -15,6 +15,7 @@ from oddspan.site.differences import differences, may_match
 from oddspan.site.files import SCRIPT, SiteFiles
 from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.formats.roster import Index
+from oddspan.site.formats.spool import ANEW
 from oddspan.site.formats.text import shown
 from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import Site
@@ -273,6 +274,14 @@ def _require_readings(site: Site, before: Site, starting: bool) -> None:
     if site.recording and _reads_anew(site, before):
         with suppress(NoScratchError):
             site.recording.check([(before, site)], starting)
+    elif site.in_log.datings and not starting:
+        # This folder lacks the file that the hosts play, so only its placing tells of it.
+        stated_s = site.reads_by.interval_seconds
+        if stated_s not in (before.reads_by.interval_seconds, before.interval_s):
+            raise UserError(
+                "[readings] interval_seconds cannot change while the hosts play records of"
+                f" {before.interval_s:g} s: a log's rounds all stand for equal times, so {ANEW}"
+            )
 
 
 def _require_live_interval(site: Site, before: Site) -> None:
@@ -284,7 +293,8 @@ def _require_live_interval(site: Site, before: Site) -> None:
 
 def _require_temperatures(site: Site, before: Site) -> None:
     """What was so `before` may stay, as in `_require_sound_k`."""
-    if site.has_file and not site.thermometers and "compensated" in {*site.values_are} - {*before.values_are}:
+    lacking = (site.has_file and not site.thermometers) or site.in_log.lacks_temperatures
+    if lacking and "compensated" in {*site.values_are} - {*before.values_are}:
         raise UserError(f"{NO_FILE}; a cluster finds that file only as it starts")
 
 

@@ -91,6 +91,8 @@ class InLog:
     """The round that plays the first record. A host sets it once its file is placed."""
     datings: Sequence[tuple[int, Dating]] = ()
     """Each with the revision from which it holds. A station sets them from the hosts' placing."""
+    lacks_temperatures: bool = False
+    """Some host plays a readings file without them. A station sets this from what the hosts say."""
 
 
 class Site(ABC):

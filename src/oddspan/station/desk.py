@@ -194,6 +194,7 @@ class Desk:
         site = self.config.history.site
         placing = None if site.settings.bridge else self.placer.placing
         site.in_log.datings = placing.file.datings if placing else ()
+        site.in_log.lacks_temperatures = bool(placing and self.placer.without_temperatures)
         end = placing.first_round + placing.file.records if placing else site.rounds or MAX_ROUNDS
         self._rounds = min(self._cluster.rounds or end, end)
 

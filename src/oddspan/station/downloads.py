@@ -8,7 +8,7 @@ A restored log gets back the placing that the hosts play. Any that it has lost b
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import chain, islice, takewhile
 from typing import Final
 
 import msgspec
@@ -42,8 +42,6 @@ class PlacingNotes:
         """The last, unless it is void."""
         self._stated: Stated | None = None
         self._updates = 0
-        self._unmarked: int | None = None
-        """How many rounds came before the first."""
 
     @property
     def next_id(self) -> str:
@@ -55,8 +53,6 @@ class PlacingNotes:
 
     def read(self) -> None:
         while note := self._reader.note(self.next_id):
-            if not self.count:
-                self._unmarked = note.rounds_before
             self.count, self._updates, self.placing = self.count + 1, 0, None
             placing = _placing_in(note)
             if (
@@ -73,10 +69,12 @@ class PlacingNotes:
         """After so many saved rounds, and those of the pending verdicts that will not be late."""
         due = [each for each in reversed(pending) if each.placing >= self.count]
         end = LogEnd(due[0].round + 1 if due else saved, self.count, self.placing, self._stated)
-        unmarked = saved if self._unmarked is None else self._unmarked
-        for decision in chain(due, self._backwards(unmarked, saved)):
+        # The rounds say where the first placing came, as its note may have been given up.
+        unmarked = saved
+        for decision in chain(due, takewhile(lambda each: each.placing, self._backwards(0, saved))):
             if decision.bookmark:
                 return structs.replace(end, bookmark=decision.bookmark, marked_by=decision.placing)
+            unmarked = min(unmarked, decision.round)
         rounds = islice(chain(() if self.count else due, self._backwards(0, unmarked)), SEARCHED_ROUNDS)
         if (last := next(rounds, None)) is None:
             return end
@@ -110,6 +108,8 @@ class Placer:
         """What the hosts play, or else what the log has placed."""
         self.standstill: str | None = None
         """Why the hosts wait, if they all do. Any thread may read it."""
+        self.without_temperatures: set[int] = set()
+        """The hosts that have said so, when they last played."""
         self._hosts = hosts
         self._notes: PlacingNotes | None = None
         self._end = LogEnd(0)
@@ -165,6 +165,8 @@ class Placer:
         if isinstance(said, Playing) and self._stands(said.placing):
             self._held.pop(peer, None)
             (self._logged.add if logged else self._logged.discard)(peer)
+            lacking = self.without_temperatures
+            (lacking.add if said.lacks_temperatures else lacking.discard)(peer)
             if self._playing.get(peer) != said.placing:
                 changes = peer in self._playing or not self._playing or said.placing != self.placing
                 self._playing[peer] = said.placing

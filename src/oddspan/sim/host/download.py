@@ -53,7 +53,7 @@ class FilePlacement:
             records = self._records.get(revision) or next(iter(self._records.values()))
             if 0 <= (record := number - placing.first_round) < len(records):
                 bookmarks[number] = msgspec.msgpack.encode(records.bookmark(record))
-        return Playing(placing, bookmarks)
+        return Playing(placing, bookmarks, lacks_temperatures=not history.site.thermometers)
 
     def is_displaced_by(self, end: LogEnd | None) -> bool:
         """Whether the pair has placed another file."""
