@@ -11,10 +11,12 @@ from harness.known import known_issue, symptom
 from harness.log import replacements
 from harness.log.replacements import lose, replace
 from harness.log.stores import IDENTITY, execute, fill
+from harness.log.workload import exact
 from oddspan.errors import UserError
 from oddspan.log import wal
 from oddspan.log.database import FILE, BrokenStoreError
 from oddspan.log.disks import Disks
+from oddspan.log.late import late_body, late_id, verdict_digest
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import LogHead, chain_of, is_placeholder
 from oddspan.log.replica import State
@@ -174,3 +176,18 @@ def test_the_last_station_keeps_its_rounds_without_the_sector_that_names_its_log
     stations.run(2)
     with symptom():
         assert stations.status("a").rounds == len(rounds)
+
+
+@known_issue("a late verdict that is given up no longer counts, so the later ones move up")
+def test_late_verdicts_keep_their_numbers_when_an_earlier_one_is_given_up(cluster, tmp_path):
+    stations, _ = cluster("ab", notes=())
+    for tick in range(1000, 1003):
+        stations.submit("a", late_id(verdict_digest(verdict := exact(tick))), late_body(verdict.encode()))
+    stations.run(2)
+    lose(stations, tmp_path, "b")
+    first, _, third = StoreReader(tmp_path / "a").late(0, 9)
+    execute(tmp_path / "a", "UPDATE notes SET body = x'00' WHERE number = ?", first.number)
+    replace(stations, tmp_path, "b", accept_loss=True)
+    found = StoreReader(tmp_path / "b").late(2, 1)
+    with symptom():
+        assert found == [third]
