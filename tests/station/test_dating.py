@@ -298,3 +298,23 @@ def test_two_stations_whose_clocks_leap_do_not_outvote_the_third_and_the_gateway
     for number, error_s in enumerate([0, 600, 600]):
         play(stations, number, 30 * number, a=error_s, b=error_s)
     assert times_s(stations) == [0, 30, 60]
+
+
+@pytest.mark.parametrize("wrong", ["a", 0])
+@pytest.mark.parametrize(("error_s", "away_s"), [(-4, 5), (-5, 6), (-20, 21), (4, 1), (20, 9)])
+def test_a_lone_station_dates_a_restarted_gateway_s_rounds_truly_though_one_clock_is_wrong(
+    tmp_path, wrong, error_s, away_s
+):
+    """A clock that is slow by as much as the gateway was away seems to continue the log evenly."""
+    with wired(tmp_path, 1, 2) as cluster:
+        cluster.run(9)
+        cluster.errors_s[wrong] = error_s
+        cluster.stations.kill("b", "c")
+        cluster.run(6)
+        cluster.stop(0)
+        cluster.run(away_s)
+        cluster.start(0)
+        cluster.run(8)
+        cluster.stations.heal()
+        cluster.run(8)
+        assert len(misdated_s := cluster.misdated_s()) > 12 and max(map(abs, misdated_s)) < 3

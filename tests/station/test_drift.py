@@ -51,3 +51,18 @@ def test_a_congested_uplink_misdates_no_round(tmp_path):
         cluster.delay_s = 0
         cluster.run(30)
         assert len(misdated_s := cluster.misdated_s()) > 5 and max(map(abs, misdated_s)) <= 2
+
+
+@pytest.mark.parametrize("gateways", [1, 3])
+@pytest.mark.parametrize(("leap_s", "away_s"), [(20, 0), (150, 0), (150, 6), (1500, 6)])
+def test_a_gateway_whose_steady_clock_leaps_makes_up_no_round(tmp_path, gateways, leap_s, away_s):
+    """As when its machine wakes, and a wrong hardware clock says for how long it has slept."""
+    with wired(tmp_path, gateways, 2) as cluster:
+        cluster.run(11)
+        cluster.suspended = {0}
+        cluster.run(away_s)
+        cluster.suspended, cluster.gains_s[0] = set(), leap_s
+        cluster.run(20)
+        assert statuses(cluster.stations).count("refused") <= away_s / 2 + 1
+        assert statuses(cluster.stations)[-6:] == ["complete"] * 6
+        assert max(map(abs, cluster.misdated_s())) <= 2

@@ -7,7 +7,8 @@
 2. A station keeps its clock while a peer runs on it, or else takes the commonest among its peers. Only
    Answers of that clock reach the conductor. A host that comes back ahead of the running ones waits for them,
    and so do the verdicts that another station has reached with it.
-3. The clock is as far on as its furthest gateway. A gateway that is two rounds behind is down.
+3. The clock is as far on as its furthest gateway. A gateway that is two rounds behind is down. If a real one
+   has got further than there was time for, a station that conducts starts them all on a new clock.
 4. With no gateway left, peers that have none keep the clock, so that rounds are still refused on time. But no
    round is refused while a gateway is out of reach and so is a station, which may be judging it.
 
@@ -44,6 +45,8 @@ LEAP_ROUNDS: Final = 100
 """No clock gets so far ahead between two reports."""
 SLACK_ROUNDS: Final = 1000
 """Nor so far beyond all that can have passed since the log was made. It allows for a wrong clock here."""
+MOST_DRIFT: Final = 0.2
+"""By so much may two steady clocks differ in pace. A time service slews each by up to a twelfth."""
 
 
 class ClockState(Enum):
@@ -135,6 +138,8 @@ class Clock:
         self.earliest: dict[int, int | None] = {}
         """By host, the first slot that it could play again."""
         self._unsure = False
+        self._forsaken: int | None = None
+        """The id of a clock that has leapt."""
         self._muster = _Muster(0)
         self._ended: list[Decision] = []
         """The last verdicts of a clock that it has left."""
@@ -162,6 +167,8 @@ class Clock:
         """Until when the round stays open for the last peer, which owed an Answer as it went."""
         self._zero_s = math.inf
         """When a live clock that it has started was at slot 0. Once peers run, theirs count."""
+        self._reached: tuple[int, float] | None = None
+        """The furthest slot of a live clock, and the earliest time at which it can have been reported."""
         self._after: dict[int, Names] = {}
         """For each recent tick that has an Answer."""
         self._known: dict[int, Names] = {}
@@ -176,6 +183,7 @@ class Clock:
 
     def lead(self, term: int | None, next_round: int, era: Era) -> None:
         self.term, self.next_tick = term, self._decided
+        self._forsaken = None if term is None else self._forsaken
         self._catch_up(next_round, era)
         self._conductor.lead(self.term, self.next_tick)
 
@@ -235,7 +243,11 @@ class Clock:
             self._peers.discount(peer)
         if outran or self._has_gone_back(report):
             self._change_to(FIRST_CLOCK, era)
-        if not report.running:
+        if self.term is not None and self._has_leapt(report, now_s):
+            self._forsaken = self.id
+            for each in [*self._peers.running]:
+                self._peers.set_ready(each, 0)
+        if not report.running or report.clock_id == self._forsaken:
             self._peers.set_ready(peer, report.slot)
         elif peer in self._peers.apart or not self._fits(peer, report, self.round_slots):
             self._peers.set_apart(peer, Arrival(report, now_s))
@@ -247,6 +259,14 @@ class Clock:
         self._settle(era, now_s, self.round_slots // 4 if report.told and peer in self._peers.running else 0)
         if self.state is ClockState.WAITING:
             self._muster.greet(peer, now_s)
+
+    def _has_leapt(self, report: GatewayToStation, now_s: float) -> bool:
+        """To follow it would refuse rounds that never took place. A change of clock adds none."""
+        if self._reached is None or not report.running or report.clock_id != self.id:
+            return False
+        slot, since_s = self._reached
+        passed_s = (now_s - since_s) * (1 + MOST_DRIFT) + REPORT_S
+        return report.slot > slot + passed_s * SLOTS_PER_SECOND + self.round_slots
 
     def _has_gone_back(self, report: GatewayToStation) -> bool:
         """Whether another station has started the hosts anew, in rounds that this one had only overheard."""
@@ -315,6 +335,8 @@ class Clock:
                 self._witnessed = -(-report.slot // self.round_slots)
         peers.set_running(peer, arrival)
         self._ran_s = at_s
+        if report.slot >= self.slot and (left_s := peers.left_s(report)) is not None:
+            self._reached = report.slot, min(left_s, at_s)
         self._review(peer)
         if self.state is ClockState.GATHERING:
             self._gather(peer, report, at_s)

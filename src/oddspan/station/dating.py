@@ -137,8 +137,10 @@ class ClockCalendar(Calendar):
         if steady and self._lead_ms is not None:
             likely_ms = self._after(steady, name.tick) + self._lead_ms
 
+        # Any time may have passed before a new clock began, so there is no even spacing to continue.
+        goes_on = bool(saved or on_clock(name.clock, self._decided))
         for voted_ms in self._voted(name):
-            even = any(abs(ms - expected_ms) <= AGREEMENT_MS for ms in times_ms)
+            even = goes_on and any(abs(ms - expected_ms) <= AGREEMENT_MS for ms in times_ms)
             if not even or abs(voted_ms - expected_ms) <= 2 * AGREEMENT_MS:
                 return voted_ms
 
@@ -146,7 +148,7 @@ class ClockCalendar(Calendar):
             """Time can have stood still, but not gone back. A pause makes both of a station's clocks late."""
             uneven = missed is not None and abs(ms - self._after(missed, name.tick)) > AGREEMENT_MS
             early, late = ms < expected_ms - AGREEMENT_MS, ms > expected_ms + AGREEMENT_MS
-            return uneven, early, late, abs(ms - likely_ms)
+            return uneven, early, late and goes_on, abs(ms - likely_ms)
 
         return min(times_ms, key=doubts)
 

@@ -98,13 +98,19 @@ class Peers:
         self.ready.pop(peer, None)
         self.apart.pop(peer, None)
         self.running[peer] = report
-        left_s = report.not_before_ms.get(self._station, -math.inf) / 1000
-        zero_s = max(self.zeros_s.get(peer, math.inf), left_s - (report.slot + 1) / SLOTS_PER_SECOND)
+        zero_s = self.zeros_s.get(peer, math.inf)
+        if (left_s := self.left_s(report)) is not None:
+            zero_s = max(zero_s, left_s - (report.slot + 1) / SLOTS_PER_SECOND)
         self.zeros_s[peer] = min(zero_s, at_s - report.slot / SLOTS_PER_SECOND)
+
+    def left_s(self, report: GatewayToStation) -> float | None:
+        """The earliest that it can have been sent, if it says."""
+        left_ms = report.not_before_ms.get(self._station)
+        return None if left_ms is None else left_ms / 1000
 
     def delay_s(self, peer: int, at_s: float) -> float:
         """Of a running peer's last report, which came then. It is 0 unless a drift can be ruled out."""
-        if self._station not in (report := self.running[peer]).not_before_ms:
+        if self.left_s(report := self.running[peer]) is None:
             return 0
         return at_s - self.zeros_s[peer] - report.slot / SLOTS_PER_SECOND
 
