@@ -10,7 +10,10 @@
 the station that conducts gives the clock up, and starts all gateways on a new one. It need not know whose clock is wrong, as a change of clock adds no rounds.
 Sending only that gateway back was rejected, as it would take readings twice under one name.
 
-**Cost.** The change of clock can cut one round short. A station that has not heard the clock before the leap still believes it, as it does a simulated host, which never changes its clock.
+**Cost.** The change of clock can cut one round short.
+
+**Still open.** A station that has not heard the clock before the leap believes it, as when all were down. Only wall clocks could say then how much time has passed, and a wrong one would hide rounds that were really missed.
+`test_a_gateway_s_clock_that_leaps_while_every_station_is_down_makes_up_no_round` is expected to fail. Simulated hosts, which never change their clock, are also believed as before.
 
 **Test.** `test_a_gateway_whose_steady_clock_leaps_makes_up_no_round`.
 

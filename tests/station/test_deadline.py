@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.sites import random_site
 from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
@@ -36,3 +37,11 @@ def test_a_round_in_doubt_ends_on_time_though_the_hosts_lag_by_seconds(tmp_path,
 @pytest.mark.parametrize(("lag_s", "speed"), [(20, 1), (2.1, 6)])
 def test_hosts_that_are_far_behind_or_above_real_time_keep_the_whole_round(tmp_path, lag_s, speed):
     assert decided_at_s(tmp_path, lag_s, speed) == pytest.approx(29.4 + lag_s)
+
+
+@known_issue("the meshes' repairs may take 98% of a round, and the last call waits for them")
+def test_a_round_in_doubt_leaves_a_busy_station_over_a_second_to_serve_it(tmp_path):
+    left_s = 30 - decided_at_s(tmp_path, 0)
+    assert left_s > 0.5
+    with symptom():
+        assert left_s > 1

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.log.stations import statuses
 from harness.log.wired import wired
 from harness.sites import random_site
@@ -66,3 +67,17 @@ def test_a_gateway_whose_steady_clock_leaps_makes_up_no_round(tmp_path, gateways
         assert statuses(cluster.stations).count("refused") <= away_s / 2 + 1
         assert statuses(cluster.stations)[-6:] == ["complete"] * 6
         assert max(map(abs, cluster.misdated_s())) <= 2
+
+
+@known_issue("a station that has just started knows nothing of how far the gateways' clock can be")
+def test_a_gateway_s_clock_that_leaps_while_every_station_is_down_makes_up_no_round(tmp_path):
+    with wired(tmp_path, 1, 2) as cluster:
+        cluster.run(11)
+        cluster.stations.kill(*"abc")
+        cluster.gains_s[0] = 150
+        cluster.run(4)
+        cluster.stations.heal()
+        cluster.run(20)
+        assert statuses(cluster.stations)[-6:] == ["complete"] * 6
+        with symptom():
+            assert len(cluster.stations.rounds) <= cluster.stations.now_s / 2 + 1
