@@ -227,3 +227,36 @@ def test_a_copy_is_found_in_the_folder_of_earlier_ones_though_only_its_head_was_
         shutil.copy(path, old / f"pier.csv-2027030{number}")
         path.write_text(logger.header)
     assert_all_judged(bench, logger, range(3))
+
+
+def test_a_warning_of_lost_lines_outlasts_the_first_station_s_site(begin, path):
+    bench, logger = begin(at=1)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    path.write_text(logger.header + logger.lines([1]))
+    bench.restart()
+    bench.feed.gather(bench.now_s)
+    bench.run()
+    assert "no copy of it is found" in bench.warning
+
+
+def test_a_numbered_copy_of_the_temperatures_in_a_fed_folder_gives_no_readings(begin, path):
+    warmth = path.with_name("air.csv")
+    bench, logger = begin(path.parent, temperatures=(str(warmth),))
+    append(warmth, f"{logger.header}{logger.stamp(0)}{',20' * 8}\n")
+    bench.run()
+    warmth.rename(path.with_name("air-1.csv"))
+    append(warmth, logger.header)
+    assert bench.run(15) == [] and "air-1.csv is not read" in bench.warning
+
+
+@pytest.mark.parametrize("rotate", [shutil.move, shutil.copy])
+def test_a_copy_is_found_though_its_writer_s_clock_was_set_back(begin, path, rotate):
+    bench, logger = begin(at=3)
+    append(path, logger.header + logger.lines([0]))
+    os.utime(path, (path.stat().st_mtime + 3600,) * 2)
+    bench.run()
+    append(path, logger.lines([1]))
+    rotate(path, path.with_name("pier.csv.1"))
+    path.write_text(logger.lines([2]))
+    assert_all_judged(bench, logger, range(3))

@@ -192,7 +192,7 @@ class FileSource:
         self._move_cursors(changed, found)
         inodes = {stat.st_ino for stat in found.values()} if self._unfinished else ()
         for name in (name for name, stat in self._unfinished.items() if stat.st_ino not in inodes):
-            self._notices.warn(f"{_shown(self._folder / name)} went away before all of it had been read")
+            self._notices.report(f"{_shown(self._folder / name)} went away before all of it had been read")
         self._looked_s = time.monotonic()
 
         def age(name: str) -> tuple[bool, int, bool, str]:
@@ -218,11 +218,22 @@ class FileSource:
         return re.compile("|".join(patterns) or "(?!)")
 
     def _dropped(self) -> Files:
-        found, foreign = {}, self._foreign(self._path)
+        found, foreign, home = {}, self._foreign(self._path), self._path.resolve()
+        unlike = [each for each, layer in self._others.items() if layer != self._layer]
+        numbered = (
+            rf"{re.escape(x.stem)}[-_ ]\d+{re.escape(x.suffix)}" for x in unlike if x.parent.resolve() == home
+        )
+        doubted = re.compile("|".join(numbered) or "(?!)")
+        targets = {
+            _undated(x.resolve().name) for x in unlike if x.is_symlink() and x.resolve().parent == home
+        }
         for name, stat in sorted(_listed(self._path).items()):
             if foreign.fullmatch(name) or (self._layer and name.lower().startswith("readings")):
                 continue
-            if S_ISREG(stat.st_mode) and _base(name):
+            if doubted.fullmatch(_base(name) or name) or _undated(name) in targets:
+                cause = "may belong to a source of another kind; if not, give it to the feed by its name"
+                self._troubles.append(f"{_shown(self._path / name)} is not read, as it {cause}")
+            elif S_ISREG(stat.st_mode) and _base(name):
                 found[name] = stat
             elif not S_ISDIR(stat.st_mode):
                 self._troubles.append(
@@ -269,7 +280,7 @@ class FileSource:
             if fitting and (folder not in proved or folder == proved[-1]):
                 break
         if own and last.offset and not (fitting or is_there or is_watched):
-            self._notices.warn(
+            self._notices.report(
                 f"{_shown(self._path)} was replaced while the feed was away, and no copy of it is found;"
                 f" any lines that it had after row {last.row % FILE_ROWS - 1:,} are lost"
             )
@@ -293,10 +304,17 @@ class FileSource:
             folder, foreign = folder.resolve(), self._foreign(folder)
             for name, stat in _listed(folder).items():
                 is_named = own.fullmatch(name) or (folder == target.parent and name.endswith(target.suffix))
-                is_recent = S_ISREG(stat.st_mode) and stat.st_mtime_ns >= last.modified_ns
                 is_kin = stat.st_ino == last.inode or (is_named and not foreign.fullmatch(name))
-                if is_recent and is_kin and (folder / name).resolve() != self._path.resolve():
+                if S_ISREG(stat.st_mode) and is_kin and (folder / name).resolve() != self._path.resolve():
                     found[name if folder == self._folder.resolve() else str(folder / name)] = stat
+        # A few that seem older may be known by their content, as the writer's clock may have been set back.
+        older = [
+            name
+            for name, stat in found.items()
+            if stat.st_mtime_ns < last.modified_ns and stat.st_ino != last.inode
+        ]
+        for name in sorted(older, key=lambda name: -found[name].st_mtime_ns)[3:]:
+            del found[name]
         return found
 
     def _is_content(self, name: str, stat: os.stat_result, last: Cursor) -> bool:
@@ -310,6 +328,8 @@ class FileSource:
         families = {_family(name, stem) for name in known}
         targets = [Path(os.fsdecode(each)).name for each in (last.target, _target(self._path))]
         for name, stat in near.items():
+            if stat.st_mtime_ns < last.modified_ns and name not in known:
+                continue
             own = Path(name).name
             is_named = _is_between(own, *targets) if all(targets) else _family(name, stem) in families
             is_copy = name in known or is_named or alike.fullmatch(own)
@@ -317,7 +337,7 @@ class FileSource:
                 found[name] = stat
             elif is_copy or is_unsure:
                 cause = f"may hold records of {self._path.name}, but is not read"
-                self._notices.warn(f"{_shown(self._folder / name)} {cause}")
+                self._notices.report(f"{_shown(self._folder / name)} {cause}")
         self._copies |= found.keys()
         return found
 

@@ -151,7 +151,7 @@ class MqttSource:
         """Returns whether it has more to give at once."""
         self._notices.state(self, self._trouble and f"{self._broker}: {self._trouble}")
         while self._doubts:
-            self._notices.warn(f"{self._broker}: {self._doubts.pop()}")
+            self._notices.report(f"{self._broker}: {self._doubts.pop()}")
         self._await_lull()
         arrived = [self._arrived.popleft() for _ in range(min(len(self._arrived), STEP_MESSAGES))]
         with self._spool.transaction():

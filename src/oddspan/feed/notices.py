@@ -22,6 +22,7 @@ class Notices:
     def __init__(self) -> None:
         self.held: str | None = None
         """What is held, and why. No other warning takes its place."""
+        self._losses: set[str] = set()
         self._lasting: dict[object, str] = {}
         self._recent: dict[str, tuple[float, str]] = {}
 
@@ -33,6 +34,11 @@ class Notices:
             self._recent.pop(gist, None)
             self._recent = dict([*self._recent.items(), (gist, (now_s, text))][-MOST_KEPT:])
 
+    def report(self, text: str) -> None:
+        """Warns of a loss, which no new setting undoes."""
+        self.warn(text)
+        self._losses = {*self._losses & self._recent.keys(), gist_of(text)}
+
     def state(self, subject: object, trouble: str | None) -> None:
         """Of something that lasts until it is stated as None."""
         before = self._lasting.pop(subject, None)
@@ -43,7 +49,7 @@ class Notices:
 
     def forget(self) -> None:
         """The warnings, as new settings may have ended their causes."""
-        self._recent = {}
+        self._recent = {gist: each for gist, each in self._recent.items() if gist in self._losses}
 
     @property
     def summary(self) -> str | None:

@@ -192,7 +192,7 @@ class Rounds:
         if left_us < is_back and (
             this.place > (self._state.head or 0) or (silent & (self._eras.latest.pace == 1)).any()
         ):
-            self._notices.warn(
+            self._notices.report(
                 f"records are missing from the time since {as_datetime(left_us):%F %T} UTC, when the feed was"
                 " away; the broker loses messages if it crashes, or if its queue is full"
             )
