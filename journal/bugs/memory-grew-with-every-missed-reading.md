@@ -2,7 +2,7 @@
 
 **Found by** a model testing under load.
 
-**How it showed.** With 4% of 6,000 readings missed, a station grew by 4 KB a round, which is over 10 GB in three years. This is also a cause of the slow growth that [an earlier run](../ten-thousand-gateways.md) left untraced.
+**How it showed.** With 4% of 6,000 readings missed, a station grew by 4 KB a round, which is over 10 GB in three years. It may also be a cause of the slow growth that [an earlier run](../ten-thousand-gateways.md) left untraced.
 
 **Cause.** The index is in memory, so that [no disk can change an answer](alarms-temporary-file-unchecked.md). It had a row for each run of absence or listing, and for each sensor with a value in each 256 rounds.
 
@@ -15,3 +15,5 @@
 **Attempts that failed.** SQLite's temporary database would bound all the tables with one argument, but it was given up before, as it checks nothing.
 
 **What stays open.** Events and closed alarms are still kept in memory, at about 270 bytes for each event on one sensor. So 100 such events a day take 30 MB in three years. Paging reads those tables, so they cannot wait for a disk or be filed again at leisure, and sheaves do not fit them. No other design was tried. `test_alarms_that_have_ended_do_not_make_a_stations_index_grow` is expected to fail.
+
+A station that is polled has not been shown to be flat. `benchmarks.station_memory`, with sheaves of 5,000 rows, gave 158, 160 and 166 MiB at rounds 2,500, 5,000 and 10,000, and was stopped soon after. Its cache of 8,192 times was still filling for most of that run.
