@@ -90,3 +90,12 @@ def test_a_period_of_any_length_fits_in_3_kib_and_its_line_is_reported_five_time
     level, middle_c, per_kelvin, _, low_c, high_c, *_, lacking = read_line(lines[0])
     assert lines == lines[:1] * 5 and (low_c, high_c, lacking) == pytest.approx((0, 30, 0.25), abs=0.3)
     assert (level - per_kelvin * middle_c, per_kelvin) == pytest.approx((500, 3), abs=0.1)
+
+
+def test_a_week_of_two_hourly_records_keeps_the_days_swing():
+    learner = Learner(1)
+    for number in range(84):
+        celsius = 10 + 5 * np.sin(2 * np.pi * number / 12)
+        learner.take(400 + 6 * celsius, celsius)
+    _, _, per_kelvin, _, low_c, high_c, *_ = read_line(Learner.after(learner, 2).report(has_turn=True))
+    assert (per_kelvin, low_c, high_c) == pytest.approx((6, 5, 15), abs=0.05)

@@ -3,9 +3,12 @@
 import numpy as np
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.scenes import event, played
-from harness.sites import random_site
+from harness.sites import edit_site, random_site
 from oddspan.log.decision import members
+from oddspan.sim.local import play
+from oddspan.site.load import load_site
 
 SENSORS = 400
 CHANNELS = {
@@ -38,3 +41,14 @@ def test_a_few_a_large_group_and_a_whole_channel_beyond_a_limit_are_named_as_sen
     assert counts[5] == [("high", 2), ("high_high", 2), ("high", 1)]
     assert counts[8][0][1] > 340
     assert counts[10] == [("high", decisions[10].covered - 1), ("high", 1)]
+
+
+@known_issue("relays keep the furthest readings by sensor number, and are not told of a new order of rows")
+def test_ties_among_the_furthest_go_by_the_rows_of_the_revision(tmp_path):
+    readings, channels = [[1000] * 10 + [0] * 22] * 12, {"strain": {"k": 12, "top": 8, "high": 500}}
+    random_site(tmp_path, "disc", 32, readings=readings, channels=channels)
+    edit_site(tmp_path, tmp_path / "revisions/5", sensors=lambda rows: rows[::-1])
+    (verdict,) = play(load_site(tmp_path)).decisions[-1].channels
+    assert [each.sensor for each in verdict.top] == [*range(9, 1, -1)]
+    with symptom():
+        assert [sensor for sensor, _ in verdict.beyond[0].furthest] == [*range(9, 1, -1)]

@@ -5,6 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from harness.sites import with_cells
 from harness.web import dashboard, helpers
 from harness.web.dashboard import SENSORS, send_note
 from harness.web.fake import decide
@@ -14,6 +15,7 @@ from oddspan.alarms.fetches import Fetches, snapshot_request
 from oddspan.log.values import Value
 from oddspan.mesh.recorded import NoValue, RecordedSample, RecordedSpan, encode_samples
 from oddspan.report.page import report
+from oddspan.site.load import load_site
 
 wired = pytest.fixture(dashboard.one_station)
 
@@ -179,3 +181,35 @@ def test_a_snapshot_gives_a_sensor_that_has_just_gone_unreached_time_to_come_bac
     answer(cluster, lambda *_: 7)
     eventually(lambda: station.snapshot(0).state == "done")
     assert station.snapshot(0).recovered == 1
+
+
+def test_a_history_asks_again_for_what_a_chain_of_earlier_ones_has_left_to_one_that_was_given_up(tmp_path):
+    site, fetches = helpers.small_site(tmp_path), Fetches()
+    for number in 400, 600, 800:
+        fetches.expire(number, site)
+        fetches.take(request := fetches.history_request(3, number, site, number))
+    assert RecordedSpan(0, 6, True).code in request.spans
+
+
+def test_no_reading_under_an_outdated_calibration_does_not_blame_the_gauge(cluster):
+    cluster.save()
+    cluster.edit(sensors=with_cells("zero", S5="1"))
+    cluster.save()
+    station = Remote(cluster.urls[0])
+    station.take_snapshot(1)
+    answer(cluster, lambda *_: NoValue.NO_READING)
+    reasons = {each.sensor: each.reason for each in station.await_snapshot(1).readings}
+    assert (reasons["S5"], reasons["S6"]) == ("outdated", "no_reading")
+
+
+def test_a_slow_loggers_medians_are_not_called_hourly(tmp_path, visit):
+    folder = dashboard.small_site(tmp_path).folder
+    with (folder / "site.toml").open("a") as settings:
+        settings.write("[readings]\ninterval_seconds = 600\n")
+    with dashboard.served(load_site(folder), tmp_path) as cluster:
+        cluster.backends[0].recorded, cluster.backends[0].offered, cluster.backends[0].wants = True, [], {}
+        cluster.save(times=360)
+        cluster.save(outliers={10: (4000, 900)}, times=3)
+        answer(cluster, lambda *_: 6000)
+        expect(visit(cluster.urls[0]).locator("#past-notes")).to_contain_text("Medians of 20 h: 600.0")
+        assert "Medians of 20 h: 600" in report(Results(cluster.urls[0]))

@@ -103,6 +103,7 @@ class Fetches:
         self._lacking: dict[str, dict[int, set[int]]] = {}
         """For each that is still open, the sensors by span."""
         self._given_up: set[str] = set()
+        """Also the histories that have left out what such a one was to bring."""
 
     def take(self, note: Request | Pieces) -> None:
         """A note that it has had before changes nothing."""
@@ -119,6 +120,11 @@ class Fetches:
     def expire(self, newest: int, site: Site) -> None:
         for name in [name for name in self._lacking if self._requests[name].until < newest]:
             self._given_up.add(name)
+            if name.startswith(HISTORY):
+                prefix = histories_of(self._requests[name].sensors[0][0])
+                self._given_up.update(
+                    each for each in self._requests if each.startswith(prefix) and each > name
+                )
             del self._lacking[name]
         oldest = newest - 24 * hour_rounds(site.round_slots)
         self._requests = {name: each for name, each in self._requests.items() if each.until >= oldest}

@@ -22,7 +22,7 @@ WHY: Final[dict[Reason, str]] = {
     "no_reading": "never taken: the gauge gave no reading",
     "no_clock": "never taken: the sensor had lost the time",
     "restarted": "gone: the sensor was off or starting then, or has restarted since, which empties its RAM",
-    "overwritten": "gone: overwritten before the sensor was asked",
+    "overwritten": "gone: overwritten before the sensor was asked, or a median that a revision cut short",
     "outdated": "left out: taken under another baseline or channel than the round's revision has",
     "not_saved": "gone: not saved with the round, and this site's sensors keep no history",
 }

@@ -69,9 +69,10 @@ def _regauged(sites: Sequence[Site], sensors: list[int], revisions: tuple[int, i
 
 
 def _judged(sample: RecordedSample, is_outdated: bool) -> int | Reason:
-    if isinstance(sample.value, NoValue):
-        return cast(Reason, sample.value.name.lower())
-    return "outdated" if is_outdated else sample.value
+    """Whether a gauge gives a reading depends on its calibration, as its value does."""
+    if is_outdated and (sample.value is NoValue.NO_READING or not isinstance(sample.value, NoValue)):
+        return "outdated"
+    return cast(Reason, sample.value.name.lower()) if isinstance(sample.value, NoValue) else sample.value
 
 
 class FetchViews:

@@ -117,22 +117,27 @@ class Recorder:
         versions = tuple(each for each in self._versions if each[0] < number)
         if not versions or versions[-1][1] != version:
             versions += ((number if versions else 0, version),)
-            self._parts = ()
+            if number % self._hour_rounds <= self._hour_rounds // 2:
+                self._parts = ()
         self._version, self._versions = version, versions[-_MOST_VERSIONS:]
 
     def _close_part(self) -> None:
         """An hour of very short rounds overfills the ring, and gets the median of an even sample.
 
-        Only what was read under the present calibration counts.
+        It is of the readings since its boot under the version of the hour's middle. Under half an hour
+        of those gives none.
         """
-        ring, stop = self._ring, self._next
-        first = max(
-            stop - 1 - (stop - 1) % self._hour_rounds % len(ring), self._booted, self._versions[-1][0]
-        )
-        stride = self._hour_rounds // _LONG_HOUR_SAMPLES if self._hour_rounds > len(ring) else 1
-        self._parts += tuple((ring * 2)[first % len(ring) :][: stop - first : stride])
-        if not stop % self._hour_rounds:
-            self._add_hours([_median(self._parts)])
+        ring, stop, hour = self._ring, self._next, self._hour_rounds
+        start = (stop - 1) // hour * hour
+        changes = [since for since, _ in self._versions]
+        since = max(self._booted, start, *(each for each in changes if each <= start + hour // 2))
+        until = min([stop, *(each for each in changes if each > start + hour // 2)])
+        first = max(stop - 1 - (stop - 1) % hour % len(ring), since)
+        stride = hour // _LONG_HOUR_SAMPLES if hour > len(ring) else 1
+        self._parts += tuple((ring * 2)[first % len(ring) :][: max(until - first, 0) : stride])
+        if not stop % hour:
+            cut = NoValue.RESTARTED if self._booted > start else NoValue.OVERWRITTEN
+            self._add_hours([_median(self._parts) if 2 * (until - since) >= hour else cut.value])
             self._parts = ()
 
     def _add_hours(self, codes: list[int]) -> None:
@@ -167,7 +172,7 @@ class Recorder:
 
     def _sample(self, place: int, hourly: bool) -> RecordedSample:
         if hourly:
-            age, number = self._hours - place, (place + 1) * self._hour_rounds - 1
+            age, number = self._hours - place, place * self._hour_rounds + self._hour_rounds // 2
             code = self._medians[-age] if 0 < age <= len(self._medians) else NoValue.OVERWRITTEN.value
         elif 0 < self._next - (number := place) <= len(self._ring):
             code = self._ring[place % len(self._ring)] if place >= self._booted else NoValue.RESTARTED.value

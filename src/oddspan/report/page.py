@@ -128,7 +128,9 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         alarms=sum(case.active_in(rounds) for case in found),
         trends=trends,
         pasts=pasts(
-            results, [*[each for each in found if each.worst.beyond][:MOST_TRENDS], *outliers[:MOST_TRENDS]]
+            results,
+            [*[each for each in found if each.worst.beyond][:MOST_TRENDS], *outliers[:MOST_TRENDS]],
+            overview.interval_seconds or usual_s,
         ),
         lesser=_listed(outliers[MOST_TRENDS:]),
         limits=_listed([case for case in found if case.worst.kind == "limit"]),

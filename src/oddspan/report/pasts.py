@@ -27,19 +27,21 @@ class Past(NamedTuple):
     lacking: list[Lack]
 
 
-def pasts(results: Results, cases: Sequence[Case]) -> dict[str, Past]:
+def pasts(results: Results, cases: Sequence[Case], interval_s: float) -> dict[str, Past]:
     """By the id of each case's newest alarm. One on limits has that of the furthest sensor."""
     found, revisions = {}, results.revisions()
     for rise in (case.since for case in cases):
         sensor = (
             rise.beyond.furthest.sensor if rise.beyond and rise.beyond.furthest else rise.sensors.names[0]
         )
-        if own := _past(rise, list(results.histories(sensor)), revisions):
+        if own := _past(rise, list(results.histories(sensor)), revisions, interval_s):
             found[rise.alarm] = own
     return found
 
 
-def _past(rise: Event, histories: Sequence[FetchedHistory], revisions: Sequence[Revision]) -> Past | None:
+def _past(
+    rise: Event, histories: Sequence[FetchedHistory], revisions: Sequence[Revision], interval_s: float
+) -> Past | None:
     """`histories` are those of its sensor. One may have been fetched for an earlier or later alarm."""
     if not (histories and (channel := rise.settings)):
         return None
@@ -55,7 +57,11 @@ def _past(rise: Event, histories: Sequence[FetchedHistory], revisions: Sequence[
 
     medians = within([each for history in histories for each in history.medians], KEPT_HOURS + 1)
     readings = within([each for history in histories for each in history.readings], 2)
-    wanted = ("hourly medians", medians, hour), ("every reading", readings, 1)
+    hours = round(hour * interval_s / 3600, 1)
+    wanted = (
+        ("hourly medians" if hours == 1 else f"medians of {hours:g} h", medians, hour),
+        ("every reading", readings, 1),
+    )
     parts = [_part(*each) for each in wanted if each[1]]
     lacking = [lack for each in histories if each.round == rise.round for lack in each.lacking]
     return Past(histories[0].sensor, rise.time, channel, parts, lacking) if parts or lacking else None

@@ -16,7 +16,6 @@ from oddspan.site.lines import Lines, fit_lines, medians
 
 MOST_MEDIANS: Final = 168
 """A week of hours. When they are full, every other one goes, and the next are twice as far apart."""
-_FIRST_ROUNDS: Final = 15
 _MOST_READINGS: Final = 120
 """Of one median."""
 _FIRST_WAIT_ROUNDS, _REPORTS = 30, 5
@@ -33,7 +32,8 @@ class Learner(Struct, array_like=True):
     changes: int
     rounds: int = 0
     """Since its last median or, once it is closed, until its next report."""
-    stride_rounds: int = _FIRST_ROUNDS
+    stride_rounds: int = 1
+    """It begins at one, as a sensor does not know for how much time a round stands."""
     readings: bytearray = field(default_factory=bytearray)
     hours: bytearray = field(default_factory=bytearray)
     line: bytes = b""

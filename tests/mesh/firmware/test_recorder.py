@@ -109,7 +109,7 @@ def test_a_median_never_mixes_two_calibrations():
     recorder = recorded([500] * (2 * HOUR - 3))
     for number in range(2 * HOUR - 3, 2 * HOUR):
         recorder.take(number, 1, 1)
-    assert samples(recorder, 0, 2, hourly=True) == [RecordedSample(500, 0), RecordedSample(1, 1)]
+    assert samples(recorder, 0, 2, hourly=True) == [RecordedSample(500, 0)] * 2
     assert samples(recorder, 2 * HOUR - 4, 2 * HOUR - 2) == [RecordedSample(500, 0), RecordedSample(1, 1)]
 
 
@@ -132,3 +132,24 @@ def test_orders_and_summonses_come_through_their_messages():
     assert Update.decode(update.encode(4), Heading((0, 0), 0), 4) == update
     call = Call(0, None, True, TrunkPass(0, 0, 4), summons=summons_for(10**7, 10**7 + 20))
     assert Call.decode(call.encode(4, 9), 4, 9) == call
+
+
+@pytest.mark.parametrize("seconds", [1, 30])
+@pytest.mark.parametrize(
+    ("changes", "median"),
+    [
+        ([0.9], RecordedSample(1, 0)),
+        ([0.1], RecordedSample(2, 1)),
+        ([0.4, 0.6], RecordedSample(NoValue.OVERWRITTEN, 1)),
+    ],
+)
+def test_a_median_is_of_most_of_its_hour_or_is_lacking(seconds, changes, median):
+    hour, recorder = 3600 // seconds, Recorder(100 * seconds, Archive())
+    for number in range(hour):
+        version = sum(number >= share * hour for share in changes)
+        recorder.take(number, 1 + version, version)
+    assert samples(recorder, 0, 1, hourly=True) == [median]
+
+
+def test_the_minutes_after_a_reboot_are_not_their_hours_median():
+    assert values(recorded([400] * 14, first=HOUR - 14), 0, 1, hourly=True) == [NoValue.RESTARTED]

@@ -204,7 +204,7 @@ function renderSite(site, chosen, stale) {
   const past = gauge && want("the sensor’s past", pastPath(place.name), version).value;
   const snapshots = want("the snapshots", "/api/snapshots", version).value;
   showTrend(gauge, { trend: withRises(withPast(trend, past), place?.name, episodes), snapshots, watched, pinned, chosen, act });
-  showPast(gauge, past, { newest: saved, act, changed });
+  showPast(gauge, past, { newest: saved, intervalSeconds: site.interval_seconds, act, changed });
   showSnapshots({
     ...{ listed: snapshots, round: scene?.view.round, held: round, selected: place?.name, alarms, stale },
     ...{ roster, stations, want, version, act, changed },

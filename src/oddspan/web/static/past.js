@@ -57,13 +57,15 @@ export const askedBy = ({ alarm, asked, operator, comment }) =>
         comment === "" ? "." : [": ", h("q", null, comment)],
       ];
 
-function partsOf(histories, { round: last, hour_rounds: hour }, channel) {
+function partsOf(histories, { round: last, hour_rounds: hour }, channel, intervalSeconds) {
   const part = (kind, title, hours, step) => {
     const within = merged(histories, kind, channel).filter(({ round }) => round <= last && round > last - hours * hour);
     const points = [...new Map(within.map((each) => [each.round, each])).values()];
     return { title, step, points: points.sort((a, b) => a.round - b.round) };
   };
-  const parts = [part("medians", "Hourly medians", WEEK_HOURS, hour), part("readings", "Every reading", 2, 1)];
+  // A sensor counts hours by its rounds, and a slow logger's record may stand for more than a round's time.
+  const hours = Math.round((hour * intervalSeconds) / 360) / 10;
+  const parts = [part("medians", hours === 1 ? "Hourly medians" : `Medians of ${hours} h`, WEEK_HOURS, hour), part("readings", "Every reading", 2, 1)];
   return parts.filter(({ points }) => points.length > 0);
 }
 
@@ -76,12 +78,12 @@ const lacksOf = (histories, shown) =>
     );
 
 /** `histories` is undefined until it has loaded. `newest` is the last saved round. */
-export function showPast(place, histories, { newest, act, changed }) {
+export function showPast(place, histories, { newest, intervalSeconds, act, changed }) {
   byId("past").hidden = !(place && histories);
   if (!(place && histories)) return;
   const { name, channel } = place;
   const shown = histories.find(({ round }) => round === chosen.get(name)) ?? histories[0];
-  const parts = shown ? partsOf(histories, shown, channel.name) : [];
+  const parts = shown ? partsOf(histories, shown, channel.name, intervalSeconds) : [];
   const choice = byId("past-choice");
   choice.hidden = histories.length < 2;
   fill(choice, histories.map(({ round, time }) => h("option", { value: round }, `Up to ${moment(time)}`)));
