@@ -169,7 +169,7 @@ class LateAlarms:
                     first, last = self._window(sensor, ticks, due)
                     rises = (e for step, e in self.watch.rises(kind, sensor) if first <= step <= last)
                     is_paged = any(kind == "outlier" or not each.alarm.shelf for each in rises)
-                    is_ended = kind == "outlier" and self._was_reset(sensor, due, due, last)
+                    is_ended = kind == "outlier" and self._was_reset(sensor, ticks[0], due, last)
                     if not (is_paged or is_ended or self._is_open(kind, sensor, first, last)):
                         yield f"S{sensor} was {words} from tick {ticks[0]} to {ticks[-1]}, unpaged"
 

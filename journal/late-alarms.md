@@ -44,11 +44,21 @@ Where the new rules would have found other events, the saved ones overrule them,
 Coverage is remembered for 16,384 ranges, a track for 64 runs or five weeks, and a trail for eight times `on_rounds`. Beyond that a repeated listing counts
 as new, and a spell that straddles the forgotten part is counted apart on each side.
 
+## Cost
+
+Made-up rounds of 6,000 sensors, in CPU time on a busy machine, one run each:
+
+| rounds | 0.4.0 | now | checkpoint, before and now |
+|---|---|---|---|
+| Quiet | 0.1 ms | 0.1 ms | 0.1 and 0.2 KB |
+| 15 unreached, 30 uncertain outliers, 400 values | 2.7 ms | 4.5 ms | 9 and 49 KB |
+| 10 outliers, all values | 37 ms | 24 ms | 5 and 14 KB |
+
 ## Evidence
 
 `python -m benchmarks.late_alarms` splits 18 sensors' records among three loggers or gateways. It delays, repeats, reverses and shuffles them, changes clocks,
 restarts the judge, and lets operators act on old lists. Each spell of the true values must page or meet an alarm that still awaits an operator, growth must rise,
 no action may cover an unseen rise, and no false alarm may stand unmarked.
 
-It found four faults in the first version: a resettable alarm forgot the listings that could disprove it; a rise for growth showed another reading than the worse one;
-a relapse that came with growth kept the earlier spell's size, which hid later growth, in time too; and a backlog was measured against a size that no page had shown.
+It found six faults in the first versions: a resettable alarm forgot the listings that could disprove it; a rise for growth showed another reading than the worse one;
+a relapse that came with growth kept the earlier spell's size, which hid later growth, in time too; a backlog was measured against a size that no page had shown; a shuffled one pushed its worse listings out of the trail; and a track was dropped while uncertain listings still held two spells together.

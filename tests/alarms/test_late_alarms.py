@@ -1,5 +1,7 @@
 """Late verdicts raise the alarms that they would have raised in time, and end none."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -157,8 +159,8 @@ def test_an_uncertain_listing_of_a_sensor_that_has_not_moved_awaits_a_feeds_late
 ):
     cluster.save(values=[Value(4, value, 1)])
     for tick in range(4, 40):
-        partial = decide(cluster.site, tick, [4], unreached=[(10, 40)], certain=False)
-        cluster.save(replace(partial, reason=LACKS_RECORDS))
+        lacking = decide(cluster.site, tick, [4], unreached=[(10, 40)], certain=False)
+        cluster.save(replace(lacking, reason=LACKS_RECORDS))
         save_late(cluster, [tick - lag] * (tick - lag >= 4), 0)
     events = answered(f"{cluster.urls[0]}/api/events", sensor="S4")
     assert [each["round"] for each in events if each["change"] == "raised"] == raised
@@ -186,7 +188,7 @@ def test_an_overload_that_flickers_across_the_end_of_an_outage_raises_its_alarm(
     assert sum(name.startswith("outlier-4-") for name in alarms(cluster)) == 1
 
 
-@pytest.mark.parametrize("seed", [*range(36), 56, 80, 86, 125, 217, 376, 382])
+@pytest.mark.parametrize("seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933])
 def test_records_that_are_late_repeated_and_reordered_hide_no_damage_from_racing_operators(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
@@ -231,3 +233,18 @@ def test_a_late_verdict_on_a_saved_round_does_not_count_its_outlier_twice(cluste
         cluster.save_late(replace(decide(cluster.site, tick, outliers=[4]), time_ms=30_000 * tick))
     cluster.save()
     assert [*alarms(cluster)] == ["outlier-6-2"]
+
+
+def test_a_logger_that_delivers_in_batches_pages_once_and_not_for_each_batch(tmp_path):
+    """S4 reads like that logger's sensors, so each round without them lists it."""
+    site, panel, events = small_site(tmp_path), Panel(), []
+    whole = partial(decide, site, values=[Value(4, 4026, 1)])
+    panel.take_round(whole(0), site)
+    for tick in range(1, 200):
+        lacking = decide(site, tick, [4], unreached=[(10, 40)], certain=False)
+        events += panel.take_round(replace(lacking, reason=LACKS_RECORDS), site)
+        for late in range(tick - 29, tick + 1) if tick % 30 == 0 else ():
+            events += panel.take_late(whole(late), site, panel.alarms.get)
+    assert [each.alarm.id for each in events if each.change == "raised"] == ["unreached-10", "outlier-4-13"]
+    (event,) = panel.take_late(decide(site, 181, [4]), site, panel.alarms.get)
+    assert (event.change, event.alarm.id, event.alarm.disproved) == ("raised", "outlier-4-13", False)

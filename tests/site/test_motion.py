@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.known import known_issue, symptom
 from oddspan.site.motion import Motion, Motions
 
 
@@ -52,3 +53,12 @@ def test_a_gauge_that_sticks_twenty_lively_readings_after_its_start_is_stuck(for
     steps, sticks = noisy(900), (forget_at or 0) + 20
     steps[sticks:] = 4000
     assert changes(steps, forget_at)[-1] == (sticks + 30, Motion.STUCK)
+
+
+@known_issue("a reboot forgets that a gauge was lively")
+def test_a_gauge_that_sticks_just_before_a_reboot_is_stuck():
+    steps = noisy(900)
+    steps[390:] = 4000
+    found = changes(steps, forget_at=400)
+    with symptom():
+        assert found[-1][1] == Motion.STUCK

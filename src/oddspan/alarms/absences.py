@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 from oddspan.alarms.chronology import Placement
 from oddspan.alarms.events import AlarmId
-from oddspan.alarms.stretches import common, joined, marked, overlay, union, without
+from oddspan.alarms.stretches import common, joined, marked, overlay, sensors_of, union, without
 from oddspan.alarms.tracks import DOUBTFUL, Delays, Presence, Tracks
 from oddspan.api.models import AlarmKind
 from oddspan.log.decision import Decision, Ranges, ranges
@@ -44,13 +44,14 @@ def delays(kind: AlarmKind, site: Site) -> Delays:
 def count(
     kind: AlarmKind,
     tracks: Tracks,
+    timers: Timers,
     decision: Decision,
     site: Site,
     at: Placement,
     excused: Ranges,
     weight: int,
 ) -> tuple[Ranges, Back]:
-    """Returns those that are due, and those in a spell. A lacking reading counts for `weight` rounds."""
+    """Returns those that are due, and how long any are back. A lacking reading counts for `weight` rounds."""
     if kind == "unreached":
         listed = site.roster if decision.status == "refused" else decision.unreached
         present = marked(without(listed if at.earlier is None else [], excused), Presence(DOUBTFUL))
@@ -67,7 +68,21 @@ def count(
     tracks.tell(due := union([each[:2] for each in tracks.due()]))
     lasting = tracks.lasting()
     tracks.rest(at, rule)
-    return due, lasting
+    if not timers:
+        return due, lasting
+    # Only its newest verdicts bring a sensor back. So a backlog does not end the alarm of its absence.
+    covered = [] if at.late and kind == "unreached" else common(sensors_of(timers), at.own.of(rule.aspect))
+    heard = at.fresh(at.news(covered, rule.aspect), rule.aspect)
+    gone = sensors_of(each for each in present if each[2].pace == 1)
+    said = overlay(timers, sorted([*marked(heard, True), *marked(gone, False)]))
+    own = [
+        (a, b, 0 if is_back is False else timer.rounds + bool(is_back))
+        for a, b, timer, is_back in said
+        if timer
+    ]
+    return due, [
+        (a, b, min(each for each in counts if each is not None)) for a, b, *counts in overlay(own, lasting)
+    ]
 
 
 def empty_weight(empty_rounds: int, site: Site) -> int:

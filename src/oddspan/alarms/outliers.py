@@ -2,7 +2,8 @@
 
 A listing that is not `certain` counts, but a verdict that covers more sensors may overrule it. Where that is
 likely, the rise waits for up to `unreached_rounds`: if a feed's records may still come and the sensor's own
-value has not moved, or if an earlier listing of the sensor has just been overruled.
+value has not moved, or if an earlier listing of the sensor has just been overruled. A sensor that has an
+alarm already waits as long as it has not moved since one was.
 """
 
 from itertools import islice
@@ -178,7 +179,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         is_unmoved = before is not None and _is_near(before, suspicion.outlier.value, sensor, site)
         if sensor in self.overruled:
             return spell.due > self.overruled[sensor][1]
-        return suspicion.may_be_overruled and is_recent and is_unmoved
+        return suspicion.may_be_overruled and is_unmoved and (is_recent or sensor in self.cases)
 
     def _raise(
         self,
@@ -261,9 +262,10 @@ class OutlierAlarms(Struct, omit_defaults=True):
         for sensor in [*members(at.fresh(ranges(values))), *overruled & values.keys()] if at.late else values:
             sample = StoredSample(values[sensor].value, round, site.revision, time_ms)
             if case := self.cases.get(sensor):
-                case.latest = (
-                    case.latest if sensor in overruled and not at.fresh([(sensor, sensor + 1)]) else sample
-                )
+                if sensor in overruled:
+                    self.samples[sensor] = sample
+                if sensor not in overruled or at.fresh([(sensor, sensor + 1)]):
+                    case.latest = sample
             elif before := self.samples.pop(sensor, None):
                 has_leapt = before.revision == site.revision and not _is_near(
                     before, sample.value, sensor, site

@@ -20,6 +20,8 @@ from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
 
 ENDED_ALARMS: Final = 1024
+_ENDED_ROUNDS: Final = 20_160
+"""A week of usual rounds. An older page raises its alarm."""
 _ABSENCES: Final = {
     "unreached": "unreached",
     "no_reading": "with no reading",
@@ -75,7 +77,8 @@ class Panel(Struct, omit_defaults=True):
 
     def note_end(self, alarm: StoredAlarm, round: int) -> None:
         self.ended.append((alarm.origin.alarm, alarm.last_rise.sensors, round))
-        del self.ended[:-ENDED_ALARMS]
+        while len(self.ended) > ENDED_ALARMS or self.ended[0][2] < round - _ENDED_ROUNDS:
+            del self.ended[0]
 
     def restate(self, alarm: StoredAlarm) -> None:
         name, tag = alarm.id, alarm.tag

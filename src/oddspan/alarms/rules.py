@@ -293,7 +293,7 @@ class Tracker(Struct, omit_defaults=True):
             before, off = self.timers.setdefault(kind, []), site.alarms.off_rounds
             if kind in COUNTED:
                 due, lasting = absences.count(
-                    kind, self._tracks_of(kind), decision, site, at, excused, weight
+                    kind, self._tracks_of(kind), before, decision, site, at, excused, weight
                 )
             else:
                 due, lasting = absences.follow_reports(kind, before, decision, at)

@@ -118,7 +118,8 @@ class Course(Struct, array_like=True):
         if at is not None and trail[at].place >= 2 * on_rounds and at > on_rounds:
             self._forget(at - on_rounds)
         elif at is not None and len(trail) > _TRAIL_DELAYS * on_rounds:
-            self._forget(0 if at > 3 * on_rounds else at + on_rounds + 1)
+            far = range(at - on_rounds) if at > 3 * on_rounds else range(at + on_rounds + 1, len(trail) - 1)
+            self._forget(min(far, key=lambda index: self._is_worse(trail[index])))
         return grown
 
     def relapse(self, outlier: StepOutlier, instant: int, site: Site) -> None:
@@ -139,10 +140,10 @@ class Course(Struct, array_like=True):
 
     def grow(self, instant: int, on_rounds: int) -> Stride | None:
         """Rule 3, from that instant on. If that raises the alarm again, returns the last of its row."""
-        least, row = LEAST_GROWTH * self.terms.threshold, list[Stride]()
+        row = list[Stride]()
         self._follow()
         for each in self.trail:
-            row = [*row, each] if each.listing and each.growth >= max(each.size, least) else []
+            row = [*row, each] if self._is_worse(each) else []
             if len(row) >= on_rounds and each.instant >= instant:
                 size = each.size + each.growth
                 for worse in row:
@@ -150,6 +151,9 @@ class Course(Struct, array_like=True):
                 self._follow()
                 return each
         return None
+
+    def _is_worse(self, stride: Stride) -> bool:
+        return bool(stride.listing) and stride.growth >= max(stride.size, LEAST_GROWTH * self.terms.threshold)
 
     def _follow(self) -> None:
         for earlier, later in pairwise(trail := self._trail()):

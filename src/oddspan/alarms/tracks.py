@@ -298,13 +298,13 @@ def _last_part(runs: tuple[_Run, ...], reach: int) -> int:
 def _may_change(runs: tuple[_Run, ...], sensors: tuple[int, int], at: Placement, rule: Delays) -> bool:
     """Whether a late verdict could still complete, split or disprove a spell."""
     present = [run for run in runs if run[2] != ABSENT]
-    if any(level == DOUBTFUL | _TOLD for _, _, level in present) and rule.aspect == "judged":
+    is_told = any(level & _TOLD for _, _, level in present)
+    if is_told and rule.aspect == "judged" and any(level & ~_TOLD == DOUBTFUL for _, _, level in present):
         return True
     if rule.awaited is None:
         gaps = sum(later[0] - earlier[1] for earlier, later in pairwise(runs))
     else:
         gaps = at.chronology.gaps(sensors, runs[0][0] - rule.reach, runs[-1][1], rule.awaited)
-    is_told = any(level & _TOLD for _, _, level in present)
     return bool(present and gaps) and (is_told or gaps + sum(b - a for a, b, _ in present) >= rule.on)
 
 
