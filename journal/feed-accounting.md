@@ -38,7 +38,7 @@ before any station has told the site. So UTF-16 and -32 are still told by their 
 ## What the trials found
 
 `python -m benchmarks.feed_trials` knows each true value. Its stations and its broker are stand-ins. Once the known bugs were fixed, 8 of its first 40 seeds
-failed, 5 of the next run's 120, 31 of a further 600, and 3 of the next 4,000. Some of those were its own faults. The others were these:
+failed, 5 of the next run's 120, 31 of a further 600, and 5 of about the next 5,400. Some of those were its own faults. The others were these:
 
 | fault | now |
 |---|---|
@@ -49,6 +49,7 @@ failed, 5 of the next run's 120, 31 of a further 600, and 3 of the next 4,000. S
 | A file was rotated before the feed had seen a record in it | Its folders are searched for copies, and a file that may be one is named |
 | A TOA5 file whose first record was damaged lost its title, and so its logger's trail | A file that begins as TOA5 has a head |
 | An added sensor's live records began a new trail in autumn's second hour | They go on from its held ones |
+| Messages were read form by form, so a failed gauge's second-hour record came before its first hour | Those that need their logger's trail go in their order |
 | An added sensor's old readings moved with its later zero | It has the first baseline that it was given |
 
 ## Cost

@@ -13,6 +13,7 @@ import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -215,23 +216,24 @@ class PieceReader:
     # Messages
 
     def _messages(self, pieces: list[Piece]) -> None:
-        forms: dict[tuple[int, str, str | int], list[tuple[Piece, str]]] = defaultdict(list)
-
-        def sort(piece: Piece) -> None:
-            for line in self._lines_in(piece):
-                forms[piece.layer, line.header, line.form or id(piece)].append((piece, line.text))
-
+        """Lines of one form are read together. The others are read message by message, in their order."""
+        lines: list[tuple[Piece, MadeLine]] = []
         for piece in pieces:
-            self._guarded(piece, sort)
-        for (_, header, form), rows in forms.items():
-            try:
-                self._records(header, rows, isinstance(form, int))
-            except NeedsHabits:
-                by_piece = defaultdict(list)
-                for piece, line in rows:
-                    by_piece[id(piece)].append((piece, line))
-                for own in by_piece.values():
-                    self._records(header, own, True)
+            self._guarded(piece, lambda own: lines.extend((own, line) for line in self._lines_in(own)))
+        forms: dict[tuple[int, str, str | None], list[tuple[Piece, str]]] = defaultdict(list)
+        for piece, line in lines:
+            forms[piece.layer, line.header, line.form].append((piece, line.text))
+        for (_, header, form), rows in [*forms.items()]:
+            if form is not None:
+                with suppress(NeedsHabits):
+                    self._records(header, rows, False)
+                    del forms[rows[0][0].layer, header, form]
+        alone: dict[tuple[int, str], list[tuple[Piece, str]]] = defaultdict(list)
+        for piece, line in lines:
+            if (piece.layer, line.header, line.form) in forms:
+                alone[id(piece), line.header].append((piece, line.text))
+        for (_, header), rows in alone.items():
+            self._records(header, rows, True)
 
     def _lines_in(self, piece: Piece) -> list[MadeLine]:
         """It reads a table at once, and holds what is unfit."""
