@@ -3,6 +3,7 @@
 from contextlib import closing
 
 import pytest
+from msgspec import structs
 
 from harness.log.workload import exact
 from harness.processes import until
@@ -17,36 +18,44 @@ from oddspan.net.config import Cluster, Station
 from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
 
-@pytest.mark.parametrize(("log", "kept"), [("same", [0]), ("other", [])])
-def test_a_stations_pending_rounds_are_stored_again_first_if_it_copies_the_same_log(
-    tmp_path, monkeypatch, log, kept
-):
-    site, folder = random_site(tmp_path / "site", sensors=10), tmp_path / "a"
-    initialise(folder, Identity("same", 0, site.fingerprint, ("a", "b")))
-    thread = ReplicaThread(
-        Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1), "a", folder, site
-    )
-    node = thread.replica_node
+@pytest.fixture
+def thread(tmp_path):
+    site = random_site(tmp_path / "site", sensors=10)
+    initialise(tmp_path / "a", Identity("same", 0, site.fingerprint, ("a", "b")))
+    cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
+    thread = ReplicaThread(cluster, "a", tmp_path / "a", site)
+    with closing(thread.replica_node):
+        yield thread
 
+
+def break_with_a_pending_round(thread, folder, monkeypatch):
     def break_down(store, written=False):
         raise BrokenStoreError("database disk image is malformed")
 
-    with closing(node):
-        node.decide(exact(0))
+    thread.replica_node.decide(exact(0))
+    thread._step()
+    with monkeypatch.context() as patch:
+        patch.setattr(Store, "check_in_place", break_down)
         thread._step()
-        with monkeypatch.context() as patch:
-            patch.setattr(Store, "check_in_place", break_down)
-            thread._step()
-        assert (folder / "damaged-1").exists()
-        until(lambda: [thread._step()] and not node.status.stalled)
+    assert (folder / "damaged-1").exists()
+    until(lambda: [thread._step()] and not thread.replica_node.status.stalled)
 
-        identity = Identity(log, 0, site.fingerprint, ("a", "b"))
-        node.receive(
-            "b",
-            Heartbeat(
-                identity, ReplicaReport(State(saved=LogHead.origin(identity)), Role.RECOVERING, 1, None)
-            ),
-        )
-        with pytest.raises(LogExchanged):
-            thread._step()
-    assert [draft.name.tick for draft in StoreReader(folder).drafts()] == kept
+
+@pytest.mark.parametrize(("log", "kept"), [("same", [0]), ("other", [])])
+def test_a_stations_pending_rounds_are_stored_again_first_if_it_copies_the_same_log(
+    thread, tmp_path, monkeypatch, log, kept
+):
+    identity = structs.replace(StoreReader(tmp_path / "a").head()[0], log=log)
+    monkeypatch.setattr(Store, "rebuild", lambda store: None)  # Too little is left of the file.
+    break_with_a_pending_round(thread, tmp_path / "a", monkeypatch)
+    report = ReplicaReport(State(saved=LogHead.origin(identity)), Role.RECOVERING, 1, None)
+    thread.replica_node.receive("b", Heartbeat(identity, report))
+    with pytest.raises(LogExchanged):
+        thread._step()
+    assert [draft.name.tick for draft in StoreReader(tmp_path / "a").drafts()] == kept
+
+
+def test_a_station_goes_on_with_its_pending_rounds_in_a_store_that_was_rebuilt(thread, tmp_path, monkeypatch):
+    break_with_a_pending_round(thread, tmp_path / "a", monkeypatch)
+    assert [draft.name.tick for draft in StoreReader(tmp_path / "a").drafts()] == [0]
+    assert not thread.replica_node.status.lost

@@ -22,6 +22,7 @@ import asyncio
 import logging
 import math
 import time
+from asyncio import CancelledError
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -279,7 +280,7 @@ class PacedHost(Host):
                     self._world = replace(self._medium.world, flash=self._medium.flash())
                     self._changes = [*self._medium.changes]
                     await self._start(max(self._clock(), self._medium.now + 1))
-        except asyncio.CancelledError:
+        except CancelledError:
             with suppress(NewLogError):
                 while self._owes_answers:
                     await self._change(self._step())
