@@ -56,7 +56,8 @@ class Growth:
         self.truth, self.revised = new, is_comparable
 
     def begin_anew(self, entry, has_risen):
-        self.baseline, self.size, self.streak = *entry[:2], 0
+        if has_risen or (entry[1] < self.size and not self.streak):
+            self.baseline, self.size, self.streak = *entry[:2], 0
         if has_risen:
             (self.value, self.distance, self.certain), self.revised = entry, False
 

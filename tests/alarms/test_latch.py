@@ -352,3 +352,9 @@ def test_growth_in_the_round_of_a_new_slope_or_unit_is_not_lost(tmp_path, monkey
     course = Course.starting(StepOutlier(4, 5400, 600), 0, old)
     grown = [course.take(StepOutlier(4, value, 6000 - value), instant, None, site) for instant in (1, 2, 3)]
     assert sum(map(bool, grown)) == rises
+
+
+def test_a_second_failure_that_is_far_worse_raises_an_unacknowledged_alarm_again(tmp_path):
+    rows = bridge(60)
+    rows[5:10, SLACK], rows[30, SLACK], rows[31:, SLACK] = 6400, 6400, 18_000
+    assert Played(tmp_path, rows).changes("raised") == [(7, SLACK), (33, SLACK)]

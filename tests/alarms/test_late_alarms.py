@@ -188,7 +188,7 @@ def test_an_overload_that_flickers_across_the_end_of_an_outage_raises_its_alarm(
     assert sum(name.startswith("outlier-4-") for name in alarms(cluster)) == 1
 
 
-@pytest.mark.parametrize("seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933])
+@pytest.mark.parametrize("seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537])
 def test_records_that_are_late_repeated_and_reordered_hide_no_damage_from_racing_operators(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
@@ -248,3 +248,14 @@ def test_a_logger_that_delivers_in_batches_pages_once_and_not_for_each_batch(tmp
     assert [each.alarm.id for each in events if each.change == "raised"] == ["unreached-10", "outlier-4-13"]
     (event,) = panel.take_late(decide(site, 181, [4]), site, panel.alarms.get)
     assert (event.change, event.alarm.id, event.alarm.disproved) == ("raised", "outlier-4-13", False)
+
+
+def test_a_backlog_that_disproves_an_alarm_and_then_proves_later_damage_raises_it_again(cluster):
+    cluster.save(outliers=[4], unreached=[(10, 40)], certain=False, times=20)
+    save_late(cluster, range(3, 8), 0)
+    assert alarms(cluster)["outlier-4-5"]["disproved"]
+    save_late(cluster, range(8, 20), 0, outliers=[4])
+    save_late(cluster, range(20, 23), 0)
+    events = answered(f"{cluster.urls[0]}/api/events", alarm="outlier-4-5")
+    assert [each["change"] for each in events] == ["raised", "hidden", "raised"]
+    assert not alarms(cluster)["outlier-4-5"]["disproved"]

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 import oddspan
 from harness.hangers import acknowledge_all
-from harness.sites import random_site
+from harness.sites import random_site, with_cells
 from harness.web.fake import Log, decide_exactly, served
 from harness.web.helpers import answered
 from oddspan.alarms.events import Shelf
@@ -314,3 +314,44 @@ def test_an_alarm_whose_limit_was_raised_says_that_a_revision_ended_its_conditio
     bridge.log.edit(toml={"high = 100\n": "high = 300\n"})
     bridge.play({5: 200}, 10)
     assert bridge.events[-1].alarm.reason.startswith("no longer beyond a limit since revision 1;")
+
+
+def play_backlog(bridge, first, rows):
+    late = (verdict(bridge.site, tick, row) for tick, row in enumerate(rows, first))
+    return [e for each in late for e in bridge.panel.take_late(each, bridge.site, bridge.panel.alarms.get)]
+
+
+def test_growth_that_a_backlog_showed_hides_no_further_growth(bridge):
+    bridge.play({5: 110}, 13)
+    bridge.play({}, 8, unreached=[(5, 6)])
+    bridge.play({5: 300})
+    assert play_backlog(bridge, 13, [{5: 300}] * 8)
+    bridge.play({5: 300}, 30)
+    acknowledge_all(bridge.panel)
+    assert bridge.play({5: 900}, 30) == [("raised", "limit-2", [5])]
+
+
+def test_an_alarm_cannot_be_reset_while_a_backlogs_second_strike_waits_to_raise_it(bridge):
+    bridge.play({}, 31, unreached=[(5, 6)])
+    play_backlog(bridge, 0, [{5: 1100}, *[{}] * 14, {5: 9000}, *[{}] * 15])
+    assert bridge.why_no_reset("limit-30")
+    assert bridge.play({}, 10) == [("raised", "limit-30", [5])]
+    assert bridge.events[-1].rise.excursion.sample.value == 9000
+
+
+def test_a_second_failure_that_is_far_worse_raises_an_unacknowledged_limit_alarm_again(bridge):
+    bridge.play({5: 110}, 3)
+    bridge.play({}, 12)
+    assert bridge.play({5: 110}) + bridge.play({5: 900}, 20) == [("raised", "limit-2", [5])]
+
+
+@pytest.mark.parametrize(("then", "rises"), [(110, 0), (700, 1)])
+@pytest.mark.parametrize(
+    ("edit", "shift"),
+    [({"toml": {"low = -100": "low = -90"}}, 0), ({"sensors": with_cells("zero", S5="-200")}, 200)],
+    ids=["another limit", "its zero"],
+)
+def test_a_revision_is_no_growth_beyond_a_limit_and_hides_none(bridge, edit, shift, then, rises):
+    bridge.play({5: 110}, 13)
+    bridge.log.edit(**edit)
+    assert len(bridge.play({5: then + shift}, 20)) == rises

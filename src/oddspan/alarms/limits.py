@@ -9,7 +9,7 @@ Each sensor has a track for each limit, and an alarm only groups them.
 3. They wait for that until `off_rounds` after its last raising, unless they pass `low_low` or `high_high` for
    the first time. A channel that crosses a limit sensor by sensor thus does not page in every round.
 4. Nobody joins a shelved alarm, or waits in one. They get a new one, so a shelf covers only what it showed.
-5. Its condition is absent once each of its sensors, when last covered, was within all limits.
+5. Its condition is absent once each of its sensors, when last covered, was within all limits, and none waits.
 """
 
 from collections.abc import Iterator
@@ -162,8 +162,8 @@ class LimitAlarms(Struct, omit_defaults=True):
             shown = by_gravity((each for each in values.items() if is_among(each[0], sensors)), site)
             own = _merged({limit: common(each, sensors) for limit, each in due.items()})
             channel = Due(site.channels[index].name, own, worse, shown, site.revision)
-            self._admit(channel, AlarmId("limit", GROUP, round, index), site, heed, news)
-            self.overshoots.rebase(sensors, decision, values, fresh, site)
+            told = self._admit(channel, AlarmId("limit", GROUP, round, index), site, heed, news)
+            self.overshoots.rebase(sensors, common(told, fresh), decision, values, site)
         stirred = union(*new.values(), *due.values())
         for incident in self.incidents.values():
             self._follow(incident, values, fresh, site)
@@ -250,8 +250,9 @@ class LimitAlarms(Struct, omit_defaults=True):
                 del self.tracks[limit]
         return due
 
-    def _admit(self, due: Due, new: AlarmId, site: Site, heed: OperatorState, news: LimitNews) -> None:
-        """A sensor stays with an alarm that has it. The others join the last."""
+    def _admit(self, due: Due, new: AlarmId, site: Site, heed: OperatorState, news: LimitNews) -> Ranges:
+        """A sensor stays with an alarm that has it, or joins the last. Returns those that will raise one."""
+        told = list[Ranges]()
         own = (each for each in reversed(self.incidents.values()) if each.channel == due.channel)
         unshelved, left = [each for each in own if each.alarm.tag not in heed.shelved], due.sensors
         for incident in unshelved:
@@ -262,11 +263,13 @@ class LimitAlarms(Struct, omit_defaults=True):
                 again = _merged({limit: common(each, due.worse) for limit, each in again.items()})
             if again:
                 incident.join(due._replace(sensors=again), site)
+                told += again.values()
         if left:
             new = new.unused(lambda name: name in self.incidents or heed.is_taken(name))
             incident = next(iter(unshelved), None) or Incident(new, due.channel)
             self.incidents[str(incident.alarm)] = incident
             incident.join(due._replace(sensors=left), site)
+        return union(*told, *left.values())
 
     def _follow(self, incident: Incident, values: dict[int, StoredSample], fresh: Ranges, site: Site) -> None:
         now = _merged({limit: common(own, incident.sensors) for limit, own in self.now.items()})
@@ -291,7 +294,9 @@ def _finding(
     sensors = common(incident.sensors, site.roster)
     if common(sensors, stirred):
         return Observation(Condition.PRESENT)
-    if not incident.waiting and (release := _release(sensors, site)):
+    if incident.waiting:
+        return Observation(Condition.UNKNOWN)
+    if release := _release(sensors, site):
         return Observation(Condition.UNKNOWN, release if is_current else None)
     return Observation(
         Condition.UNKNOWN if incident.beyond or not common(sensors, covered) else Condition.ABSENT

@@ -105,7 +105,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         for sensor in sorted(overruled & self.cases.keys() - self.disproved):
             if not (self.cases[sensor].course.certain or self.tracks.is_founded(sensor)):
                 self.disproved.add(sensor)
-                self.tracks.untell([(sensor, sensor + 1)])
+                self.tracks.retract(sensor)
                 news.disproved.append(self.cases[sensor].alarm)
         news.rises.sort(key=lambda rise: rise.alarm.sensor)
         news.findings.update(self._findings(listed, new, overruled, site, at, revision))
@@ -208,10 +208,11 @@ class OutlierAlarms(Struct, omit_defaults=True):
             )
             news.rises.append(_rise(case, outlier, site.revision, False)._replace(time_ms=time_ms))
             return
-        case.course.relapse(outlier, instant, site)
+        is_told = has_grown or sensor in self.disproved or heed.has_set_aside(case.alarm)
+        case.course.relapse(outlier, instant, site, is_told)
         if worse := case.course.grow(instant, site.alarms.on_rounds):  # Later listings came first.
-            outlier, time_ms, has_grown = worse.listing or outlier, worse.time_ms, True
-        if has_grown or sensor in self.disproved or heed.has_set_aside(case.alarm):
+            outlier, time_ms, is_told = worse.listing or outlier, worse.time_ms, True
+        if is_told:
             self.disproved.discard(sensor)
             case.course.rise_anew(outlier)
             rise = _rise(case, outlier, site.revision, True, outlier.distance)

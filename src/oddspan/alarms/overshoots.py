@@ -7,6 +7,7 @@ only one of them, half the way from that to zero. This takes `on_rounds`, or one
 """
 
 from collections.abc import Iterable
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -20,16 +21,17 @@ from oddspan.alarms.stretches import (
     is_among,
     joined,
     marked,
+    overlay,
     put_in,
+    sensors_of,
     take_out,
     union,
     value_at,
-    without,
 )
 from oddspan.alarms.tracks import GRAVE, PRESENT, Delays, Presence, Tracks
 from oddspan.detect.limits import LimitName
-from oddspan.log.decision import Decision, Ranges, ranges
-from oddspan.site.model import Channel, Site, ranges_of
+from oddspan.log.decision import Decision, Ranges, members, ranges
+from oddspan.site.model import Channel, Site
 
 WIDER_THAN: Final[dict[LimitName, LimitName]] = {"low": "low_low", "high": "high_high"}
 WIDER: Final = frozenset(WIDER_THAN.values())
@@ -38,61 +40,70 @@ Shown = tuple[int, StoredSample]
 
 
 class Overshoots(Struct, omit_defaults=True):
-    sizes: list[tuple[int, int, int]] = field(default_factory=list)
-    """Of the sensors in alarm, as they were last due. Without a value, the most that it can have been."""
+    shown: list[tuple[int, int, int]] = field(default_factory=list)
+    """The values from which sensors in alarm grow. Where none came, the furthest that it can have been."""
     tracks: Tracks = field(default_factory=Tracks)
 
     def take(
         self, new: ByLimit, alarmed: Ranges, values: dict[int, StoredSample], site: Site, at: Placement
     ) -> Ranges:
-        """Returns those that have become much worse. One without a size takes that of its first value."""
+        """Returns those that have become much worse. One that has shown no value grows from its first."""
         beyond, wider = common(union(*new.values()), alarmed), union(*(new.get(limit, []) for limit in WIDER))
         present = []
         for sensor in sorted(each for each in values if is_among(each, beyond)):
             channel = site.channels[site.channel_of[sensor]]
-            over, size = _overshoot(values[sensor].value, channel), value_at(sensor, self.sizes)
-            if size is None:
-                put_in(self.sizes, [(sensor, sensor + 1, over)])
-            elif over - size >= max(size, _margin(channel)):
+            value, shown = values[sensor].value, value_at(sensor, self.shown)
+            size = max(_overshoot(value if shown is None else shown, channel), 0)
+            if shown is None:
+                put_in(self.shown, [(sensor, sensor + 1, value)])
+            elif _overshoot(value, channel) - size >= max(size, _margin(channel)):
                 present.append((sensor, sensor + 1, Presence(GRAVE if is_among(sensor, wider) else PRESENT)))
         self.tracks.take(present, ranges(each[0] for each in present), at, rule := _delays(site))
-        self.tracks.tell(worse := union([each[:2] for each in self.tracks.due()]))
+        self.tracks.tell(worse := sensors_of(self.tracks.due()))
+        self.tracks.untell(worse)  # Each growth is counted from nothing.
         self.tracks.rest(at, rule)
         return worse
 
     def rebase(
-        self, sensors: Ranges, decision: Decision, values: dict[int, StoredSample], fresh: Ranges, site: Site
+        self, due: Ranges, told: Ranges, decision: Decision, values: dict[int, StoredSample], site: Site
     ) -> None:
-        """They are due. An older reading never makes a size larger, as that could hide growth."""
-        old = take_out(self.sizes, sensors)
-        put_in(self.sizes, old)
-        sizes: list[tuple[int, int, int]] = []
+        """They grow from this verdict on. Only those whose newest reading is `told` may begin further out."""
         for channel, verdict in zip(site.channels, decision.channels, strict=False):
-            for breach in (each for each in verdict.beyond if each.furthest):
-                least = _overshoot(breach.furthest[-1][1], channel)
-                unsized = without(
-                    common(breach.sensors, sensors), union([each[:2] for each in sizes if each[2] <= least])
+            found: list[tuple[int, int, int]] = []
+            for breach in sorted(
+                (each for each in verdict.beyond if each.furthest), key=lambda each: each.limit in WIDER
+            ):
+                put_in(found, marked(common(breach.sensors, due), breach.furthest[-1][1]))
+            put_in(found, [(s, s + 1, values[s].value) for s in values if value_at(s, found) is not None])
+            olds = overlay(take_out(self.shown, sensors_of(found)), marked(told, True))
+            kept = ((a, b, old) for a, b, old, is_told in olds if old is not None and not is_told)
+            for start, stop, new, old in overlay(found, [*kept]):
+                nearest = min(
+                    (each for each in (new, old) if each is not None),
+                    key=partial(_overshoot, channel=channel),
                 )
-                put_in(sizes, marked(unsized, least))
-        own = (each for each in sorted(values) if value_at(each, sizes) is not None)
-        put_in(
-            sizes, [(s, s + 1, _overshoot(values[s].value, site.channels[site.channel_of[s]])) for s in own]
-        )
-        take_out(sizes, without(union([each[:2] for each in old]), fresh))
-        put_in(self.sizes, joined(sizes))
-        self.tracks.untell(common(sensors, fresh))
+                put_in(self.shown, [(start, stop, nearest)])
 
     def revise(self, old: Site, new: Site) -> None:
-        """What a revision does to an overshoot is no growth."""
-        if sized := union([each[:2] for each in self.sizes]):
-            sensors = np.arange(old.sensors)
-            differ = np.array([[a.limits != b.limits for b in new.channels] for a in old.channels])
-            is_moved = differ[old.channel_of[sensors], new.channel_of[sensors]]
-            is_moved |= (old.gauging(sensors) != new.gauging(sensors)).any(axis=0)
-            self.drop(common(sized, ranges_of(is_moved)))
+        """What a revision does to a value is no growth. In a new unit, a sensor grows from its limit."""
+        sensors = np.fromiter(
+            members(common(sensors_of(self.shown), common(old.measuring, new.measuring))), np.int64
+        )
+        if not len(sensors):
+            return
+        raw = np.array([value_at(each, self.shown) for each in sensors.tolist()]) * old.resolutions(sensors)
+        values = np.rint((raw + old.zeros(sensors) - new.zeros(sensors)) / new.resolutions(sensors))
+        self.shown = []
+        for sensor, value in zip(sensors.tolist(), values.astype(int).tolist(), strict=True):
+            before, now = (site.channels[site.channel_of[sensor]] for site in (old, new))
+            if now.limits:
+                self.shown.append(
+                    (sensor, sensor + 1, value if now.unit == before.unit else now.limits[0].steps)
+                )
+        self.shown = joined(self.shown)
 
     def drop(self, sensors: Ranges) -> None:
-        take_out(self.sizes, sensors)
+        take_out(self.shown, sensors)
         self.tracks.drop(sensors)
 
 

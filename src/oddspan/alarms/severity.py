@@ -122,12 +122,15 @@ class Course(Struct, array_like=True):
             self._forget(min(far, key=lambda index: self._is_worse(trail[index])))
         return grown
 
-    def relapse(self, outlier: StepOutlier, instant: int, site: Site) -> None:
-        """Growth is counted from the new failure."""
+    def relapse(self, outlier: StepOutlier, instant: int, site: Site, is_told: bool) -> None:
+        """Growth is counted from the new failure. One that is not told can only make that a lower start."""
         if site.revision != self.terms.revision:
             self._convert(Terms.of(outlier.sensor, site), outlier.value)
-        self._trail()[self._place(outlier, outlier.distance, instant, None)].fix(outlier.distance)
+        own = self._trail()[self._place(outlier, outlier.distance, instant, None)]
         self._follow()
+        if is_told or (outlier.distance < own.size and not self._is_worse(own)):
+            own.fix(outlier.distance)
+            self._follow()
 
     def rise_anew(self, outlier: StepOutlier) -> None:
         """The alarm is as certain as the listing that last raised it."""

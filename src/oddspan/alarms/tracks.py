@@ -230,6 +230,12 @@ class Tracks(Struct, omit_defaults=True):
             if runs := tuple(run for run in track.runs if not any(spell.has(run[0]) for spell in told)):
                 put_in(self.awake, [(start, stop, SensorTrack(runs, track.pace))])
 
+    def retract(self, sensor: int) -> None:
+        """What was told of it was false. Its presences stay, as later verdicts may yet prove some."""
+        for start, stop, track in take_out(self.awake, [(sensor, sensor + 1)]):
+            runs = joined((a, b, level & ~_TOLD) for a, b, level in track.runs)
+            put_in(self.awake, [(start, stop, SensorTrack(tuple(runs), track.pace))])
+
     def unsay(self, sensor: int, instant: int) -> None:
         ((start, stop, track),) = take_out(self.awake, [(sensor, sensor + 1)])
         take_out(runs := list(track.runs), [(instant, instant + 1)])
