@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
+from harness.known import known_issue, symptom
 from oddspan import Results
 from oddspan.cli import tuning
 from oddspan.launch.backtest import backtest
@@ -150,3 +151,13 @@ def test_no_limit_is_suggested_that_lies_outside_the_range(tmp_path, tuned):
     write(tmp_path, noise(2 * DAY).clip(-3, 3), "range = [-1000, 3]\n")
     tuned()
     assert [limit.name for limit in load_site(tmp_path).channels[0].limits] == ["low_low", "low"]
+
+
+@known_issue("readings alone cannot tell slight damage from the edge of a sound channel")
+def test_slight_damage_that_was_there_from_the_start_is_flagged_without_a_sound_period(tmp_path, tuned):
+    readings = noise(2 * DAY) / 10 + np.linspace(0, 20, len(NAMES))
+    readings[:, 0] -= 1
+    write(tmp_path, readings)
+    said = tuned()[0]
+    with symptom():
+        assert "It flags H0" in said
