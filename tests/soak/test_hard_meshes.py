@@ -2,8 +2,6 @@
 
 import pytest
 
-from harness.known import known_issue, symptom
-from harness.log.stations import BrokenPromise
 from harness.soak.simulation import simulate
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
@@ -34,11 +32,9 @@ def test_the_mesh_is_whole_again_after_lasting_faults():
     assert simulate(72123, protocol="detector").statuses["complete"]
 
 
-@known_issue("sensors are still out 150 rounds after the last fault")
 @pytest.mark.parametrize(("seed", "scaled"), [(800079, False), (810270, True), (810620, True)])
 def test_a_thin_mesh_and_one_in_long_rounds_are_whole_again_after_a_storm_of_faults(seed, scaled):
-    with symptom(BrokenPromise, "rounds are not complete"):
-        assert simulate(seed, scaled=scaled).statuses["complete"]
+    assert simulate(seed, scaled=scaled).statuses["complete"]
 
 
 def test_a_rebooted_sensor_with_one_working_link_rejoins():

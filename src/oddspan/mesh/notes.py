@@ -1,10 +1,14 @@
 """The bodies of the notes that a sensor sends to its gateway. The census has its own."""
 
+import zlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.routes import (
+    Fallback,
     Route,
     ScheduleId,
     SensorCluster,
@@ -36,8 +40,13 @@ class SeatTrouble(NamedTuple):
         return SeatTrouble(read_schedule(source), source.number(6), source.number(3))
 
 
-def receipt_for(route: Route) -> bytes:
-    return bytes([(tag_of(route.schedule) + 101 * route.mended) % 256])
+def receipt_for(route: Route, fallback: Fallback | None = None) -> bytes:
+    """That for a schedule's route also vouches for the fallback which the sensor holds, whoever sent it.
+
+    The round goes into the checksum, so two fallbacks that one schedule confuses are told apart by the next.
+    """
+    held = zlib.crc32(msgpack.encode((route.schedule, fallback))) % 251 if fallback else 0
+    return bytes([(tag_of(route.schedule) + 101 * route.mended + held) % 256])
 
 
 def encode_neighbours(neighbours: Iterable[int], node: int) -> bytes:

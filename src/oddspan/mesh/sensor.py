@@ -71,6 +71,9 @@ _UNTOLD_ROUNDS: Final = 6
 _SILENT_GATEWAY_ROUNDS: Final = 6
 """After so many the top of the trunk sends the mesh to rest. A deputy has had its chance by then, and the
 clocks may be out of step anyway."""
+_CUT_OFF_ROUNDS: Final = 12
+_CIRCLING_ROUNDS: Final = 5
+"""After so many without its parent, it sends its branch to rest if a complaint has circled for so many."""
 _BYPASSING_ROUNDS: Final = 2
 """After so many a sensor takes no time from its parent, which may be cut off and be getting the time
 from it."""
@@ -93,6 +96,7 @@ class Sensor:
         "_census",
         "_channel",
         "_child",
+        "_complained",
         "_dated",
         "_dozing_slots",
         "_first_plan",
@@ -164,6 +168,8 @@ class Sensor:
         """The last round in which it sends a wake-up, and for what clocks: others lost theirs when it did."""
         self._bypassing = 0
         """In how many rounds running it has handed cargo to another than its parent."""
+        self._complained = 0
+        """The last round in which it reported trouble with its seat."""
         self._uncalled = 0
         """In how many rounds running it has awaited a call in vain."""
         self._woken = -1
@@ -287,7 +293,7 @@ class Sensor:
         """From the backups to the last call."""
         route, carrier, state = self.held.route, self._carrier, self.standing.state
         self._dozing_slots = None
-        if receipt is CellReceipt.TOLD_TO_REST:
+        if receipt is CellReceipt.TOLD_TO_REST or self._is_cut_off(cargo):
             return Outcome.TOLD_TO_REST
         role = route.role if state in CONFIRMING else None
         if receipt is not CellReceipt.CONFIRMED and state in PARENT_ONLY and not role:
@@ -319,6 +325,15 @@ class Sensor:
         if self._misses_its_gateway(cargo):
             return Outcome.TOLD_TO_REST
         return Outcome.STUCK if taken or receipt is CellReceipt.CONFIRMED else Outcome.MISSED
+
+    def _is_cut_off(self, cargo: Cargo) -> bool:
+        """A branch with no way out would go on confirming itself, and so never look for a hail.
+
+        Notes are kept until they are handed on. So one of its own that is still about has found no way out.
+        """
+        is_old = self.link.round >= self._complained + _CIRCLING_ROUNDS
+        is_about = (Topic.TROUBLE, self.link.node) in cargo.notes
+        return is_old and is_about and self._child.silent_rounds >= _CUT_OFF_ROUNDS
 
     def _misses_its_gateway(self, cargo: Cargo) -> bool:
         """The gateway's own cluster has no aggregator to send it to rest, so each of its children does.
@@ -397,6 +412,7 @@ class Sensor:
         ):  # Its whole region may rest, which says nothing of its seat.
             child.rounds = child.failures = 0
         elif child.tells_trouble() or unsure:
+            self._complained = link.round
             notes[Topic.TROUBLE, link.node] = SeatTrouble(
                 route.schedule, child.rounds, child.failures
             ).encode()
@@ -516,7 +532,8 @@ class Sensor:
         held, link = self.held, self.link
         update = Update.decode(body, heading, link.node)
         if update.route and not (held.coming and heading.is_overtaken(held.coming.schedule, link.round)):
-            self._notes[Topic.RECEIPT, link.node] = receipt_for(update.route)
+            held.fallback = update.fallback or held.fallback
+            self._notes[Topic.RECEIPT, link.node] = receipt_for(update.route, held.fallback)
             if held.coming and held.coming.schedule == heading.schedule:
                 latest = max(held.coming, update.route, key=lambda route: route.mended)
                 held.coming = replace(
@@ -528,8 +545,6 @@ class Sensor:
                 self._mend(update.route, False, update.plan)
         if update.plan:
             self._next_plan, self._notes[Topic.PLANNED, link.node] = update.plan, b""
-        if update.fallback:
-            held.fallback = update.fallback
         stale = heading.deputed is not None and heading.deputed <= self._woken
         if update.mend and not (stale or (update.polite and self._is_served())):
             self._mend(update.mend, update.recast, update.plan)

@@ -3,6 +3,7 @@
 All of it follows from the revisions alone. So a new gateway knows when every sensor listens.
 """
 
+from dataclasses import replace
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -36,17 +37,20 @@ class Surveys:
             _, graph.ranks, graph.depths = self._places[layout.index, row]
         return graph
 
-    def with_wards(self, layout: MeshLayout, row: int, wards: tuple[int, ...]) -> Graph:
-        """With all that it can reach of these gateways' meshes. Every sensor keeps its depth.
+    def with_others(self, layout: MeshLayout, row: int, wards: tuple[int, ...], lodgers: list[int]) -> Graph:
+        """With all that it can reach of these gateways' meshes, and of the lodgers. Each keeps its depth.
 
         If the meshes together are much deeper than each, a sweep of the fallback has no time to cross them.
         The sensors then keep their ranks and their ways too.
         """
-        if not wards:
+        if not (wards or lodgers):
             return self.graph(layout, row)
-        graph = self._plain(layout, _joined([layout.survey(each) for each in (row, *wards)]))
+        meshes = [layout.survey(each) for each in (row, *wards)]
+        for survey in map(layout.survey, np.unique(layout.site.home_of(lodgers)).tolist()):
+            meshes.append(replace(survey, own=survey.own & np.isin(survey.nodes, lodgers)))
+        graph = self._plain(layout, _joined(meshes))
         ranks, graph.depths = graph.ranks.copy(), graph.ranks.copy()
-        for home in (self.graph(layout, each) for each in (row, *wards)):
+        for home in (self.graph(layout, each.row) for each in meshes):
             _, here, there = np.intersect1d(graph.nodes[:-1], home.nodes[:-1], return_indices=True)
             ranks[here], graph.depths[here] = home.ranks[there], home.depths[there]
         change = abs(ranks - graph.ranks)

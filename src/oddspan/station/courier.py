@@ -28,6 +28,8 @@ class Courier:
         """False once a gateway has said that its sensors keep no histories."""
         self.unsaved = deque[Request | Pieces]()
         """The notes that it has made itself."""
+        self._guests: dict[int, list[int]] = {}
+        """By gateway, as in its last Answer."""
         self._fetches, self._tracker = (
             Fetches(),
             Tracker() if lockstep and follows_revisions(protocol) else None,
@@ -35,7 +37,7 @@ class Courier:
         """The rivals fetch nothing, so that they pay for nothing but their own scheme."""
 
     def hear(self, answer: Answer) -> None:
-        self.recorded = answer.fetched is not None
+        self.recorded, self._guests[answer.gateway] = answer.fetched is not None, answer.guests
         if answer.fetched or answer.gateway in self.offers:
             offers = self.offers | {answer.gateway: answer.fetched}
             self.offers = {row: offer for row, offer in sorted(offers.items()) if offer}
@@ -46,11 +48,13 @@ class Courier:
         return [(row, at, self._wanting(row, w) if isinstance(w, Finish) else w) for row, at, w in words]
 
     def _wanting(self, row: int, finish: Finish) -> Finish:
-        """A deputy fetches for its wards too."""
-        wanted = Wants()
-        for mesh in row, *(finish.mandate.wards if finish.mandate else ()):
-            for code, sensors in self.wants.get(mesh, {}).items():
-                wanted[code] = wanted.get(code, []) + sensors
+        """A gateway fetches for its wards too, and for any other sensor that it covers."""
+        wanted, wants, guests = Wants(), self.wants, set(self._guests.get(row, ()))
+        meshes = [row, *(finish.mandate.wards if finish.mandate else ())]
+        for mesh in wants if guests else meshes:
+            for code, sensors in wants.get(mesh, {}).items():
+                if served := sensors if mesh in meshes else [each for each in sensors if each in guests]:
+                    wanted[code] = wanted.get(code, []) + served
         return structs.replace(finish, wanted=wanted) if wanted else finish
 
     def follow(self, decision: Decision, site: Site) -> None:

@@ -4,7 +4,6 @@ from unittest.mock import patch
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from harness.mesh.revisions import AT_THE_STATIONS, BY_LETTER, CALM, grid, moved, touched, twinned
 from harness.patches import watched
@@ -79,7 +78,6 @@ def test_a_power_cut_after_two_handovers_stops_no_gateway(tmp_path, retired):
     assert play(site, events=events).decisions[-1].status == "complete"
 
 
-@known_issue("on poor links, a sensor that is moved after an outage and new gateways can stay out for hours")
 def test_a_sensor_that_is_moved_on_poor_links_is_back_within_an_hour(tmp_path):
     def thinned(rows):
         places = {5: {"x": 124, "y": 1}, 12: {"x": 105, "y": 14}}
@@ -96,8 +94,7 @@ def test_a_sensor_that_is_moved_on_poor_links_is_back_within_an_hour(tmp_path):
     events = power(site, [14], 2, 22.22, "off") + power(site, [5], 6, 2.36, "off")
     events += power(site, [5], 14, 0, "on")
     decisions = play(site, seed=5048, events=events).decisions
-    with symptom():
-        assert any(5 not in unreached(each) for each in decisions[33:])
+    assert any(5 not in unreached(each) for each in decisions[33:])
 
 
 def test_the_sensors_of_a_retired_gateway_are_all_taken_in_within_50_rounds(tmp_path):

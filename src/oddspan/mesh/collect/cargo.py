@@ -19,7 +19,7 @@ class Topic(IntEnum):
     """Of a note, which is a sensor's news for the gateway."""
 
     RECEIPT = 0
-    """For a route. Its one byte tells that from other recent ones."""
+    """For a route and the fallback held with it. Its one byte tells those from other recent ones."""
     CHARGE = 1
     TROUBLE = 2
     CENSUS = 3

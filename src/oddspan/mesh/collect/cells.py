@@ -52,8 +52,9 @@ that ends."""
 _TROUBLE_ROUNDS: Final = 120
 _USUAL_FAILING: Final = 1 / 7
 """Once in so many rounds a child may report a seat whose first try fails more often."""
-_SILENT_ROUNDS: Final = (2, 8, 40, 160)
-"""It also reports when its parent has been silent for so long."""
+_SILENT_ROUNDS: Final = 2
+_REMINDING_ROUNDS: Final = 8
+"""It also reports when its parent has been silent for so long, and for each odd multiple of the latter."""
 _SINCE_LAST: Final = 1
 """In a VALUES frame: it refers to the last round."""
 _PIECE: Final = 2
@@ -342,7 +343,8 @@ class Child:
         # One that mostly fails may have missed a schedule, and says so until that is mended.
         if worse := due and self.failures > min(self._told, 1 / 2) * rounds + rounds**0.5 / 2:
             self._told = self.failures / rounds
-        return worse or self.silent_rounds in _SILENT_ROUNDS
+        reminds = self.silent_rounds % (2 * _REMINDING_ROUNDS) == _REMINDING_ROUNDS
+        return worse or reminds or self.silent_rounds == _SILENT_ROUNDS
 
     def vouches_for(self, seat: Seat, slot: int) -> bool:
         """Whether it covers the cell in this slot, and has heard it confirmed."""

@@ -37,6 +37,8 @@ _DEAF_STARTS: Final = 2
 _DOUBTFUL_BEATS: Final = 5
 _DOUBTFUL_ROUNDS: Final = 3
 """A child that has been absent for so many is awaited for those few beats. All above it would wait too."""
+_RESTING_ROUNDS: Final = 32
+"""After so many it is offered no calls until it reports. If it is alive, its branch has gone to rest."""
 
 
 class _Turn(NamedTuple):
@@ -167,7 +169,10 @@ class Relay:
         else:  # One that a fade has held up is still passed on, as late replies are carried.
             until = max(call.times.limit(call.lead), trunk.late_end(link, call.times) - call.lead)
         times = call.times.delayed(link.now - trunk.call_due(self._next_due(), call.lead))
-        branches = [each for each in self.feeders.branches(call.reach) if each.node != sender]
+        resting = {
+            node for node, rounds in self.absent.items() if rounds >= _RESTING_ROUNDS
+        } - self.feeders.all
+        branches = [each for each in self.feeders.branches(call.reach) if each.node not in (sender, *resting)]
         self._offers.make(link, call, branches, self._next_due(), until, self._doubtful - self.feeders.all)
         self._last, self._due, self._lead = call, call.times.top, call.lead
         if plan := call.plan or (call.question and call.question.is_standing and call.question):

@@ -90,6 +90,11 @@ class AbsenceTracker:
         """The missing sensors that no other gateway covers."""
         return self.since.keys() - self._elsewhere
 
+    @property
+    def elsewhere(self) -> dict[int, int]:
+        """The other missing ones, as in `since`."""
+        return {node: since for node, since in self.since.items() if node in self._elsewhere}
+
     def expected(self, number: int) -> frozenset[int]:
         """Just after a handover, those that another gateway still covers may come in any round."""
         gone = {node for node, since in self.since.items() if since + _EXPECTED_ROUNDS <= number}
@@ -122,11 +127,14 @@ class AbsenceTracker:
         return lately & set[int]().union(*(each.members for each in clusters if each))
 
     def long_lost(self, number: int) -> set[int]:
-        """Each sensor, in the round in which hails have failed it for long. A region takes longer to wake."""
+        """Each sensor, in the round in which hails have failed it for long. A region takes longer to wake.
+
+        So too for one that another gateway covers, as it may well hold that one's route.
+        """
         return {
             node
-            for node in self.lacking
-            if number - self.since[node] == (_LOST_ROUNDS if node in self._regional else _AWAKE_ROUNDS)
+            for node, since in self.since.items()
+            if number - since == (_LOST_ROUNDS if node in self._regional else _AWAKE_ROUNDS)
         }
 
     def lacks_a_region(self, number: int) -> bool:

@@ -49,6 +49,10 @@ class Fetcher:
         """Its span, and its last round."""
         self._summonses = Counter[int]()
 
+    @property
+    def wanted(self) -> Set[int]:
+        return self._wanted.keys()
+
     def take(self, number: int, notes: Notes, config: MeshConfig) -> Fetched:
         """Returns all that has come, with these notes."""
         replies = [(topic, node) for topic, node in notes if topic - FIRST_TOPIC in self._lacking(node)]

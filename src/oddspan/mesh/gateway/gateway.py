@@ -30,7 +30,7 @@ from oddspan.mesh.gateway.upkeep import Upkeep
 from oddspan.mesh.mac import ticks
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.meter import decode_mean_uc
-from oddspan.mesh.notes import SeatTrouble, decode_neighbours, receipt_for
+from oddspan.mesh.notes import SeatTrouble, decode_neighbours
 from oddspan.mesh.radio import MAX_PAYLOAD, TELL, WAIT, Steps
 from oddspan.mesh.surveys import Surveys
 from oddspan.mesh.timetable import CENSUS_ROUNDS, MOST_SWEEPS, last_census
@@ -145,6 +145,7 @@ class Gateway:
 
     def _serve_routes(self) -> None:
         self.collector.aggregators.serve(self.shifts.ledger.current.routes)
+        self.collector.aggregators.dormant = self.shifts.dormant(self.absences.since)
         self._mends = Mends(self.shifts, self.collector.aggregators)
 
     def _collect(self) -> Steps[Finish | None]:
@@ -429,6 +430,7 @@ class Gateway:
         heard = collector.files.heard_in_any() | collector.present
         self.absences.close_round(link.round, heard, unreached := finish.unreached if finish else None)
         self._charge.borders.close_round(link.round, heard, unreached)
+        collector.aggregators.dormant = shifts.dormant(self.absences.since)
         shifts.undeposited, current = False, shifts.ledger.current
         self._logkeeper.close_round(link.round, heard, current.name, current.routes)
         reported = max(0, link.round - CENSUS_ROUNDS - shifts.graph.report_rounds)
@@ -456,6 +458,9 @@ class Gateway:
         ):
             self._look_after(gone)
             return self.absences.close_round(link.round, heard, unreached)
+        if unreached is not None and self._review_lodgers(heard | collector.withheld, unreached):
+            self._look_after(missing)
+            return self.absences.close_round(link.round, heard, unreached)
         if self._charge.may_plan(link.round):
             shifts.work(link.round, missing, strained, traffic, self._post.config, remarked, guests)
             strays.find(shifts, self.absences.lacking, link.round)
@@ -467,14 +472,15 @@ class Gateway:
             shifts.note_census(link.node, self._census.report())
             self._census = None
 
+    def _review_lodgers(self, heard: Set[int], unreached: list[tuple[int, int]]) -> bool:
+        number, owed = self.link.round, self._post.behind.keys() | self._post.fetcher.wanted
+        newcomers = self._charge.lodgers.newcomers(number, heard - self.absences.own, unreached, owed)
+        return self._charge.review_lodgers(number, newcomers, self.absences, self.collector.traffic)
+
     def _read_notes(self) -> None:
         shifts, notes = self.shifts, self.collector.cargo.notes
         self._post.keep_lines(notes)
-        receipts = {node: body for (topic, node), body in notes.items() if topic == Topic.RECEIPT}
-        routes = shifts.latest.routes
-        shifts.note_receipts(
-            {node for node in receipts.keys() & routes.keys() if receipts[node] == receipt_for(routes[node])}
-        )
+        shifts.note_receipts({node: body for (topic, node), body in notes.items() if topic == Topic.RECEIPT})
         for (topic, node), body in notes.items():
             with suppress(DecodeError):
                 if topic == Topic.CENSUS:

@@ -38,10 +38,21 @@ def adopt(
     ledger.logbook.partings |= {n: each for n, each in theirs.logbook.partings.items() if n in sensors}
     ledger.logbook.seats |= theirs.logbook.seats
     known, own = sensors & theirs.current.routes.keys(), ledger.current
+    # Whoever has served them may have sent other fallbacks, also with a schedule that never started.
+    altered = {node for node in sensors & fallbacks.keys() if fallbacks[node] != ledger.fallbacks.get(node)}
+    ledger.ranked -= altered
     names = {theirs.current.routes[node].schedule for node in known}
     if own.name[0] == mesh and known <= own.routes.keys() and (own.name in names or mesh in unheard):
         changed = {node for node in known if theirs.current.routes[node] != own.routes[node]}
         _reinstate(ledger, theirs, changed if own.name in names else known & theirs.unmended, number)
+        # A sensor holds one coming route, so the deputy's has voided any receipt for this gateway's.
+        doubted = (
+            sensors
+            if ledger.coming and theirs.coming and theirs.coming.name != ledger.coming.name
+            else altered
+        )
+        ledger.owed |= (ledger.coming or own).routes.keys() & ledger.fallbacks.keys() & doubted
+        ledger.owed_fallback |= altered & ledger.fallbacks.keys()
         return {}
     ledger.current.routes |= {node: theirs.current.routes[node] for node in sorted(known)}
     ledger.current.load_uc |= {node: theirs.current.load_uc.get(node, 0) for node in sorted(known)}
@@ -50,6 +61,7 @@ def adopt(
     ledger.unmended = ledger.unmended - known | theirs.unmended & known
     ledger.heirs |= theirs.heirs & known
     ledger.ranked |= theirs.ranked & sensors
+    ledger.owed_fallback |= theirs.owed_fallback & sensors & fallbacks.keys()
     ledger.measured &= theirs.current.name[1] >= 0 or bool(theirs.coming)
     for each in filter(None, (*theirs.adopted, theirs.coming)):
         routes = {node: route for node, route in each.routes.items() if node in sensors}

@@ -1,10 +1,16 @@
 """Mending the schedule that serves: a break in the trunk, a dead aggregator, or dead backups.
 
-A *mend* is a new route for one sensor, which uses it as soon as it comes. Any order of arrival is safe. Until
-all have theirs, cargo fails as before, and goes by the backups and the fallback.
+A *mend* is a new route for one sensor, which uses it as soon as it comes. Mends arrive in any order, and some
+may take very long. So no mend of the trunk relies on another that has no receipt:
+
+- A parent goes on awaiting a child that has been moved, until that has sent its receipt.
+- A hop that still works, if only by a detour, is moved once all on the new way have sent theirs.
+
+Only a hop that is cut is moved at once, since it has nothing to lose. Its cargo goes by the fallback
+meanwhile.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
 from typing import Final
 
@@ -18,7 +24,7 @@ from oddspan.mesh.notes import receipt_for
 from oddspan.mesh.planner import escorts, heirs, repairs
 from oddspan.mesh.planner.schedule import finish
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.routes import Route, TrunkRole
+from oddspan.mesh.routes import Branch, Route, TrunkRole
 
 _SETTLING_ROUNDS: Final = 6
 """A mend gets so long to arrive before the next is tried."""
@@ -47,6 +53,10 @@ class Mends:
         self._round = 0
         self._broken: dict[int, int] = {}
         """The trunk nodes whose reports do not get through, and since which round."""
+        self._cut: set[int] = set()
+        """Those of them whose last reports came by no detour either."""
+        self._moves: dict[int, TrunkRole] = {}
+        """The roles that wait for the receipts from their new ways."""
         self._issued: dict[int, int] = {}
         """The round of each one's last mend."""
         self._mourned = Counter[int]()
@@ -80,6 +90,7 @@ class Mends:
         self._mend_breaks(reports, detoured, sound, self._unexplained(absent))
         for node in dead:
             self._replace(node, sound, absent)
+        self._advance(absent)
         self._mend_ways(absent)
         self._guard(absent, traffic)
 
@@ -92,9 +103,11 @@ class Mends:
     def _roles(self) -> dict[int, TrunkRole]:
         return {node: route.role for node, route in self._routes.items() if route.role}
 
+    def _has_arrived(self, node: int) -> bool:
+        return self._shifts.ledger.unmended.isdisjoint([node, *self._way_up(node)])
+
     def _is_settled(self, node: int) -> bool:
-        arrived = self._shifts.ledger.unmended.isdisjoint([node, *self._way_up(node)])
-        patience = _SETTLING_ROUNDS if arrived else 2 * _SETTLING_ROUNDS
+        patience = _SETTLING_ROUNDS if self._has_arrived(node) else 2 * _SETTLING_ROUNDS
         return node not in self._issued or self._round - self._issued[node] >= patience
 
     def _awaits_its_role(self, node: int) -> bool:
@@ -136,15 +149,40 @@ class Mends:
         if node != self._gateway and node in self._shifts.graph.positions:
             self._shifts.ledger.unmended.add(node)
 
+    def _gone(self, absent: Mapping[int, int]) -> set[int]:
+        return {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
+
     def _recast(self, changed: dict[int, TrunkRole]) -> None:
         """Issue these roles, and all that follows for the rest of the trunk."""
-        before = self._roles()
-        needed = [node for node in before | changed if self._routes[node].cluster]
-        after = repairs.tidy(before | changed, [self._gateway, *needed])
+        before, spare = self._roles(), defaultdict[int, set[Branch]](set)
+        roles, moves = before | changed, self._moves
+        self._moves = {node: role for node, role in moves.items() if node in roles and node not in changed}
+        for node, role in self._moves.items():
+            spare[role.parent].add(Branch(node, role.gap))
+        unsure = (self._shifts.ledger.unmended | changed.keys()) & roles.keys()
+        for parent, role in before.items():
+            for child in role.children:
+                if child.node in unsure and roles[child.node].parent != parent:
+                    spare[parent].add(child)
+        needed = [node for node in roles if self._routes[node].cluster]
+        after = repairs.tidy(roles, [self._gateway, *needed], spare)
         for node in before | after:
             self._issue(node, replace(self._routes[node], role=after.get(node)))
         self._issued |= dict.fromkeys(changed, self._round)
-        self.count += 1
+
+    def _advance(self, absent: Mapping[int, int]) -> None:
+        """Make the moves whose ways are ready, give up those whose ways have died, and drop former hops."""
+        gone, unmended, ready = self._gone(absent), self._shifts.ledger.unmended, dict[int, TrunkRole]()
+        for node, role in list(self._moves.items()):
+            way = [role.parent, *([] if self._routes[role.parent].cluster else self._way_up(role.parent))]
+            if not gone.isdisjoint(way):
+                del self._moves[node]
+            elif unmended.isdisjoint(way) and self._routes[node].role:
+                ready[node] = role
+        roles = self._roles()
+        hops = {(node, role.parent) for node, role in roles.items()}
+        if any((child.node, node) not in hops for node, role in roles.items() for child in role.children):
+            self._recast(ready)
 
     def _reattach(
         self, node: int, role: TrunkRole, sound: Set[int], absent: Mapping[int, int]
@@ -163,7 +201,8 @@ class Mends:
         absent: Mapping[int, int],
     ) -> None:
         shifts, roles, positions = self._shifts, self._roles(), self._shifts.graph.positions
-        strayed = {each.stray for each in reports if each.stray is not None} - sound | detoured
+        off_trunk = {each.stray for each in reports if each.stray is not None} - sound
+        strayed = off_trunk | detoured
         # Of a branch that has not been heard at all, its top is the likeliest to have no way on.
         unheard = self._aggregators.unheard(reports) & roles.keys()
         silent = {node for node in unheard if self._way_up(node)[-1] not in unheard - self._broken.keys()}
@@ -175,20 +214,33 @@ class Mends:
         self._broken = {
             node: self._broken.get(node, self._round) for node in (strayed | silent) & roles.keys()
         }
+        # Many hops seem to break in a storm, which is when the downlink can least bear their mends.
+        issued = (self._routes[node].issued for node in shifts.ledger.unmended & roles.keys() - absent.keys())
+        is_free = all(each + 2 * _SETTLING_ROUNDS <= self._round for each in issued)
+        cut, self._cut = self._cut & (off_trunk | silent), off_trunk | silent
         for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
             patience = _FADE_ROUNDS if shifts.ledger.measured else _BREAK_ROUNDS
             hopeful = node in strayed or lasted <= 3 * _SETTLING_ROUNDS
-            if role and hopeful and lasted >= patience + (node in silent) and self._is_settled(node):
+            if not (role and hopeful and lasted >= patience + (node in silent)):
+                continue
+            if node in self._moves:
+                if node in cut:
+                    self._recast({node: self._moves[node]})
+            elif self._is_settled(node) and (node in cut or (is_free and self._has_arrived(node))):
                 if node in strayed:
                     self._blame(node, role.parent)
-                self._issued[node] = self._round
-                self._recast(self._reattach(node, role, sound, absent))
+                self._issued[node], way = self._round, self._reattach(node, role, sound, absent)
+                if way and node not in cut and way[node].parent != self._gateway:
+                    self._moves[node] = way.pop(node)
+                self._recast(way)
+                self.count += 1
 
     def _guard(self, absent: Mapping[int, int], traffic: Traffic) -> None:
         shifts, routes = self._shifts, self._routes
-        gone = {node for node, since in absent.items() if self._round - since >= AWAY_ROUNDS}
+        gone = self._gone(absent)
         lost = {node for node in gone & routes.keys() if routes[node].watches}
+        lost |= {node for node in gone & routes.keys() if routes[node].role and not routes[node].detours}
         state = self._roles(), lost, traffic.calling, traffic.fading, traffic.calm
         if state != self._guarded and 4 * len(absent) < len(routes):
             guarding = escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, traffic)
@@ -233,6 +285,7 @@ class Mends:
                     self._issue(node, route)
                 shifts.ledger.heirs.add(heir)
                 self._recast(way)
+                self.count += 1
                 return
 
     def _mend_ways(self, absent: Mapping[int, int]) -> None:

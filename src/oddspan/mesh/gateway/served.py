@@ -1,4 +1,4 @@
-"""Whom a gateway serves: its own sensors under the revision in force, and those of its wards."""
+"""Whom a gateway serves: its own sensors under the revision in force, those of its wards, and its lodgers."""
 
 from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
@@ -10,10 +10,13 @@ from msgspec.structs import replace
 from oddspan.errors import DecodeError
 from oddspan.mesh.config.layouts import MeshLayout, homes_of
 from oddspan.mesh.gateway import handover
+from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.borders import Borders
 from oddspan.mesh.gateway.deposits import Depositor
+from oddspan.mesh.gateway.lodgers import Lodgers, leavers
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.gateway.wards import Wards
+from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.routes import NO_SCHEDULE, UNDECIDED
 from oddspan.mesh.surveys import Surveys
@@ -59,13 +62,22 @@ class ServedSensors:
     def _survey(self, ledger: GatewayFlash, wards: tuple[int, ...]) -> None:
         site = self._layout.site
         ledger.wards = tuple(each for each in wards if site.in_use([site.sensors + each])[0])
-        graph = self._surveys.with_wards(self._layout, self._row, ledger.wards)
+        graph, ledger.lodgers = self._graph(ledger.wards, ledger.lodgers)
+        self.lodgers = Lodgers(site)
         self.shifts, self.homes = Shifts(graph, ledger), site.home_of(graph.nodes[:-1])
         sensors = graph.nodes[:-1]
         self._meshes = {
             row: frozenset(sensors[self.homes == row].tolist()) for row in (self._row, *ledger.wards)
         }
         self.own, self.borders = self._meshes[self._row], Borders(site, graph)
+
+    def _graph(self, wards: tuple[int, ...], lodgers: Set[int]) -> tuple[Graph, set[int]]:
+        """With those of the lodgers that are still other meshes' sensors, and that it can reach."""
+        site = self._layout.site
+        sensors = np.array(sorted(lodgers), np.int64)
+        foreign = sensors[~np.isin(homes_of(site, sensors), [-1, self._row, *wards])].tolist()
+        graph = self._surveys.with_others(self._layout, self._row, wards, foreign)
+        return graph, graph.positions.keys() & foreign
 
     def _note_newcomers(self) -> None:
         if earlier := self._layout.earlier:
@@ -206,6 +218,22 @@ class ServedSensors:
         missing = {node: since for node, since in missing.items() if node in self.shifts.graph.positions}
         self._graft(number, missing, traffic, surveyed)
         return self._gone(number, missing)
+
+    def review_lodgers(
+        self, number: int, newcomers: Set[int], absences: AbsenceTracker, traffic: Traffic
+    ) -> bool:
+        """After each verdict. Returns whether it serves other sensors from now on."""
+        shifts, ledger = self.shifts, self.shifts.ledger
+        elsewhere = {node: since for node, since in absences.elsewhere.items() if node in ledger.lodgers}
+        lodgers = ledger.lodgers.union(newcomers) - leavers(number, elsewhere)
+        if lodgers == ledger.lodgers or not self.may_mend(number) or shifts.notice or shifts.undeposited:
+            return False
+        if self._graph(ledger.wards, lodgers)[1] == ledger.lodgers:
+            return False
+        ledger.lodgers, surveyed = lodgers, not shifts.resurveyed
+        self._survey(shifts.save(), ledger.wards)
+        self._graft(number, absences.since, traffic, surveyed)
+        return True
 
     def _graft(self, number: int, absent: Mapping[int, int], traffic: Traffic, surveyed: bool) -> None:
         """Unless a revision has changed the survey, routes that serve all its sensors need no successor."""

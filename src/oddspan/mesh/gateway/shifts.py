@@ -19,7 +19,7 @@ from oddspan.mesh.config.versions import MeshConfig
 from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
 from oddspan.mesh.gateway.tolls import Tolls
-from oddspan.mesh.notes import SeatTrouble
+from oddspan.mesh.notes import SeatTrouble, receipt_for
 from oddspan.mesh.planner import schedule
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
@@ -59,7 +59,7 @@ _HOSTING_ROUNDS: Final = 40
 AWAY_ROUNDS: Final = 8
 """No schedule waits for a sensor that has been missing for so long."""
 _DEAD_ROUNDS: Final = 12
-"""A sensor that has been missing for so long gets no seat."""
+"""A sensor that has been missing for so long gets no seat, unless it may only be cut off."""
 _DYING_PART: Final = 100
 """If one sensor in so many has lately gone, more are likely to."""
 _FLAKY_LAPSES: Final = 6
@@ -137,7 +137,7 @@ class GatewayFlash(Struct, array_like=True):
     wear: bytes = b""
     """These two are by addresses, so that they outlast a new survey."""
     ranked: set[int] = set()
-    """The displaced sensors that are known to hold their ranks."""
+    """The displaced sensors whose receipts have shown that they hold their ranks."""
     strays: dict[int, int] = {}
     """Each with how often it has been sent its route."""
     unmended: set[int] = set()
@@ -160,6 +160,7 @@ class GatewayFlash(Struct, array_like=True):
     spent: bytes = b""
     """From each battery, by address."""
     logbook: Logbook = field(default_factory=Logbook)
+    lodgers: set[int] = set()
 
 
 def _record(shape: tuple[int, ...]) -> np.dtype[np.void]:
@@ -184,9 +185,15 @@ def _load(dumped: bytes, keys: Ints, rows: Floats) -> None:
     rows[now] = records["row"][then]
 
 
-def _in_region(graph: Graph, missing: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """By position: whether most of its neighbours are missing."""
-    return 2 * np.bincount(graph.tails, missing[graph.heads], graph.size) > np.diff(graph.starts)
+def _may_be_cut_off(graph: Graph, missing: NDArray[np.bool_], tries: Floats) -> NDArray[np.bool_]:
+    """By position: whether it lies in a missing region, or on its rim.
+
+    Nothing shows whether those are dead, and a schedule that took them to be would keep them missing. Any
+    other has sound links to sensors that are heard, so it can come back through those, and nobody needs it.
+    """
+    lost, sound = (np.bincount(graph.tails, each / tries, graph.size) for each in (missing[graph.heads], 1))
+    region = missing & (2 * lost > sound)
+    return region | (np.bincount(graph.tails, region[graph.heads], graph.size) > 0)
 
 
 class Shifts:
@@ -205,11 +212,7 @@ class Shifts:
         self.displaced = frozenset(graph.nodes[graph.ranks != graph.depths].tolist())
         """A revision has left these much nearer to a gateway than they were installed, or much further."""
         ledger.strays = {node: each for node, each in ledger.strays.items() if node in graph.positions}
-        ledger.ranked = {
-            node
-            for node in ledger.ranked & self.displaced
-            if ledger.fallbacks[node].rank == graph.ranks[graph.positions[node]]
-        }
+        ledger.ranked = self._with_their_ranks(ledger.ranked)
         self.tries = self.estimates.tries()
         self._planning: Generator[None, None, ScheduleDraft] | None = None
         self.undeposited = False
@@ -242,6 +245,11 @@ class Shifts:
     def resurveyed(self) -> bool:
         """Whether the schedule in force was made for an earlier survey."""
         return self.ledger.current.graph != self._fingerprint
+
+    def dormant(self, missing: Mapping[int, int]) -> set[int]:
+        """Those that were missing when the current schedule was made, and have yet to take their places."""
+        ledger = self.ledger
+        return {node for node in missing.keys() & ledger.owed if missing[node] <= ledger.current.name[1]}
 
     def has_lost(self, schedule: ScheduleId) -> bool:
         """Whether this gateway made that schedule after the flash from which it has booted."""
@@ -331,7 +339,7 @@ class Shifts:
         lapsed = np.zeros(size, bool)
         lapsed[[self.graph.positions[node] for node, since in missing.items() if since == number]] = True
         if ledger.current.name[1] >= 0:  # On the installer's links, a lapse says nothing of the sensor.
-            self._lapses = _LAPSE_MEMORY * self._lapses + (lapsed & ~_in_region(self.graph, lapsed))
+            self._lapses = _LAPSE_MEMORY * self._lapses + (lapsed & ~self.graph.in_region(lapsed))
         self._ailing.append(min(size, strained + len(missing)))
         # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
         resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
@@ -356,7 +364,7 @@ class Shifts:
         if not (self._planning or ledger.coming) and (resurveyed or due):
             self._planning = self._plan(number, missing, traffic)
         try:
-            for _ in range(_PLANNING_STEPS):
+            for _ in range(_PLANNING_STEPS if self._planning and not self._is_named(number) else 0):
                 if self._planning:
                     next(self._planning)
         except StopIteration as done:
@@ -372,6 +380,11 @@ class Shifts:
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start, self.undeposited = number + _NOTICE_ROUNDS, True
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
+
+    def _is_named(self, number: int) -> bool:
+        """Whether a graft has named clusters after this round. A schedule's would be taken for those."""
+        name = self.graph.row, number
+        return any(route.schedule == name for route in self.ledger.current.routes.values())
 
     def _is_dying(self, number: int, missing: dict[int, int]) -> bool:
         lately = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values())
@@ -407,8 +420,8 @@ class Shifts:
 
     def _is_bereft(self, number: int, missing: dict[int, int]) -> bool:
         """Whether an aggregator is dead, and not merely cut off with its members."""
-        routes = self.ledger.current.routes
-        dead = (routes.get(node) for node, since in missing.items() if since <= number - _DEAD_ROUNDS)
+        routes, served = self.ledger.current.routes, missing.keys() - self.dormant(missing)
+        dead = (routes.get(node) for node in served if missing[node] <= number - _DEAD_ROUNDS)
         clusters = (route.cluster.members for route in dead if route and route.cluster)
         return self.ledger.measured and any(
             2 * len(each & missing.keys()) <= len(each) + 1 for each in clusters
@@ -480,12 +493,19 @@ class Shifts:
         self.estimates.age()
         since = np.array([missing.get(node, number + 1) for node in graph.addresses])
         # Before the first measured schedule, a sensor may be missing only because the survey was wrong.
-        doubtful = (since <= number) & (ledger.measured and not self.resurveyed)
-        # A region that has only just gone has most likely lost one report, and will need its trunk.
         lately = since > number - _DEAD_ROUNDS
-        doubtful &= ~(lately & _in_region(graph, doubtful))
-        # After that, nothing shows whether it is dead or cut off.
-        alive = ~doubtful | lately | probed | _in_region(graph, doubtful)
+        doubtful = (since <= number) & ledger.measured
+        if self.resurveyed:  # Those that have only just gone, or have never had a route, may only lack one.
+            doubtful &= ~lately & np.isin(graph.nodes, list(ledger.current.routes))
+        alive = (
+            ~doubtful
+            | lately
+            | probed
+            | self.resurveyed
+            | _may_be_cut_off(graph, doubtful & ~lately, self.tries)
+        )
+        # A region that has only just gone has most likely lost one report.
+        doubtful &= ~(lately & graph.in_region(doubtful))
         self._given_up, self._avoided = set(graph.nodes[doubtful].tolist()), set(self.estimates.dead)
         doubtful |= (self._lapses > _FLAKY_LAPSES) & ledger.measured
         dying = self._is_dying(number, missing)
@@ -515,11 +535,25 @@ class Shifts:
         ledger.coming = Schedule.of(draft, self.graph, config, number, UNDECIDED, self.estimates.uncounted())
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
 
-    def note_receipts(self, sensors: Set[int]) -> None:
-        self.ledger.owed -= sensors
-        self.ledger.owed_fallback -= sensors
-        self.ledger.owed_links -= sensors
-        for node in sensors & self.ledger.strays.keys():
-            del self.ledger.strays[node]
-        if self.latest.graph == self._fingerprint:
-            self.ledger.ranked |= sensors & self.displaced
+    def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
+        """One that does not match may be for another fallback, so the route is sent again with its own."""
+        ledger, routes = self.ledger, self.latest.routes
+        known = receipts.keys() & routes.keys() & ledger.fallbacks.keys()
+        sensors = {
+            node for node in known if receipts[node] == receipt_for(routes[node], ledger.fallbacks[node])
+        }
+        ledger.owed -= sensors
+        ledger.owed_fallback = ledger.owed_fallback - sensors | known & ledger.owed
+        ledger.owed_links -= sensors
+        for node in sensors & ledger.strays.keys():
+            del ledger.strays[node]
+        ledger.ranked |= self._with_their_ranks(sensors)
+
+    def _with_their_ranks(self, sensors: Set[int]) -> set[int]:
+        """Those of them that are displaced, and whose fallbacks give the ranks of this survey."""
+        graph, fallbacks = self.graph, self.ledger.fallbacks
+        return {
+            node
+            for node in sensors & self.displaced
+            if fallbacks[node].rank == graph.ranks[graph.positions[node]]
+        }

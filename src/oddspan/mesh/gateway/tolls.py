@@ -44,13 +44,18 @@ class Tolls:
         self.blocked *= _MEMORY
         self._vouched -= 1
 
+    @property
+    def is_hard(self) -> NDArray[np.bool_]:
+        """By position: whether it has lately been blocked more than once."""
+        return np.bincount(self._graph.heads, self.blocked, self._graph.size) > BLOCKED_HOPS
+
     def by_edge(self, routes: Mapping[int, Route]) -> Floats:
-        """A sensor that has been blocked more than once is sought by the links that carry readings.
+        """A sensor that is hard to reach is sought by the links that carry readings.
 
         To try its others in turn would take six rounds for each, and what has cut one has often cut most.
         """
         graph = self._graph
-        if not (is_hard := np.bincount(graph.heads, self.blocked, graph.size) > BLOCKED_HOPS).any():
+        if not (is_hard := self.is_hard).any():
             return self.blocked
         return self.blocked + np.where(is_hard[graph.heads] & ~self._proven(routes), _UNPROVEN_HOPS, 0)
 

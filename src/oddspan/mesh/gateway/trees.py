@@ -1,6 +1,6 @@
 """What a gateway knows of the clusters, and so whose readings a label means."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from typing import Final
 
 from oddspan.mesh.collect.reports import Label, Report
@@ -18,6 +18,8 @@ class Aggregators:
         """By schedule and number: each cluster, with its aggregator."""
         self._due: set[tuple[ScheduleId, int]] = set()
         """The clusters that report to it."""
+        self.dormant: Set[int] = frozenset()
+        """No report is expected of these, as they were planned for only in case they come back."""
 
     def serve(self, routes: dict[int, Route]) -> None:
         """Those of its sensors, from now on. After a handover they are of several schedules."""
@@ -64,4 +66,6 @@ class Aggregators:
         return found
 
     def unheard(self, reports: Iterable[Report]) -> set[int]:
-        return {self._rosters[name][number][0] for name, number in self._due} - self.of(reports)
+        return (
+            {self._rosters[name][number][0] for name, number in self._due} - self.of(reports) - self.dormant
+        )

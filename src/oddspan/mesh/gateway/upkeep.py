@@ -16,6 +16,7 @@ from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.broods import Broods
 from oddspan.mesh.gateway.config_delivery import ConfigDelivery
 from oddspan.mesh.gateway.dispatch import DownlinkDispatch
+from oddspan.mesh.gateway.lodgers import STAY_ROUNDS
 from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, UPDATES_A_ROUND
 from oddspan.mesh.gateway.tolls import BLOCKED_HOPS
@@ -154,12 +155,13 @@ class Upkeep:
         )
         return fresh and self._absences.lacks_a_region(number)
 
-    def _route_update(self, node: int, plan: Question | None) -> Update:
+    def _route_update(self, node: int, plan: Question | None, abroad: Set[int]) -> Update:
+        """Those `abroad` keep their hosts' fallbacks until it hears them, as a link may work one way."""
         shifts, ledger = self._shifts, self._shifts.ledger
         route = shifts.latest.routes[node]
         return Update(
             route,
-            ledger.fallbacks[node] if node in ledger.owed_fallback else None,
+            ledger.fallbacks[node] if node in ledger.owed_fallback and node not in abroad else None,
             plan=plan if route.cluster else None,
             links=shifts.graph.links(shifts.graph.positions[node]) if node in ledger.owed_links else None,
         )
@@ -195,7 +197,7 @@ class Upkeep:
         # All routes in a parcel have one start, so strays and the rest take turns.
         routes, start = self._due(Topic.RECEIPT, ledger.owed) - absences.strays, shifts.latest.start
         start = UNDECIDED if shifts.undeposited else start
-        leaving = self._charge.leaving
+        leaving = self._charge.leaving | (ledger.lodgers & absences.elsewhere.keys())
         routes, mends = routes - leaving, self._due(Topic.MENDED, ledger.unmended - leaving)
         if len(post.behind) <= (0 if is_cramped(link.timetable) else _FEW_LETTERS):
             self._up_to_date = link.round
@@ -228,9 +230,13 @@ class Upkeep:
         if not (owed or hails or letters or fetches):
             return
 
+        abroad = {node for node, since in absences.elsewhere.items() if link.round - since >= STAY_ROUNDS}
+
         def update(node: int) -> Update:
             own = (
-                self._route_update(node, None if start == UNDECIDED else plan) if node in routes else Update()
+                self._route_update(node, None if start == UNDECIDED else plan, abroad)
+                if node in routes
+                else Update()
             )
             return own._replace(
                 hail=hails.get(node),
@@ -248,7 +254,9 @@ class Upkeep:
         for node in absences.cut_off(link.round, ledger.current.routes):
             tolls[node] = 0
         tolls |= dict.fromkeys(absences.strays, _MOST_TOLL) | dict.fromkeys(due, _STRAY_TOLL)
+        # Another gateway can change a rank unnoticed, but every sensor listens at the time of its depth.
         ranked = {node for node in ledger.ranked if away.get(node, 0) < AWAY_ROUNDS}
+        ranked.difference_update(graph.nodes[shifts.tolls.is_hard].tolist())
         heading = Heading(shifts.latest.name, start, bool(ranked), bool(absences.strays))
         if waiting and (rushed := mends - routes):
             ranks = np.where(np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths)

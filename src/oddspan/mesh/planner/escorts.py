@@ -94,6 +94,8 @@ def guard(
             yield
         if (parent := roles[node].parent) == node or parent not in roles:
             continue
+        if node in absent and not routes[node].detours:
+            continue  # It has never served. With a way past it, the whole trunk would await its branch.
         for end in filter(roles.__contains__, dict.fromkeys((parent, roles[parent].parent))):
             ways = [way for way in held if (way[0], held[way].neighbour, way[-1]) == (node, parent, end)]
             if not ways or any(each in barred or each not in routes for way in ways for each in way[1:-1]):

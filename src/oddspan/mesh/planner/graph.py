@@ -126,6 +126,10 @@ class Graph:
         )
         return taken | taken[self.reverse]
 
+    def in_region(self, missing: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """By position: whether most of its neighbours are missing."""
+        return 2 * np.bincount(self.tails, missing[self.heads], self.size) > np.diff(self.starts)
+
     @staticmethod
     def path(before: Ints, end: int) -> list[int]:
         """From `end` back to the source of a search."""

@@ -1,6 +1,6 @@
 """A way round a break in the trunk of the schedule that serves."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Final
 
 import numpy as np
@@ -59,9 +59,15 @@ def reattach(
     }
 
 
-def tidy(roles: dict[int, TrunkRole], needed: Collection[int]) -> dict[int, TrunkRole]:
-    """The roles of the `needed` and of all above them, each listing the children that it is left with."""
-    kept, pending = set[int](), list(needed)
+def tidy(
+    roles: dict[int, TrunkRole], needed: Collection[int], spare: Mapping[int, set[Branch]] | None = None
+) -> dict[int, TrunkRole]:
+    """The roles of the `needed` and of all above them, each listing the children that it is left with.
+
+    `spare` gives some nodes further children to await, whose own roles name another parent.
+    """
+    spare = spare or {}
+    kept, pending = set[int](), [*needed, *spare]
     while pending:
         if (node := pending.pop()) in roles and node not in kept:
             kept.add(node)
@@ -70,11 +76,12 @@ def tidy(roles: dict[int, TrunkRole], needed: Collection[int]) -> dict[int, Trun
     for node in kept:
         if (parent := roles[node].parent) in kept and parent != node:
             children[parent].add(Branch(node, roles[node].gap))
+    awaited = {node: own | spare.get(node, set()) for node, own in children.items()}
     tidied = {
         node: roles[node]
         if own == set(roles[node].children)
         else roles[node]._replace(children=tuple(sorted(own)))
-        for node, own in children.items()
+        for node, own in awaited.items()
     }
     for own in children.values():
         for turn, (node, _) in enumerate(sorted(own)):

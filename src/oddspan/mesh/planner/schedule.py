@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from oddspan.mesh.planner import backups, cells, escorts, fallback, foresight, spines, trunk
 from oddspan.mesh.planner.clusters import Forest
 from oddspan.mesh.planner.foresight import finish as finish
-from oddspan.mesh.planner.graph import Floats, Graph
+from oddspan.mesh.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planner.tolls import TolledForest
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import Wear, lasting
@@ -26,6 +26,8 @@ _DISTRUST: Final = 2
 """The power to which tries are raised while only the survey vouches for them."""
 _DOUBT: Final = 3
 """The tries to a sensor that is missing count so many times."""
+_DOUBTFUL_EXCESS: Final = 4
+"""Added to its price, where the trunk must be led on through such sensors."""
 _CRAMPED_PART: Final = 50
 """It needs all where the round is too short to give one sensor in so many a seat with a retry."""
 
@@ -43,7 +45,7 @@ class PlannerInputs(NamedTuple):
     tries: Floats
     alive: NDArray[np.bool_]
     doubtful: NDArray[np.bool_]
-    """Missing just now. They are never aggregators, and parents only of those that have no other."""
+    """Missing just now. They are aggregators and parents only of those that have no others."""
     traffic: Traffic
     fallbacks: dict[int, Fallback]
     seed: int
@@ -68,6 +70,7 @@ def draft(graph: Graph, wear: Wear, givens: PlannerInputs) -> Generator[None, No
     parents = yield from trunk.grow(graph, givens.tries, scarce, able, givens.traffic, givens.measured)
     if graph.value_bytes:
         parents = yield from spines.spread(graph, givens.tries, excess, able, parents, givens.traffic)
+    parents = yield from _lead_on(graph, parents, scarce, givens)
     tree = {node: parent for node, parent in enumerate(parents.tolist()) if parent >= 0}
     heads = [graph.root, *tree]
 
@@ -118,6 +121,21 @@ def draft(graph: Graph, wear: Wear, givens: PlannerInputs) -> Generator[None, No
     reachable = np.where(givens.alive[graph.heads], tries, _USELESS_TRIES)
     return ScheduleDraft(
         routes, fallback.choose(graph, reachable, np.maximum(excess, wear.ahead), givens.fallbacks), load
+    )
+
+
+def _lead_on(graph: Graph, stem: Ints, excess: Floats, givens: PlannerInputs) -> Generator[None, None, Ints]:
+    """Into each region of the doubtful, which may come back, and beyond. Nobody else depends on that part."""
+    tails, heads, able = graph.tails, graph.heads, givens.alive & ~givens.doubtful
+    sure = np.isfinite(graph.search(np.where(able[tails] & able[heads], 1.0, np.inf), graph.root)[0])
+    if not (wanted := givens.alive & ~sure & (able | graph.in_region(~sure))).any():
+        return stem
+    wary = np.where(able, excess, excess.clip(_CAREFREE_EXCESS / 4) + _DOUBTFUL_EXCESS)
+    onward = trunk.Stem(stem, wanted, barred=sure[tails] & ~sure[heads])
+    return (
+        yield from trunk.grow(
+            graph, givens.tries, wary, givens.alive, givens.traffic, givens.measured, onward
+        )
     )
 
 

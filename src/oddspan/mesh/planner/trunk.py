@@ -86,6 +86,16 @@ class Traffic(NamedTuple):
         return self if self.fading else self._replace(breaks=0)
 
 
+class Stem(NamedTuple):
+    """A trunk that is to be grown further."""
+
+    parents: Ints
+    wanted: NDArray[np.bool_]
+    """The sensors for which branches may be grown."""
+    barred: NDArray[np.bool_]
+    """By edge, from child to parent."""
+
+
 def is_rough(tries: Floats) -> bool:
     return bool(20 * np.count_nonzero(tries > _ROUGH_TRIES) > len(tries))
 
@@ -108,6 +118,7 @@ def grow(
     alive: NDArray[np.bool_],
     traffic: Traffic,
     measured: bool = True,
+    stem: Stem | None = None,
 ) -> Generator[None, None, Ints]:
     """Each aggregator's parent, and -1 for any other node. Each branch is grown for the sensor that needs
     it most."""
@@ -125,6 +136,16 @@ def grow(
     timely = _TIMELY_PART * (timetable.trunk_end - timetable.backups.stop) / gap
     parents, given_up = np.full(graph.size, -1), np.zeros(graph.size, bool)
     on_trunk = [graph.root]
+
+    def join(child: int, parent: int) -> None:
+        parents[child], edges = parent, graph.edges(child)
+        costs[edges] = np.where(graph.heads[edges] == parent, _SHARED_PRICE, np.inf)
+        on_trunk.append(child)
+
+    if stem:
+        costs[stem.barred], given_up = np.inf, ~stem.wanted
+        for child in np.flatnonzero(stem.parents >= 0).tolist():
+            join(child, int(stem.parents[child]))
     while True:
         distance, nearer = graph.search(reach, on_trunk)
         distance[np.isinf(distance) | given_up] = 0
@@ -144,9 +165,7 @@ def grow(
         given_up[target] = not way
         for child, parent in pairwise(way):
             if parents[child] < 0:
-                parents[child], edges = parent, graph.edges(child)
-                costs[edges] = np.where(graph.heads[edges] == parent, _SHARED_PRICE, np.inf)
-                on_trunk.append(child)
+                join(child, parent)
         yield
 
 

@@ -1,0 +1,58 @@
+"""Mends arrive in any order, and some never. No part of one may cut a trunk that worked without it."""
+
+from unittest.mock import patch
+
+import pytest
+
+from harness.mesh.trunks import SENSORS, cut, installed, long_strip, no_new_schedule, schedule_of
+from harness.scenes import played
+from harness.sites import random_site
+from oddspan.mesh.sensor import Sensor
+
+
+def hop(site, place):
+    """A child on the trunk and its parent, so many hops out."""
+    routes, parent = installed(site), SENSORS
+    for _ in range(place):
+        parent = max(routes[parent].role.children).node
+    return max(routes[parent].role.children).node, parent
+
+
+def awaited(firmware, node):
+    """Whether each hop from it to the gateway is one that both ends hold."""
+    while (parent := firmware[node].held.route.role.parent) != SENSORS:
+        role = firmware[parent].held.route.role
+        if not role or node not in dict(role.children):
+            return False
+        node = parent
+    return True
+
+
+@pytest.mark.parametrize("place", [1, 2, 3])
+@pytest.mark.parametrize("deaf", ["the child", "the new relays"])
+def test_a_hop_that_works_by_a_detour_stays_whole_while_some_get_no_mend(tmp_path, firmware, deaf, place):
+    site, mend, whole = long_strip(tmp_path, 30), Sensor._mend, []
+    child, parent = hop(site, place)
+
+    def choosy(sensor, route, *more):
+        is_new = route.role and not sensor.held.route.role
+        if sensor.link.round > 20 or not (sensor.link.node == child if deaf == "the child" else is_new):
+            mend(sensor, route, *more)
+
+    with no_new_schedule(), patch.object(Sensor, "_mend", choosy):
+        played(
+            site, cut(site, 5, child, parent), on_decision=lambda _: whole.append(awaited(firmware, child))
+        )
+    assert all(whole)
+    # Once they all take their mends, the dead hop is given up at both ends.
+    assert firmware[child].held.route.role.parent != parent
+    role = schedule_of(firmware).routes[parent].role
+    assert not role or child not in dict(role.children)
+
+
+def test_a_lossy_chain_does_not_decay(tmp_path):
+    """Its downlink is far slower than its hops seem to break."""
+    decisions = played(
+        random_site(tmp_path, "chain", 100, degree=4, loss=0.4, rounds=300), rounds=170
+    ).decisions
+    assert sum(each.covered for each in decisions[100:]) > 0.9 * 100 * 70
