@@ -85,15 +85,18 @@ def describe(passed):
     def listed(counts):
         return ", ".join(f"{name} {number:,}" for name, number in counts.most_common())
 
+    def spread(rounds):
+        median, p90, p99 = (sorted(rounds)[int(share * len(rounds))] for share in (0.5, 0.9, 0.99))
+        return f"median {median}, p90 {p90}, p99 {p99}, most {max(rounds)}"
+
     statuses = sum((result.statuses for result in passed), Counter())
     faults = sum((result.faults for result in passed), Counter())
-    recoveries = sorted(result.recovery_rounds for result in passed)
-    median, p90, p99 = (recoveries[int(share * len(passed))] for share in (0.5, 0.9, 0.99))
     print(f"{len(passed):,} seeds passed, with {statuses.total():,} saved rounds: {listed(statuses)}")
     print(f"rounds with more than one query: {sum(result.refined_rounds for result in passed):,}")
     print(f"seeds with aggregators 3 hops out: {sum(result.aggregator_rings >= 3 for result in passed):,}")
     print(f"changes of shift: {sum(result.shifts - 1 for result in passed):,}")
-    print(f"rounds to recover: median {median}, p90 {p90}, p99 {p99}, most {recoveries[-1]}")
+    print(f"rounds to recover: {spread([result.recovery_rounds for result in passed])}")
+    print(f"rounds for a letter to every sensor: {spread([result.letter_rounds for result in passed])}")
     print(f"faults and mendings: {listed(faults)}")
 
 

@@ -130,7 +130,7 @@ class MeshFaults:
 
     def _keep_batteries_full(self):
         last = self._scenario.script.plans[-1]
-        for number in range(self._scenario.stormy_rounds, self._scenario.rounds, _BATTERY_ROUNDS):
+        for number in range(self._scenario.stormy_rounds, len(self._scenario.readings), _BATTERY_ROUNDS):
             slot = number * self._round_slots
             self.events += [(slot, "battery_change", last.names[sensor]) for sensor in sorted(last.roster)]
         self.kinds.append("small_batteries")

@@ -106,6 +106,14 @@ class Revisions:
         rows = [(number, *row) for number, row in enumerate(readings[:, list(twins.values())].tolist())]
         _table(folder / "readings.csv", ["round", *twins], rows)
 
+    def shift_zeros(self, number, folder):
+        """One more revision, from that round on, which needs a letter to every sensor. Returns its roster."""
+        plan = copy.deepcopy(self.plans[-1])
+        plan.round, plan.zero = number, {sensor: zero + 50 for sensor, zero in plan.zero.items()}
+        plan.write(folder / "shifted", (folder / "site.toml").read_text())
+        self.plans.append(plan)
+        return folder / "shifted" / "sensors.csv"
+
     def _some(self, plan, most):
         return self._random.sample(plan.roster, self._random.randint(1, min(most, len(plan.roster))))
 

@@ -18,6 +18,8 @@ from oddspan.site.load import load_site
 
 RECOVERY_ROUNDS = 150
 """After the last fault, rounds must be complete again within this many."""
+LETTER_ROUNDS = 60
+"""Every sensor is then given a new zero, and they must be complete once more within this many."""
 _MOST_HOPS = 14
 
 
@@ -79,7 +81,7 @@ class Scenario:
             self.positions, links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)
             self.losses = dict.fromkeys(links, self.loss)
         self.links = list(self.losses)
-        self.readings = _readings(self)
+        self.readings = np.pad(_readings(self), ((0, LETTER_ROUNDS), (0, 0)), "edge")
         self.script = Revisions(self)
         self.faults = MeshFaults(self)
 

@@ -1,5 +1,7 @@
 """A whole cluster in one process: faults from a seed, then none, and then it must recover.
 
+To recover is to cover every sensor again, and then to reach every sensor with a letter.
+
 The real firmware runs on the real medium, inside the real paced hosts. Each station is a real desk and
 conductor in front of a real replica. Only time, the network and the disks are simulated. Every Decision is
 checked as it is made, saved or not. The harness holds every station to one gapless log of those Decisions.
@@ -22,7 +24,7 @@ from harness.soak.checks import check_round, require
 from harness.soak.faults import HostFaults
 from harness.soak.network import Network
 from harness.soak.processes import Shelf, SimulatedDesk, SimulatedHost, simulated_time
-from harness.soak.scenario import RECOVERY_ROUNDS, Scenario
+from harness.soak.scenario import LETTER_ROUNDS, RECOVERY_ROUNDS, Scenario
 from harness.soak.upsets import Upsets
 from oddspan.log.decision import Decision
 from oddspan.log.record import Note
@@ -33,6 +35,7 @@ from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.sim.host.paced import NewLogError
 from oddspan.station.coverage import GatewayRosters
 from oddspan.station.evidence import Evaluator, ParsedAnswer
+from oddspan.station.setup import follows_revisions
 
 TICK_S = 0.1
 COMPLETE_ROUNDS = 5
@@ -54,6 +57,8 @@ class Result:
     refined_rounds: int
     """Those that took more than the standing query."""
     digest: bytes
+    letter_rounds: int = 0
+    """How long the last revision's letters took."""
 
 
 class World:
@@ -188,16 +193,27 @@ class World:
 
     def recover(self):
         """Returns how many rounds after the last fault the complete ones began."""
-        calm, saved, saved_s = self.scenario.stormy_rounds, 0, self.now_s()
+        return self._await_complete(self.scenario.stormy_rounds, RECOVERY_ROUNDS, "the last fault")
+
+    def write_to_all(self):
+        """An operator revises every zero. Returns how many rounds later the complete ones began."""
+        number, script = len(self.saved), self.scenario.script
+        self._proposed.add(revision_id(len(script.plans)))  # No leader dies over this one.
+        roster = script.shift_zeros(number, self.site.folder)
+        revisions = self._processes[self.stations.leader()].revisions
+        last = revisions.history().revisions[-1]
+        revisions.propose(last.files.replacing({roster.name: roster}), last.number, "")
+        return self._await_complete(number, LETTER_ROUNDS, "new zeros")
+
+    def _await_complete(self, calm, most_rounds, cause):
+        saved, saved_s = 0, self.now_s()
         while not (self._complete_since(calm) and self.stations.settled()):
             self.step()
             if len(self.saved) > saved:
                 saved, saved_s = len(self.saved), self.now_s()
-            if saved >= self.scenario.rounds and not self._complete_since(calm):
+            if saved >= calm + most_rounds and not self._complete_since(calm):
                 gists = "; ".join(map(_gist, self.saved[-COMPLETE_ROUNDS:]))
-                raise BrokenPromise(
-                    f"rounds are not complete {RECOVERY_ROUNDS} after the last fault: {gists}"
-                )
+                raise BrokenPromise(f"rounds are not complete {most_rounds} after {cause}: {gists}")
             if self.now_s() - saved_s > RECOVERY_S + STALL_ROUNDS * max(self.round_s, 5):
                 statuses = [self.stations.status(name) for name in self.stations.names]
                 raise BrokenPromise(f"saving does not resume: hosts in round {self.round}, {statuses}")
@@ -205,7 +221,7 @@ class World:
 
     def _complete_since(self, first):
         last = self.saved[max(first, len(self.saved) - COMPLETE_ROUNDS) :]
-        wanted = [("complete", self.scenario.revisions)] * COMPLETE_ROUNDS
+        wanted = [("complete", len(self.scenario.script.plans) - 1)] * COMPLETE_ROUNDS
         return [(decision.status, decision.revision) for decision in last] == wanted
 
     def _follow_replica_nodes(self):
@@ -308,17 +324,20 @@ def simulate(seed, tell=lambda line: None, **fixed):
                 recovery_rounds = world.recover()
                 faults += Counter(kind for plan in scenario.script.plans for kind in plan.kinds)
                 faults += Counter(death_in_a_revision=world.deaths_in_revisions)
+                result = Result(
+                    Counter(decision.status for decision in world.saved),
+                    faults,
+                    recovery_rounds,
+                    max(map(_trunk_hops, schedules.values()), default=0),
+                    1 + sum(made >= 0 for _, made in schedules),
+                    sum(len(decision.explanation.passes) > 1 for decision in world.saved),
+                    world.stations.rounds[-1].digest,
+                )
+                if follows_revisions(scenario.protocol):
+                    result.letter_rounds = world.write_to_all()
             finally:
                 world.close()
-    return Result(
-        Counter(decision.status for decision in world.saved),
-        faults,
-        recovery_rounds,
-        max(map(_trunk_hops, schedules.values()), default=0),
-        1 + sum(made >= 0 for _, made in schedules),
-        sum(len(decision.explanation.passes) > 1 for decision in world.saved),
-        world.stations.rounds[-1].digest,
-    )
+    return result
 
 
 @contextmanager

@@ -29,6 +29,11 @@ def test_random_faults_break_no_promise_and_rounds_become_complete_again():
     assert sum(result.refined_rounds for result in results) >= 20
 
 
+@pytest.mark.parametrize("seed", range(14))
+def test_small_clusters_and_short_shifts_break_no_promise_and_the_mesh_is_whole_again(seed):
+    assert simulate(seed, **QUICK | {"scaled": True}).statuses["complete"]
+
+
 def test_revisions_among_faults_break_no_promise_and_the_last_comes_into_force():
     results = [simulate(seed, **QUICK | {"revisions": 5}) for seed in range(12)]
     faults = sum((result.faults for result in results), Counter())
