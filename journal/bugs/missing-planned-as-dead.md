@@ -14,7 +14,7 @@ first grown among those that are heard, and then led on through the others, with
 A region may really be dead. So until such an aggregator confirms its route, its silence is no strain and no break, it gets no detours, and
 after 32 rounds its parent stops offering it calls.
 
-On the same day of `steel`, no half hour now lacks more than 100 sensors on average, the dead included.
+The same day of `steel` now has a coverage of 0.9996 in place of 0.9893, 16.9% of raw in place of 18.4%, and 5.4 years in place of 4.6.
 
 **Cost.** With 120 of 400 sensors really dead, the parent of the idle branch spent 1,700 µC a round for a shift, where the worst off had spent 1,050.
 The mean rose from 550 to 630 µC. [The redesign's page](../lasting-losses.md) has the reference sites.
