@@ -9,6 +9,6 @@
 **Fix.** `overshoots.py` keeps each sensor's overshoot. Doubling alone would page for noise at the limit, so it must also grow by half
 the channel's band.
 
-**Cost.** On a mesh only the furthest eight values come, so only their growth is seen.
+**Cost.** Growth shows only for sensors whose values come: the furthest eight, and the watched.
 
 **Test.** `test_an_acknowledged_limit_alarm_rises_once_when_a_sensor_gets_much_worse`.

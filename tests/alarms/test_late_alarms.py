@@ -259,3 +259,25 @@ def test_a_backlog_that_disproves_an_alarm_and_then_proves_later_damage_raises_i
     events = answered(f"{cluster.urls[0]}/api/events", alarm="outlier-4-5")
     assert [each["change"] for each in events] == ["raised", "hidden", "raised"]
     assert not alarms(cluster)["outlier-4-5"]["disproved"]
+
+
+def test_overruling_a_relapse_does_not_disprove_an_alarm_that_was_proved(cluster):
+    cluster.save(times=20)
+    cluster.save(outliers=[4], times=3)
+    post(cluster.urls[0], "acknowledge", "outlier-4-25").raise_for_status()
+    cluster.save(times=20)
+    cluster.save(outliers=[4], unreached=[(10, 40)], certain=False, times=5)
+    save_late(cluster, range(46, 51), 0)
+    assert not alarms(cluster)["outlier-4-25"]["disproved"]
+
+
+@pytest.mark.parametrize(("spikes", "alarmed"), [([20], False), ([20, 21, 22], True)])
+def test_behind_a_late_logger_only_enough_certain_listings_raise_an_alarm(tmp_path, spikes, alarmed):
+    site, panel = small_site(tmp_path), Panel()
+    panel.take_round(decide(site, 0, values=[Value(4, 4026, 1)]), site)
+    for tick in range(1, 40):
+        lacking = decide(site, tick, [4], unreached=[(10, 40)], certain=False)
+        panel.take_round(replace(lacking, reason=LACKS_RECORDS), site)
+        if tick > 6:
+            panel.take_late(decide(site, tick - 6, [4] * (tick - 6 in spikes)), site, panel.alarms.get)
+    assert bool(panel.alarms) == alarmed

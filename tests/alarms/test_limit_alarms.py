@@ -10,11 +10,12 @@ from msgspec.structs import replace
 import oddspan
 from harness.hangers import acknowledge_all
 from harness.sites import random_site, with_cells
-from harness.web.fake import Log, decide_exactly, served
+from harness.web.fake import Log, as_watched, decide_exactly, served
 from harness.web.helpers import answered
 from oddspan.alarms.events import Shelf
 from oddspan.alarms.latch import Seen
 from oddspan.alarms.panel import Panel
+from oddspan.alarms.watched import wanted
 from oddspan.log.decision import members, refused
 
 SENSORS = 40
@@ -355,3 +356,13 @@ def test_a_revision_is_no_growth_beyond_a_limit_and_hides_none(bridge, edit, shi
     bridge.play({5: 110}, 13)
     bridge.log.edit(**edit)
     assert len(bridge.play({5: then + shift}, 20)) == rises
+
+
+def test_a_sensor_whose_value_eight_further_ones_push_out_is_watched_so_that_its_growth_shows(bridge):
+    rises = []
+    for round in range(40):
+        steps = [*[900] * 8, 110 if round < 20 else 800, *[0] * (SENSORS - 9)]
+        watched = wanted(bridge.site, bridge.panel.tracker, ()).sensors
+        decision = as_watched(bridge.site, decide_exactly(bridge.site, round, steps), steps, watched)
+        rises += [each.round for each in bridge.panel.take_round(decision, bridge.site)]
+    assert rises == [2, 22]

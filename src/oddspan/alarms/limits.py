@@ -25,8 +25,8 @@ from oddspan.alarms.overshoots import WIDER, WIDER_THAN, ByLimit, Overshoots, Sh
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.stretches import common, is_among, marked, union, without
 from oddspan.alarms.tracks import PRESENT, Delays, Presence, Tracks
-from oddspan.detect.limits import LIMIT_NAMES, LimitName
-from oddspan.log.decision import Decision, Ranges
+from oddspan.detect.limits import FURTHEST, LIMIT_NAMES, LimitName
+from oddspan.log.decision import Decision, Ranges, members
 from oddspan.log.values import values_of
 from oddspan.site.model import Site, ranges_of
 
@@ -186,6 +186,15 @@ class LimitAlarms(Struct, omit_defaults=True):
         """Those of its sensors that no alarm has for the same limit, or for a wider one."""
         assert rise.excursion
         return common(union(*_less(rise.excursion.sensors, self.alarmed).values()), rise.sensors)
+
+    def crowded_out(self) -> Iterator[int]:
+        """The sensors whose values may not come with a verdict's furthest. Small alarms' come first."""
+        if all(sum(b - a for a, b in own) <= FURTHEST for own in self.now.values()):
+            return
+        for beyond in sorted(
+            (each.beyond for each in self.incidents.values()), key=lambda own: sum(b - a for a, b in own)
+        ):
+            yield from members(beyond)
 
     @property
     def alarmed(self) -> ByLimit:

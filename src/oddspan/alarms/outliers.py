@@ -69,6 +69,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
     overruled: dict[int, tuple[int, int]] = field(default_factory=dict)
     """By sensor, if a listing has just been overruled: after which round, and that listing's instant."""
     disproved: set[int] = field(default_factory=set)
+    unproved: set[int] = field(default_factory=set)
+    """Those whose alarms still need an uncertain listing. Only these can be disproved."""
 
     def take(
         self, decision: Decision, site: Site, at: Placement, round: int, heed: OperatorState, revision: int
@@ -97,13 +99,15 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 is_doubtful = sensor not in listed or not listed[sensor].certain
                 if is_doubtful and sensor in new and site.channel_of[sensor] in unsettled:
                     self.tracks.unsay(sensor, at.instant)
-                elif sensor < site.sensors and not (is_doubtful and self._waits(sensor, spell, site, at)):
+                elif sensor < site.sensors and not self._waits(sensor, spell, site, at):
                     told.append(sensor)
                     self._raise(sensor, site, at, round, heed, news, grown.pop(sensor, None) is not None)
         news.rises.extend(grown.values())
         self.tracks.tell(ranges(told))
-        for sensor in sorted(overruled & self.cases.keys() - self.disproved):
-            if not (self.cases[sensor].course.certain or self.tracks.is_founded(sensor)):
+        certain = {*told, *(sensor for sensor in new if listed[sensor].certain)} & self.unproved
+        self.unproved -= {sensor for sensor in certain if self.tracks.is_founded(sensor, least=PRESENT)}
+        for sensor in sorted(overruled & self.unproved & self.cases.keys() - self.disproved):
+            if not self.tracks.is_founded(sensor):
                 self.disproved.add(sensor)
                 self.tracks.retract(sensor)
                 news.disproved.append(self.cases[sensor].alarm)
@@ -130,6 +134,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
         course.size = max(course.size, course.terms.threshold << alarm.severity - 1)
         latest = alarm.latest or StoredSample(value, round, rise.revision, rise.time_ms)
         self.cases[sensor] = OutlierCase(rise.alarm, course, latest, alarm.before)
+        if alarm.disproved or (alarm.uncertain and not alarm.escalation):
+            self.unproved.add(sensor)
         if alarm.disproved:
             self.disproved.add(sensor)
 
@@ -140,6 +146,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
     def drop(self, alarm: AlarmId) -> None:
         self.samples[alarm.sensor] = self.cases.pop(alarm.sensor).latest
         self.disproved.discard(alarm.sensor)
+        self.unproved.discard(alarm.sensor)
         self.tracks.untell([(alarm.sensor, alarm.sensor + 1)])
 
     def _follow_cases(
@@ -172,13 +179,15 @@ class OutlierAlarms(Struct, omit_defaults=True):
         assert at.chronology.newest is not None
         if not (suspicion := self.suspicions.get(sensor)):
             return True  # Its count is from an earlier release, and its next listing will tell.
+        if sensor in self.overruled:
+            return spell.due > self.overruled[sensor][1] and not self.tracks.is_founded(
+                sensor, spell, PRESENT
+            )
         if suspicion.outlier.certain:
             return False
         is_recent = at.chronology.newest - spell.due < site.alarms.unreached_rounds
         before = self.samples.get(sensor)
         is_unmoved = before is not None and _is_near(before, suspicion.outlier.value, sensor, site)
-        if sensor in self.overruled:
-            return spell.due > self.overruled[sensor][1]
         return suspicion.may_be_overruled and is_unmoved and (is_recent or sensor in self.cases)
 
     def _raise(
@@ -195,6 +204,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         outlier, instant, revision, time_ms, _ = self.suspicions[sensor]
         site = _under(site, revision)
         if not (case := self.cases.get(sensor)):
+            self.unproved.add(sensor)
             before = self.samples.pop(sensor, None)
             if before and (
                 _is_near(before, outlier.value, sensor, site) or not at.fresh([(sensor, sensor + 1)])

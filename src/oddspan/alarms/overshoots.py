@@ -27,6 +27,7 @@ from oddspan.alarms.stretches import (
     take_out,
     union,
     value_at,
+    without,
 )
 from oddspan.alarms.tracks import GRAVE, PRESENT, Delays, Presence, Tracks
 from oddspan.detect.limits import LimitName
@@ -43,6 +44,8 @@ class Overshoots(Struct, omit_defaults=True):
     shown: list[tuple[int, int, int]] = field(default_factory=list)
     """The values from which sensors in alarm grow. Where none came, the furthest that it can have been."""
     tracks: Tracks = field(default_factory=Tracks)
+    unread: Ranges = field(default_factory=list)
+    """Those whose values did not come. Their first may lie nearer."""
 
     def take(
         self, new: ByLimit, alarmed: Ranges, values: dict[int, StoredSample], site: Site, at: Placement
@@ -54,10 +57,11 @@ class Overshoots(Struct, omit_defaults=True):
             channel = site.channels[site.channel_of[sensor]]
             value, shown = values[sensor].value, value_at(sensor, self.shown)
             size = max(_overshoot(value if shown is None else shown, channel), 0)
-            if shown is None:
+            if shown is None or (is_among(sensor, self.unread) and _overshoot(value, channel) < size):
                 put_in(self.shown, [(sensor, sensor + 1, value)])
             elif _overshoot(value, channel) - size >= max(size, _margin(channel)):
                 present.append((sensor, sensor + 1, Presence(GRAVE if is_among(sensor, wider) else PRESENT)))
+        self.unread = without(self.unread, ranges(values)) if self.unread else []
         self.tracks.take(present, ranges(each[0] for each in present), at, rule := _delays(site))
         self.tracks.tell(worse := sensors_of(self.tracks.due()))
         self.tracks.untell(worse)  # Each growth is counted from nothing.
@@ -75,6 +79,7 @@ class Overshoots(Struct, omit_defaults=True):
             ):
                 put_in(found, marked(common(breach.sensors, due), breach.furthest[-1][1]))
             put_in(found, [(s, s + 1, values[s].value) for s in values if value_at(s, found) is not None])
+            self.unread = union(self.unread, without(sensors_of(found), ranges(values)))
             olds = overlay(take_out(self.shown, sensors_of(found)), marked(told, True))
             kept = ((a, b, old) for a, b, old, is_told in olds if old is not None and not is_told)
             for start, stop, new, old in overlay(found, [*kept]):

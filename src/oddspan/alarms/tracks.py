@@ -193,15 +193,14 @@ class Tracks(Struct, omit_defaults=True):
         track = value_at(sensor, self.awake) or value_at(sensor, self.resting)
         return track is not None and track.doubts(instant)
 
-    def is_founded(self, sensor: int) -> bool:
-        """Whether what has been told of it would still make it due."""
-        track = value_at(sensor, self.awake) or SensorTrack()
-        told = (each for each in track.runs if each[2] == ABSENT or each[2] & _TOLD)
-        return bool(
-            _tally(
-                SensorTrack(tuple((a, b, level & ~_TOLD) for a, b, level in told)), self.on, self.off
-            ).spells
+    def is_founded(self, sensor: int, spell: Spell | None = None, least: int = DOUBTFUL) -> bool:
+        """Whether its presences of at least that level make it due: a spell's, or else the told ones."""
+        runs = (
+            (first, stop, level & ~_TOLD)
+            for first, stop, level in (value_at(sensor, self.awake) or SensorTrack()).runs
+            if level == ABSENT or (level & ~_TOLD >= least and (spell.has(first) if spell else level & _TOLD))
         )
+        return bool(_tally(SensorTrack(tuple(runs)), self.on, self.off).spells)
 
     def tell(self, sensors: Ranges) -> None:
         def told(track: SensorTrack) -> SensorTrack:
@@ -321,7 +320,7 @@ def _told(old: int | None, new: int) -> int:
 def _summed_up(stop: int, score: int, quiet: int | None, pace: int = 1) -> tuple[_Run, ...]:
     """Runs up to `stop` that leave this count or, with `quiet`, a told spell with so many absences."""
     if quiet is not None:
-        runs = (stop - quiet - 1, stop - quiet, PRESENT | _TOLD), (stop - quiet, stop, ABSENT)
+        runs = (stop - quiet - 1, stop - quiet, GRAVE | _TOLD), (stop - quiet, stop, ABSENT)
     else:
         presences, absences = -(-score // ABSENCES_TO_FORGET) * pace, -score % ABSENCES_TO_FORGET
         runs = (stop - absences - presences, stop - absences, PRESENT), (stop - absences, stop, ABSENT)

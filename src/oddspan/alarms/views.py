@@ -241,6 +241,9 @@ class AlarmViews(Views):
         pins, tracker = index.pins(), index.tracker
         alarmed = {*tracker.outliers.cases, *(each.shown for each in tracker.limits.incidents.values())}
         views, latest, wanted = self.of(index.site), self.under(), index.wanted().sensors
+        alarmed |= {
+            s for each in tracker.limits.incidents.values() for s in wanted if is_among(s, each.beyond)
+        }
 
         def lists(site: Site, sensor: int) -> bool:
             return sensor < site.sensors and bool(site.in_use([sensor])[0])

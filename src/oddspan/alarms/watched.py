@@ -52,6 +52,6 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
     overdue += [each.shown for each in tracker.limits.incidents.values() if each.shown is not None]
     turn = (site.alarms.watched_sensors + 1) // 2  # A flood must leave room for the trends of real damage.
     needed = first(pinned, overdue[:turn], worst, around(worst), overdue, unlisted)
-    sensors = first(needed, around(pinned), alarmed, around(alarmed))
+    sensors = first(needed, around(pinned), alarmed, tracker.limits.crowded_out(), around(alarmed))
     pressing = {*pinned, *overdue, *worst, *around(worst), *around(pinned)}.intersection(sensors)
     return Wanted(sensors, frozenset(pressing), frozenset(pinned))
