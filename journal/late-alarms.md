@@ -60,5 +60,9 @@ Made-up rounds of 6,000 sensors, in CPU time on a busy machine, one run each:
 restarts the judge, and lets operators act on old lists. Each spell of the true values must page or meet an alarm that still awaits an operator, growth must rise,
 no action may cover an unseen rise, and no false alarm may stand unmarked.
 
-It found six faults in the first versions: a resettable alarm forgot the listings that could disprove it; a rise for growth showed another reading than the worse one;
-a relapse that came with growth kept the earlier spell's size, which hid later growth, in time too; a backlog was measured against a size that no page had shown; a shuffled one pushed its worse listings out of the trail; and a track was dropped while uncertain listings still held two spells together.
+It found seven faults in the first versions: a resettable alarm forgot the listings that could disprove it; a rise for growth showed another reading than the worse one;
+a relapse that came with growth kept the earlier spell's size, which hid later growth, in time too; a backlog was measured against a size that no page had shown;
+a late relapse left later listings the size of the spell before; a shuffled backlog pushed its worse listings out of the trail; and a track was dropped while uncertain listings still held two spells together.
+
+A model that had not written the rules then tested them on running clusters, and found eight faults that those seeds had passed. Their files in `bugs/` link here.
+The generator does not judge growth beyond a limit, makes no revision, and excuses a missed rise while the alarm still awaits an operator.

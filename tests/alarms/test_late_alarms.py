@@ -188,7 +188,7 @@ def test_an_overload_that_flickers_across_the_end_of_an_outage_raises_its_alarm(
     assert sum(name.startswith("outlier-4-") for name in alarms(cluster)) == 1
 
 
-@pytest.mark.parametrize("seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537])
+@pytest.mark.parametrize("seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537, 31756])
 def test_records_that_are_late_repeated_and_reordered_hide_no_damage_from_racing_operators(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 

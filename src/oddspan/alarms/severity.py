@@ -130,6 +130,8 @@ class Course(Struct, array_like=True):
         self._follow()
         if is_told or (outlier.distance < own.size and not self._is_worse(own)):
             own.fix(outlier.distance)
+            for later in (each for each in self.trail if each.instant > instant):  # They came before it.
+                later.size = min(later.size, max(int(later.distance), outlier.distance))
             self._follow()
 
     def rise_anew(self, outlier: StepOutlier) -> None:
