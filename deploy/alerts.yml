@@ -36,7 +36,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a damaged log or a failing disk; see its /api/status"
 
-      # Such a station gives up the lead. A rebuild takes about 11 minutes for each year of rounds.
+      # Such a station gives up the lead. A rebuild usually takes seconds.
       - alert: OddspanStationLacksAlarms
         expr: oddspan_serving == 1 unless on (instance) oddspan_alarms
         for: 15m

@@ -14,3 +14,4 @@ Saving the open call in the log was no option, as a station that calls for help 
 
 **Test.** `test_a_call_for_help_is_taken_back_after_a_restart`, `test_a_restart_takes_back_no_call_for_help_before_a_round_is_saved` and
 `test_a_call_for_help_ends_though_the_site_was_renamed_meanwhile`.
+`test_a_folder_that_is_rolled_back_to_before_a_call_for_help_takes_that_back` is the expected failure for what is left.

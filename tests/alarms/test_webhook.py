@@ -1,10 +1,12 @@
 import random
+import shutil
 import threading
 import time
 from contextlib import closing
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.sites import with_cells
 from harness.web import pagers, receiver
 from harness.web.alarms import ALARM, busy_log, history_to_lend, post, withheld
@@ -602,3 +604,56 @@ def test_an_alarm_behind_a_refused_delivery_goes_ahead_from_one_station(
         cluster.save(outliers=[4, 6, 8], times=3)
         eventually(lambda: "outlier-8-8" in told(hook, "unsaved_raised"))
     assert told(hook, "unsaved_raised").count("outlier-6-5") == 1
+
+
+@pytest.mark.parametrize("paused", ["raised", "unsaved_raised"])
+def test_a_pause_holds_up_nothing_once_its_delivery_is_through(tmp_path, hook, impatient, paused):
+    with served(site := small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        hook.headers = {"Retry-After": "3600"}
+        hook.dislikes = lambda body: body["changes"][0]["change"] == paused
+        if paused == "raised":
+            cluster.save(outliers=[4], times=3)
+            sequence = eventually(lambda: hook.refused)[0]["sequence"]
+            cluster.save_note(encode_note(Delivered(sequence)))
+        else:
+            cluster.pending, cluster.saving = [decide(site, number, [4]) for number in range(3)], False
+            eventually(lambda: hook.refused)
+            cluster.save(outliers=[4], times=3)
+            cluster.pending, cluster.saving = [], True
+        eventually(lambda: post(cluster.urls[0], "acknowledge").is_success)
+        eventually(lambda: told(hook, "acknowledged") and noted(cluster))
+        hook.headers = {}
+        hook.dislikes = lambda body: body["changes"][0]["alarm"] == "outlier-6-5" and len(hook.refused) < 2
+        cluster.pending, cluster.saving = [decide(site, number, [4, 6]) for number in (3, 4, 5)], False
+        eventually(lambda: told(hook, "unsaved_raised") == ["outlier-6-5"])
+
+
+def test_a_moment_without_a_pair_cuts_no_pause_short(tmp_path, hook, monkeypatch):
+    monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
+    hook.status, hook.headers = 503, {"Retry-After": "3600"}
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: any(note.id.startswith("pause_") for note in cluster.notes))
+        cluster.saving, hook.status = False, 204
+        eventually(lambda: not get(f"{cluster.urls[0]}/api/status")["saving"])
+        answered(f"{cluster.urls[0]}/api/alarms")
+        cluster.saving = True
+        cluster.save(outliers=[4, 6], times=3)
+        monkeypatch.setattr(indexer, "STALL_S", 2)
+        eventually(lambda: "outlier-6-5" in [each[1] for each in changes(list(hook.accepted))])
+    assert not told(hook, "raised")
+
+
+@known_issue("a folder that is rolled back unawares forgets its open not_saving")
+def test_a_folder_that_is_rolled_back_to_before_a_call_for_help_takes_that_back(tmp_path, hook, impatient):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.saving = False
+        eventually(lambda: told(hook, "not_saving"))
+        cluster.stop(0)
+        shutil.rmtree(cluster.options[0].folder)
+        cluster.saving = True
+        cluster.start(0)
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: noted(cluster))
+    with symptom():
+        assert told(hook, "saving_again") == told(hook, "not_saving")

@@ -168,14 +168,17 @@ class PagingTurn:
 
     def __init__(self, pager: Pager) -> None:
         self._pager = pager
-        self._led = self._is_own = False
+        self._led: int | None = None
+        """The term in which it led at the last look."""
+        self._is_own = False
         self._since_s: float | None = None
 
     def has_come(self, is_waiting: bool) -> bool:
         """Call this at each look. The turn then lasts until nothing waits, or until `give_way`."""
         pager, now_s = self._pager, time.monotonic()
-        if pager.leads != self._led or not is_waiting:
-            self._led, self._is_own, self._since_s = pager.leads, pager.leads, None
+        led = pager.watch.status.term if pager.leads else None
+        if led != self._led or not is_waiting:
+            self._led, self._is_own, self._since_s = led, pager.leads, None
         if is_waiting and pager.is_paired:
             self._since_s = self._since_s or now_s
             self._is_own |= now_s - self._since_s > indexer.STALL_S * (1 + STAGGER * self._place)

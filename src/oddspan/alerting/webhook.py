@@ -140,7 +140,9 @@ class Webhook:
         pager, feeding = self._pager, self._pager.indexer.feeding
         self._due = None
         try:
-            first = await self._first() if pager.is_paired or pager.is_alone else None
+            if not (pager.is_paired or pager.is_alone):
+                raise Unavailable("this station has yet to join a pair")
+            first = await self._first()
         except (Unavailable, StoreError) as error:
             feeding.blame(f"{_HELD_UP}: {error}")
             raise
@@ -152,7 +154,7 @@ class Webhook:
         sequence = first.sequence if first else None
         if self._refused not in (None, sequence):
             self._refused, self.bypassing = None, False
-            self._saved.due_s = self._saved.retry_s = self._paused_until_s = 0
+            self._saved.due_s = self._saved.retry_s = self._again.due_s = self._paused_until_s = 0
             self._refusals.end()
         if (wait_s := await self._pauses.heard(sequence)) and first:
             self._wait(wait_s)
@@ -226,6 +228,7 @@ class Webhook:
         if not (ahead or self._pager.is_troubled or self._refusals.is_waiting):
             self._told.clear()
             self._tries.clear()
+            self._again.due_s = 0
         self._untold = {each.key: each.change for each in ahead if each.key not in self._told}
         if new := [key for key in self._untold if not self._tries[key]]:
             self.bypassing = False
