@@ -20,7 +20,7 @@ from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Handler, stretch
 from oddspan.port.client import PortClient
-from oddspan.port.kept import KeptNames, KeptRevisions
+from oddspan.port.kept import KeptGauges, KeptNames, KeptRevisions
 from oddspan.port.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, Saved, StationToGateway
 from oddspan.port.revisions import lent
 from oddspan.port.uplink import Uplink
@@ -40,6 +40,8 @@ FRESH_S: Final = 3 * REPORT_S
 """A reply that is older, as after a pause, would start the gateway in a round that is past."""
 PROMPT_S: Final = 2.0
 """A round bears the time of its beginning, so readings that are taken later do not belong to it."""
+LEARNERS_PER_ROUND: Final = 100
+"""A learner takes up to 3 kB, so a gateway with more saves them less often than every round."""
 
 
 class Port:
@@ -52,7 +54,7 @@ class Port:
         self.row = row
         site = load_site(cluster.site, need_readings=False, live=True)
         folder = cluster.folder(cluster.peer_names[row])
-        self._names = KeptNames(folder)
+        self._names, self._gauges = KeptNames(folder), KeptGauges(folder)
         self._client = PortClient[StationToGateway](site, KeptRevisions(folder), self._names.names)
         self._plan: list[bytes] = []
         """That of the last Finish, if any."""
@@ -81,6 +83,7 @@ class Port:
         """Under the revision that is in force. It changes only as a round begins."""
         self.sensors = {site.names[sensor]: sensor for span in site.roster for sensor in range(*span)}
         """Each sensor's number, by name."""
+        self._name_of = {sensor: name for name, sensor in self.sensors.items()}
         self._digest = self._client.follower.history.digests[site.revision]
         self._gateway = site.gateway_in(self.row)
         """Its number. None while the site has no gateway for this row."""
@@ -157,8 +160,14 @@ class Port:
         celsius = plausible(np.array(given, float))
         steps = to_steps(valid, baselines(zeros, per_kelvin, celsius), resolutions)
         known = ~np.isnan(steps)
+        if self._taken is None:  # Only now does it know the revision in force.
+            self._wired = WiredSensors(self._gauges.memory(self.sensors))
+            self._adopt(site)
         if (self.clock, round) != self._taken:
             self._taken, self._reports = (self.clock, round), self._wired.take(round, heard, valid, celsius)
+            memory = self._wired.memory
+            if round % (1 + len(memory.learners) // LEARNERS_PER_ROUND) == 0:
+                self._gauges.keep(memory, self._name_of)
         triples = np.column_stack([heard, site.lanes_of(heard), steps])[known].astype(np.int64).tolist()
         decoded = map(Query.decode, queries)
         return Answer(

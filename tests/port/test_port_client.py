@@ -9,11 +9,13 @@ import msgspec
 import pytest
 
 from harness.sites import random_site
+from harness.station.port import revised
 from oddspan import gateway
 from oddspan.mesh.wire import Ask
-from oddspan.port.messages import StationToGateway
+from oddspan.port.messages import Notice, StationToGateway
 from oddspan.port.names import FIRST_CLOCK, RoundName
 from oddspan.runtime.steady import steady_s
+from oddspan.site.history import History
 
 ROUND = 3000
 
@@ -30,6 +32,7 @@ class Rig:
     def restart(self):
         if self.port:
             self.port._names._writer.shutdown()
+            self.port._gauges._writer.shutdown()
         self.port = gateway.Port(self.folder / "cluster.toml")
         self.port._uplink = SimpleNamespace(send=self.reports.append)
 
@@ -135,3 +138,36 @@ def test_a_round_is_left_out_if_the_program_comes_to_it_after_its_beginning(rig,
     rig.begin()
     rig.now_s += 30 + late_s
     assert rig.begin() == tick
+
+
+def answers(rig, values):
+    """One for each round, in which every sensor reads the next of the values."""
+    for value in values:
+        readings = dict.fromkeys(rig.port.sensors, value)
+        yield rig.port.answer(rig.begin(), readings, temperatures=dict.fromkeys(readings, 20.0))
+        rig.now_s += 30
+
+
+def test_a_gauge_that_sticks_is_reported_though_its_gateway_has_restarted(rig):
+    rig.reply(7, 0)
+    list(answers(rig, [100 * (number % 2) for number in range(60)] + [50] * 10))
+    rig.restart()
+    rig.reply(8, 0)
+    stuck = {sensor for each in answers(rig, [50] * 30) for sensor, is_stuck in each.motions if is_stuck}
+    assert stuck == set(rig.port.sensors.values())
+
+
+def test_what_a_gateway_is_learning_outlasts_its_restart_under_an_older_folder(rig):
+    def notices(history):
+        return [Notice(each, 0) for each in history.revisions[1:]]
+
+    folder = rig.port.site.folder
+    text = (folder / "site.toml").read_text()
+    learning = revised(
+        History.begin(rig.port.site), rig.folder / "open", {text: text + "\n[learning]\nall = true"}
+    )
+    rig.reply(7, 0, revisions=notices(learning))
+    list(answers(rig, [50] * 60))
+    rig.restart()
+    rig.reply(8, 0, revisions=notices(revised(learning, rig.folder / "closed", {})))
+    assert len(next(answers(rig, [50])).lines) == len(rig.port.sensors)

@@ -1,10 +1,10 @@
-"""What a host or a gateway keeps across a restart, for a station that has missed revisions or rounds."""
+"""What a host or a gateway keeps across a restart: revisions, rounds' names, and what it knows of gauges."""
 
 import hashlib
 import logging
 import math
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, Generic, TypeVar
@@ -18,6 +18,7 @@ from oddspan.port.revisions import slim
 from oddspan.runtime.files import write_whole
 from oddspan.runtime.threads import Threads
 from oddspan.site.history import History, SiteRevision
+from oddspan.site.wired import WiredMemory
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +38,13 @@ class Content(Struct, frozen=True):
 
 class Known(Struct, frozen=True):
     names: Names = ()
+
+
+class Gauges(Struct, frozen=True):
+    names: dict[int, str] = {}
+    """Of the sensors' numbers in it, as a restore or a new log may number them anew."""
+    memory: bytes = b""
+    """A `WiredMemory`, which is encoded at once, as its learners go on changing."""
 
 
 _Numbered = tuple[str, int, Tick, int]
@@ -109,6 +117,28 @@ class KeptNames(_Kept[Known]):
 
     def keep(self, names: Names) -> None:
         self._held = Known(names)
+        self._store(self._held)
+
+
+class KeptGauges(_Kept[Gauges]):
+    """Which of a real gateway's gauges were lively, and what they are learning."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder / "gauges", Gauges)
+
+    def memory(self, sensors: Mapping[str, int]) -> WiredMemory:
+        """By these numbers. A sensor that is gone keeps its row, under a number that no sensor has."""
+        held = self._held
+        kept = msgspec.msgpack.decode(held.memory, type=WiredMemory) if held.memory else WiredMemory()
+        new = {old: sensors[name] for old, name in held.names.items() if name in sensors}
+        learners = {new[old]: learner for old, learner in kept.learners.items() if old in new}
+        return WiredMemory(
+            [new.get(old, ~row) for row, old in enumerate(kept.sensors)], kept.motions, learners
+        )
+
+    def keep(self, memory: WiredMemory, names: Mapping[int, str]) -> None:
+        own = {each: names[each] for each in (*memory.sensors, *memory.learners) if each in names}
+        self._held = Gauges(own, msgspec.msgpack.encode(memory))
         self._store(self._held)
 
 
