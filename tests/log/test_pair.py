@@ -714,3 +714,13 @@ def test_a_station_whose_disk_is_slow_leaves_the_lead_to_sound_ones_also_after_a
     term = stations.status("b").term
     stations.run(40, rounds)
     assert stations.leader() in ("b", "c") and stations.status("b").term == term
+
+
+def test_a_leader_that_is_unfit_yields_also_to_a_station_whose_disk_is_slow():
+    stations, rounds = saving(names="ab", round_s=5.0)
+    stations.machines["b"].sync_s = 1.2
+    stations.run(20, rounds)
+    assert stations.leader() == "a"
+    stations.machines["a"].replica_node.set_fit(False)
+    stations.run(30, rounds)
+    assert stations.leader() == "b"

@@ -326,8 +326,10 @@ class ReplicaNode:
         return round(median(self._lags_s) * 4) / 4
 
     def _is_slow(self) -> bool:
-        """Whether its disk is much slower than that of a station which could lead instead."""
-        return any(self._lag_s >= SLOW_S + 2 * beat.lag_s for beat in self._election.voters.values())
+        """Whether its disk is much slower than that of a station which would otherwise lead as well."""
+        election = self._election
+        able = (beat for beat in election.voters.values() if beat.fit and beat.reach >= election.reach)
+        return any(self._lag_s >= SLOW_S + 2 * beat.lag_s for beat in able)
 
     def _propose(self) -> None:
         """Verdicts wait until every station present has made its offer."""
