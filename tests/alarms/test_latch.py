@@ -11,6 +11,7 @@ from msgspec import structs
 import oddspan
 from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
 from harness.hangers import DECK, HANGERS, SLACK, Played, bridge, during, new_zeros
+from harness.known import known_issue, symptom
 from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, decide, decide_exactly
@@ -358,3 +359,13 @@ def test_a_second_failure_that_is_far_worse_raises_an_unacknowledged_alarm_again
     rows = bridge(60)
     rows[5:10, SLACK], rows[30, SLACK], rows[31:, SLACK] = 6400, 6400, 18_000
     assert Played(tmp_path, rows).changes("raised") == [(7, SLACK), (33, SLACK)]
+
+
+@known_issue("a reading with k others near it is no outlier")
+def test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm(tmp_path):
+    rows = slack()
+    rows[20:, FIVE] = 4000
+    first, *later = Played(tmp_path, rows, seen=[10]).changes("raised")
+    assert first == (7, SLACK)
+    with symptom():
+        assert later

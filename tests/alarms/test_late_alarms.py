@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue, symptom
 from harness.late_alarms import LateAlarms
 from harness.web.alarms import post
 from harness.web.fake import START, decide, served
@@ -188,7 +189,9 @@ def test_an_overload_that_flickers_across_the_end_of_an_outage_raises_its_alarm(
     assert sum(name.startswith("outlier-4-") for name in alarms(cluster)) == 1
 
 
-@pytest.mark.parametrize("seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537, 31756])
+@pytest.mark.parametrize(
+    "seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537, 31756, 40093]
+)
 def test_records_that_are_late_repeated_and_reordered_hide_no_damage_from_racing_operators(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
@@ -281,3 +284,12 @@ def test_behind_a_late_logger_only_enough_certain_listings_raise_an_alarm(tmp_pa
         if tick > 6:
             panel.take_late(decide(site, tick - 6, [4] * (tick - 6 in spikes)), site, panel.alarms.get)
     assert bool(panel.alarms) == alarmed
+
+
+@known_issue("growth is measured from what was paged, and a backlog may come after a later failure's page")
+@pytest.mark.parametrize("seed", [40694, 41150, 41597, 41869])
+def test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time(tmp_path, seed):
+    breaches = LateAlarms(tmp_path, seed).breaches()
+    assert all(each.endswith("no rise showed as much") for each in breaches)
+    with symptom():
+        assert breaches == []

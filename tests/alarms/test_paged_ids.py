@@ -4,13 +4,16 @@ import pytest
 from msgspec import msgpack
 
 from harness.hangers import acknowledge_all, reset
+from harness.known import known_issue, symptom
 from harness.sites import random_site
+from harness.web.alarms import history_to_lend
 from harness.web.fake import Log, decide_exactly, save_findings
 from harness.web.helpers import small_site
 from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredReading
 from oddspan.alarms.findings import Paged
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.alarms.panel import Panel
+from oddspan.alerting.early import EarlyPage, EarlyPages
 
 SENSORS = 20
 
@@ -51,3 +54,14 @@ def test_an_old_page_of_damage_whose_alarm_has_been_reset_raises_none(tmp_path, 
     rise = Rise(AlarmId("outlier", 4, paged_round), [(4, 5)], StoredReading(4, 4026, 1632, True), 6)
     log.save_note(msgpack.encode(Paged([rise])))
     assert save_findings(log).events(0, 9)[-1].event.change == change
+
+
+@known_issue("nothing can name the sensors of a revision that the log has lost")
+def test_an_id_that_was_paged_under_a_lost_revision_is_told_to_the_log(tmp_path):
+    log, pages = Log(small_site(tmp_path)), EarlyPages(tmp_path)
+    lost = history_to_lend(log, tmp_path)
+    rise = Rise(AlarmId("outlier", 4, 2), [(4, 5)], StoredReading(4, 4026, 1632, True), 6, revision=1)
+    pages.keep([EarlyPage(rise, lost.digests[1])])
+    assert pages.notes([*pages.kept], lost)
+    with symptom():
+        assert pages.notes([*pages.kept], log.history)

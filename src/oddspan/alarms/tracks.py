@@ -35,6 +35,8 @@ _TOLD: Final = 4
 _MOST_RUNS: Final = 64
 _KEPT_RUNS: Final = 16
 """A longer track has its beginning summed up, but never so near the last verdict's instant, or its end."""
+_MOST_DOUBTFUL_RUNS: Final = 256
+"""For one whose alarm may yet be disproved, which what is summed up cannot be."""
 _RESTING_INSTANTS: Final = 100_000
 """Five weeks of usual rounds."""
 _SWEEP_INSTANTS: Final = 1024
@@ -331,6 +333,8 @@ def _shortened(track: SensorTrack, instant: int, rule: Delays) -> SensorTrack:
     runs = track.runs
     cut = min(bisect(runs, (instant + 1,)), len(runs) - _KEPT_RUNS) - _KEPT_RUNS
     if len(runs) <= _MOST_RUNS or cut < _KEPT_RUNS:
+        return track
+    if len(runs) <= _MOST_DOUBTFUL_RUNS and any(level == DOUBTFUL | _TOLD for _, _, level in runs[:cut]):
         return track
     tally = _tally(SensorTrack(runs[:cut], track.pace), *rule[:2])
     if not all(spell.told for spell in tally.spells):
