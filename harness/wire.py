@@ -83,12 +83,24 @@ def extends(new, old):
         return False
     added = [required for name, (_, required) in new["fields"].items() if name not in old["fields"]]
     kept = (
-        extends(new["fields"][name][0], each) and new["fields"][name][1] == required
-        if name in new["fields"]
-        else not required and new["form"] != "tuple"  # The other takes its default.
+        name in new["fields"] and extends(new["fields"][name][0], each) and new["fields"][name][1] == required
         for name, (each, required) in old["fields"].items()
     )
     return all(kept) and not any(added) and not (added and new["form"] == "tuple")
+
+
+def without(shape, path):
+    """The shape less the field at this path. It must have a default, which the other process then takes."""
+    if not isinstance(shape, dict):
+        return shape
+    if "one of" in shape:
+        return {"one of": [without(each, path) for each in shape["one of"]]}
+    (name, *rest), fields = path, dict(shape["fields"])
+    if name in fields:
+        inner, required = fields.pop(name)
+        assert rest or not required
+        fields |= {name: [without(inner, rest), required]} if rest else {}
+    return shape | {"fields": fields}
 
 
 def samples(kind):

@@ -109,7 +109,7 @@ class Shared:
     def __init__(self, kind, found, sensors, taken=()):
         self.kind, self.found, self.taken = kind, found, taken
         self.alarm, self.streak = np.full(sensors, "", object), np.zeros(sensors)
-        self.empty = 0
+        self.empty, self.rises = 0, set()
 
     def weight(self, round, truth):
         """Rounds without any reading count only once a record is overdue, and then all at once."""
@@ -136,12 +136,13 @@ class Shared:
         if free := [sensor for sensor in sensors if not self.alarm[sensor]]:
             self.alarm[free], self.streak[free] = alarm, 0
             self.found[alarm] = Episode(number, len(free), between=between)
+            self.rises |= {(number, int(sensor)) for sensor in free}
 
 
-def episodes(history, truth):
-    """Every alarm by its id, and how many rounds that was worked out from."""
+def _from_rounds(history, truth):
+    """The alarms without late verdicts, the shared ones by kind, and how many rounds that went by."""
     found, revision, between = {}, 0, _between_rounds(history)
-    taken, ticks = _logged_early(history), _ticks(history, truth)
+    taken = _logged_early(history)
     outliers = Outliers(found, len(truth.names), taken)
     shared = {kind: Shared(kind, found, len(truth.names), taken) for kind in ("unreached", "no_reading")}
     numbers = list(takewhile(history.rounds.__contains__, count()))
@@ -169,19 +170,46 @@ def episodes(history, truth):
             elif event["alarm"] not in found and event["kind"] == "outlier":
                 entry = in_steps(event["reading"], truth)
                 outliers.open(event["alarm"], Episode(number, 1, between=True), entry, truth)
-    for kind, own in ticks.items() if history.events["events"] else ():
+    return found, shared, len(numbers)
+
+
+def episodes(history, truth):
+    """Every alarm by its id, and how many rounds that was worked out from."""
+    found, _, rounds = _from_rounds(history, truth)
+    for kind, own in _ticks(history, truth).items() if history.events["events"] else ():
         # Whether one sensor joins a shared alarm can change the ids of all the later ones.
         stirred = own.stirred if kind == "outlier" else np.full_like(own.stirred, own.stirred.any())
         for alarm in [each for each in found if each.split("-")[0] == kind]:
             if stirred[int(alarm.split("-")[1]) if kind == "outlier" else 0]:
                 del found[alarm]
         found |= late_alarms.episodes(history, truth, kind, stirred)
-    return found | limits.episodes(history, truth), len(numbers)
+    return found | limits.episodes(history, truth), rounds
+
+
+def _of_the_other_sensors(history, truth, by_kind):
+    """Late verdicts can change shared alarms' ids, but not when a sensor that they leave alone gets one."""
+    kinds = [kind for kind in ("unreached", "no_reading") if by_kind[kind].stirred.any()]
+    if not (kinds and history.events["events"]):
+        return
+    _, shared, rounds = _from_rounds(history, truth)
+    last = min(max((stop["last"] for stop in history.events["stop"]), default=-1), rounds - 1)
+    rises = [each for each in late_alarms.served(history) if each["change"] == "raised"]
+    for kind in kinds:
+        own = (each for each in rises if each["alarm"].startswith(kind))
+        given = {(each["round"], sensor) for each in own for sensor in late_alarms.sensors_of(each)}
+        for what, pairs in (
+            ("had no", shared[kind].rises - given),
+            ("was not due its", given - shared[kind].rises),
+        ):
+            judged = {(n, sensor) for n, sensor in pairs if n <= last and not by_kind[kind].stirred[sensor]}
+            for number, sensor in sorted(judged)[:1]:
+                yield "alarms", f"{truth.names[sensor]} {what} {kind} alarm in round {number}"
 
 
 def of_late_verdicts(history, truth, found):
+    yield from _of_the_other_sensors(history, truth, by_kind := _ticks(history, truth))
     for kind, ticks in (
-        *_ticks(history, truth).items(),
+        *by_kind.items(),
         *(("limit", each) for each in limits.ticks(history, truth)),
     ):
         yield from late_alarms.breaches(history, truth, kind, ticks, found)

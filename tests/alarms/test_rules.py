@@ -136,7 +136,7 @@ def test_millions_of_unreached_sensors_are_one_alarm_and_a_few_bytes(tmp_path):
     for number in range(12):
         tracker.take(decide(site, number, unreached=[(6000, 5_000_000)]), site)
     assert tracker.active() == {AlarmId("unreached", -1, 9): [(6000, 5_000_000)]}
-    assert len(msgspec.msgpack.encode(tracker)) < 500
+    assert len(msgspec.msgpack.encode(tracker)) < 420
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -179,16 +179,23 @@ def test_records_before_the_stated_time_are_passed_over(begin, path):
     assert [readings(each) for each in bench.run()] == [logger.values(4)]
 
 
-def test_an_unsaved_verdict_is_judged_again_if_the_log_loses_its_revision(begin, path, tmp_path):
+@pytest.mark.parametrize("saved", [0, 1])
+def test_an_unsaved_verdict_is_judged_again_if_the_log_loses_its_revision(begin, path, tmp_path, saved):
     bench, logger = begin()
+    append(path, logger.header + logger.lines(range(saved)))
+    bench.run()
+    bench.save()
     bench.revise(wired_site(tmp_path / "revised", columns={"zero": 600}))
-    append(path, logger.header + logger.lines([0]))
-    (before,) = bench.run()
-    assert readings(before) == [value - 600 for value in logger.values(0)]
+    append(path, logger.lines([saved]))
+    (before,) = bench.run(30 * saved)
+    assert readings(before) == [value - 600 for value in logger.values(saved)]
     bench.history = bench.history.first(1)
     bench.run()
     (after,) = bench.verdicts()
-    assert (after.time_ms, after.revision, readings(after)) == (before.time_ms, 0, logger.values(0))
+    assert (after.time_ms, after.revision, readings(after)) == (before.time_ms, 0, logger.values(saved))
+    assert after.name == before.name if saved else after.tick == before.tick  # An empty log gets a new clock.
+    bench.save()
+    assert (bench.rounds[saved:], bench.late) == ([after], [])
 
 
 def test_a_site_may_save_only_the_listed_values(begin, path):

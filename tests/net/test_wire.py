@@ -1,6 +1,7 @@
 """The wire changes only with the protocol version, and only so that the version before can follow."""
 
 import json
+from functools import reduce
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -11,6 +12,14 @@ from harness import wire
 from oddspan.net.admission import PROTOCOL_VERSION
 
 RECORDS = {int(path.stem): json.loads(path.read_text()) for path in wire.RECORDS.glob("*.json")}
+DROPPED = {
+    (1, "checkpoint"): [
+        ("panel", "late"),
+        ("panel", "streaks"),
+        ("panel", "tracker", "outliers", "cases", "1", "4"),
+    ]
+}
+"""By version and message, the fields that the next version has dropped on purpose."""
 
 
 @pytest.mark.parametrize("part", ["shapes", "coded"])
@@ -24,7 +33,8 @@ def test_the_messages_of_this_version_and_the_one_before_are_understood(version)
     recorded, shapes = RECORDS[version], wire.record()["shapes"]
     for name, messages in recorded["messages"].items():
         assert all(msgspec.msgpack.decode(bytes.fromhex(each), type=wire.KINDS[name]) for each in messages)
-        assert wire.extends(shapes[name], recorded["shapes"][name]), name
+        old = reduce(wire.without, DROPPED.get((version, name), ()), recorded["shapes"][name])
+        assert wire.extends(shapes[name], old), name
     coded = {name: bytes.fromhex(body) for name, body in recorded["coded"].items()}
     assert wire.recoded(coded)["round"] == coded["round"]
 
@@ -41,7 +51,7 @@ def struct(*fields, **options):
         (Literal["a"], Literal["a", "b"], True),
         (struct(("a", int)), struct(("a", int), ("b", int)), False),
         (struct(("a", int)), struct(("z", int)), False),
-        (struct(("a", int), ("b", int, 0)), struct(("a", int)), True),
+        (struct(("a", int), ("b", int, 0)), struct(("a", int)), False),
         (struct(("a", int), ("b", int)), struct(("a", int)), False),
         (list[struct(("a", int))], list[struct(("a", str))], False),
         (struct(("a", int), tag="x"), struct(("a", int), tag="y"), False),

@@ -149,3 +149,18 @@ def test_a_reset_may_be_refused_only_with_cause(record, alarm, breaches):
 )
 def test_the_checker_judges_the_alarms_of_late_verdicts(record, doctor, breaches):
     assert len(list(of_late_verdicts(history_of(record, doctor(record[3])), record[0], {}))) == breaches
+
+
+@pytest.mark.parametrize(
+    ("doctor", "breaches"),
+    [
+        pytest.param(list, 0, id="as saved"),
+        pytest.param(lacking("unreached-94", "raised"), 1, id="unalarmed"),
+        pytest.param(also("unreached-40", 40, "raised"), 1, id="groundless"),
+    ],
+)
+def test_a_late_verdict_that_reaches_one_sensor_excuses_no_others_absence(record, doctor, breaches):
+    truth, rounds, late, events = record
+    fuller = rounds[99] | {"unreached": [each for each in rounds[99]["unreached"] if each != "S9"]}
+    history = history_of((truth, rounds, [*late, fuller], events), doctor(events))
+    assert len(list(of_late_verdicts(history, truth, {}))) == breaches

@@ -119,8 +119,8 @@ def test_a_limit_alarm_names_its_limit_and_furthest_sensor_and_can_be_reset(tmp_
         for number in range(13):
             cluster.save(decide_exactly(site, number, [150, 300, *[0] * 38] if number < 3 else [7] * 40))
         page, log = visit(f"{cluster.urls[0]}/#sensor=S1"), visit(f"{cluster.urls[0]}/#tab=log")
-        for part in alarms(page, "new"), log.locator("#list"):
-            expect(part).to_contain_text(re.compile("2 sensors (that had been )?beyond a limit of cables"))
+        for part, words in (alarms(page, "new"), "that had been beyond"), (log.locator("#list"), "beyond"):
+            expect(part).to_contain_text(f"2 sensors {words} a limit of cables")
             expect(part).to_contain_text(
                 re.compile(r"2 sensors above high \(100 kN\); furthest S1 at 300 kN")
             )
