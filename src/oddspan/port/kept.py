@@ -40,7 +40,7 @@ class Known(Struct, frozen=True):
     names: Names = ()
 
 
-class Gauges(Struct, frozen=True):
+class GaugeMemory(Struct, frozen=True):
     names: dict[int, str] = {}
     """Of the sensors' numbers in it, as a restore or a new log may number them anew."""
     memory: bytes = b""
@@ -120,11 +120,11 @@ class KeptNames(_Kept[Known]):
         self._store(self._held)
 
 
-class KeptGauges(_Kept[Gauges]):
+class KeptGauges(_Kept[GaugeMemory]):
     """Which of a real gateway's gauges were lively, and what they are learning."""
 
     def __init__(self, folder: Path) -> None:
-        super().__init__(folder / "gauges", Gauges)
+        super().__init__(folder / "gauges", GaugeMemory)
 
     def memory(self, sensors: Mapping[str, int]) -> WiredMemory:
         """By these numbers. A sensor that is gone keeps its row, under a number that no sensor has."""
@@ -138,7 +138,7 @@ class KeptGauges(_Kept[Gauges]):
 
     def keep(self, memory: WiredMemory, names: Mapping[int, str]) -> None:
         own = {each: names[each] for each in (*memory.sensors, *memory.learners) if each in names}
-        self._held = Gauges(own, msgspec.msgpack.encode(memory))
+        self._held = GaugeMemory(own, msgspec.msgpack.encode(memory))
         self._store(self._held)
 
 

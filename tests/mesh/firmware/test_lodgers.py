@@ -29,7 +29,7 @@ def shield(site, first, number, loss=1.0, action="link_loss"):
 
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("first", [13, 6, 0])
-def test_they_get_seats_there_and_then_their_letters(tmp_path, firmware, first, seed):
+def test_lodgers_get_seats_there_and_then_their_letters(tmp_path, firmware, first, seed):
     """Most of them hear nobody of that mesh, and in the last case their own gateway hears nobody at all."""
     deck(tmp_path, 150)
     edit_site(tmp_path, tmp_path / "revisions/120", sensors=lambda rows: [row | {"zero": 5} for row in rows])
@@ -41,7 +41,7 @@ def test_they_get_seats_there_and_then_their_letters(tmp_path, firmware, first, 
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_they_go_home_once_their_links_work_again(tmp_path, firmware, seed):
+def test_lodgers_go_home_once_their_links_work_again(tmp_path, firmware, seed):
     site, lodged = deck(tmp_path, 260), set()
     events = shield(site, 9, 30) + shield(site, 9, 120, loss=0.05)
     watch = lambda _: lodged.update(firmware[HOST].shifts.ledger.lodgers)  # noqa: E731
