@@ -134,7 +134,7 @@ class Log:
         self.entries, self.notes, self.pending, self.health = [], [], [], []
         self.id, self.tip = secrets.token_hex(8), LogHead()
         self.saving, self.leader, self.pending_late = True, "a", []
-        self.late, self.last_loss = (), 0
+        self.late, self.last_loss, self.kept = (), 0, 0
         self.holding = lambda mesh: Holding()
         self.listeners = []
         self._lock = threading.RLock()
@@ -325,6 +325,9 @@ class FakeBackend:
 
     def last_loss(self):
         return self.log.last_loss
+
+    def kept_at_loss(self):
+        return self.log.last_loss, self.log.kept
 
     def clock_error_s(self):
         return 0

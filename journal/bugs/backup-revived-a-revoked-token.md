@@ -8,7 +8,7 @@
 
 **Fix.** Each list of users records the log's mark of its last accepted loss. Under another mark, all its tokens lapse. A backup that has not caught up takes no user's token at all. An administrator adds the users again. Confirming old tokens was not built: if a token was replaced after the backup, as for a lost phone, that would revive the wrong one.
 
-**Cost.** After `--accept-loss`, every person and program needs a new token. Lists of 0.4.0 record no mark, so the tokens of a log that has ever accepted a loss lapse at the upgrade.
+**Cost.** After `--accept-loss`, every person and program needs a new token. Tokens that 0.4.0 made [before a loss](upgrade-ended-every-token.md) lapse at the upgrade.
 
 **Test.** `test_no_token_of_a_backup_works_when_the_log_goes_on_from_it`, and `test_no_token_outlasts_a_loss_of_the_logs_end_until_its_user_is_added_again`.
 

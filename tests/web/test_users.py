@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
-from msgspec import structs
+from msgspec import msgpack, structs
 from playwright.sync_api import expect
 
 from harness.known import known_issue, symptom
@@ -13,7 +13,7 @@ from harness.web.dashboard import ALARM_ROUNDS, alarms, served, small_site
 from harness.web.helpers import eventually, http
 from oddspan import Remote, UserError
 from oddspan.alarms.notes import Act, encode_note
-from oddspan.api.users import Accounts
+from oddspan.api.users import Account, Accounts, User, digest_of, token_of
 from oddspan.log.record import placeholder
 from oddspan.web.actions import nonce_for
 
@@ -181,6 +181,29 @@ def test_a_note_that_was_given_up_brings_no_revoked_token_back(cluster, lost, st
     cluster.start(0)
     assert [ask(cluster.urls[0], "me", each).status_code for each in (eve, bob)] == statuses
     assert ask(cluster.urls[0], "me", add(cluster, "Eve", "viewer")).status_code == 200
+
+
+@pytest.mark.parametrize("before", [0, 1, 2])
+def test_of_the_users_that_0_4_0_saved_only_those_from_before_a_loss_lapse(cluster, before):
+    cluster.close()
+    accounts, tokens, sizes = [], [], [cluster.tip.size]
+    for change, name in enumerate(("Ann", "Bob"), 1):
+        user, secret = User(name, "operator", "2027-01-01T00:00:00Z", ""), str(change) * 48
+        accounts.append(Account(user, change, digest_of(secret)))
+        tokens.append(token_of(change, secret))
+        cluster.save_note(msgpack.encode(["users", change, accounts]), f"users-{change}")
+        sizes.append(cluster.tip.size)
+    cluster.last_loss, cluster.kept = 7, sizes[before]
+    cluster.start(0)
+
+    def statuses():
+        return [ask(cluster.urls[0], "me", each).status_code for each in tokens]
+
+    assert statuses() == [401] * before + [200] * (2 - before)
+    add(cluster, "Cy", "viewer")
+    assert statuses() == [401] * before + [200] * (2 - before)
+    cluster.last_loss, cluster.kept = 8, cluster.tip.size
+    assert statuses() == [401, 401]
 
 
 def test_a_backup_that_has_not_caught_up_takes_no_users_token_and_keeps_an_event_source_asking(cluster):

@@ -130,6 +130,9 @@ class Backend(Protocol):
         None if the station cannot tell: its store is not open, or is a backup that has not caught up.
         """
 
+    def kept_at_loss(self) -> tuple[int, int]:
+        """That mark as the disk has it, and how many rounds and notes were left then. For any thread."""
+
     def clock_error_s(self) -> float:
         """How far ahead this machine's clock is, if the others have outvoted it. For any thread."""
 

@@ -10,7 +10,9 @@ that list *lapses*.
 
 import asyncio
 import hashlib
+import math
 import re
+from bisect import bisect_left
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -22,7 +24,7 @@ from msgspec import Struct, structs
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
-from oddspan.log.record import LOST_NOTE
+from oddspan.log.record import LOST_NOTE, Note
 from oddspan.runtime.tasks import started
 
 Role = Literal["viewer", "operator", "administrator"]
@@ -92,9 +94,12 @@ class Accounts(Struct, frozen=True, array_like=True, tag="users"):
         account = self.made_with(token)
         return account.user if account and not (account.user.revoked or account.user.lapsed) else None
 
-    def lapsed(self) -> "Accounts":
+    def lapsed(self, before: float = math.inf) -> "Accounts":
+        """Spares the tokens that were made from the change `before` on."""
         ended = (
-            structs.replace(each, user=replace(each.user, lapsed=True)) if not each.user.revoked else each
+            structs.replace(each, user=replace(each.user, lapsed=True))
+            if each.change < before and not each.user.revoked
+            else each
             for each in self.accounts
         )
         return structs.replace(self, accounts=tuple(ended))
@@ -187,10 +192,21 @@ class Users:
         self._read_at = log, notes
 
     def _latest(self) -> Accounts:
-        if (last := max(self._backend.notes_named(_LIST), default=None)) is None:
+        if not (numbers := sorted(self._backend.notes_named(_LIST))):
             return Accounts()
-        found = self._list_in(last)
+        last = numbers[-1]
+        if (found := self._list_in(last)).request is None:
+            found = self._marked(found, numbers)
         return found.lapsed() if max(self._backend.notes_named(LOST_NOTE), default=0) > last else found
+
+    def _marked(self, unmarked: Accounts, numbers: list[int]) -> Accounts:
+        """A list of 0.4.0 names no loss, but the places of the notes tell which tokens were made after it."""
+        mark, kept = self._backend.kept_at_loss()
+        if not mark:
+            return unmarked
+        later = numbers[bisect_left(numbers, kept, key=lambda each: each + self._note(each).rounds_before) :]
+        first = self._list_in(later[0]).changes if later else math.inf
+        return structs.replace(unmarked.lapsed(before=first), last_loss=mark)
 
     def _made_by(self, nonce: bytes) -> Accounts | None:
         for number in sorted(self._backend.notes_named(_LIST)):
@@ -201,6 +217,9 @@ class Users:
         return None
 
     def _list_in(self, number: int) -> Accounts:
+        return msgspec.msgpack.decode(self._note(number).body, type=Accounts)
+
+    def _note(self, number: int) -> Note:
         for note in self._backend.notes(number, 1):
-            return msgspec.msgpack.decode(note.body, type=Accounts)
+            return note
         raise Unavailable("this station is copying its log again")

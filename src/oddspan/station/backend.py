@@ -216,6 +216,10 @@ class StationBackend:
         status = self._replica_node.status
         return status.last_loss if status.notes and not status.lost else None
 
+    def kept_at_loss(self) -> tuple[int, int]:
+        lineage = reversed(self._replica_node.reader.disks().lineage)
+        return next(((mark, kept) for mark, kept in lineage if kept is not None), (0, 0))
+
     def clock_error_s(self) -> float:
         return self._clocks.error_s()
 
