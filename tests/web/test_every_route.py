@@ -202,6 +202,24 @@ def test_a_cut_off_station_answers_as_the_others_do_or_says_that_it_may_not(walk
     assert not {"/api/snapshots", "/api/histories?name=S9"} & marked
 
 
+def test_a_repeat_at_a_cut_off_station_is_marked_as_stale_or_refused(walk, monkeypatch):
+    # The answer about a revision never changes.
+    del walk.posts[SAVES_NOTHING], walk.posts["/api/revisions"]
+    for path, body in walk.posts.items():
+        for at in 0, 1:
+            answer = walk.ask(path, body, at=at, key=path).raise_for_status()
+            assert "oddspan-stale" not in answer.headers, path
+    walk.cluster.backends[1].frozen = walk.cluster.tip
+    monkeypatch.setattr(service, "CATCH_UP_S", 0.05)
+    for path, body in walk.posts.items():
+        answer = walk.ask(path, body, at=1, key=path)
+        if "users" in path:
+            assert answer.status_code == 503
+        else:
+            assert (answer.status_code, answer.headers.get("oddspan-stale")) == (200, "true"), path
+            assert "alarms" not in path or answer.json()["stale"]
+
+
 def test_a_lagging_station_catches_up_before_it_gives_what_may_have_changed(walk):
     for path in set(walk.gets) - OF_THIS_STATION - {"/api/stream"}:
         walk.lag()

@@ -16,7 +16,7 @@ from oddspan.alarms.notes import Act, Action, ActionStamp, Pin, as_asked, decode
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
 from oddspan.web.access import Admitted, admitted, confirm
-from oddspan.web.service import WebService
+from oddspan.web.service import WebService, catch_up_or_mark
 
 SAVE_TIMEOUT_S: Final = 10.0
 UNKNOWN: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "No such name"}}
@@ -65,13 +65,16 @@ async def saving(station: WebService, within_s: float | None = None) -> AsyncIte
 
 async def save_once(
     station: WebService, note: Action, check: Callable[[], Awaitable[None]] | None = None
-) -> None:
+) -> bool:
     """`check` may refuse a note that is not saved yet. The index may refuse one that is.
 
-    The note's `operator` is the name that the request claims.
+    The note's `operator` is the name that the request claims. Returns whether the answer is stale.
     """
     last_round = station.watch.timed_status().last_saved
-    if not (saved := await _saved_before(station, note, check)):
+    stale = False
+    if saved := await _saved_before(station, note, check):
+        stale = await catch_up_or_mark(station)
+    else:
         stamp = await asyncio.to_thread(_stamp, station, last_round)
         saved = await _save(station, structs.replace(note, stamp=stamp))
     body, refusal = saved
@@ -79,6 +82,7 @@ async def save_once(
         raise HTTPException(422, KEY_IS_TAKEN)
     if refusal:
         raise HTTPException(422 if isinstance(note, Pin) else 409, f"nothing was changed, because {refusal}")
+    return stale
 
 
 async def _saved_before(

@@ -188,8 +188,8 @@ async def _act(
         partial=isinstance(request, Reset) and request.partial,
         seen_notes=station.watch.timed_status().notes if is_unguarded else request.notes,
     )
-    await save_once(station, act, lambda: _require_alarms(station, act.alarms))
-    return await _list(station, None, 0, LISTED, to_reset=alarms if act.partial else ())
+    stale = await save_once(station, act, lambda: _require_alarms(station, act.alarms))
+    return await _list(station, None, 0, LISTED, to_reset=alarms if act.partial else (), stale=stale)
 
 
 async def _require_alarms(station: WebService, alarms: tuple[str, ...]) -> None:

@@ -18,7 +18,7 @@ from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Request, histories_
 from oddspan.mesh.recorded import recent_rounds
 from oddspan.site.model import Site
 from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, saving, sensor_number
-from oddspan.web.service import Station, WebService, answer
+from oddspan.web.service import Station, WebService, answer, catch_up_or_mark
 from oddspan.web.turns import in_turn
 
 router = APIRouter(prefix="/api")
@@ -74,6 +74,7 @@ async def _ask(
         decision = fetching.decision(round)
         return make(decision, backend.history().sites[decision.revision], newest)
 
+    await catch_up_or_mark(station)  # For a repeat, whose answer has what was fetched since.
     async with fetching.turn:
         await fetching.catch_up()
         request = await asyncio.to_thread(made)

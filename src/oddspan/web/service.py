@@ -56,6 +56,8 @@ NEVER_STALE: Final = {
 }
 _only_reading = ContextVar("only_reading", default=False)
 """However many clients read, actions and new rounds go first."""
+_state = ContextVar[dict[str, object]]("state")
+"""Of the request that is being answered."""
 
 
 class WebService:
@@ -197,6 +199,7 @@ class WebService:
 
 async def _service(request: Request) -> WebService:
     _only_reading.set(request.method == "GET")
+    _state.set(request.scope["state"])
     service: WebService = request.app.state.service
     return service
 
@@ -204,20 +207,25 @@ async def _service(request: Request) -> WebService:
 Station = Annotated[WebService, Depends(_service)]
 
 
-async def mark_if_stale(request: Request, station: Station) -> bool:
+async def catch_up_or_mark(station: WebService) -> bool:
     """Any answer that a later record could change has all that was saved anywhere, or says that it may not.
 
     A station without a pair does not wait for the others, so that its operators are served at once.
     """
-    if request.method != "GET" or request.scope["route"].path in NEVER_STALE:
-        return False
     stale = True
     if station.watch.timed_status().pair:
         with suppress(Unavailable):
             await station.catch_up()
             stale = False
-    request.scope["state"][STALE] = stale
+    _state.get()[STALE] = stale
     return stale
+
+
+async def mark_if_stale(request: Request, station: Station) -> bool:
+    """An action catches up as it is saved, or calls `catch_up_or_mark` if it was saved before."""
+    if request.method != "GET" or request.scope["route"].path in NEVER_STALE:
+        return False
+    return await catch_up_or_mark(station)
 
 
 Stale = Annotated[bool, Depends(mark_if_stale)]
