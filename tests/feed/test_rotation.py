@@ -9,6 +9,7 @@ import shutil
 import pytest
 
 from harness.feeds import append, readings
+from harness.known import known_issue, symptom
 
 
 def assert_all_judged(bench, logger, records):
@@ -260,3 +261,83 @@ def test_a_copy_is_found_though_its_writer_s_clock_was_set_back(begin, path, rot
     rotate(path, path.with_name("pier.csv.1"))
     path.write_text(logger.lines([2]))
     assert_all_judged(bench, logger, range(3))
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_subfolder_s_own_logger_gives_no_copy_to_a_file_that_was_never_seen(begin, path, is_replaced):
+    bench, logger = begin(at=3)
+    (other := path.with_name("span2")).mkdir()
+    append(other / "pier.csv", logger.header)
+    bench.run()
+    append(other / "pier.csv", logger.lines([2]))
+    (other / "pier.csv").rename(other / "pier.csv.1")
+    if is_replaced:
+        append(other / "pier.csv", logger.header)
+    bench.run()
+    append(path, logger.header + logger.lines(range(2)))
+    assert_all_judged(bench, logger, range(2))
+
+
+@known_issue("until the fed file is seen, only a namesake tells another logger's subfolder from its own")
+def test_a_subfolder_s_logger_that_was_never_seen_either_gives_no_copy(begin, path):
+    bench, logger = begin(at=3)
+    bench.run()
+    (other := path.with_name("span2")).mkdir()
+    append(other / "pier.csv.1", logger.header + logger.lines([2]))
+    bench.run()
+    append(other / "pier.csv", logger.header)
+    append(path, logger.header + logger.lines(range(2)))
+    bench.run(20)
+    judged = [readings(each) for each in bench.verdicts() if each.covered]
+    assert logger.values(0) in judged and logger.values(1) in judged
+    with symptom():
+        assert logger.values(2) not in judged
+
+
+@pytest.mark.parametrize("other", ["deck.csv", "pier2.csv", "span2/pier.csv"])
+def test_a_file_with_only_the_fed_one_s_inode_and_head_is_named_but_not_read(begin, path, other):
+    bench, logger = begin(at=3)
+    append(path, logger.header)
+    bench.run()
+    moving(other)(path, 0)  # As if it had been deleted, and a new file had got its inode.
+    append(path.parent / other, logger.lines([2]))
+    append(path, logger.header + logger.lines(range(2)))
+    assert_all_judged(bench, logger, range(2))
+    assert f"{other} may hold records of pier.csv, but is not read" in bench.warning
+
+
+@pytest.mark.parametrize("copy", ["pier.csv.1", "old/pier.csv.1", "old/pier-2027-03-01.csv"])
+def test_a_moved_file_is_known_by_its_inode_and_name_though_only_its_head_was_seen(begin, path, copy):
+    bench, logger = begin(at=2)
+    append(path, logger.header)
+    bench.run()
+    append(path, logger.lines([0]))
+    moving(copy)(path, 0)
+    append(path, logger.header + logger.lines([1]))
+    assert_all_judged(bench, logger, range(2))
+
+
+@pytest.mark.parametrize("name", ["pier.csv", "Table1.csv"])
+def test_a_link_s_missed_day_is_read_in_its_dated_folder(begin, path, name):
+    bench, logger = begin(at=9)
+    for day in range(3):
+        (folder := path.with_name(f"2027-03-0{day + 1}")).mkdir()
+        append(folder / name, logger.header + logger.lines([day]))
+        append(folder / "Table2.csv", logger.header + logger.lines([day + 5]))
+        path.unlink(missing_ok=True)
+        path.symlink_to(folder / name)
+        if day == 0:
+            bench.run()
+    assert_all_judged(bench, logger, range(3))
+
+
+@pytest.mark.parametrize(("folder", "records"), [("2027-03-0{}", [0, 1, 2]), ("span{}", [0, 2])])
+def test_a_folder_that_differs_from_a_copy_s_only_by_its_date_holds_copies_too(begin, path, folder, records):
+    bench, logger = begin(at=3)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    for number in 1, 2:
+        moving(f"{folder}/pier.csv.1")(path, number)
+        append(path, logger.header + logger.lines([number]))
+    bench.restart()
+    assert_all_judged(bench, logger, records)

@@ -43,6 +43,8 @@ _ALSO_A_TABLE: Final = re.compile(r"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt)
 _DATE: Final = r"(\.\d+|[._ -]*(20\d\d[-_.]?[01]\d|\d{10})[\dT._ -]*)"
 """What a rotation may put before a name's suffix. A serial number is none of these."""
 _DATED: Final = re.compile(rf"{_DATE}(?=\.\w+$)")
+_A_DAY: Final = re.compile(r"(?<!\d)20\d\d([-_.]?[01]\d[-_.]?[0-3]\d|[-_.][01]\d)(?!\d)")
+"""Or a month, in a folder's name."""
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}")
 _NOT_READY: Final = re.compile(r"\..*|.*(~|\.(tmp|temp|part|partial|filepart|crdownload))", re.I)
 _SEALED: Final = (".zip", ".zst", ".7z", ".lz4")
@@ -99,6 +101,16 @@ def _undated(name: str) -> str:
     return _DATED.sub("", _base(name) or name)
 
 
+def _dayless(folder: Path) -> str:
+    return _A_DAY.sub("#", str(folder))
+
+
+def _other_days(folder: Path) -> list[Path]:
+    """The folders beside it whose names differ from its own only by their dates."""
+    beside = _folders_in(folder.parent) if _A_DAY.search(folder.name) else []
+    return [each for each in beside if each != folder and _dayless(each) == _dayless(folder)]
+
+
 def _family(name: str, stem: str) -> str:
     """Equal for names that differ only in the numbers after this stem."""
     return re.sub(r"\d+", "#", re.sub(rf"{_PACKING}$", "", Path(name).name.removeprefix(stem)))
@@ -137,6 +149,8 @@ class FileSource:
         """The rotated copies that have been found, and are yet to be read."""
         self._rotating: set[str] = set()
         """The names that have lost their content at the last look."""
+        self._neighbours: set[Path] = set()
+        """The folders in which a namesake of the followed file has been seen."""
         self._looked_s = -math.inf
         self._unfinished: Files = {}
         """Those that had more to give at the last look."""
@@ -271,11 +285,17 @@ class FileSource:
         for folder in proved if is_same or (is_there and last.dated) else self._folders(last, proved):
             near = self._near(folder, last)
             own_fits = [other for other, stat in near.items() if self._is_content(other, stat, last)]
-            if own_fits or folder in proved or (not last.inode and self._folder in folder.parents):
+            if own_fits and folder.resolve() != self._folder.resolve():
+                for day in _other_days(folder.resolve()):
+                    near |= self._near(day, last)
+            if own_fits or folder in proved or (not last.inode and self._is_own_subfolder(folder)):
                 is_unsure = (
                     not (own_fits or is_there) or not last.offset or bool(last.target and not is_watched)
                 )
                 found |= self._copies_among(near, [*own_fits, *found.keys() - {name}], last, is_unsure)
+            for other in near.keys() - found.keys():
+                if near[other].st_ino == last.inode and last.offset and self._fits(other, last):
+                    self._doubt(other)
             fitting += own_fits
             if fitting and (folder not in proved or folder == proved[-1]):
                 break
@@ -286,15 +306,19 @@ class FileSource:
             )
         return found
 
+    def _is_own_subfolder(self, folder: Path) -> bool:
+        """One that has had a file of the followed name is another logger's, and so are the copies in it."""
+        if os.path.lexists(folder / self._path.name):
+            self._neighbours.add(folder)
+        return self._folder in folder.parents and folder not in self._neighbours
+
     def _folders(self, last: Cursor, proved: list[Path]) -> Iterator[Path]:
         """Where a rotation may have put the followed file, as with logrotate's `olddir`."""
         yield from proved
         if last.target:
             yield Path(os.fsdecode(last.target)).parent
         for parent in self._folder, self._folder.resolve().parent:
-            with suppress(OSError):
-                inner = [parent / name for name, stat in _listed(parent).items() if S_ISDIR(stat.st_mode)]
-                yield from inner[:MOST_FOLDERS]
+            yield from _folders_in(parent)
 
     def _near(self, folder: Path, last: Cursor) -> Files:
         """Those that have changed since, and that a rotation may have made of the followed file."""
@@ -302,8 +326,9 @@ class FileSource:
         own = re.compile(rf"{re.escape(self._path.stem)}(?![-_ ]?[^\W\d_]).*")
         with suppress(OSError):
             folder, foreign = folder.resolve(), self._foreign(folder)
+            has_targets = _dayless(folder) == _dayless(target.parent)
             for name, stat in _listed(folder).items():
-                is_named = own.fullmatch(name) or (folder == target.parent and name.endswith(target.suffix))
+                is_named = own.fullmatch(name) or (has_targets and name.endswith(target.suffix))
                 is_kin = stat.st_ino == last.inode or (is_named and not foreign.fullmatch(name))
                 if S_ISREG(stat.st_mode) and is_kin and (folder / name).resolve() != self._path.resolve():
                     found[name if folder == self._folder.resolve() else str(folder / name)] = stat
@@ -318,8 +343,9 @@ class FileSource:
         return found
 
     def _is_content(self, name: str, stat: os.stat_result, last: Cursor) -> bool:
-        """A head alone proves nothing, as another logger's file may have the same."""
-        is_same = stat.st_ino == last.inode or os.fsencode(self._folder.resolve() / name) == last.target
+        """A head alone proves nothing, as another logger's file may have the same, and a freed inode too."""
+        is_moved = stat.st_ino == last.inode and bool(_copies_of(self._path.name).fullmatch(Path(name).name))
+        is_same = is_moved or os.fsencode(self._folder.resolve() / name) == last.target
         return (is_same or (last.dated and last.offset > 0)) and self._fits(name, last)
 
     def _copies_among(self, near: Files, known: list[str], last: Cursor, is_unsure: bool) -> Files:
@@ -336,10 +362,13 @@ class FileSource:
             if is_copy and not name.endswith(_SEALED):
                 found[name] = stat
             elif is_copy or is_unsure:
-                cause = f"may hold records of {self._path.name}, but is not read"
-                self._notices.report(f"{_shown(self._folder / name)} {cause}")
+                self._doubt(name)
         self._copies |= found.keys()
         return found
+
+    def _doubt(self, name: str) -> None:
+        cause = f"may hold records of {self._path.name}, but is not read"
+        self._notices.report(f"{_shown(self._folder / name)} {cause}")
 
     # Which cursor each has
 
@@ -484,6 +513,14 @@ def _listed(folder: Path) -> Files:
                 if not _NOT_READY.fullmatch(entry.name):
                     found[entry.name] = entry.stat()
     return found
+
+
+def _folders_in(parent: Path) -> list[Path]:
+    """Those that have changed last."""
+    with suppress(OSError):
+        entries = sorted(_listed(parent).items(), key=lambda entry: -entry[1].st_mtime_ns)
+        return [parent / name for name, stat in entries if S_ISDIR(stat.st_mode)][:MOST_FOLDERS]
+    return []
 
 
 def _target(path: Path) -> bytes:
