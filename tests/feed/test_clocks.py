@@ -150,3 +150,73 @@ def test_jitter_at_half_a_round_loses_no_record(begin, path):
     append(path, "".join(misdated(logger, n, 0.5 + (-1) ** (n + 1) / 30) for n in range(1, 9)))
     bench.run(100)
     assert sorted(filter(None, judged(bench))) == sorted(logger.values(n) for n in range(9))
+
+
+def deliver(bench, path, way, text):
+    if way == "file":
+        append(path, LONG * (not path.exists()) + text)
+    elif way == "table":
+        bench.hear(("pier", LONG + text))
+    else:
+        bench.hear(*(("pier", "{1},{2},{0}".format(*line.split(","))) for line in text.splitlines()))
+
+
+def records_of(bench, logger, value):
+    """Those in whose rounds a verdict has that value."""
+    found = {each.time_ms for each in bench.verdicts() if value in readings(each)}
+    return sorted((time_ms / 1000 - logger.start_s) / logger.step_s for time_ms in found)
+
+
+@pytest.mark.parametrize("live", [False, True])
+@pytest.mark.parametrize("way", ["file", "table"])
+def test_held_lines_keep_the_hour_of_autumn_that_their_neighbours_showed(begin, path, tmp_path, way, live):
+    bench, logger = begin(at=0 if live else 24, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    for record in range(20):
+        text = local(logger, record, long=True)
+        deliver(bench, path, way, text + f"{text[:19]},H9,777\n" * (record in (7, 15)))
+        bench.run(600 * live)
+    bench.restart()
+    bench.run()
+    bench.revise(wired_site(tmp_path / "revised", 9, 600, BERLIN))
+    bench.run(100)
+    assert records_of(bench, logger, 777) == [7, 15]
+
+
+@pytest.mark.parametrize("live", [False, True])
+def test_a_line_whose_time_was_not_read_stays_in_autumn_s_second_hour(begin, path, tmp_path, live):
+    bench, logger = begin(at=0 if live else 24, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    append(path, logger.header)
+    for record in range(20):
+        line = local(logger, record, long=False)
+        append(path, f"{line[:19]},777,600,600\n" if record == 15 else line)
+        if live:
+            bench.run(600)
+    bench.run(100)
+    assert "short row" in bench.warning
+    bench.revise(wired_site(tmp_path / "revised", 8, 600, f'{BERLIN}\nuneven_rows = "whole"'))
+    bench.run(100)
+    assert records_of(bench, logger, 777) == [15]
+
+
+@pytest.mark.parametrize("way", ["file", "table"])
+def test_lines_that_were_held_for_two_causes_are_read_again_in_their_order(begin, path, tmp_path, way):
+    bench, logger = begin(at=24, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    rows = [(0, 600, "ue"), (7, 777, "mm"), (8, 888, "kN"), (9, 777, "mm")]
+    lines = [f"{local(logger, n, long=False)[:19]},H1,{value},{unit}\n" for n, value, unit in rows]
+    text = "time,sensor,value,unit\n" + "".join(lines)
+    append(path, text) if way == "file" else bench.hear(("pier", text))
+    assert len(bench.run(100)) == 1
+    bench.revise(wired_site(tmp_path / "revised", 8, 600, f'{BERLIN}\nignore_units = ["mm", "kN"]'))
+    bench.run(100)
+    assert (records_of(bench, logger, 777), records_of(bench, logger, 888)) == ([7, 9], [8])
+
+
+def test_two_unknown_sensors_of_one_topic_do_not_decide_each_other_s_hour(begin, path, tmp_path):
+    bench, logger = begin(at=24, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    for cells in "H9,777", "H10,888":
+        lines = (f"{local(logger, n, long=False)[:19]},{cells}\n" for n in range(6, 10))
+        deliver(bench, path, "messages", "".join(lines))
+    bench.run()
+    bench.revise(wired_site(tmp_path / "revised", 10, 600, BERLIN))
+    bench.run(100)
+    assert records_of(bench, logger, 777) == records_of(bench, logger, 888) == [6, 7, 8, 9]

@@ -4,11 +4,10 @@ import pytest
 
 from harness.feed_damage import damage
 from harness.feed_trials import Trial
-from harness.known import known_issue, symptom
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(40), 55, 69, 93, 100, 1061, 1092, 1123, 1228, 1281, 10951, 20412, 21062, 40312]
+    "seed", [*range(40), 55, 69, 93, 100, 281, 1061, 1092, 1123, 1228, 1281, 10951, 20412, 21062, 40312]
 )
 def test_each_record_of_unlike_loggers_is_judged_once_or_held(tmp_path, seed):
     Trial(seed, tmp_path).play()
@@ -17,10 +16,3 @@ def test_each_record_of_unlike_loggers_is_judged_once_or_held(tmp_path, seed):
 @pytest.mark.parametrize("seed", range(40))
 def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_path, seed):
     damage(seed, tmp_path)
-
-
-@known_issue("a record of autumn's second hour is placed in the first")
-def test_no_record_of_unlike_loggers_is_judged_in_another_round(tmp_path):
-    trial = Trial(281, tmp_path)
-    with symptom(AssertionError, "is in another round"):
-        trial.play()

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.feed.loggers import Units
+from oddspan.feed.repeated_hour import NO_BEARINGS, Bearings, bearings_of
 from oddspan.feed.spool import FeedSpool, Habits
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import is_temperature, temperature_unit
@@ -66,6 +67,7 @@ class Refused(NamedTuple):
     cause: str
     columns: tuple[int, ...] = ()
     """If the others have been read."""
+    bearings: Bearings = NO_BEARINGS
 
 
 class Task(NamedTuple):
@@ -78,6 +80,8 @@ class Task(NamedTuple):
     """When they came."""
     columns: tuple[int, ...] = ()
     """If not all."""
+    bearings: Bearings = NO_BEARINGS
+    """If they have been held."""
 
 
 class NeedsHabits(Exception):
@@ -234,9 +238,12 @@ class LiveSource(CsvSource):
 
     def names_in(self, lines: Sequence[str]) -> list[str]:
         """Of the sensors that these lines of a long table name."""
+        return [name for name in self.all_names_in(lines) if self.sensors.get(name) is not None]
+
+    def all_names_in(self, lines: Sequence[str]) -> list[str]:
+        """With those that the site lacks."""
         rows = (self.cells(line) for line in lines)
-        names = (row[column].strip() for column in self.columns.names for row in rows if column < len(row))
-        return [name for name in names if self.sensors.get(name) is not None]
+        return [row[column].strip() for column in self.columns.names for row in rows if column < len(row)]
 
     def doubt_of_the_end(self, lines: Sequence[str], row: int) -> str | None:
         """Why the last of these lines, which lacks its end, may not be whole."""
@@ -255,6 +262,8 @@ class LiveSource(CsvSource):
         parts = [range(len(lines))]
         while parts:
             own = lines[(part := parts.pop()).start : part.stop]
+            habits = task.habits or Habits()
+            before_us, self._times = habits.trail.last_us or 0, dict[int, int]()
             try:
                 # An open quote would take in the lines below.
                 if len(own) > 1 and any(line.count('"') % 2 for line in own):
@@ -267,9 +276,16 @@ class LiveSource(CsvSource):
                     parts += [part[first : first + size] for first in range(0, len(part), size)][::-1]
                     continue
                 found = [Refused([row + part.start], cause)]
+            held, bearings = (
+                [n for each in found if isinstance(each, Refused) for n in each.rows],
+                task.bearings,
+            )
+            if held and habits.trail.firsts:
+                bearings = bearings_of(held, self._times, before_us, bearings)
             for each in found:
                 if isinstance(each, Refused):
-                    each = each._replace(cause=self._layout.worded(each.cause, task.origin))
+                    cause = self._layout.worded(each.cause, task.origin)
+                    each = each._replace(cause=cause, bearings=bearings)
                 yield each
 
     def _with_or_without_habits(self, lines: Sequence[str], row: int, task: Task) -> list[Taken | Refused]:
@@ -319,7 +335,10 @@ class LiveSource(CsvSource):
                 AHEAD_US,
                 self.columns.long,
                 row <= self.head_lines + 1,
+                task.bearings,
             )
+            if habits.trail.firsts:
+                self._times = dict(zip(rows.tolist(), times.tolist(), strict=True))
             habits.decimal_mark, habits.date_order = numerals.decimal_mark, order
             if not stamps.zoned and task.now_us - times[-1] > BEHIND_US:
                 self.notices.append(

@@ -8,12 +8,13 @@
 
 import codecs
 import io
-import math
 import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from itertools import count, groupby
+from operator import itemgetter
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -25,7 +26,7 @@ from oddspan.feed.live import LiveLayout, LiveSource, NeedsHabits, Refused, Take
 from oddspan.feed.loggers import Loggers
 from oddspan.feed.messages import MadeLine, parts_of
 from oddspan.feed.notices import Notices, gist_of
-from oddspan.feed.repeated_hour import Trail
+from oddspan.feed.repeated_hour import Bearing, Bearings, Trail
 from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Layer, Piece
 from oddspan.site.formats.text import as_text
 from oddspan.site.model import Site
@@ -125,12 +126,13 @@ class PieceReader:
         raw = piece.body.removeprefix(codecs.BOM_UTF8).splitlines(True)
         if len(raw) != len(lines):
             raw, is_marked = [line.encode() for line in lines], True
-        for layer, (rows, cause, columns) in _by_cause(
-            x for table in tables for x in self._read(piece, table)
-        ):
-            kept = (raw[n - piece.row] if n in rows else b"\r\n" for n in range(min(rows), max(rows) + 1))
+        for layer, run in _runs(x for table in tables for x in self._read(piece, table)):
+            span, rows = range(run.rows[0], run.rows[-1] + 1), {*run.rows}
+            kept = (raw[n - piece.row] if n in rows else b"\r\n" for n in span)
             body = codecs.BOM_UTF8 * is_marked + b"".join(kept).rstrip(b"\r\n") + b"\n"
-            self._hold(_part(piece, layer, columns)._replace(row=min(rows), body=body), cause, len(rows))
+            self._hold(
+                _part(piece, layer, run, run.rows)._replace(row=span[0], body=body), run.cause, len(rows)
+            )
 
     # Tables
 
@@ -171,7 +173,9 @@ class PieceReader:
 
     def _refusal(self, piece: Piece, layer: int, table: HeadedLines, cause: str) -> list[_Left]:
         rows = [row for row, line in enumerate(table.lines, table.row) if line.strip()]
-        refused = Refused(rows, self._layouts[layer].worded(cause, piece.origin), _columns(piece))
+        refused = Refused(
+            rows, self._layouts[layer].worded(cause, piece.origin), _columns(piece), _bearings(piece)
+        )
         return [_Left(layer, refused)] if rows else []
 
     def _under(
@@ -183,12 +187,12 @@ class PieceReader:
         alone: bool,
         taken: list[tuple[int, Taken]],
     ) -> list[_Left]:
-        task, left = Task(piece.origin, None, self._now_us, _columns(piece)), []
+        task, left = Task(piece.origin, None, self._now_us, _columns(piece), _bearings(piece)), []
         for found in self._found(source, piece, layer, table, task, alone) if table.lines else ():
             if isinstance(found, Refused):
                 cause = re.sub(r", row \d+", "", found.cause, count=1) if table.made else found.cause
                 rows = [table.row - table.row % FILE_ROWS + each for each in found.rows]
-                left.append(_Left(layer, Refused(rows, cause, found.columns or task.columns)))
+                left.append(_Left(layer, Refused(rows, cause, found.columns or task.columns, found.bearings)))
             else:
                 taken.append((layer, found._replace(sensors=self._numbers[found.sensors])))
         return left
@@ -199,7 +203,8 @@ class PieceReader:
         if not alone:
             return list(source.read(table.lines, table.row % FILE_ROWS, task))
         first = table.lines if table.made else table.opening[source.head_lines :]
-        where, names = piece.source or piece.origin, source.names_in(first[:KNOWN_BY_LINES])
+        where = piece.source or piece.origin
+        names = source.names_in(first[:KNOWN_BY_LINES]) or source.all_names_in(first[:1])
         logger = self._loggers.identify(layer, where, source.separator, source.header, names, self._now_us)
         with self._loggers.habits(logger) as habits:
             before = structs.replace(habits)
@@ -253,37 +258,50 @@ class PieceReader:
         text = as_text(io.BytesIO(piece.body), self._layouts[piece.layer].stated.encoding, "replace").read()
         lines = lines_of(text.rstrip("\0\r\n") + "\n")
         source = self._heads.source(piece, table := HeadedLines(tuple(lines), 1, lines, 1))
-        head = math.inf if isinstance(source, str) else source.head_lines
-        for layer, (rows, cause, columns) in _by_cause(self._read(piece, table)):
-            kept = (line if n <= head or n in rows else "\r\n" for n, line in enumerate(lines, 1))
-            body = piece.body if isinstance(source, str) else "".join(kept).encode("utf-8-sig")
-            self._hold(_part(piece, layer, columns)._replace(body=body), cause, len(rows))
+        for layer, run in _runs(self._read(piece, table)):
+            part = piece
+            if not isinstance(source, str):
+                body = "".join([*lines[: source.head_lines], *(lines[row - 1] for row in run.rows)])
+                part = _part(piece, layer, run, count(source.head_lines + 1))
+                part = part._replace(body=body.encode("utf-8-sig"))
+            self._hold(part, run.cause, len(run.rows))
 
     def _records(self, header: str, rows: list[tuple[Piece, str]], alone: bool) -> None:
         first, table = rows[0][0], HeadedLines((header,), 1, [line for _, line in rows], 2, made=True)
         origin = first.origin + " and other topics" * any(each.origin != first.origin for each, _ in rows)
-        for layer, (own, cause, _) in _by_cause(self._read(first._replace(origin=origin), table, alone)):
+        for layer, run in _runs(self._read(first._replace(origin=origin), table, alone)):
             by_piece = defaultdict(list)
-            for piece, line in (rows[row - 2] for row in sorted(own)):
-                by_piece[id(piece)].append((piece, line))
-            for lines in by_piece.values():
-                piece, body = lines[0][0], (header + "".join(line for _, line in lines)).encode()
-                self._hold(piece._replace(layer=layer, stream=RECORDS, body=body), cause, len(lines))
+            for row in run.rows:
+                by_piece[id(rows[row - 2][0])].append(row)
+            for own in by_piece.values():
+                part = _part(rows[own[0] - 2][0], layer, run._replace(rows=own, columns=()), count(2))
+                body = header + "".join(rows[row - 2][1] for row in own)
+                self._hold(part._replace(stream=RECORDS, body=body.encode()), run.cause, len(own))
 
 
 def _columns(piece: Piece) -> tuple[int, ...]:
     return tuple(msgpack.decode(piece.columns)) if piece.columns else ()
 
 
-def _part(piece: Piece, layer: int, columns: tuple[int, ...]) -> Piece:
-    return piece._replace(layer=layer, columns=msgpack.encode(columns) if columns else b"")
+def _bearings(piece: Piece) -> Bearings:
+    return msgpack.decode(piece.bearings, type=dict[int, Bearing]) if piece.bearings else {}
 
 
-def _by_cause(left: Iterable[_Left]) -> Iterator[tuple[int, tuple[set[int], str, tuple[int, ...]]]]:
-    """Like refusals as one, with its layer."""
-    groups: dict[object, tuple[int, tuple[set[int], str, tuple[int, ...]]]] = {}
-    for layer, (rows, cause, columns) in left:
-        groups.setdefault((layer, gist_of(cause), columns), (layer, (set(), cause, columns)))[1][0].update(
-            rows
-        )
-    return iter(groups.values())
+def _part(piece: Piece, layer: int, run: Refused, numbers: Iterable[int]) -> Piece:
+    """For a body in which the run's rows have these `numbers`."""
+    pairs = ((row % FILE_ROWS, number % FILE_ROWS) for row, number in zip(run.rows, numbers, strict=False))
+    own = {number: run.bearings[row] for row, number in pairs if row in run.bearings}
+    columns, bearings = (msgpack.encode(each) if each else b"" for each in (run.columns, own))
+    return piece._replace(layer=layer, columns=columns, bearings=bearings)
+
+
+def _runs(left: Iterable[_Left]) -> Iterator[_Left]:
+    """Like refusals as one, unless another lies between them. So lines are read again in their own order."""
+    rows = []
+    for layer, refused in left:
+        kind = layer, gist_of(refused.cause), refused.columns
+        rows += [(layer, row, kind, refused) for row in refused.rows]
+    for _, group in groupby(sorted(rows, key=itemgetter(0, 1)), itemgetter(2)):
+        layer, _, _, first = (run := list(group))[0]
+        own = {n: each.bearings[n] for _, row, _, each in run if (n := row % FILE_ROWS) in each.bearings}
+        yield _Left(layer, first._replace(rows=sorted({each[1] for each in run}), bearings=own))

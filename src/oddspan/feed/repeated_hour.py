@@ -2,11 +2,14 @@
 
 A time has its second meaning if its sensor has had another record at the first, or if the first would be a
 step back. But a new file may begin with records that an earlier one had, and those keep their meaning.
+
+A held line is read again without its neighbours, so it keeps what they have shown, as its *bearing*.
 """
 
 import zlib
+from collections.abc import Mapping, Sequence
 from itertools import groupby
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -19,6 +22,27 @@ KEPT_ROWS: Final = 8
 LEAST_VALUES: Final = 3
 """Fewer may well be the same in both hours."""
 _KEPT_US: Final = 30 * 86_400 * SECOND_US
+
+
+class Bearing(NamedTuple):
+    time_us: int
+    is_own: bool
+    """If the line's own time could not be read, this is the last that was read before it."""
+
+
+Bearings = Mapping[int, Bearing]
+"""By row."""
+NO_BEARINGS: Final[Bearings] = {}
+
+
+def bearings_of(rows: Sequence[int], times: Mapping[int, int], before_us: int, earlier: Bearings) -> Bearings:
+    """Of held rows, among those that have been given `times` and follow a record of `before_us`."""
+    found = {}
+    for row in sorted({*rows, *times}):
+        before_us = times.get(row, before_us)
+        own = Bearing(before_us, row in times)
+        found[row] = own if own.is_own else earlier.get(row, own)
+    return {row: found[row] for row in rows if found[row].time_us}
 
 
 class Trail(Struct, frozen=True):
@@ -36,6 +60,7 @@ class Trail(Struct, frozen=True):
         slack_us: int,
         long: bool,
         anew: bool,
+        bearings: Bearings,
     ) -> tuple[Times, "Trail"]:
         """With each row's time. Clocks may differ by `slack_us`. If `anew`, these rows begin a file."""
         (first, second), times = meanings, meanings[0].copy()
@@ -47,6 +72,7 @@ class Trail(Struct, frozen=True):
             for each in batches
             for sensors, values in zip(*np.broadcast_arrays(each.sensors, each.values), strict=True)
         ]
+        numbers = [int(row) for each in batches for row in each.rows]
         firsts, width = dict(self.firsts), batches[0].values.shape[1]
         for time_us, group in groupby(doubtful.tolist(), lambda index: int(first[index])):
             run, earlier = list(group), self.firsts.get(time_us, {})
@@ -55,10 +81,16 @@ class Trail(Struct, frozen=True):
             own = firsts[time_us] = dict(firsts.get(time_us, {}))
             for index in run:
                 (sensor, crc), before_us = rows[index], times[index - 1] if index else self.last_us
-                if before_us is None:
+                kept_us, is_own = bearings.get(numbers[index], (0, False))
+                if 0 < kept_us <= second[index]:  # A later one is from before `time_zone` was revised.
+                    before_us = max(before_us or 0, kept_us)
+                if is_own and kept_us in (time_us, second[index]):
+                    is_later = kept_us > time_us
+                elif before_us is None:
                     is_later = now_us - second[index] <= slack_us
                 else:
-                    is_later = time_us <= before_us - slack_us * long or own.get(sensor, crc) != crc
+                    is_later = time_us <= before_us - slack_us * long
+                is_later |= own.get(sensor, crc) != crc
                 if is_later and not is_repeat and second[index] <= now_us + slack_us:
                     times[index] = second[index]
                 elif sensor >= 0 and len(own) < KEPT_ROWS:

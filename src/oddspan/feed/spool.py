@@ -70,7 +70,10 @@ CREATE TABLE logged (place INTEGER PRIMARY KEY, covered BLOB);
 CREATE TABLE logged_late (verdict BLOB PRIMARY KEY);
 CREATE TABLE memory (name TEXT PRIMARY KEY, body BLOB);
 """
-_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA
+_THIRD_SCHEMA: Final = """
+ALTER TABLE pieces ADD bearings BLOB DEFAULT x'';
+"""
+_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
 
@@ -97,9 +100,11 @@ class Piece(NamedTuple):
     """The file or folder that the feed was given."""
     columns: bytes = b""
     """If only some columns are still to be read, their indices."""
+    bearings: bytes = b""
+    """Of held lines around autumn's repeated hour."""
 
 
-_ADD: Final = f"INSERT INTO pieces ({', '.join(Piece._fields)}, read_us) VALUES (?, ?, ?, ?, ?, ?, ?, ?)"
+_ADD: Final = f"INSERT INTO pieces ({', '.join(Piece._fields)}, read_us) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)"
 
 
 class Session(Struct):
