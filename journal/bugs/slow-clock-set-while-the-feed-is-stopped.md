@@ -1,12 +1,19 @@
-# Open: records stay held if a slow clock is set while the feed is stopped
+# Records stayed held if a slow clock was set while the feed was stopped
 
 **Found by** the model that fixed [a like case](slow-clock-lost-the-feeds-backlog.md).
 
-**How it shows.** The feed's machine is over five minutes slow, but not behind the newest record that the feed has. Rightly dated records are held as lying ahead.
-If the clock is then set while the feed is stopped, they stay held, with that cause in the status.
+**How it showed.** The feed's machine was over five minutes slow, but not behind the newest record that the feed had. Rightly dated records were held as lying ahead.
+The clock was then set while the feed was stopped, and they stayed held.
 
-**Cause.** After a start, the feed cannot tell a clock that has been set from time that has passed, and a time that lay ahead must not come true by waiting.
+**Cause.** Only the running process knew how far the clock had been set. After a start, that looked like time that had passed, and a time that lay ahead must not come true by waiting.
 
-**Why it is open.** The stations' clocks could decide, but under `up` they are the same clock. That was not built.
+**Fix.** Each piece keeps the machine's boot and uptime at which it came, and is dated anew from those. This replaces the span of times in the process's memory,
+which also moved earlier pieces if a clock was set back and then forward.
 
-**Test.** `test_records_that_a_slow_clock_held_are_judged_though_it_is_set_while_the_feed_is_stopped` is expected to fail.
+**Still open.** No uptime spans a reboot. A clock that was an hour slow and is right after an instant reboot shows the machine just what a right clock does that is off for an hour,
+while a logger that was an hour fast is corrected. The first needs its records judged, and the second needs them held. Only another machine's clock could decide, and under `up` there is none.
+`test_records_that_a_slow_clock_held_are_judged_though_a_reboot_sets_it` is expected to fail.
+
+**Cost.** About 45 bytes for each piece in the spool.
+
+**Tests.** `test_records_that_a_slow_clock_held_are_judged_though_it_is_set_while_the_feed_is_stopped`, `test_a_clock_that_is_set_back_and_forth_makes_no_time_come_true`.

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness.feeds import append, readings, wired_site
+from harness.feeds import Bench, append, readings, wired_site
 from harness.known import known_issue, symptom
 from oddspan.feed import live, notices
 
@@ -128,8 +128,7 @@ def test_records_that_came_before_the_machine_s_clock_was_set_are_judged_then(be
     bench, logger = begin()
     append(path, logger.header + logger.lines([100]))
     assert bench.run() == [] and "lies ahead" in bench.warning
-    bench.now_s += 3000
-    bench.feed.set_clock(3000)
+    bench.set_clock(3000)
     assert [readings(each) for each in bench.run()] == [logger.values(100)] and not bench.warning
 
 
@@ -141,13 +140,46 @@ def test_a_time_that_lay_ahead_does_not_come_true_while_no_station_is_up(begin, 
     assert bench.run() == [] and "lies ahead" in bench.warning
 
 
-@known_issue("after a start, a clock that has been set looks like time that has passed")
-def test_records_that_a_slow_clock_held_are_judged_though_it_is_set_while_the_feed_is_stopped(begin, path):
+@pytest.fixture
+def ahead(begin, path):
+    """A feed that holds its logger's record 100, which is dated 3,000 s ahead."""
     bench, logger = begin()
     append(path, logger.header + logger.lines([100]))
     assert bench.run() == [] and "lies ahead" in bench.warning
-    bench.now_s += 3000
-    bench.restart()
+    return bench, logger
+
+
+@pytest.mark.parametrize("steps_s", [[3000], [1000, 2000]])
+def test_records_that_a_slow_clock_held_are_judged_though_it_is_set_while_the_feed_is_stopped(ahead, steps_s):
+    bench, logger = ahead
+    for step_s in steps_s:
+        assert bench.run() == []
+        bench.set_clock(step_s)
+        bench.restart()
+    assert [readings(each) for each in bench.run()] == [logger.values(100)] and not bench.warning
+
+
+@pytest.mark.parametrize("start", [Bench.restart, Bench.reboot])
+def test_a_time_that_lay_ahead_does_not_come_true_while_the_feed_is_stopped(ahead, start):
+    bench, _ = ahead
+    for _ in range(2):
+        bench.now_s += 3000
+        start(bench)
+        assert bench.run() == [] and "lies ahead" in bench.warning
+
+
+def test_a_clock_that_is_set_back_and_forth_makes_no_time_come_true(ahead):
+    bench, _ = ahead
+    for step_s in -3000, 3000:
+        bench.set_clock(step_s)
+        assert bench.run(3000) == [] and "lies ahead" in bench.warning
+
+
+@known_issue("after a reboot, a clock that has been set looks like time that has passed")
+def test_records_that_a_slow_clock_held_are_judged_though_a_reboot_sets_it(ahead):
+    bench, logger = ahead
+    bench.set_clock(3000)
+    bench.reboot()
     judged = [readings(each) for each in bench.run()]
     with symptom():
         assert judged == [logger.values(100)]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.feeds import append, readings, wired_site
+from harness.feeds import Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
 from oddspan.errors import UserError
 from oddspan.feed import cells
@@ -132,17 +132,59 @@ def test_a_revision_with_an_interval_that_no_feed_could_start_with_is_refused(be
         bench.revise(wired_site(tmp_path / "revised", more="[readings]\ninterval_seconds = 60"))
 
 
-@known_issue("the spool knows only that the reading was covered, so the record passes for a repeat")
-def test_a_second_record_for_a_round_whose_values_are_forgotten_is_judged(begin, path, monkeypatch):
-    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
-    bench, logger = begin(at=2)
+def set_back(logger, record):
+    return logger.lines([record]).replace(logger.stamp(record), logger.stamp(0))
+
+
+@pytest.mark.parametrize("more", ["", "[feed]\nsave_values = false"])
+@pytest.mark.parametrize("loses_folder", [False, True])
+def test_a_second_record_for_a_round_whose_values_are_forgotten_is_judged(
+    begin, path, monkeypatch, loses_folder, more
+):
+    monkeypatch.setattr(cells, "KEPT_BYTES", cells.KEPT_BYTES * loses_folder)
+    bench, logger = begin(at=2, more=more)
+    logger = Logger(bench.history.site, logger.start_s, overloads=[2])
     for text in logger.header + logger.lines([0]), logger.lines([1]):
         append(path, text)
         assert len(saved(bench)) == 1
-    append(path, logger.lines([2]).replace(logger.stamp(2), logger.stamp(0)))
+    if loses_folder:
+        path.write_text(logger.header + logger.lines([1]))
+        bench.lose_folder()
+        assert saved(bench) == []
+    append(path, set_back(logger, 2))
+    bench.feed.gather(bench.now_s, at_once=True)
+    bench.feed.read(bench.now_s)
+    bench.restart()
+    (late,) = saved(bench, 100)
+    assert late.name == bench.rounds[0].name and values_of(late)[3].value == logger.values(2)[3]
+    assert more or readings(late) == logger.values(2)
+
+
+def test_a_file_that_comes_again_gives_no_verdict_on_forgotten_rounds(begin, path, monkeypatch, tmp_path):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, logger = begin(at=12)
+    append(path, logger.header)
+    for record in range(12):
+        append(path, logger.lines([record]))
+        assert len(saved(bench, 0)) == 1
+        if record % 4 == 0:
+            bench.revise(wired_site(tmp_path / f"revised-{record}", columns={"zero": 200 + record}))
+    path.write_text("\n" + path.read_text())
+    assert saved(bench) == [] and not bench.warning
+
+
+@known_issue("the feed can ask only for a round's own values, so the record passes for a repeat")
+def test_a_second_record_for_a_forgotten_late_verdict_is_judged(begin, path, monkeypatch):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, logger = begin(at=2)
+    for text in logger.header + logger.lines([-1, 1]), logger.lines([0]), logger.lines([2]):
+        append(path, text)
+        assert saved(bench)
+    append(path, set_back(logger, 3))
     judged = [readings(each) for each in saved(bench, 100)]
+    assert logger.values(3) in judged or "are taken for repeats" in bench.warning
     with symptom():
-        assert logger.values(2) in judged
+        assert logger.values(3) in judged
 
 
 def test_a_from_that_lies_ahead_is_told_and_ends_with_its_option(begin, path):

@@ -6,7 +6,7 @@ Values are raw, so they mean the same under any revision.
 
 import zlib
 from dataclasses import dataclass
-from typing import Final, TypeVar
+from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,7 +23,7 @@ from oddspan.site.settings import SLOTS_PER_SECOND
 KEPT_BYTES: Final = 256 << 20
 """Of judged rounds' records, among which late ones are judged."""
 STEP_CELLS: Final = 1 << 17
-FIELDS: Final = "place, opened_s, touched_s, covered, cells"
+FIELDS: Final = "place, opened_s, touched_s, covered, doubted, cells"
 _CELL: Final = np.dtype([("offset_s", "<f4"), ("value", "<f8")])
 """A sensor's record, and how long after the round's time it was taken. Both are NaN without one."""
 
@@ -37,10 +37,28 @@ class OpenRound:
     """When the first record came that is yet to be judged."""
     touched_s: float
     covered: NDArray[np.bool_]
+    doubted: NDArray[np.bool_]
+    """Readings that came behind later ones, in the place of forgotten ones. The log shows if they are new."""
     cells: NDArray[np.void]
     """By column and layer."""
     recalled: NDArray[np.float64] | None = None
     """Readings that only the log has, less their baselines. They are never stored."""
+    recalled_revision: int = 0
+
+
+class _Arrivals(NamedTuple):
+    """Records that have just been read."""
+
+    rows: NDArray[np.int64]
+    """Each one's round, by its index among those that are loaded."""
+    sensors: NDArray[np.int64]
+    new: NDArray[np.void]
+    behind: NDArray[np.bool_]
+    """It came after a later one of its sensor."""
+    apart: NDArray[np.bool_]
+    """It does not follow the one before within a round."""
+    returns: NDArray[np.bool_]
+    """Its time is not that of the one before."""
 
 
 class RoundRecords:
@@ -103,36 +121,20 @@ class RoundRecords:
         for first in range(0, len(own), size):
             part = (rows >= first) & (rows < first + size)
             rounds = [self.load(place) for place in own[first : first + size].tolist()]
-            self._set_aside(
-                rounds,
-                layer,
-                rows[part] - first,
-                sensors[part],
-                new[part],
-                (behind[part], apart[part]),
-                now_s,
+            came = _Arrivals._make(
+                each[part] for each in (rows - first, sensors, new, behind, apart, returns)
             )
-            self._merge(rounds, layer, rows[part] - first, sensors[part], new[part], returns[part], now_s)
+            self._set_aside(rounds, layer, came, now_s)
+            self._merge(rounds, layer, came, now_s)
 
-    def _set_aside(
-        self,
-        rounds: list[OpenRound],
-        layer: int,
-        rows: NDArray[np.int64],
-        sensors: NDArray[np.int64],
-        new: NDArray[np.void],
-        signs: tuple[NDArray[np.bool_], NDArray[np.bool_]],
-        now_s: float,
-    ) -> None:
-        """Files the values that lose their round to one of another time, as rivals or as spares.
-
-        The `signs` say which records came behind a later one, and which apart from the one before.
-        """
+    def _set_aside(self, rounds: list[OpenRound], layer: int, came: _Arrivals, now_s: float) -> None:
+        """Files the values that lose their round to one of another time, as rivals or as spares."""
+        rows, sensors, new, *_ = came
         count, db = self.width, self._spool.db
         stored = np.array([each.cells[:, layer] for each in rounds]).ravel()
         held = np.unique(cells := rows * count + sensors)
         cells, records = np.r_[held, cells], np.concatenate([stored[held], new])
-        behind, apart = (np.r_[np.zeros(len(held), bool), each] for each in signs)
+        behind, apart = (np.r_[np.zeros(len(held), bool), each] for each in (came.behind, came.apart))
         remoteness = _remoteness(records)
         remoteness[: len(held)][np.concatenate([_fixed(each, layer) for each in rounds])[held]] = -1
         order = np.lexsort((remoteness, cells))
@@ -154,16 +156,8 @@ class RoundRecords:
             rivals.keep(db, layer, ((place, *each) for each in values), now_s)
             spares.add(np.delete(whose, found), np.delete(records[lost], found), now_s)
 
-    def _merge(
-        self,
-        rounds: list[OpenRound],
-        layer: int,
-        rows: NDArray[np.int64],
-        sensors: NDArray[np.int64],
-        new: NDArray[np.void],
-        returns: NDArray[np.bool_],
-        now_s: float,
-    ) -> None:
+    def _merge(self, rounds: list[OpenRound], layer: int, came: _Arrivals, now_s: float) -> None:
+        rows, sensors, new, *_, returns = came
         table = np.array([each.cells[:, layer] for each in rounds])
         fixed = np.array([_fixed(each, layer) for each in rounds])
         order = np.lexsort((_remoteness(new), sensors, rows))
@@ -171,6 +165,8 @@ class RoundRecords:
         at = rows[best], sensors[best]
         best = best[(_remoteness(new[best]) < _remoteness(table[at])) & ~fixed[at]]
         table[rows[best], sensors[best]] = new[best]
+        behind = np.zeros_like(fixed)
+        behind[rows[best], sensors[best]] = came.behind[best] & (layer == Layer.READINGS)
         kept = table[rows, sensors]
         gaps = np.abs(kept["value"] - new["value"]) * (kept["offset_s"] == new["offset_s"])
         found = np.flatnonzero((gaps > 0) & returns)
@@ -186,26 +182,34 @@ class RoundRecords:
         for row in np.unique(rows[best]).tolist():
             this = rounds[row]
             this.cells[:, layer], this.touched_s = table[row], now_s
+            this.doubted |= this.covered & behind[row]
             if this.opened_s is None and not np.isnan(this.cells["offset_s"][:, Layer.READINGS]).all():
                 this.opened_s = now_s
             if layer == Layer.READINGS and this.place >= self._state.newest:
                 self._state.newest, self.news_s = this.place, now_s
                 self._state.newest_us = self.time_us(this.place) - self.round_us
-            stored = this.place, this.opened_s, now_s, packed(this.covered), this.cells.tobytes()
-            self._spool.db.execute(f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?)", stored)
+            stored = this.place, this.opened_s, now_s, packed(this.covered), packed(this.doubted)
+            sql = f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?, ?)"
+            self._spool.db.execute(sql, (*stored, this.cells.tobytes()))
 
     def load(self, place: int) -> OpenRound:
         found = self._spool.db.execute(f"SELECT {FIELDS} FROM rounds WHERE place = ?", (place,)).fetchone()
-        return self.opened(*found or (place, None, 0.0, b"", None))
+        return self.opened(*found or (place, None, 0.0, b"", b"", None))
 
     def opened(
-        self, place: int, opened_s: float | None, touched_s: float, bits: bytes, body: bytes | None
+        self,
+        place: int,
+        opened_s: float | None,
+        touched_s: float,
+        covered: bytes,
+        doubted: bytes,
+        body: bytes | None,
     ) -> OpenRound:
         """A revision may have added columns since it was stored."""
         cells = np.full((self.width, len(Layer)), np.nan, _CELL)
         stored = np.frombuffer(body or b"", _CELL).reshape(-1, len(Layer))[: self.width]
         cells[: len(stored)] = stored
-        return OpenRound(place, opened_s, touched_s, self.unpacked(bits), cells)
+        return OpenRound(place, opened_s, touched_s, self.unpacked(covered), self.unpacked(doubted), cells)
 
     def unpacked(self, bits: bytes) -> NDArray[np.bool_]:
         covered = np.frombuffer(zlib.decompress(bits) if bits else b"\0", np.uint8)

@@ -46,6 +46,9 @@ class Gauging:
             steps = np.where(np.isnan(steps), to_steps(this.recalled, 0, self._resolutions), steps)
         return np.where(self.in_use, steps, np.nan)
 
+    def unsaved(self, this: OpenRound, recalled: NDArray[np.float64]) -> NDArray[np.bool_]:
+        return np.asarray(np.abs(self.steps(this) - to_steps(recalled, 0, self._resolutions)) > 0)
+
     def verdicts(self, rounds: list[OpenRound], watched: Sequence[int] | None) -> Iterator[Decision]:
         table = np.array([self.steps(each)[self._columns] for each in rounds])
         for this, steps, distance in zip(rounds, table, self._judge.distances(table), strict=True):
@@ -80,6 +83,13 @@ class Eras:
         eras, last = self._state.eras, len(self.digests) - 1
         _, digest = eras[max(bisect_right(eras, place, key=lambda each: each[0]) - 1, 0)]
         return self.latest if (number := self._numbers.get(digest, last)) == last else self._earlier(number)
+
+    def differing(self, this: OpenRound) -> NDArray[np.bool_]:
+        """Its doubted readings that are not the saved ones, whichever baselines that verdict has used."""
+        if this.recalled is None:
+            return np.zeros_like(this.doubted)
+        own, named = self.of(this), self._earlier(this.recalled_revision)
+        return this.doubted & own.unsaved(this, this.recalled) & named.unsaved(this, this.recalled)
 
     def of(self, this: OpenRound) -> Gauging:
         """A round with a reading of a sensor that was added later needs a roster that has it."""

@@ -39,8 +39,9 @@ class Held:
 
     def add(self, piece: Piece, cause: str, lines: int, came_us: int | None) -> None:
         self._spool.add(piece)
-        sql = "UPDATE pieces SET held = ?, cause = ?, lines = ?, read_us = ? WHERE id = last_insert_rowid()"
-        self._db.execute(sql, (Stage.HELD, cause, lines, came_us))
+        sql = "UPDATE pieces SET held = ?, cause = ?, lines = ?, read_us = ?, boot = ?, uptime_us = ?"
+        row = Stage.HELD, cause, lines, came_us, piece.boot, piece.uptime_us
+        self._db.execute(f"{sql} WHERE id = last_insert_rowid()", row)
         self.count(cause, lines)
         if gist_of(cause) not in self._logged:
             self._logged.add(gist_of(cause))

@@ -12,7 +12,6 @@ only delays them. See journal/feed.md.
 
 import asyncio
 import logging
-import math
 import sqlite3
 import time
 from collections.abc import Callable
@@ -37,7 +36,7 @@ from oddspan.port.messages import StationToGateway
 from oddspan.port.names import Names
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import run_process
-from oddspan.runtime.steady import steady_s
+from oddspan.runtime.steady import boot_id, steady_s
 from oddspan.site.formats.times import SECOND_US, as_datetime, as_us
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -52,11 +51,21 @@ STEP_S: Final = 60.0
 """A clock that gains or loses so much at once has been set."""
 
 
+def _uptime() -> tuple[str, float]:
+    return boot_id(), steady_s()
+
+
 class Feed:
     """From the sources to the outbox. Times are Unix seconds."""
 
-    def __init__(self, options: FeedOptions, spool: FeedSpool, wake: Callable[[], None]) -> None:
-        self.notices, self._spool = Notices(), spool
+    def __init__(
+        self,
+        options: FeedOptions,
+        spool: FeedSpool,
+        wake: Callable[[], None],
+        uptime: Callable[[], tuple[str, float]] = _uptime,
+    ) -> None:
+        self.notices, self._spool, self._uptime = Notices(), spool, uptime
         self._held, self._options = Held(spool, self.notices), options
         self._files = file_sources(options, spool, self.notices)
         with spool.transaction():
@@ -67,8 +76,8 @@ class Feed:
         self._brokers = mqtt_sources(options, spool, self.notices, wake)
         self._sources: list[FileSource | MqttSource] = [*self._files, *self._brokers]
         self._digest = self._vouched = b""
-        self._came_us = [math.inf, -math.inf]
-        """The span of the times at which pieces have come since this machine's clock was last set."""
+        self._booted_s: float | None = None
+        """When this machine started, by its clock. That changes only if the clock is set."""
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
 
@@ -88,22 +97,27 @@ class Feed:
         due_s, since_us = time.monotonic(), self._spool.since_us
         waits = f"--from passes over all records until {as_datetime(since_us):%F %T} UTC"
         self.notices.state(self, waits if since_us > now_s * SECOND_US + AHEAD_US else None)
-        self._spool.now_us = now_us = round(now_s * SECOND_US) if self._is_sure(now_s) else None
-        if now_us:
-            self._came_us = [min(self._came_us[0], now_us), max(self._came_us[1], now_us)]
+        self._spool.now_us = round(now_s * SECOND_US) if self._is_sure(now_s) else None
+        self._mind_clock(now_s)
         return any([source.poll() for source in self._sources if at_once or due_s >= source.due_s])
 
     def _is_sure(self, now_s: float) -> bool:
         """Whether this machine's clock may be right. It is not if it is behind the records that it has."""
         return now_s * SECOND_US + AHEAD_US >= self._spool.state.newest_us
 
-    def set_clock(self, step_s: float) -> None:
-        """This machine's clock has been set, so what has come meanwhile was dated by a wrong one."""
-        sql = "UPDATE pieces SET read_us = read_us + ? WHERE read_us BETWEEN ? AND ?"
-        with self._spool.transaction():
-            self._spool.db.execute(sql, (round(max(step_s, 0) * SECOND_US), *self._came_us))
-            self._held.again()
-        self._came_us = [math.inf, -math.inf]
+    def _mind_clock(self, now_s: float) -> None:
+        """What came under a clock that has since been set forward is dated anew, by the machine's uptime."""
+        spool = self._spool
+        spool.boot, uptime_s = self._uptime()
+        spool.uptime_us, booted_s = round(uptime_s * SECOND_US), now_s - uptime_s
+        if self._booted_s is None or abs(booted_s - self._booted_s) > STEP_S:
+            sql = (
+                "UPDATE pieces SET read_us = uptime_us + ?1 WHERE boot = ?2 AND read_us < uptime_us + ?1 - ?3"
+            )
+            with spool.transaction():
+                spool.db.execute(sql, (round(booted_s * SECOND_US), spool.boot, SECOND_US))
+                self._held.again()
+            self._booted_s = booted_s
 
     def follow(self, history: History, voice: StationToGateway, now_s: float) -> bool:
         """Takes the site from the station that it obeys. Returns whether it may read and judge."""
@@ -204,7 +218,6 @@ async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
         spool = stack.enter_context(closing(FeedSpool(folder)))
         feed = stack.enter_context(closing(Feed(options, spool, wake)))
         link, heard_s = FeedLink(cluster, site, spool, news.set), time.monotonic()
-        lead_s = time.time() - steady_s()
         await link.uplink.open()
         try:
             while True:
@@ -212,9 +225,6 @@ async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
                 heard_s = time.monotonic() if link.voice else heard_s
                 alone = "no station is reached, so the records wait in the spool"
                 feed.notices.state(link, alone if time.monotonic() - heard_s > ALONE_S else None)
-                if abs(step_s := time.time() - steady_s() - lead_s) > STEP_S:
-                    lead_s += step_s
-                    feed.set_clock(step_s)
                 if _step(feed, link):
                     wake()
                 with suppress(TimeoutError):

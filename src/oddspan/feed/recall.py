@@ -35,7 +35,7 @@ class Recall:
             this.covered & np.isnan(this.cells["value"][:, 0]),
             self._cells.time_us(this.place) // 1000,
         )
-        if not forgotten.any():
+        if not (forgotten | this.doubted).any():
             return True
         if time_ms not in self._span_ms:
             if self.wanted_ms is None:
@@ -46,5 +46,5 @@ class Recall:
             site, steps = history.sites[decision.revision], values_of(decision)
             sensors, this.recalled = np.array([*steps], np.int64), np.full(self._cells.width, np.nan)
             values = np.array([each.value for each in steps.values()]) * site.resolutions(sensors)
-            this.recalled[self._cells.columns[sensors]] = values
+            this.recalled[self._cells.columns[sensors]], this.recalled_revision = values, decision.revision
         return True

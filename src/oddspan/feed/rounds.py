@@ -7,7 +7,7 @@
 4. Records for a round that is past give a late verdict, among all of that round's records and under that
    round's revision. A reading that a verdict has covered never changes, and gives no further verdict.
 5. A further record for a round is a *rival*, unless its logger is faster than the rounds. It gives a late
-   verdict in the first one's place.
+   verdict in the first one's place. If the spool has forgotten the first, it asks the log.
 """
 
 from collections.abc import Iterator
@@ -16,6 +16,7 @@ from typing import Final
 
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from oddspan.feed import rivals
 from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, packed
@@ -86,7 +87,7 @@ class Rounds:
         if timely and not db.execute("SELECT 1 FROM outbox").fetchone():
             cells.prune()
         for this in late:
-            if not (~np.isnan(self._eras.of(this).steps(this)) & ~this.covered).any():
+            if not self._has_news(this, this.doubted):
                 self._mind_cold(this)
                 self._close(this)
         had_late = any(this.opened_s is None for this in late)
@@ -94,6 +95,12 @@ class Rounds:
         if not late:
             self.recall.wanted_ms = None
         late = list(takewhile(lambda this: self.recall.fill(this, self._history, now_s), late))
+        had_late |= bool(late)
+        for this in late:
+            if not self._has_news(this, self._eras.differing(this)):
+                self._mind_doubt(this)
+                self._close(this)
+        late = [this for this in late if this.opened_s is not None]
         for this, decision in zip(late, self._verdicts(late), strict=True):
             self._send(this.place, self._reports.added(this, decision))
             age_s = this.touched_s - cells.time_us(this.place) / SECOND_US
@@ -113,7 +120,10 @@ class Rounds:
         self._mind_silence(now_s)
         if late or timely:
             self._reports.tend()
-        return bool(had_late or late or timely or rivalled)
+        return bool(had_late or timely or rivalled)
+
+    def _has_news(self, this: OpenRound, changed: NDArray[np.bool_]) -> bool:
+        return bool((~np.isnan(self._eras.of(this).steps(this)) & (~this.covered | changed)).any())
 
     def _judge_rivals(self, now_s: float, size: int) -> bool:
         db, head, wait_s = self._spool.db, self._state.head or 0, min(self._late_s, USUAL_LATE_S[1])
@@ -167,10 +177,11 @@ class Rounds:
 
     def _close(self, this: OpenRound) -> None:
         this.opened_s = None
-        this.covered |= ~np.isnan(self._eras.of(this).steps(this))
+        this.covered |= (judged := ~np.isnan(self._eras.of(this).steps(this)))
+        this.doubted &= ~judged
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
-        sql = "UPDATE rounds SET opened_s = NULL, covered = ? WHERE place = ?"
-        self._spool.db.execute(sql, (packed(this.covered), this.place))
+        sql = "UPDATE rounds SET opened_s = NULL, covered = ?, doubted = ? WHERE place = ?"
+        self._spool.db.execute(sql, (packed(this.covered), packed(this.doubted), this.place))
 
     def _advance(self, head: int) -> None:
         self._state.head, self._state.reached = head, max(head, self._state.reached)
@@ -181,6 +192,13 @@ class Rounds:
             self._notices.warn(
                 "readings have no temperature in their round, and so are no reading; give the feed"
                 f" --temperatures; sensors: {some(self.cells.names, cold)}"
+            )
+
+    def _mind_doubt(self, this: OpenRound) -> None:
+        if this.recalled is None or np.isnan(this.recalled[this.doubted]).all():
+            self._notices.report(
+                f"further records for {as_datetime(self.cells.time_us(this.place)):%F %T} UTC are taken for"
+                " repeats, as the first ones' values are not at hand; if they are new, set the logger's clock"
             )
 
     def _mind_absence(self, this: OpenRound) -> None:

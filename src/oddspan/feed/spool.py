@@ -73,7 +73,12 @@ CREATE TABLE memory (name TEXT PRIMARY KEY, body BLOB);
 _THIRD_SCHEMA: Final = """
 ALTER TABLE pieces ADD bearings BLOB DEFAULT x'';
 """
-_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA
+_FOURTH_SCHEMA: Final = """
+ALTER TABLE rounds ADD doubted BLOB DEFAULT x'';
+ALTER TABLE pieces ADD boot TEXT DEFAULT '';
+ALTER TABLE pieces ADD uptime_us INTEGER DEFAULT 0;
+"""
+_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
 
@@ -102,9 +107,14 @@ class Piece(NamedTuple):
     """If only some columns are still to be read, their indices."""
     bearings: bytes = b""
     """Of held lines around autumn's repeated hour."""
+    boot: str = ""
+    uptime_us: int = 0
+    """When it came, by the clock that nobody can set."""
 
 
-_ADD: Final = f"INSERT INTO pieces ({', '.join(Piece._fields)}, read_us) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)"
+_ADD: Final = (
+    f"INSERT INTO pieces ({', '.join(Piece._fields)}, read_us) VALUES ({'?, ' * len(Piece._fields)}?)"
+)
 
 
 class Session(Struct):
@@ -171,6 +181,7 @@ class FeedSpool:
         """Earlier records are passed over."""
         self.now_us: int | None = None
         """At which a piece that is added has come, if that is known."""
+        self.boot, self.uptime_us = "", 0
         self.db = sqlite3.connect(self.path)
         try:
             self._open()
@@ -200,7 +211,7 @@ class FeedSpool:
                 self._stored = body
 
     def add(self, piece: Piece) -> None:
-        self.db.execute(_ADD, (*piece, self.now_us))
+        self.db.execute(_ADD, (*piece._replace(boot=self.boot, uptime_us=self.uptime_us), self.now_us))
 
     def recall(self, name: str, kind: type[_Kept]) -> _Kept | None:
         """Of what is too large for `state`, which each transaction encodes."""
