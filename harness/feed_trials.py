@@ -67,6 +67,9 @@ class Trial:
         zeros = {name: self._zeros[name] for name in self._listed}
         return _site(self._folder / f"site-{self._sites}", zeros, self._round_s)
 
+    def _revise(self):
+        self.bench.revise(self._next_site(), dated=True)
+
     def _values(self, logger, record):
         """No two are alike. The first shows its logger's decimal mark, and all do if it may be forgotten."""
         steps = {name: 600_000 + 200 * record + self._draw.randrange(200) for name in logger.sensors}
@@ -132,7 +135,7 @@ class Trial:
                     bench.save()
                 backup = self._upset(backup)
             self._listed |= {*self._unlisted}
-            bench.revise(self._next_site())
+            self._revise()
             for _ in range(3):
                 bench.run(4 * self._round_s)
                 bench.save()
@@ -143,17 +146,17 @@ class Trial:
         bench, draw, chance = self.bench, self._draw, self._draw.random()
         if chance < 0.06:
             self._zeros[draw.choice(sorted(self._listed))] += 2000
-            bench.revise(self._next_site())
+            self._revise()
         elif chance < 0.1 and self._unlisted:
             self._listed.add(self._unlisted.pop())
-            bench.revise(self._next_site())
+            self._revise()
         elif 0.1 < chance < 0.16:
             return bench.backup()
         elif 0.16 < chance < 0.2:
             bench.restore(backup)
             if draw.random() < 0.5:
                 bench.restart()
-            bench.revise(self._next_site())  # The operator saves the lost revisions again, as one.
+            self._revise()  # The operator saves the lost revisions again, as one.
         elif chance > 0.93 and self._loses_folder:
             bench.run(60)
             bench.now_s -= 60

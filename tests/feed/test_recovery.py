@@ -2,12 +2,14 @@
 
 import pytest
 
-from harness.feeds import Logger, append, readings, wired_site
+from harness.feeds import Bench, Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
 from oddspan.errors import UserError
 from oddspan.feed import cells
 from oddspan.log.values import values_of
 from oddspan.site.load import load_site
+
+BATCHES = "[feed]\nlate_seconds = 3700"
 
 
 def long(logger, records, sensors=range(8)):
@@ -35,6 +37,91 @@ def test_a_backlog_is_judged_by_the_zeros_of_its_own_rounds(begin, path, tmp_pat
     append(path.with_name("south.csv"), long(logger, [0, 1], range(4, 8)))
     wanted = [(0, logger.values(0)), (1, [each - 200 for each in logger.values(1)])]
     assert [(each.revision, readings(each)) for each in saved(bench)] == wanted
+
+
+def less(logger, record, zero):
+    return [each - zero for each in logger.values(record)]
+
+
+@pytest.mark.parametrize("meanwhile", [Bench.run, Bench.restart, Bench.lose_folder])
+def test_a_revision_does_not_reach_back_to_records_that_are_yet_to_come(begin, path, tmp_path, meanwhile):
+    bench, logger = begin(more=BATCHES)
+    append(path, logger.header + logger.lines([0]))
+    saved(bench)
+    for zero in 100, 200:
+        bench.now_s += 60
+        bench.revise(wired_site(tmp_path / f"{zero}", more=BATCHES, columns={"zero": zero}), dated=True)
+        meanwhile(bench)
+    append(path, logger.lines(range(1, 7)))
+    wanted = [(n // 2, less(logger, n + 1, n // 2 * 100)) for n in range(6)]
+    assert [(each.revision, readings(each)) for each in saved(bench)] == wanted
+
+
+def test_a_station_s_fast_clock_puts_off_no_revision(begin, path, tmp_path):
+    bench, logger = begin(more=BATCHES)
+    append(path, logger.header + logger.lines([0]))
+    saved(bench)
+    bench.now_s += 3600
+    bench.revise(wired_site(tmp_path / "revised", more=BATCHES, columns={"zero": 200}), dated=True)
+    bench.now_s -= 3600
+    bench.run(60)
+    bench.restart()
+    append(path, logger.lines([1]))
+    assert [each.revision for each in saved(bench)] == [1]
+
+
+def test_no_round_names_an_earlier_revision_than_the_one_before(begin, path, tmp_path):
+    bench, logger = begin(path.parent)
+    append(path, logger.header + logger.lines([0]))
+    saved(bench)
+    bench.now_s += 200
+    bench.revise(wired_site(tmp_path / "revised", 9, columns={"zero": 200}), dated=True)
+    append(path, logger.lines([1, 2, 4]))
+    append(path.with_name("new.csv"), f"time,H9\n{logger.stamp(2)},800\n")
+    verdicts = saved(bench)
+    assert [each.revision for each in verdicts] == [0, 1, 1, 1]
+    assert [*map(readings, verdicts)] == [logger.values(1), [*logger.values(2), 600], [], logger.values(4)]
+
+    backup = bench.saved[:3], bench.history
+    bench.now_s += 200
+    bench.revise(wired_site(tmp_path / "revised again", 10, columns={"zero": 200}), dated=True)
+    append(path, logger.lines([8]))
+    append(path.with_name("newer.csv"), f"time,H10\n{logger.stamp(9)},800\n")
+    assert saved(bench)[-1].revision == 2
+    bench.restore(backup)
+    assert {each.revision for each in saved(bench)} == {1}
+
+
+def test_a_spool_that_never_knew_its_rounds_revisions_learns_them_from_the_log(begin, path, tmp_path):
+    bench, logger = begin(path.parent, at=40)
+    for half in range(2):
+        append(path, long(logger, range(20 * half, 20 * half + 20), range(4)))
+        saved(bench)
+        bench.revise(wired_site(tmp_path / f"revised-{half}", columns={"zero": 200 + half}))
+    with bench.spool.transaction():
+        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+    bench.restart()
+    append(path.with_name("south.csv"), long(logger, [0, 39], range(4, 8)) + long(logger, [40]))
+    bench.answers = False
+    assert [readings(each) for each in saved(bench)] == [less(logger, 40, 201)]
+    bench.answers = True
+    assert [readings(each) for each in saved(bench)] == [logger.values(0), less(logger, 39, 200)]
+
+
+def test_readings_of_a_sensor_that_a_restore_lost_are_judged_once_it_is_added_again(begin, path, tmp_path):
+    bench, logger = begin(at=2)
+    bench.run()
+    backup, site = bench.backup(), wired_site(tmp_path / "revised", 9)
+    bench.revise(site)
+    logger = Logger(site, logger.start_s)
+    append(path, long(logger, range(3), range(9)) + f"{logger.stamp(0)},H9,900\n")
+    judged = [readings(each) for each in saved(bench)]
+    bench.restore(backup)
+    assert {each.covered for each in saved(bench)} == {8} and "(H9)" in bench.warning
+    bench.restart()
+    assert saved(bench) == [] and "(H9)" in bench.warning
+    bench.revise(site, dated=True)
+    assert [readings(each) for each in saved(bench)] == judged and "(H9)" not in bench.warning
 
 
 def test_a_restore_that_numbers_added_sensors_anew_gives_each_its_own_readings(begin, path, tmp_path):

@@ -1,5 +1,7 @@
 """Revisions in the replicated log."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
@@ -63,6 +65,17 @@ def test_files_are_saved_in_pieces_and_only_once(site, monkeypatch):
     assert first > 5 and len(stations.notes) == first + 2
     history = records.read_history(stations.machines["c"].replica_node.reader, site)
     assert [revision.files for revision in history.revisions] == [site.files, files]
+
+
+def test_a_revision_that_two_stations_are_asked_for_is_saved_with_one_time(site):
+    (stations, each), before_ms = started(site), int(1000 * time.time())
+    files = with_threshold(site, 9)
+    futures = [each[name].propose(files, 0, "") for name in "bc"]
+    assert stations.run_until(lambda: all(f.done() for f in futures) and stations.settled(), 30)
+    saved = each["a"].history().revisions[1]
+    assert [f.result() for f in futures] == [
+        saved
+    ] * 2 and before_ms <= saved.saved_ms <= 1000 * time.time() + 1
 
 
 def test_a_station_with_an_edited_folder_goes_by_the_log_and_says_so(site):

@@ -9,13 +9,17 @@ station was up. The file is gone, so the spool has the only copy of them all.
 """
 
 import json
+import sqlite3
+from contextlib import closing
 from datetime import UTC, datetime
 
 import pytest
+from msgspec import msgpack
 
-from harness.feeds import MOSQUITTO, Fed, Logger, Mosquitto, wired_site
+from harness.feeds import MOSQUITTO, Bench, Fed, Logger, Mosquitto, readings, wired_site
 from harness.processes import oddspan, until
 from harness.upgrade.archives import holds, unpack
+from oddspan.feed import spool
 from oddspan.site.load import load_site
 
 
@@ -35,3 +39,21 @@ def test_a_feed_of_36f3acb1_goes_on_with_its_unsaved_and_held_records(processes,
     assert oddspan("revise", tmp_path / "revised", "--to", fed.url, "--yes").returncode == 0
     assert fed.await_records(logger, 27) == {record: [8] for record in range(27)}
     assert [each["tick"] for each in fed.get("late")] in ([11, 12], [12, 11])
+
+
+def test_a_line_that_36f3acb1_held_in_a_fed_folder_is_decided_by_a_later_one(tmp_path):
+    site, folder = wired_site(tmp_path / "site"), tmp_path / "in"
+    logger, lines = Logger(site, 1.8e9), ["time;H1;H2\n"]
+    lines += [f"{logger.stamp(0)};600,234;601,234\n", f"{logger.stamp(1)};602,25;603,25\n"]
+    for each in folder, tmp_path / "feed":
+        each.mkdir()
+    with closing(sqlite3.connect(tmp_path / "feed" / spool.FILE)) as db, db:
+        db.executescript(f"{spool._FIRST_SCHEMA} PRAGMA user_version = 1;")
+        cursor = b"\0" + bytes(folder), b"first.csv", msgpack.encode({"stream": 7, "row": 3})
+        db.execute("INSERT INTO cursors VALUES (?, ?, 7, 3, ?)", cursor)
+        db.execute("INSERT INTO openings VALUES (7, 1, ?)", (lines[0] + lines[1],))
+        db.execute("INSERT INTO pieces VALUES (1, 0, 'in/first.csv', 7, 2, ?, 1, NULL)", (lines[1].encode(),))
+    with closing(Bench(tmp_path / "feed", site, folder, now_s=logger.start_s + 30)) as bench:
+        assert bench.run() == [] and "decimal_mark" in bench.warning
+        (folder / "second.csv").write_text(lines[0] + lines[2])
+        assert [readings(each) for each in bench.run(30)] == [[600, 601], [602, 603]]

@@ -7,7 +7,7 @@ has and the log lacks.
 import numpy as np
 
 from oddspan.feed.cells import RoundRecords, packed
-from oddspan.feed.spool import FeedSpool
+from oddspan.feed.spool import Era, FeedSpool, FeedState
 from oddspan.port.fed import LogEntry, LogPage
 from oddspan.port.messages import Saved
 from oddspan.site.history import History
@@ -29,13 +29,29 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
         if entry.time_ms is not None and entry.lacking is not None:
             _cover(spool, cells, history, entry, _place(cells, entry.time_ms))
     if not state.reached:
-        _learn_eras(spool, cells, history, page)
+        # A spool that has judged rounds knows their eras, and those of the rounds that the log has lost.
+        state.eras = _with_eras(state.eras if page.asked[0] else [], cells, history, page)
+    for entry in page.rounds[-1:]:
+        state.widened = _place(cells, entry.time_ms or 0), _digest(history, entry)
     db.executemany("INSERT OR IGNORE INTO logged_late VALUES (?)", [(each.digest,) for each in page.late])
     state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
     if not (page.rounds or page.late):
         _end(spool, cells, last)
         # The rounds of a lost revision are judged again under the latest, and their late records must be too.
         state.eras = [(place, x if x in history.digests else history.digests[-1]) for place, x in state.eras]
+
+
+def chart(state: FeedState, cells: RoundRecords, history: History, page: LogPage) -> None:
+    """Learns the eras before the spool's own. Only late verdicts on those rounds wait for it."""
+    assert state.uncharted
+    read, first = state.uncharted
+    earlier = _with_eras([each for each in state.eras if each[0] < first], cells, history, page)
+    state.eras = [x for x in earlier if x[0] < first] + [x for x in state.eras if x[0] >= first]
+    state.uncharted = (read + len(page.rounds), first) if page.rounds else None
+
+
+def _digest(history: History, entry: LogEntry) -> bytes:
+    return history.digests[min(entry.revision, history.site.revision)]
 
 
 def _place(cells: RoundRecords, time_ms: int) -> int:
@@ -52,14 +68,13 @@ def _cover(spool: FeedSpool, cells: RoundRecords, history: History, entry: LogEn
     spool.db.execute("REPLACE INTO logged VALUES (?, ?)", row)
 
 
-def _learn_eras(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage) -> None:
-    """A spool that has judged rounds knows them already, and those that the log has lost too."""
-    eras = spool.state.eras = spool.state.eras if page.asked[0] else []
+def _with_eras(eras: list[Era], cells: RoundRecords, history: History, page: LogPage) -> list[Era]:
     for entry in page.rounds:
-        digest = history.digests[min(entry.revision, history.site.revision)]
+        digest = _digest(history, entry)
         if entry.time_ms is not None and (not eras or eras[-1][1] != digest):
             place = _place(cells, entry.time_ms)
-            eras[:] = [*(each for each in eras if each[0] < place), (place, digest)]
+            eras = [*(each for each in eras if each[0] < place), (place, digest)]
+    return eras
 
 
 def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:

@@ -220,7 +220,8 @@ class RoundRecords:
         kept = KEPT_BYTES // (self.width * len(Layer) * _CELL.itemsize)
         sql = "UPDATE rounds INDEXED BY kept SET cells = NULL WHERE cells IS NOT NULL AND opened_s IS NULL"
         sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
-        for each in f"{sql} AND", "DELETE FROM rivals WHERE came_s IS NULL AND", "DELETE FROM spares WHERE":
+        tables = "rivals WHERE came_s IS NULL AND", "spares WHERE", "unlisted WHERE"
+        for each in f"{sql} AND", *(f"DELETE FROM {table}" for table in tables):
             self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
 
 

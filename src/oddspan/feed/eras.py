@@ -1,6 +1,7 @@
 """Under which revision a round's records are judged: the one that was in force at that round.
 
-So a gauge's old readings are never taken against the zero of the gauge that has replaced it.
+So a gauge's old readings are never taken against the zero of the gauge that has replaced it. A
+revision's *era* begins with the first round after it was saved, however far behind the records are.
 """
 
 from bisect import bisect_right
@@ -61,28 +62,48 @@ class Gauging:
 class Eras:
     """Under one history. A revision that it lacks was lost in a restore, and the latest stands in for it."""
 
-    def __init__(self, state: FeedState, history: History, cells: RoundRecords) -> None:
-        self._state, self.digests = state, history.digests
+    def __init__(self, state: FeedState, history: History, cells: RoundRecords, now_s: float) -> None:
+        self._state, self.digests, self._cells = state, history.digests, cells
+        self._saved_ms = [each.saved_ms or 0 for each in history.revisions]
         self._numbers = {digest: number for number, digest in enumerate(history.digests)}
         self.latest = Gauging(history.site, cells)
         self._earlier = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
         self._widened = lru_cache(KEPT_REVISIONS)(
             lambda first: Gauging(history.site, cells, history.sites[first:-1])
         )
-        self.begin()
+        self.begin(now_s)
 
-    def begin(self) -> None:
-        """The latest revision is in force from the next round on."""
-        state = self._state
-        first = max(state.reached, state.head or 0)
-        state.eras = [each for each in state.eras if each[0] < first]
-        if not state.eras or state.eras[-1][1] != self.digests[-1]:
-            state.eras.append((first, self.digests[-1]))
+    def begin(self, now_s: float) -> None:
+        """Gives the further revisions their eras. Before the first round, only the latest counts."""
+        state, last = self._state, len(self.digests) - 1
+        first, starts = max(state.reached, state.head or 0), {digest: place for place, digest in state.eras}
+        if first and last and not state.eras:
+            state.uncharted = 0, first
+        state.eras = [each for each in state.eras if each[0] < first] or [(first, self.digests[-1])]
+        for number in range(self._numbers.get(state.eras[-1][1], last - 1) + 1, last + 1):
+            # It was saved before the feed first heard of it, whatever the station's clock says.
+            saved_us, digest = 1000 * min(self._saved_ms[number], round(1000 * now_s)), self.digests[number]
+            place = (saved_us - self._cells.time_us(0)) // self._cells.round_us + 1
+            first = max(first, min(place, starts.get(digest, place)))
+            state.eras.append((first, digest))
+
+    def _number(self, place: int) -> int:
+        eras = self._state.eras
+        _, digest = eras[max(bisect_right(eras, place, key=lambda each: each[0]) - 1, 0)]
+        return self._numbers.get(digest, len(self.digests) - 1)
 
     def at(self, place: int) -> Gauging:
-        eras, last = self._state.eras, len(self.digests) - 1
-        _, digest = eras[max(bisect_right(eras, place, key=lambda each: each[0]) - 1, 0)]
-        return self.latest if (number := self._numbers.get(digest, last)) == last else self._earlier(number)
+        number, (first, digest) = self._number(place), self._state.widened
+        if number == self.latest.site.revision:
+            return self.latest
+        is_widened = place >= first and number < self._numbers.get(digest, 0)
+        return self._widened(number) if is_widened else self._earlier(number)
+
+    def reach(self, this: OpenRound) -> None:
+        """This is the next round, and none after it may name an earlier revision."""
+        if (own := self.of(this)).site.revision > self._number(this.place):
+            first = self._state.widened[0] if own is self.at(this.place) else this.place
+            self._state.widened = first, self.digests[-1]
 
     def differing(self, this: OpenRound) -> NDArray[np.bool_]:
         """Its doubted readings that are not the saved ones, whichever baselines that verdict has used."""

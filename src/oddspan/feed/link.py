@@ -90,7 +90,7 @@ class FeedLink:
         if first > before.first:
             with self._spool.transaction():
                 self._spool.db.execute("DELETE FROM outbox WHERE serial < ?", (first,))
-        self._fed = Fed(before.start, first, [], standstill, warning, self._spool.state.asks, recalls)
+        self._fed = Fed(before.start, first, [], standstill, warning, self._spool.state.question, recalls)
         self._beat, now_s = self._report(), time.monotonic()
         if (self._fed.asks, recalls) != (before.asks, before.recalls):
             self._send_beat()

@@ -131,7 +131,7 @@ class Feed:
             if digest != self._digest:
                 self._revise(history, now_s)
             if voice.leads and voice.digest == digest:
-                self._compare(history, voice)
+                self._compare(history, voice, now_s)
         if voice.receipt and voice.receipt.recalled:
             self._rounds.recall.take(voice.receipt.recalled)
         return not state.asks
@@ -142,13 +142,13 @@ class Feed:
         self.notices.forget()
         self._digest = history.digests[-1]
         self._pieces = PieceReader(self._spool, history.site, self.notices, self._held, self._lacks_warmth)
-        self._rounds.revise(history)
+        self._rounds.revise(history, now_s)
         self._held.again()
 
     def _lacks_warmth(self) -> bool:
         return not (self._options.temperatures or any(each.has_temperatures for each in self._files))
 
-    def _compare(self, history: History, voice: StationToGateway) -> None:
+    def _compare(self, history: History, voice: StationToGateway, now_s: float) -> None:
         """With a leader's log, which a restore may have robbed of verdicts or of their revisions."""
         spool, lost = self._spool, voice.last_loss != self._spool.state.last_loss
         if self._vouched != self._digest:
@@ -157,10 +157,13 @@ class Feed:
         if lost:
             audit.begin(spool, voice.last_loss)
         page = voice.receipt and voice.receipt.page
-        if page and (page.asked, page.last_loss) == (spool.state.asks, voice.last_loss):
-            audit.take(spool, self._rounds.cells, history, page, voice.saved)
-            if not spool.state.asks:
-                self._rounds.revise(history)
+        if not (page and (page.asked, page.last_loss) == (spool.state.question, voice.last_loss)):
+            return
+        if not spool.state.asks:
+            return audit.chart(spool.state, self._rounds.cells, history, page)
+        audit.take(spool, self._rounds.cells, history, page, voice.saved)
+        if not spool.state.asks:
+            self._rounds.revise(history, now_s)
 
     def read(self, now_s: float) -> bool:
         """Returns whether more records wait. New ones go before those that have been held."""

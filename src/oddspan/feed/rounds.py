@@ -10,6 +10,7 @@
    verdict in the first one's place. If the spool has forgotten the first, it asks the log.
 """
 
+import sys
 from collections.abc import Iterator
 from itertools import groupby, takewhile
 from typing import Final
@@ -26,6 +27,7 @@ from oddspan.feed.notices import Notices
 from oddspan.feed.recall import Recall
 from oddspan.feed.reports import GaugeReports
 from oddspan.feed.spool import FeedSpool, draw_id
+from oddspan.feed.unlisted import Unlisted
 from oddspan.log.decision import Decision, refused
 from oddspan.log.late import verdict_digest
 from oddspan.port.names import Names, RoundName, merged
@@ -48,19 +50,21 @@ class Rounds:
         self.cells = RoundRecords(spool, notices, now_s)
         self._reports = GaugeReports(spool, self.cells)
         self.recall = Recall(self.cells)
+        self._unlisted = Unlisted(spool, self.cells, notices)
         self._started_s = now_s
         """Since when any record could come."""
         self._left_at = spool.state.head if brokered else None
         """The head at its start, until it has judged the rounds of its absence."""
         self._gaps: list[int] = []
 
-    def revise(self, history: History) -> None:
+    def revise(self, history: History, now_s: float) -> None:
         """Call this before anything else too."""
         self._site = site = history.site
         self._history = history
         self._reports.save()
         self.cells.revise(site)
-        self._eras = Eras(self._state, history, self.cells)
+        self._eras = Eras(self._state, history, self.cells, now_s)
+        self._unlisted.revise(self._eras.latest.in_use)
         self._reports.revise(site)
         self._valued = np.zeros(self.cells.width, np.int64)
         """By column, the last place at which it had a reading."""
@@ -77,12 +81,15 @@ class Rounds:
         # A wall clock that is set back must not hold up the rounds.
         cells.news_s, self._started_s = min(cells.news_s, now_s), min(self._started_s, now_s)
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
-        late, timely = (list(self._ready(now_s, side, size)) for side in ("<", ">="))
+        past = range(state.uncharted[1] if state.uncharted else 0, state.head or 0)
+        late, timely = (
+            list(self._ready(now_s, each, size)) for each in (past, range(past.stop, sys.maxsize))
+        )
         if late and cells.time_us((state.head or 0) - 2) > now_s * SECOND_US + AHEAD_US:
             # The clock has been set back, and all records would be late until it caught up.
             state.head, state.newest, state.reached = None, 0, late[0].place
             state.newest_us = 0
-            self._eras.begin()
+            self._eras.begin(0)  # Nor do the revisions' times count.
             return True
         if timely and not db.execute("SELECT 1 FROM outbox").fetchone():
             cells.prune()
@@ -109,6 +116,8 @@ class Rounds:
                 " if that is usual, set the logger's clock, or raise late_seconds in site.toml's [feed]"
             )
             self._close(this)
+        for this in timely:
+            self._eras.reach(this)
         for this, decision in zip(timely, self._verdicts(timely), strict=True):
             self._mind_pace(this.place)
             self._mind_absence(this)
@@ -116,7 +125,7 @@ class Rounds:
             self._send(this.place, self._reports.added(this, decision))
             self._close(this)
             self._advance(this.place + 1)
-        rivalled = self._judge_rivals(now_s, size)
+        rivalled = self._judge_rivals(now_s, past.start, size)
         self._mind_silence(now_s)
         if late or timely:
             self._reports.tend()
@@ -125,10 +134,10 @@ class Rounds:
     def _has_news(self, this: OpenRound, changed: NDArray[np.bool_]) -> bool:
         return bool((~np.isnan(self._eras.of(this).steps(this)) & (~this.covered | changed)).any())
 
-    def _judge_rivals(self, now_s: float, size: int) -> bool:
+    def _judge_rivals(self, now_s: float, first: int, size: int) -> bool:
         db, head, wait_s = self._spool.db, self._state.head or 0, min(self._late_s, USUAL_LATE_S[1])
         rivals.settle_lone(db, head - 2, now_s - 2 * self._site.round_seconds - wait_s)
-        due = list(rivals.due(db, head, now_s - wait_s, size))
+        due = list(rivals.due(db, range(first, head), now_s - wait_s, size))
         rounds = [self.cells.load(each.place) for each in due]
         for each, this in zip(due, rounds, strict=True):
             for cell, value in each.values.items():
@@ -137,12 +146,12 @@ class Rounds:
             each.judged(db, verdict_digest(self._send(each.place, decision)))
         return bool(due)
 
-    def _ready(self, now_s: float, side: str, size: int) -> Iterator[OpenRound]:
-        """The first rounds on that side of the head that wait for nothing more."""
+    def _ready(self, now_s: float, places: range, size: int) -> Iterator[OpenRound]:
+        """The first rounds of these places that wait for nothing more."""
         sql = f"SELECT {FIELDS} FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL"
         place = self._state.head
         for row in self._spool.db.execute(
-            f"{sql} AND place {side} ? ORDER BY place LIMIT ?", (place or 0, size)
+            f"{sql} AND place >= ? AND place < ? ORDER BY place LIMIT ?", (places.start, places.stop, size)
         ):
             this = self.cells.opened(*row)
             time_s = self.cells.time_us(this.place) / SECOND_US
@@ -179,6 +188,9 @@ class Rounds:
         this.opened_s = None
         this.covered |= (judged := ~np.isnan(self._eras.of(this).steps(this)))
         this.doubted &= ~judged
+        self._unlisted.keep(
+            this.place, ~(np.isnan(this.cells["value"][:, 0]) | this.covered | self._eras.of(this).in_use)
+        )
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
         sql = "UPDATE rounds SET opened_s = NULL, covered = ?, doubted = ? WHERE place = ?"
         self._spool.db.execute(sql, (packed(this.covered), packed(this.doubted), this.place))

@@ -78,10 +78,19 @@ ALTER TABLE rounds ADD doubted BLOB DEFAULT x'';
 ALTER TABLE pieces ADD boot TEXT DEFAULT '';
 ALTER TABLE pieces ADD uptime_us INTEGER DEFAULT 0;
 """
-_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA
+_FIFTH_SCHEMA: Final = """
+CREATE TABLE unlisted (place INTEGER PRIMARY KEY, sensors BLOB);
+UPDATE pieces SET source = coalesce((
+    SELECT path FROM (SELECT stream, CAST(substr(cursors.source, 2) AS TEXT) AS path FROM cursors) AS own
+    WHERE own.stream = pieces.stream OR instr(pieces.origin, path || '/') = 1 ORDER BY length(path) DESC
+), '') WHERE source = '' AND stream > 0;
+"""
+_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA, _FIFTH_SCHEMA
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
 
+Era = tuple[int, bytes]
+"""The first place of a revision, and its digest."""
 _Kept = TypeVar("_Kept")
 
 
@@ -159,8 +168,11 @@ class FeedState(Struct):
     """The place of the next round."""
     reached: int = 0
     """The furthest that the head has been. A restore takes the head back."""
-    eras: list[tuple[int, bytes]] = []
-    """The first place of each revision, and its digest."""
+    eras: list[Era] = []
+    uncharted: tuple[int, int] | None = None
+    """0.4.0 kept no eras. Until the log has told them: how many rounds are read, and where its own begin."""
+    widened: tuple[int, bytes] = (0, b"")
+    """From this place on, rounds name that revision or a later one, even before its era."""
     newest: int = 0
     """The last place that has a reading."""
     newest_us: int = 0
@@ -172,6 +184,11 @@ class FeedState(Struct):
     """As 0.4.0 left them, by a checksum of the header."""
     habits_until_us: int | None = None
     sessions: list[Session] = []
+
+    @property
+    def question(self) -> tuple[int, int] | None:
+        """The page of the log that it wants."""
+        return self.asks or (self.uncharted and (self.uncharted[0], 0))
 
 
 class FeedSpool:

@@ -42,6 +42,7 @@ class _Record(Struct, frozen=True, array_like=True, tag="revision"):
     effect: list[str] = []
     rules: int | None = None
     """Those by which its tables were read. Up to 0.4.0 it was not saved."""
+    saved_ms: int | None = None
 
 
 def revision_id(number: int) -> str:
@@ -68,6 +69,7 @@ def notes_of(revision: SiteRevision) -> list[tuple[str, bytes]]:
         revision.operator,
         in_pieces(revision.effect),
         TABLE_RULES,
+        revision.saved_ms,
     )
     return [*notes, (revision_id(revision.number), msgspec.msgpack.encode(record))]
 
@@ -96,7 +98,7 @@ def read_revisions(reader: StoreReader, first: int = 0) -> Iterator[SiteRevision
         if record.rules is None and not _follows_a_start(reader, note.number):
             files = files.without_slopes()
         said = record.changes, record.comment, record.scripted, record.operator
-        yield SiteRevision(first, files, *said, file(tuple(record.effect)))
+        yield SiteRevision(first, files, *said, file(tuple(record.effect)), record.saved_ms)
         first += 1
 
 

@@ -42,6 +42,8 @@ class SiteRevision(Struct, frozen=True, array_like=True):
     """Who saved it."""
     effect: bytes = b""
     """What it changed, as `RevisedSite` packs it. If empty, that is worked out from the tables."""
+    saved_ms: int | None = None
+    """When it was proposed, in Unix milliseconds. A feed judges no earlier record by it. 0.4.0 kept none."""
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 import logging
 import threading
+import time
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from typing import Final
@@ -69,7 +70,7 @@ class Revisions:
         revision = structs.replace(history.draft(files, comment), operator=operator)
         if not revision.changes:
             raise UserError(f"nothing differs from revision {base}")
-        return self._save(revision)
+        return self._save(_dated(revision))
 
     def tend(self, horizon: int, folder_as: int | None = None) -> History | None:
         """Propose what is due, and return the history if rounds may be judged under it.
@@ -99,7 +100,7 @@ class Revisions:
             return history.revisions[0]
         if self.saved <= (folder_as or 0):
             self._require_playable()
-            return history.draft(history.folder_files(), AT_A_START)
+            return _dated(history.draft(history.folder_files(), AT_A_START))
         if next(history.unplayed(), horizon) < horizon and not self._faulty_script:
             try:
                 self._require_playable()
@@ -137,12 +138,16 @@ class Revisions:
                     saved = next(read_revisions(self._node.reader, revision.number))
                 except (StoreError, StopIteration):
                     return outcome.set_exception(Unavailable("this station cannot read its log"))
-                if saved == revision:
-                    return outcome.set_result(revision)
+                if saved == structs.replace(revision, saved_ms=saved.saved_ms):
+                    return outcome.set_result(saved)
                 return outcome.set_exception(_conflict(saved))
 
         submit(0)
         return outcome
+
+
+def _dated(revision: SiteRevision) -> SiteRevision:
+    return structs.replace(revision, saved_ms=round(1000 * time.time()))
 
 
 def _conflict(winner: SiteRevision) -> Conflict:
