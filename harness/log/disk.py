@@ -195,6 +195,9 @@ class FakeStore:
     def late_count(self):
         return sum(map(is_late, self._notes()))
 
+    def is_late(self, number):
+        return any(map(is_late, islice(self._notes(), number, number + 1)))
+
     def kept_apart(self):
         return []
 

@@ -41,7 +41,7 @@ def replace(stations, tmp_path, name, accept_loss=False):
     beats = {other: node._beat(index) for other, node in nodes.items()}
 
     def ask(other, request):
-        return nodes[other]._take(index, request, 0).records
+        return nodes[other]._take(index, request, 0)
 
     return prepare_replacement(tmp_path / name, stations.names, beats, accept_loss, ask)
 

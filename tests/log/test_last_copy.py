@@ -7,16 +7,15 @@ from contextlib import closing
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.log import replacements
-from harness.log.replacements import lose, replace
+from harness.log.replacements import goes_on, lose, replace
 from harness.log.stores import IDENTITY, execute, fill
 from harness.log.workload import exact
 from oddspan.errors import UserError
 from oddspan.log import wal
 from oddspan.log.database import FILE, BrokenStoreError
 from oddspan.log.disks import Disks
-from oddspan.log.late import late_body, late_id, verdict_digest
+from oddspan.log.late import late_body, late_id, verdict_digest, verdict_of
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import LogHead, chain_of, is_placeholder
 from oddspan.log.replica import State
@@ -164,30 +163,49 @@ def test_a_row_whose_key_is_damaged_does_not_pass_for_an_absent_one(tmp_path, ke
     assert verify(tmp_path).faults
 
 
-@known_issue("the last station starts empty if the sector that names its log is lost")
-def test_the_last_station_keeps_its_rounds_without_the_sector_that_names_its_log(cluster, tmp_path):
+@pytest.mark.parametrize("lost", ["sector", "page"])
+def test_the_last_station_keeps_its_rounds_without_the_sector_that_names_its_log(cluster, tmp_path, lost):
+    stations, workload = cluster("ab")
+    lose(stations, tmp_path, "b")
+    stations.kill("a")
+    before, disks = contents(tmp_path / "a"), StoreReader(tmp_path / "a").disks()
+    place, page = (tmp_path / "a" / FILE).read_bytes().index(b"identity"), root_of(tmp_path / "a", "meta")
+    for sector in [place - place % 512] if lost == "sector" else range(page, page + PAGE_BYTES, 512):
+        zero(tmp_path / "a" / FILE, sector)
+    stations.start("a")
+    stations.run(2)
+    assert stations.status("a").rounds == len(before[0])
+    assert stations.status("a").identity == stations.identity and StoreReader(tmp_path / "a").disks() == disks
+    replace(stations, tmp_path, "b", accept_loss=True)
+    assert contents(tmp_path / "b") == before and goes_on(stations, workload)
+
+
+def test_a_rebuilt_store_without_its_state_goes_on_with_an_empty_one_only_when_told_to(cluster, tmp_path):
+    """The other station may have saved a round of which this one held only the proposal."""
     stations, _ = cluster("ab")
     lose(stations, tmp_path, "b")
     stations.kill("a")
-    rounds, _ = contents(tmp_path / "a")
-    place = (tmp_path / "a" / FILE).read_bytes().index(b"identity")
-    zero(tmp_path / "a" / FILE, place - place % 512)
+    zero(tmp_path / "a" / FILE, root_of(tmp_path / "a", "meta"))
     stations.start("a")
-    stations.run(2)
-    with symptom():
-        assert stations.status("a").rounds == len(rounds)
+    stations.start("b")
+    stations.run(8)
+    assert not (stations.status("a").serving or stations.status("b").serving)
 
 
-@known_issue("a late verdict that is given up no longer counts, so the later ones move up")
-def test_late_verdicts_keep_their_numbers_when_an_earlier_one_is_given_up(cluster, tmp_path):
+@pytest.mark.parametrize("damaged", [[0], [0, 1], [1, 2], [1]])
+def test_late_verdicts_keep_their_numbers_when_an_earlier_one_is_given_up(cluster, tmp_path, damaged):
     stations, _ = cluster("ab", notes=())
-    for tick in range(1000, 1003):
-        stations.submit("a", late_id(verdict_digest(verdict := exact(tick))), late_body(verdict.encode()))
+    notes = [
+        (late_id(verdict_digest(each)), late_body(each.encode())) for each in map(exact, [997, 998, 999])
+    ]
+    for note in notes[0], ("other", b"kind"), *notes[1:]:
+        stations.submit("a", *note)
     stations.run(2)
     lose(stations, tmp_path, "b")
-    first, _, third = StoreReader(tmp_path / "a").late(0, 9)
-    execute(tmp_path / "a", "UPDATE notes SET body = x'00' WHERE number = ?", first.number)
+    before = StoreReader(tmp_path / "a").late(0, 9)
+    for number in damaged:
+        execute(tmp_path / "a", "UPDATE notes SET body = x'00' WHERE number = ?", number)
     replace(stations, tmp_path, "b", accept_loss=True)
-    found = StoreReader(tmp_path / "b").late(2, 1)
-    with symptom():
-        assert found == [third]
+    for old, new in zip(before, StoreReader(tmp_path / "b").late(0, 9), strict=True):
+        assert verdict_of(new).status == "refused" if old.number in damaged else new == old
+    assert verify(tmp_path / "b").faults == []

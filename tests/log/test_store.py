@@ -208,7 +208,7 @@ def test_damaged_rows_are_repaired_in_place_and_kept(running, tmp_path):
         stations.machines["a"].replica_node.reader.rounds(3, 1)
     stations.run(3, rounds)
     assert all_sound(stations, rounds, tmp_path)
-    assert execute(tmp_path / "a", "SELECT number, body FROM damaged") == [(3, b"\0")]
+    assert execute(tmp_path / "a", "SELECT number, body FROM damaged WHERE chain != 'meta'") == [(3, b"\0")]
     assert not list(tmp_path.glob("*/damaged-*"))
 
 

@@ -9,7 +9,6 @@ from collections.abc import Callable
 
 from oddspan.errors import UserError
 from oddspan.log.messages import Chunk, ClockSample, Fetch, Heartbeat, Message, RepairReply, RepairRequest
-from oddspan.log.record import LogRecord
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Endpoint, Handler
 
@@ -49,12 +48,12 @@ class Survivors:
             " start it with an empty folder first"
         )
 
-    def ask(self, peer: str, request: Fetch | RepairRequest) -> tuple[LogRecord, ...]:
+    def ask(self, peer: str, request: Fetch | RepairRequest) -> Chunk | RepairReply:
         """Each request is sent once, so an answer cannot be that of an earlier one."""
         self._runner.get_loop().call_soon(self._endpoint.send, peer, request)
         if not self._waited(lambda: peer in self._answers):
             raise UserError(f"{peer} stopped answering: repeat this, and it goes on with its copy")
-        return self._answers.pop(peer).records
+        return self._answers.pop(peer)
 
     def close(self) -> None:
         self._runner.run(self._endpoint.close())

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from oddspan.log.decision import Decision, Explanation
-from oddspan.log.record import Note
+from oddspan.log.record import SEAL_BYTES, Note
 
 LATE: Final = "late-"
 _DIGEST_VERSION: Final = 6
@@ -49,6 +49,12 @@ def late_id(digest: bytes) -> str:
 
 def late_body(encoded_decision: bytes) -> bytes:
     return msgspec.msgpack.encode(_Late(encoded_decision))
+
+
+def unsealed_late_body(encoded_decision: bytes) -> bytes:
+    """For a placeholder, whose seal completes a further field. Every release reads past that."""
+    fields = *msgspec.to_builtins(_Late(encoded_decision), builtin_types=[bytes]), bytes(SEAL_BYTES)
+    return msgspec.msgpack.encode(fields)[:-SEAL_BYTES]
 
 
 def is_late(note: Note) -> bool:

@@ -144,6 +144,8 @@ class RepairRequest(Struct, frozen=True, array_like=True, tag="mend"):
 class RepairReply(Struct, frozen=True, array_like=True, tag="patch"):
     log: str
     records: tuple[LogRecord, ...]
+    late: bool = False
+    """The note that was asked for is damaged here too, but is known to be a late verdict."""
 
 
 class ClockSample(Struct, frozen=True, array_like=True, tag="clock"):

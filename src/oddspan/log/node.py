@@ -381,7 +381,7 @@ class ReplicaNode:
         elif isinstance(message, Fetch):
             return Chunk(identity.log, message.after, repair.transfer.chunk(message.after))
         elif isinstance(message, RepairRequest):
-            return RepairReply(identity.log, repair.transfer.patch(message))
+            return repair.transfer.patch(identity.log, message)
         elif message.log != identity.log:
             pass
         elif isinstance(message, RepairReply):

@@ -141,6 +141,11 @@ class StoreReader:
         with self._connection() as db:
             return int(db.execute(f"SELECT count(*) {_LATE_NOTES}").fetchone()[0])
 
+    def is_late(self, number: int) -> bool:
+        """By the index of the notes, which outlasts damage to the note itself."""
+        with self._connection() as db:
+            return bool(db.execute(f"SELECT 1 {_LATE_NOTES} AND number = ?", (number,)).fetchall())
+
     def kept_apart(self) -> list[Draft]:
         """The late verdicts that an earlier release kept outside the log."""
         with self._connection() as db:

@@ -27,7 +27,16 @@ from oddspan.log.record import (
     is_placeholder,
 )
 from oddspan.log.replica import State
-from oddspan.log.schema import TABLES, VERSION, create, note_gaps, replace_record, set_head, set_meta
+from oddspan.log.schema import (
+    TABLES,
+    VERSION,
+    create,
+    keep_spare_rows,
+    note_gaps,
+    replace_record,
+    set_head,
+    set_meta,
+)
 from oddspan.log.wal import PAGE_BYTES
 
 
@@ -54,6 +63,7 @@ def rebuild(broken: Path, target: Path, is_current: bool) -> list[Span] | None:
         set_head(db, head.identity, head.state)
         set_meta(db, "disks", head.disks)
         set_meta(db, "unfinished", head.unfinished)
+        keep_spare_rows(db)
         placeholders: dict[tuple[str, int], LogRecord] = {}
         for record in _sound_records(broken):
             if record.number < saved.length(chain := chain_of(record)):
@@ -87,22 +97,43 @@ def _stored_head(path: Path) -> _Head | None:
 def _found_head(path: Path) -> _Head | None:
     """As a backup would have it."""
     found: dict[str, list[bytes]] = {}
-    for name, value, digest in pages.meta_rows(path):
+    for name, value, digest in *_spare_rows(path), *pages.meta_rows(path):
         if digest == digest_of(key := name.decode(errors="replace"), value):
             found.setdefault(key, []).append(value)
     decode = msgspec.msgpack.decode
-    if (
-        not found.keys() >= {"version", "identity", "saved", "disks"}
-        or decode(found["version"][-1]) != VERSION
-    ):
+    if not found.keys() >= {"version", "identity", "disks"} or decode(found["version"][-1]) != VERSION:
         return None
-    saved = max((decode(each, type=LogHead) for each in found["saved"]), key=lambda each: each.size)
+    if (identity := decode(found["identity"][-1], type=Identity | None)) is None:
+        return None
+    tips = [decode(each, type=LogHead) for each in found.get("saved", ())]
+    tips += _tip_of_records(path, LogHead.origin(identity))
+    if (saved := max(tips, key=lambda each: each.size, default=None)) is None:
+        return None
     return _Head(
-        decode(found["identity"][-1], type=Identity | None),
-        State(saved=saved, lost=True),
+        identity,
+        # Stations that know of no term take the log for a new one, in which nothing can have been lost.
+        State(term=min(saved.size, 1), saved=saved, lost=True),
         decode(found["disks"][-1], type=Disks),
         "unfinished" in found and decode(found["unfinished"][-1], type=bool),
     )
+
+
+def _spare_rows(path: Path) -> Iterator[list[bytes]]:
+    for _, columns in pages.rows(path, lambda row: len(row[1]) == 4, superseded=True):
+        match columns:
+            case _, name, digest, value:
+                yield [name, value, digest]
+
+
+def _tip_of_records(path: Path, tip: LogHead) -> list[LogHead]:
+    """After the last round and the last note, unless one of the two chains is known to go on."""
+    rounds_before = 0
+    for record in _sound_records(path):
+        if record.number + 1 >= tip.length(chain_of(record)):
+            tip = tip.after((record,))
+            rounds_before = record.rounds_before if isinstance(record, Note) else rounds_before
+    goes_on = rounds_before > tip.rounds or len(_indexed_notes(path)) > tip.notes
+    return [] if goes_on else [tip]
 
 
 def _sound_records(path: Path) -> Iterator[LogRecord]:

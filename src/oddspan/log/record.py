@@ -19,9 +19,9 @@ from msgspec import Meta, Struct, structs
 
 MAX_NOTE_BYTES: Final = 1 << 20
 LOST_NOTE: Final = "lost-"
-"""The id of a note's placeholder is this and its number, so nothing tells what kind of note it was."""
+"""The id of a note's placeholder is this and its number, unless that note was a late verdict."""
 _SEAL: Final = b"placeholder"
-_SEAL_BYTES: Final = len(_SEAL) + 32
+SEAL_BYTES: Final = len(_SEAL) + 32
 ANOTHER_SITE: Final = (
     "holds the log of another site: the roster, the queries or the length of a round differ. A log of an"
     " earlier release must first be started with the site that it was made for, and can then be revised"
@@ -127,9 +127,9 @@ def placeholder(record: LogRecord, digest: bytes) -> LogRecord:
 
 def is_placeholder(record: LogRecord) -> bool:
     # A damaged row may hold anything.
-    if not (isinstance(record.body, bytes) and record.body.startswith(_SEAL, -_SEAL_BYTES)):
+    if not (isinstance(record.body, bytes) and record.body.startswith(_SEAL, -SEAL_BYTES)):
         return False
-    return record == placeholder(structs.replace(record, body=record.body[:-_SEAL_BYTES]), record.digest)
+    return record == placeholder(structs.replace(record, body=record.body[:-SEAL_BYTES]), record.digest)
 
 
 def chain_of(record: LogRecord) -> Chain:

@@ -13,15 +13,27 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.log.decision import Decision, refused, time_of
-from oddspan.log.messages import Fetch, RepairRequest
-from oddspan.log.record import LOST_NOTE, Chain, Identity, LogHead, LogRecord, Note, RoundRecord, placeholder
+from oddspan.log.late import late_id, unsealed_late_body
+from oddspan.log.messages import Chunk, Fetch, RepairReply, RepairRequest
+from oddspan.log.record import (
+    LOST_NOTE,
+    Chain,
+    Identity,
+    LogHead,
+    LogRecord,
+    Note,
+    RoundRecord,
+    digest_of,
+    placeholder,
+)
 from oddspan.log.replica import State
 from oddspan.log.store import Store, Write
 
 LOST: Final = "every copy of this round was damaged"
+LOST_LATE: Final = "every copy of this late verdict was damaged, so its time and its tick are not its own"
 
-Ask = Callable[[str, Fetch | RepairRequest], tuple[LogRecord, ...]]
-"""The records with which a survivor answers."""
+Ask = Callable[[str, Fetch | RepairRequest], Chunk | RepairReply]
+"""A survivor's answer."""
 
 
 class Salvage:
@@ -76,10 +88,21 @@ class Salvage:
             while chain == "round" and (due := self._due_note()):
                 self._keep((due,))
             tip = self.state.saved
-            record = tip.next_round(body) if chain == "round" else tip.next_note(f"{LOST_NOTE}{number}", body)
+            record = tip.next_round(body) if chain == "round" else self._lost_note(tip)
             digest = joint if number == numbers[-1] else record.digest
             self._keep((placeholder(record, digest),), unfinished=True)
         self.gaps.append((chain, numbers))
+
+    def _lost_note(self, tip: LogHead) -> Note:
+        """A refusal like the round before takes a late verdict's place, so later ones keep their numbers."""
+        replies = (self._ask(name, RepairRequest("note", tip.notes)) for name in self._names)
+        if not any(isinstance(reply, RepairReply) and reply.late for reply in replies):
+            return tip.next_note(f"{LOST_NOTE}{tip.notes}", b"")
+        refusal = refused(0, LOST_LATE)
+        for entry in self._store.rounds(tip.rounds - 1, 1):
+            last = Decision.decode(entry.body, explained=False)
+            refusal = structs.replace(refusal, round=last.tick, clock=last.clock, time_ms=last.time_ms)
+        return tip.next_note(late_id(digest_of(LOST_NOTE, tip.notes)), unsealed_late_body(refusal.encode()))
 
     def _due_note(self) -> Note | None:
         tip = self.state.saved
@@ -108,7 +131,7 @@ class Salvage:
         return records[0] if records else None
 
     def _first(self, request: Fetch | RepairRequest) -> tuple[LogRecord, ...]:
-        return next(filter(None, (self._ask(name, request) for name in self._names)), ())
+        return next(filter(None, (self._ask(name, request).records for name in self._names)), ())
 
     def _keep(self, records: tuple[LogRecord, ...], unfinished: bool | None = None) -> None:
         tip, proposal = self.state.saved, self.state.proposal

@@ -45,6 +45,8 @@ TABLES: Final[dict[Chain, tuple[str, Callable[..., LogRecord]]]] = {
     "note": ("notes", Note),
 }
 _ROWS_AT_ONCE: Final = 128
+_SPARE: Final = "meta"
+"""In `damaged`, this chain has the spare rows. A further table would make the file one of another format."""
 QUEUED: Final = "queued"
 _NUMBERED: Final = "pending"
 """These two go into a draft's digest. An earlier release stored its round, its merit and its body."""
@@ -108,6 +110,16 @@ def set_head(db: sqlite3.Connection, identity: Identity | None, state: State) ->
     set_meta(db, "state", state)
     # Readers need only this of the state, whose proposal can be large.
     set_meta(db, "saved", state.saved)
+
+
+def keep_spare_rows(db: sqlite3.Connection) -> None:
+    """Copies, on another page, of the rows that the records cannot give back."""
+    db.execute("DELETE FROM damaged WHERE chain = ?", (_SPARE,))
+    db.execute(
+        "INSERT INTO damaged SELECT ?, NULL, key, digest, value FROM meta"
+        " WHERE key IN ('version', 'identity', 'disks', 'unfinished')",
+        (_SPARE,),
+    )
 
 
 def holds_draft(value: bytes, digest: bytes) -> bool:

@@ -52,6 +52,7 @@ from oddspan.log.schema import (
     holds_draft,
     insert_records,
     keep_apart,
+    keep_spare_rows,
     mend_record,
     note_gaps,
     read_head,
@@ -126,6 +127,8 @@ class Store(StoreReader):
     _confirmed: Write = Write(None, State())
     _voted: Write = Write(None, State())
     """The last that it confirmed while it had not lost data. Anything since was a mere copy."""
+    _spared: tuple[Identity | None, Disks | None] | None = None
+    """What its spare rows hold, if it has written them since it was opened."""
     _suspect = False
     """Something else has written to its files."""
     _peeked: tuple[Identity | None, State] | None = None
@@ -171,7 +174,7 @@ class Store(StoreReader):
             if (identity, state) != found:
                 with self._transaction():
                     set_head(db, identity, state)
-            self._peeked = None
+            self._peeked = self._spared = None
             self._left, self._confirmed, self._suspect = (
                 FileIdentity(self.path),
                 Write(identity, state),
@@ -263,6 +266,8 @@ class Store(StoreReader):
                 set_meta(db, "disks", write.disks)
             if write.unfinished is not None:
                 set_meta(db, "unfinished", write.unfinished)
+            if write.unfinished is not None or (write.identity, write.disks) != self._spared:
+                keep_spare_rows(db)
             for draft in write.drafts:
                 value = msgspec.msgpack.encode(draft)
                 row = draft.position, value, digest_of(QUEUED, value)
@@ -277,6 +282,7 @@ class Store(StoreReader):
                 replace_record(db, record)
             if changed := [*changed, *write.originals, *filter(is_placeholder, write.records)]:
                 note_gaps(db, changed)
+        self._spared = write.identity, write.disks
 
     def check_small_tables(self) -> None:
         """Raises BrokenStoreError for a flaw where no digest shows it: in the order of rows, or an index."""

@@ -15,7 +15,7 @@ from itertools import islice
 from typing import Final
 
 from oddspan.log.database import BrokenStoreError, DamagedRecordError, StoreError
-from oddspan.log.messages import CHUNK_RECORDS, Fetch, Heartbeat, Message, RepairRequest, bounded
+from oddspan.log.messages import CHUNK_RECORDS, Fetch, Heartbeat, Message, RepairReply, RepairRequest, bounded
 from oddspan.log.reader import Span
 from oddspan.log.record import Chain, LogHead, LogRecord, Note, RoundRecord, chain_of
 from oddspan.log.replica import Role
@@ -86,8 +86,12 @@ class Transfer:
 
         return self._sound(read)
 
-    def patch(self, mend: RepairRequest) -> tuple[LogRecord, ...]:
-        return self._sound(lambda: bounded(self._store.records(mend.chain, mend.first, PATCH_RECORDS)))
+    def patch(self, log: str, mend: RepairRequest) -> RepairReply:
+        records = self._sound(lambda: bounded(self._store.records(mend.chain, mend.first, PATCH_RECORDS)))
+        late = False
+        with self.noting_faults():
+            late = not records and mend.chain == "note" and self._store.is_late(mend.first)
+        return RepairReply(log, records, late)
 
     @property
     def wants_patches(self) -> bool:
