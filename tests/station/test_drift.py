@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.log.stations import statuses
 from harness.log.wired import wired
 from harness.sites import random_site
@@ -69,9 +68,9 @@ def test_a_gateway_whose_steady_clock_leaps_makes_up_no_round(tmp_path, gateways
         assert max(map(abs, cluster.misdated_s())) <= 2
 
 
-@known_issue("a station that has just started knows nothing of how far the gateways' clock can be")
-def test_a_gateway_s_clock_that_leaps_while_every_station_is_down_makes_up_no_round(tmp_path):
-    with wired(tmp_path, 1, 2) as cluster:
+@pytest.mark.parametrize("gateways", [1, 3])
+def test_a_gateway_s_clock_that_leaps_while_every_station_is_down_makes_up_no_round(tmp_path, gateways):
+    with wired(tmp_path, gateways, 2) as cluster:
         cluster.run(11)
         cluster.stations.kill(*"abc")
         cluster.gains_s[0] = 150
@@ -79,5 +78,17 @@ def test_a_gateway_s_clock_that_leaps_while_every_station_is_down_makes_up_no_ro
         cluster.stations.heal()
         cluster.run(20)
         assert statuses(cluster.stations)[-6:] == ["complete"] * 6
-        with symptom():
-            assert len(cluster.stations.rounds) <= cluster.stations.now_s / 2 + 1
+        assert len(cluster.stations.rounds) <= cluster.stations.now_s / 2 + 1
+
+
+@pytest.mark.parametrize("slow", [[0], "abc"])
+def test_a_slow_wall_clock_hides_no_round_that_passed_while_every_station_was_down(tmp_path, slow):
+    with wired(tmp_path, 1, 2) as cluster:
+        cluster.run(11)
+        cluster.stations.kill(*"abc")
+        cluster.errors_s = dict.fromkeys(slow, -50)
+        cluster.run(60)
+        cluster.stations.heal()
+        cluster.run(10)
+        assert len({each.clock for each in cluster.stations.decisions()}) == 1
+        assert len(cluster.stations.rounds) >= cluster.stations.now_s / 2 - 3

@@ -25,6 +25,7 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import DecodeError
+from oddspan.log.calendar import SLEW_MS
 from oddspan.log.decision import Decision
 from oddspan.net.config import MAX_SPEED, Cluster
 from oddspan.net.transport import beats_of, stretch
@@ -243,11 +244,12 @@ class Clock:
             self._peers.discount(peer)
         if outran or self._has_gone_back(report):
             self._change_to(FIRST_CLOCK, era)
-        if self.term is not None and self._has_leapt(report, now_s):
-            self._forsaken = self.id
-            for each in [*self._peers.running]:
+        unheard = peer not in self._peers.running and self._has_leapt_unheard(report, era)
+        if self.term is not None and (unheard or self._has_leapt(report, now_s)):
+            self._forsaken = report.clock_id
+            for each in [*self._peers.running] if report.clock_id == self.id else ():
                 self._peers.set_ready(each, 0)
-        if not report.running or report.clock_id == self._forsaken:
+        if unheard or not report.running or report.clock_id == self._forsaken:
             self._peers.set_ready(peer, report.slot)
         elif peer in self._peers.apart or not self._fits(peer, report, self.round_slots):
             self._peers.set_apart(peer, Arrival(report, now_s))
@@ -265,8 +267,19 @@ class Clock:
         if self._reached is None or not report.running or report.clock_id != self.id:
             return False
         slot, since_s = self._reached
-        passed_s = (now_s - since_s) * (1 + MOST_DRIFT) + REPORT_S
-        return report.slot > slot + passed_s * SLOTS_PER_SECOND + self.round_slots
+        return report.slot - slot > self._most_slots(now_s - since_s)
+
+    def _has_leapt_unheard(self, report: GatewayToStation, era: Era) -> bool:
+        """Since the last saved round, by both ends' wall clocks. So one that is slow hides no round."""
+        if not (self._live and report.running and report.began and era.last):
+            return False
+        (clock_id, tick), time_ms = era.last
+        passed_s = max(era.wall_s, sum(report.began) / 1000) - time_ms / 1000
+        most = self._most_slots(passed_s + SLEW_MS / 1000)
+        return clock_id == report.clock_id and passed_s >= 0 and report.slot - tick * self.round_slots > most
+
+    def _most_slots(self, passed_s: float) -> float:
+        return (passed_s * (1 + MOST_DRIFT) + REPORT_S) * SLOTS_PER_SECOND + self.round_slots
 
     def _has_gone_back(self, report: GatewayToStation) -> bool:
         """Whether another station has started the hosts anew, in rounds that this one had only overheard."""

@@ -108,6 +108,7 @@ class DeskThread(Worker):
                 lost=status.lost,
                 last_loss=status.last_loss,
                 earlier_losses=status.earlier_losses,
+                wall_s=wall_s(),
             )
         self.desk.era = self.desk.era._replace(saving=bool(status.pair) and current)
         if duty and self._pair.busy_s > LEASE_S:

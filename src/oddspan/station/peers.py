@@ -38,6 +38,8 @@ class Era(NamedTuple):
     """This station's copy is from a backup, with which the log may be about to begin again."""
     last_loss: int = 0
     earlier_losses: tuple[int, ...] = ()
+    wall_s: float = math.inf
+    """By this station's clock."""
 
 
 class Arrival(NamedTuple):
