@@ -8,7 +8,7 @@ import numpy as np
 
 from oddspan.detect.exact import distances, verdict
 from oddspan.detect.query import ChannelQuery
-from oddspan.log.decision import members
+from oddspan.log.decision import members, ranges
 from oddspan.log.values import values_of
 from oddspan.mesh.gateway.shifts import GatewayFlash
 from oddspan.sim.installer import Installer
@@ -102,7 +102,13 @@ def check(site, decision):
         assert all(gap in (None, gaps.get(s)) for s, _, gap in saved if site.channel_of[s] == index)
         got = [[entry[:3] for entry in part] for part in said[1:3]]
         wanted = [[(chosen[row], value, gap) for row, value, gap, _ in part] for part in truth[1:3]]
-        beyond = verdict(steps[chosen], query, chosen).beyond if channel.limits else ()
+        beyond = tuple(
+            each._replace(
+                sensors=ranges(chosen[list(members(each.sensors))].tolist()),
+                furthest=[(int(chosen[row]), value) for row, value in each.furthest],
+            )
+            for each in truth.beyond
+        )
         if decision.status == "incomplete":
             assert _breached(said.beyond) <= _breached(beyond)
             assert set(got[0]) <= set(wanted[0])

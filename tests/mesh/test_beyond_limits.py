@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
-from harness.scenes import event, played
+from harness.scenes import check, event, played, unreached
 from harness.sites import edit_site, random_site
 from oddspan.log.decision import members
 from oddspan.sim.local import play
@@ -43,12 +42,28 @@ def test_a_few_a_large_group_and_a_whole_channel_beyond_a_limit_are_named_as_sen
     assert counts[10] == [("high", decisions[10].covered - 1), ("high", 1)]
 
 
-@known_issue("relays keep the furthest readings by sensor number, and are not told of a new order of rows")
-def test_ties_among_the_furthest_go_by_the_rows_of_the_revision(tmp_path):
-    readings, channels = [[1000] * 10 + [0] * 22] * 12, {"strain": {"k": 12, "top": 8, "high": 500}}
-    random_site(tmp_path, "disc", 32, readings=readings, channels=channels)
+TIES = {
+    "a few at the end of their scale": [1000] * 10 + [0] * 22,
+    "a whole channel": [1000] * 300,
+    "many ties behind many that do not tie": [1000] * 100 + [600 + row for row in range(180)] + [0] * 20,
+    "at both limits": [1001] * 3 + [1000] * 12 + [-1000] * 12 + [*range(200)],
+    "none": [*range(800, 600, -1)],
+}
+
+
+@pytest.mark.parametrize("query", [{"k": 12, "top": 8}, {}], ids=["with a top list", "with only limits"])
+@pytest.mark.parametrize("ties", TIES)
+def test_ties_among_the_furthest_go_by_the_rows_of_the_revision(tmp_path, ties, query):
+    channels = {"strain": query | {"low": -500, "high": 500, "high_high": 550}}
+    random_site(tmp_path, "disc", len(TIES[ties]), readings=[TIES[ties]] * 10, channels=channels)
     edit_site(tmp_path, tmp_path / "revisions/5", sensors=lambda rows: rows[::-1])
-    (verdict,) = play(load_site(tmp_path)).decisions[-1].channels
-    assert [each.sensor for each in verdict.top] == [*range(9, 1, -1)]
-    with symptom():
-        assert [sensor for sensor, _ in verdict.beyond[0].furthest] == [*range(9, 1, -1)]
+    result = play(load_site(tmp_path))
+    for decision in (decisions := result.decisions):
+        check(result.history.sites[decision.revision], decision)
+    assert {each.status for each in decisions[5:]} <= {"complete", "partial"} and decisions[-1].revision == 1
+    readings = [
+        (sensor, value) for sensor, value in enumerate(TIES[ties]) if sensor not in unreached(decisions[-1])
+    ]
+    assert (
+        decisions[-1].channels[0].beyond[-1].furthest == sorted(readings, key=lambda each: each[::-1])[:-9:-1]
+    )

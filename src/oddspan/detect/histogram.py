@@ -40,7 +40,7 @@ class ChannelHistogram:
     """Within these spans, every sensor up to this number has been named."""
     queries: int = 0
     watched: dict[int, int] = field(default_factory=dict)
-    """The readings of watched sensors. No verdict rests on them."""
+    """The readings of watched sensors. No distance rests on them."""
     order: Ints | None = None
     """Each sensor's place in the roster, unless that is its number. Relays know only the numbers."""
 

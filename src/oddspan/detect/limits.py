@@ -14,7 +14,7 @@ from itertools import chain
 from typing import Final, Literal, NamedTuple, get_args
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
@@ -49,6 +49,8 @@ Limits = tuple[Limit, ...]
 """In the order of LIMIT_NAMES."""
 Reading = tuple[int, int]
 """A sensor and its value."""
+Order = NDArray[np.int64]
+"""Each sensor's place in the roster."""
 
 
 class Excess(NamedTuple):
@@ -56,7 +58,7 @@ class Excess(NamedTuple):
 
     readings: int
     furthest: list[Reading]
-    """The furthest first, and equal values by rising sensor."""
+    """The furthest first, and equal values by rising sensor, as relays do not know the roster's order."""
     sensors: list[int] | None
     """None once a link has had too many to carry."""
 
@@ -70,11 +72,11 @@ class StepBreach(NamedTuple):
     furthest: list[Reading]
 
 
-def excess_of(limit: Limit, readings: Iterable[Reading]) -> Excess:
+def excess_of(limit: Limit, readings: Iterable[Reading], order: Order | None = None) -> Excess:
     sign = limit.sign
     bound = limit.steps * sign
     beyond = [reading for reading in readings if reading[1] * sign > bound]
-    return Excess(len(beyond), _furthest(limit, beyond), [sensor for sensor, _ in beyond])
+    return Excess(len(beyond), _furthest(limit, beyond, order), [sensor for sensor, _ in beyond])
 
 
 def merge_excesses(limit: Limit, parts: Sequence[Excess]) -> Excess:
@@ -86,9 +88,9 @@ def merge_excesses(limit: Limit, parts: Sequence[Excess]) -> Excess:
     )
 
 
-def _furthest(limit: Limit, readings: list[Reading]) -> list[Reading]:
-    sign = limit.sign
-    return nsmallest(FURTHEST, readings, key=lambda reading: (-sign * reading[1], reading[0]))
+def _furthest(limit: Limit, readings: list[Reading], order: Order | None = None) -> list[Reading]:
+    sign, place = limit.sign, range(_WORD) if order is None else order
+    return nsmallest(FURTHEST, readings, key=lambda reading: (-sign * reading[1], place[reading[0]]))
 
 
 def breach_of(limit: Limit, excess: Excess, sensors: ArrayLike) -> StepBreach:
