@@ -124,6 +124,19 @@ def test_with_every_station_down_the_page_says_so_and_then_recovers(cluster, vis
     expect(page.locator("#banners")).to_be_empty()
 
 
+def test_answers_that_are_marked_as_stale_get_a_banner_until_fresh_ones_have_come(cluster, visit):
+    """The station still believes that it has a pair."""
+
+    async def unanswered():
+        raise TimeoutError
+
+    cluster.backends[0].most_saved = unanswered
+    page = visit(cluster.urls[0])
+    expect(page.locator("#banners")).to_contain_text("Stale. This station could not catch up")
+    del cluster.backends[0].most_saved
+    expect(page.locator("#banners")).to_be_empty()
+
+
 def test_pending_rounds_are_shown_apart_until_they_are_saved(cluster, visit):
     page = visit(cluster.urls[0])
     cluster.saving, cluster.pending = False, [decide(cluster.site, 3, [3, 17])]

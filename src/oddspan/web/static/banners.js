@@ -7,9 +7,10 @@ import { count, moment, plural, sentence } from "./format.js";
 
 const names = (things) => things.map(({ name }) => name).join(", ");
 
-function aboutCluster({ stations: { status }, stale, site, newest, pending }) {
+function aboutCluster({ stations: { status }, stale, behind, site, newest, pending }) {
   const shown = newest && ` The page stops at round ${newest.round}, ${moment(newest.time)}.`;
   if (stale) return banner("warning", ...stale, pending && " They are listed under Pending.", shown);
+  if (behind) return banner("warning", "Stale.", "This station could not catch up with the others, so the page may lack new alarms and actions.");
   if (status === undefined) return banner("plain", "Connecting.");
   if (status.last_saved === null) return banner("plain", "Waiting for the first round.");
   return newest && site ? null : banner("plain", "Loading.");

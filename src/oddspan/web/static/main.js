@@ -36,6 +36,7 @@ const MOST_PENDING = 240;
 
 let renderDue = false;
 let pressing = false;
+let behind = false;
 let roster, elevation, scene, suggestion;
 
 const stations = new Stations(changed);
@@ -66,6 +67,7 @@ function want(what, path, version) {
   if (!resources.has(what)) resources.set(what, new Resource(stations, changed));
   const answer = resources.get(what).get(path, version);
   if (answer.error) failures.set(what, answer.error);
+  behind ||= answer.stale;
   return answer;
 }
 
@@ -238,6 +240,7 @@ function renderSite(site, chosen, stale) {
 
 function render() {
   failures.clear();
+  behind = false;
   const chosen = address();
   const asking = stations.status || roster;
   const site = asking ? want("the site", "/api/site", stream.newest?.revision ?? 0).value : undefined;
@@ -250,7 +253,7 @@ function render() {
   showStations(stations);
   if (stations.status) showCaller(want("your role", "/api/me", `${token()} ${stations.status.notes}`).value);
   else if (stations.current.locked) showCaller(undefined, true);
-  showBanners({ ...shown, stations, site: roster?.site ?? site, failures, stale, round: chosen.round, newest: stream.newest });
+  showBanners({ ...shown, stations, site: roster?.site ?? site, failures, stale, behind, round: chosen.round, newest: stream.newest });
   if (roster) openAtLink(shown.loaded);
 }
 

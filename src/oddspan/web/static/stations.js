@@ -86,10 +86,16 @@ export class Stations {
    * is marked `inDoubt` once a try has ended without a verdict, since any station may yet save that one.
    */
   async ask(path, post) {
+    return (await this.answer(path, post)).value;
+  }
+
+  /** That answer as `value`, and whether it is `stale`: the station may lack what the others have saved. */
+  async answer(path, post) {
     for (let attempt = 1; ; attempt++) {
       const station = this.current;
       try {
-        return await (await this.open(path, AbortSignal.timeout(REQUEST_PATIENCE_MS), post)).json();
+        const response = await this.open(path, AbortSignal.timeout(REQUEST_PATIENCE_MS), post);
+        return { value: await response.json(), stale: response.headers.has("Oddspan-Stale") };
       } catch (error) {
         if (isFinal(error)) throw error;
         if (post) post.inDoubt = true;
