@@ -139,3 +139,25 @@ def test_an_alarm_whose_events_and_action_are_given_up_rises_again_from_its_soun
     index = save_findings(log)
     assert [(each.id, each.state) for each in index.open_alarms()] == [("outlier-7-2", "new")]
     assert changes(indexed(log)) == changes(index)
+
+
+@pytest.mark.parametrize("rounds", [None, 40])
+def test_an_alarm_is_listed_though_the_action_that_its_later_events_name_is_given_up(tmp_path, rounds):
+    log = Log(small_site(tmp_path))
+    log.save(outliers=[7], times=3)
+    save_findings(log)
+    first = log.tip.notes
+    log.save_note(encode_note(Act(b"1", ("outlier-7-2",), "day shift", "", rounds=rounds)))
+    save_findings(log)
+    lost = range(first, log.tip.notes)
+    log.save(times=12)
+    (before,) = save_findings(log).listed(None, 0, 9)
+    for number in lost:
+        give_up_note(log, number)
+    (after,) = save_findings(log).listed(None, 0, 9)
+    was, action = (each.shelved or each.acknowledged for each in (before, after))
+    assert (after.alarm.state, action.change, action.shelf) == (before.alarm.state, was.change, was.shelf)
+    assert action.operator == "" and "given up" in action.comment
+    log.save(times=40)
+    index = save_findings(log)
+    assert len(index.listed(None, 0, 9)) == 1 and changes(indexed(log)) == changes(index)

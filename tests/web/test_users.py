@@ -183,6 +183,25 @@ def test_a_note_that_was_given_up_brings_no_revoked_token_back(cluster, lost, st
     assert ask(cluster.urls[0], "me", add(cluster, "Eve", "viewer")).status_code == 200
 
 
+def test_users_can_be_revoked_after_a_backup_has_brought_back_lists_that_were_given_up(cluster):
+    old = [add(cluster, name, "viewer") for name in ("Ann", "Bob", "Cy")]
+    cluster.close()
+    lost = [each for each in cluster.notes if each.id in ("users-2", "users-3")]
+    for note in lost:
+        gap = structs.replace(note, body=b"", id=f"lost-{note.number}")
+        cluster.notes[note.number] = placeholder(gap, note.digest)
+    cluster.start(0)
+    new = add(cluster, "Bob", "administrator")
+    cluster.close()
+    for note in lost:
+        cluster.notes[note.number] = note
+    cluster.start(0)
+    assert ask(cluster.urls[0], "me", new).status_code == 200
+    assert ask(cluster.urls[0], "users/revoke", TOKEN, {"name": "Bob"}).status_code == 200
+    assert {ask(cluster.urls[0], "me", each).status_code for each in (*old, new)} == {401}
+    assert ask(cluster.urls[0], "me", add(cluster, "Cy", "viewer")).status_code == 200
+
+
 @pytest.mark.parametrize("before", [0, 1, 2])
 def test_of_the_users_that_0_4_0_saved_only_those_from_before_a_loss_lapse(cluster, before):
     cluster.close()

@@ -6,12 +6,12 @@ from typing import Final
 import msgspec
 from msgspec import Struct, field
 
-from oddspan.alarms.events import StoredAlarm
+from oddspan.alarms.events import StoredAction, StoredAlarm
 from oddspan.alarms.findings import Finding, Findings, FindingsPart, LogPosition, Started, decoded
 from oddspan.alarms.notes import Delivered
 from oddspan.alarms.runs import blocks_tiling
 from oddspan.alarms.works import works_name
-from oddspan.api.models import AlarmState
+from oddspan.api.models import ActionKind, AlarmState
 from oddspan.log.decision import Ranges
 from oddspan.log.record import Note
 
@@ -44,6 +44,7 @@ CREATE TABLE members (block INTEGER, alarm TEXT, PRIMARY KEY (block, alarm)) WIT
 _EARLIEST_US: Final = 1_577_836_800_000_000
 """The start of 2020. A clock that was never set counts from 1970 or 2000."""
 _SLOW: Final = 0
+_LOST: Final = "this action was given up as damaged, so its operator and its time are not known"
 _Entry = Findings | FindingsPart | Delivered | Started
 _ENTRY: Final[msgspec.msgpack.Decoder[_Entry]] = msgspec.msgpack.Decoder(_Entry)
 _FINDING: Final = msgspec.msgpack.Decoder(Finding)
@@ -79,6 +80,8 @@ class FindingTables:
         self._filed = filed
         self._events: list[tuple[object, ...]] = []
         self._acts: list[tuple[object, ...]] = []
+        self._named: dict[int, bytes] = {}
+        """For each action that an alarm names, what stands for it if it was given up with its finding."""
         self._alarms: dict[str, StoredAlarm] = {}
         self._members: list[tuple[str, Ranges]] = []
 
@@ -121,7 +124,8 @@ class FindingTables:
         """An alarm that has changed several times since the last commit is written once."""
         db, alarms = self._db, self._alarms
         db.executemany("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", self._events)
-        db.executemany("INSERT INTO acts VALUES (?, ?, ?, ?, ?)", self._acts)
+        db.executemany("REPLACE INTO acts VALUES (?, ?, ?, ?, ?)", self._acts)
+        db.executemany("INSERT OR IGNORE INTO acts (note, deed) VALUES (?, ?)", self._named.items())
         db.executemany("REPLACE INTO alarms VALUES (?, ?, ?, ?, ?, ?, ?)", map(_row, alarms, alarms.values()))
         self._members += ((name, alarm.last_rise.sensors) for name, alarm in alarms.items())
         db.executemany(
@@ -134,7 +138,7 @@ class FindingTables:
             ),
         )
         db.commit()
-        self._events, self._acts, self._alarms, self._members = [], [], {}, []
+        self._events, self._acts, self._named, self._alarms, self._members = [], [], {}, {}, []
 
     def _file(self, finding: Finding, first: int) -> int:
         """Returns how many events it has."""
@@ -146,16 +150,26 @@ class FindingTables:
         for event in finding.events:
             name = event.alarm.id
             rows.append((event.round, event.revision, name, event.act, event.change, _encode(event)))
-            self._alarms[name] = event.alarm
+            self._file_alarm(event.alarm)
         if works := finding.works:
             rows.append((works.round, works.revision, works_name(works.id), works.act, None, _encode(works)))
             self._members.append((works_name(works.id), works.booking.sensors))
         for alarm in finding.restated:
-            self._alarms[alarm.id] = alarm
+            self._file_alarm(alarm)
         self._filed.sequence += SPACING * len(rows)
         sequence = self._filed.sequence if finding.sequence is None else finding.sequence
         self._events += [(number, sequence, time_ms, *row) for number, row in enumerate(rows, first)]
         return len(rows)
+
+    def _file_alarm(self, alarm: StoredAlarm) -> None:
+        self._alarms[alarm.id] = alarm
+        named: dict[ActionKind, int | None] = {
+            "acknowledged": alarm.acknowledged,
+            "shelved": alarm.shelf.act if alarm.shelf else None,
+        }
+        for change, note in named.items():
+            if note is not None and note not in self._named:
+                self._named[note] = _encode(StoredAction(alarm.origin.alarm.raised, None, "", _LOST, change))
 
     def _take_part(self, part: FindingsPart) -> Findings | None:
         parts = self._filed.parts.setdefault(part.digest, {})

@@ -197,6 +197,9 @@ class Users:
         last = numbers[-1]
         if (found := self._list_in(last)).request is None:
             found = self._marked(found, numbers)
+        # A backup can bring back lists that were given up, and whose ids are then taken.
+        while min(self._backend.notes_named(f"{_LIST}{found.changes + 1}"), default=last) < last:
+            found = structs.replace(found, changes=found.changes + 1)
         return found.lapsed() if max(self._backend.notes_named(LOST_NOTE), default=0) > last else found
 
     def _marked(self, unmarked: Accounts, numbers: list[int]) -> Accounts:
