@@ -4,13 +4,15 @@
 
 **Cause.** A gateway that repairs its mesh may answer until 98% of the round, and the station waits for that. So 0.6 s remain to judge, save and serve the verdict.
 
-**Attempts that failed.** Both gave the station 1.5 s, and both cost exact verdicts that the fault tests demand.
+**Attempts that failed.** Each broke a fault test. The first two gave the station 1.5 s. The others moved the meshes' deadline.
 
 | attempt | what broke |
 |---|---|
 | The last call at 95% | When a gateway dies between two passes, the round is `incomplete`, as the further pass no longer fits |
 | All of the station's calls 3% sooner | The same; and a slow gateway's whole mesh is left out of rounds that were `complete` |
+| The meshes' deadline and the last call both at 96% | `test_a_schedule_arrives_though_every_pass_runs_far_into_the_downlink` gets no new schedule. In rounds of 10 s, `packed` covers 755 of 1,200 sensors in a round that should have all. Under half of the mesh's tests were run |
+| The meshes' deadline at 96.6%, which leaves just over a second | The same test has `incomplete` rounds |
 
-**Left to try.** The meshes' timetable leaves the stations the same fiftieth of a round. Both must move together, and the cost in coverage and battery life must be measured.
+**Left to try.** The deadline also decides which passes fit and how the trunk is planned. The timetable would have to find the time elsewhere, and the cost in coverage and battery life must be measured.
 
 **Test.** `test_a_round_in_doubt_leaves_a_busy_station_over_a_second_to_serve_it` is expected to fail.

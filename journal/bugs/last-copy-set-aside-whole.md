@@ -14,9 +14,8 @@ A running station does so when it is asked for records while no other station vo
 **Cost.** A rebuild took 1.4 s for 50,000 rounds of 1.5 kB, and the station does nothing else meanwhile. With years of rounds, `replace-station` can
 lose patience and must be repeated.
 
-**Still open.** The rows that name the log and its replacements are stored once, and cannot be worked out from the records. If their sector is lost, or a note
-is lost together with the index of the notes, the station starts empty as before, and a backup is needed.
+**Its limit.** If a note is lost together with the index of the notes, the station starts empty, and a backup is needed.
+[The rows that name the log](sector-that-names-the-log.md) have spare copies.
 
 **Tests.** `test_a_bad_sector_that_holds_no_record_costs_the_last_station_none`,
 `test_the_last_station_gives_up_only_its_damaged_record_when_its_file_breaks_too` and `test_no_store_is_rebuilt_that_could_mislead`.
-`test_the_last_station_keeps_its_rounds_without_the_sector_that_names_its_log` is marked `known_issue`.

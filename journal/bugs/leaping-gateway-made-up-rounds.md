@@ -10,11 +10,13 @@
 the station that conducts gives the clock up, and starts all gateways on a new one. It need not know whose clock is wrong, as a change of clock adds no rounds.
 Sending only that gateway back was rejected, as it would take readings twice under one name.
 
-**Cost.** The change of clock can cut one round short.
+A station that has not heard the gateway before, as when all were down, goes by the time of the last saved round. It gives the clock up only if its own wall clock and the
+gateway's both leave too little time since then. So one slow wall clock hides no round that was really missed. Simulated hosts never change their clock, and are believed as before.
 
-**Still open.** A station that has not heard the clock before the leap believes it, as when all were down. Only wall clocks could say then how much time has passed, and a wrong one would hide rounds that were really missed.
-`test_a_gateway_s_clock_that_leaps_while_every_station_is_down_makes_up_no_round` is expected to fail. Simulated hosts, which never change their clock, are also believed as before.
+**Cost.** The change of clock can cut one round short. If a station and a gateway share one wall clock, and that is set back by much during an outage, the missed rounds
+get no refusals. They show as a gap in time, as after a restart of the gateways.
 
-**Test.** `test_a_gateway_whose_steady_clock_leaps_makes_up_no_round`.
+**Tests.** `test_a_gateway_whose_steady_clock_leaps_makes_up_no_round`, `test_a_gateway_s_clock_that_leaps_while_every_station_is_down_makes_up_no_round` and
+`test_a_slow_wall_clock_hides_no_round_that_passed_while_every_station_was_down`.
 
 **Attempts that failed.** None.
