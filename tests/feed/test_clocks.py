@@ -220,3 +220,22 @@ def test_two_unknown_sensors_of_one_topic_do_not_decide_each_other_s_hour(begin,
     bench.revise(wired_site(tmp_path / "revised", 10, 600, BERLIN))
     bench.run(100)
     assert records_of(bench, logger, 777) == records_of(bench, logger, 888) == [6, 7, 8, 9]
+
+
+@pytest.mark.parametrize("long", [False, True])
+def test_a_record_that_was_dated_ahead_does_not_come_true_in_a_later_upload(begin, path, long):
+    bench, logger = begin(more=BERLIN)
+    texts = [local(logger, n, long) for n in (*range(16), 99)]
+    texts[1] += texts[-1].replace(texts[-1][:19], texts[12][:19])
+    for stop in range(1, 17):
+        path.write_text((LONG if long else logger.header) + "".join(texts[:stop][-5:]))
+        bench.run(30)
+    assert judged(bench) == [logger.values(n) for n in range(16)] and "lies ahead" in bench.warning
+
+
+def test_a_corrected_logger_may_append_the_very_line_that_had_lain_ahead(begin, path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([20]))
+    assert bench.run(600) == []
+    append(path, logger.lines([20]))
+    assert [readings(each) for each in bench.run()] == [logger.values(20)]

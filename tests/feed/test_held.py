@@ -183,3 +183,30 @@ def test_records_that_a_slow_clock_held_are_judged_though_a_reboot_sets_it(ahead
     judged = [readings(each) for each in bench.run()]
     with symptom():
         assert judged == [logger.values(100)]
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        *(json.dumps({key: TIME[:-1], "H1": 601}) for key in ("time_utc", "time (UTC)", "timestamp_utc")),
+        json.dumps({"date": TIME[:10], "time, UTC": TIME[11:-1], "sensor": "H1", "value": 601}),
+        f"H1,601,{TIME[:-1]},000Z",
+    ],
+)
+def test_a_message_s_own_zone_goes_before_the_site_s(begin, message):
+    bench, logger = begin(more='[readings]\ntime_zone = "+02:00"')
+    bench.hear(("pier", message))
+    assert [each.time_ms for each in bench.run(15)] == [1000 * logger.start_s]
+
+
+@pytest.mark.parametrize("form", ["json", "heading", "row of units"])
+def test_a_reading_whose_value_is_headed_with_another_unit_is_held(begin, form):
+    bench, _ = begin()
+    for name, value, unit in ("H1", 601, "mV"), ("H2", 6, "V"), ("H3", 603, "mV"):
+        texts = {
+            "json": json.dumps({"sensor": name, f"value ({unit})": value, "time": TIME}),
+            "heading": f"sensor,value ({unit}),time\n{name},{value},{TIME}",
+            "row of units": f"sensor,value,time\n,{unit},UTC\n{name},{value},{TIME}",
+        }
+        bench.hear((f"pier/{name}", texts[form]))
+    assert [readings(each) for each in bench.run(15)] == [[601, 603]] and "H2 in V" in bench.warning

@@ -281,3 +281,28 @@ def test_a_from_that_lies_ahead_is_told_and_ends_with_its_option(begin, path):
     bench, _ = begin()
     append(path, logger.header + logger.lines([0]))
     assert [readings(each) for each in bench.run()] == [logger.values(0)]
+
+
+def test_a_restore_brings_back_a_second_record_whose_verdict_the_spool_never_noted(begin, path):
+    bench, logger = begin(at=1)
+    append(path, logger.header + logger.lines(range(2)))
+    saved(bench)
+    backup = bench.backup()
+    append(path, set_back(logger, 2))
+    saved(bench)
+    with bench.spool.transaction():
+        bench.spool.db.execute("UPDATE rivals SET verdict = NULL")  # As 0.4.0 leaves it.
+    bench.restore(backup)
+    assert [readings(each) for each in saved(bench)] == [logger.values(2)]
+
+
+def test_a_gauge_that_stuck_before_the_spool_kept_its_motion_is_reported(begin, path):
+    bench, logger = begin(at=200)
+    lines = [f"{logger.stamp(n)},{logger.values(n)[7] if n < 160 else 600}\n" for n in range(200)]
+    append(path, "time,H8\n" + "".join(lines[:170]))
+    bench.run(15)
+    with bench.spool.transaction():
+        bench.spool.db.execute("DELETE FROM memory")  # As 0.4.0 leaves it.
+    bench.restart()
+    append(path, "".join(lines[170:]))
+    assert {sensor for each in bench.run(15) for sensor, stuck in each.motions if stuck} == {7}

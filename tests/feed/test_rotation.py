@@ -341,3 +341,43 @@ def test_a_folder_that_differs_from_a_copy_s_only_by_its_date_holds_copies_too(b
         append(path, logger.header + logger.lines([number]))
     bench.restart()
     assert_all_judged(bench, logger, records)
+
+
+@pytest.mark.parametrize("before", ["2027-03-25T08:00:30Z,601,60", "2027-03-2", "\0" * 68, "\x1a"])
+def test_a_new_header_counts_though_the_rest_of_a_cut_line_comes_before_it(begin, path, before):
+    bench, logger = begin(at=2)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    for text in f"{before}time,{','.join(logger.names[::-1])}\n", logger.lines([1]), logger.lines([2]):
+        append(path, text)
+        bench.run()
+        bench.restart()
+    wanted = [logger.values(0), logger.values(1)[::-1], logger.values(2)[::-1]]
+    assert [readings(each) for each in bench.verdicts()] == wanted
+
+
+@pytest.mark.parametrize("header", ["UTC,H8,H7,H6,H5,H4,H3,H2,H1", "Timestamp,a,b,c,d,e,f,g,h"])
+def test_no_record_below_another_header_in_the_same_file_is_read_under_the_old_one(begin, path, header):
+    bench, logger = begin(at=1)
+    append(path, f"{logger.header}{logger.lines([0])}")
+    bench.run()
+    append(path, f"{header}\n{logger.lines([1])}")
+    assert_all_judged(bench, logger, [0])
+    assert "Lines that are kept" in bench.warning
+
+
+def test_a_new_header_whose_time_has_moved_is_not_taken_for_a_cut_line(begin, path):
+    bench, logger = begin(at=1)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    append(path, f"H1,time,H2\n601,{logger.stamp(1)},602\n")
+    assert [readings(each) for each in bench.run(20)] == [[601, 602]]
+
+
+def test_a_wide_file_is_not_taken_for_the_one_before_though_both_its_ends_are_alike(begin, path):
+    bench, logger = begin(at=2)
+    for record in range(3):
+        path.write_text(f"{logger.header[:-1]}{',' * 1100}\n{logger.lines([record])[:-1]}{',' * 1100}\n")
+        bench.run()
+        bench.restart()
+    assert_all_judged(bench, logger, range(3))

@@ -90,7 +90,7 @@ def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:
     db.execute(
         "INSERT OR IGNORE INTO rounds (place, touched_s, covered) SELECT place, 0, covered FROM logged"
     )
-    unsaved = "came_s IS NULL AND verdict IS NOT NULL AND verdict NOT IN (SELECT verdict FROM logged_late)"
+    unsaved = "came_s IS NULL AND coalesce(verdict, x'') NOT IN (SELECT verdict FROM logged_late)"
     db.execute(f"UPDATE rivals SET came_s = 0 WHERE {unsaved}")
     for table in "logged", "logged_late":
         db.execute(f"DELETE FROM {table}")

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from stat import S_ISDIR, S_ISREG
-from typing import Final
+from typing import IO, Final
 
 from msgspec import Struct, field, msgpack, structs
 
@@ -68,6 +68,11 @@ class Cursor(Struct):
     """Its last line has a time, so it has come further than a head."""
     target: bytes = b""
     """Where the file really is, if its name is a link."""
+    line_bytes: int = 0
+    """Of its longest line."""
+
+    def mark_in(self, file: IO[bytes]) -> bytes:
+        return mark_of(file, self.offset, self.line_bytes)
 
 
 def file_sources(options: FeedOptions, spool: FeedSpool, notices: Notices) -> list["FileSource"]:
@@ -374,7 +379,7 @@ class FileSource:
 
     def _fits(self, name: str, cursor: Cursor) -> bool:
         with suppress(OSError), self._opener.open(self._folder / name) as file:
-            return mark_of(file, cursor.offset) == cursor.mark
+            return cursor.mark_in(file) == cursor.mark
         return False
 
     def _origin(self, name: str) -> str:
@@ -438,14 +443,14 @@ class FileSource:
         path = self._folder / name
         with self._opener.open(path) as file:
             before, size = self._cursors.get(name), os.fstat(file.fileno()).st_size
-            if before is None or not before.offset or mark_of(file, before.offset) != before.mark:
+            if before is None or not before.offset or before.mark_in(file) != before.mark:
                 if before and version_of(path.stat()) != version_of(stat):
                     return 0  # It was rotated just now, and the next look finds where to.
                 top = Text(file, first := first_byte(file) or 0).between(first, first + 400)
                 is_headless = any(map(_A_TIME.search, lines_of(top)[:1])) and "TOA5" not in top
                 before = self._successor(self._predecessor(name, is_headless))
                 before.first = before.offset = first
-                before.mark, before.dated = mark_of(file, before.offset), False
+                before.mark, before.dated = before.mark_in(file), False
             cursor = structs.replace(before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns)
             cursor.target = _target(path)
             text, pieces, start = Text(file, cursor.first), list[tuple[int, str]](), cursor.offset
@@ -462,14 +467,13 @@ class FileSource:
                     bool(_A_TIME.search(lines_of(lines.rstrip() + " ")[-1])) if own.strip() else cursor.dated
                 )
                 cursor.offset += text.size(lines)
-                cursor.row += len(lines_of(pieces[-1][1]))
+                cursor.row += len(taken := lines_of(pieces[-1][1]))
+                longest = text.size(max(taken, key=len, default=""))
+                cursor.line_bytes = min(max(cursor.line_bytes, longest), STEP_BYTES)
             if cursor.offset == cursor.first:
                 cursor.offset = 0  # Until it has a line, nothing tells its content from another's.
-            cursor.mark = mark_of(file, cursor.offset)
-            if (
-                mark_of(file, before.offset) != before.mark
-                or text.between(start, start + text.size(lines)) != lines
-            ):
+            cursor.mark = cursor.mark_in(file)
+            if before.mark_in(file) != before.mark or text.between(start, start + text.size(lines)) != lines:
                 return 0  # It was truncated while it was read.
         for row, lines in pieces:
             origin, source = _shown(path), _shown(self._path.absolute())

@@ -12,7 +12,7 @@ from typing import Final, NamedTuple
 
 from oddspan.feed.live import LiveLayout, LiveSource, cause_of, lines_of
 from oddspan.feed.spool import FILE_ROWS, FeedSpool, Piece
-from oddspan.site.formats.columns import header_rank
+from oddspan.site.formats.columns import header_rank, role
 from oddspan.site.formats.sheet import SEPARATORS
 from oddspan.site.formats.text import logger_format, of_a_record, split_row
 from oddspan.site.settings import ReadingsSettings
@@ -23,6 +23,7 @@ OPENING_CHARS: Final = 1 << 17
 KEPT_HEADS: Final = 256
 LIKE_A_RECORD: Final = re.compile(r"\d:\d\d|\d{8}|^\W*\d|[,;\t|] *-?\d[\d.]*\s*$")
 _OF_A_HEADER: Final = re.compile(r"time|date|stamp|epoch|\bts?\b", re.IGNORECASE)
+_OF_A_CUT: Final = re.compile(r"[\0\x1a]|(^|[,;\t])\W*\d")
 _TIDY: Final = f"""
 DELETE FROM openings WHERE rowid NOT IN (
     SELECT own.rowid FROM (SELECT stream, row FROM cursors UNION SELECT stream, row FROM pieces) AS unread
@@ -92,9 +93,20 @@ class Heads:
             stored = piece.stream, start, "".join(opening), earlier
             self._db.execute("REPLACE INTO openings VALUES (?, ?, ?, ?)", stored)
         before = HeadedLines(tuple(lines_of(earlier)), None, lines, row)
+        if earlier and opening:
+            opening[0] = self._uncut(piece, before, opening[0])
         if earlier and not self._has_head(piece, before, opening):
             return before, start
         return HeadedLines(tuple(opening), start, lines, row), start
+
+    def _uncut(self, piece: Piece, before: HeadedLines, line: str) -> str:
+        """A logger that was stopped within a line writes its next header right behind the rest of that."""
+        if isinstance(source := self.source(piece, before), str):
+            return line
+        found = re.search(rf'("?){re.escape(source.own_header[0])}\1{re.escape(source.separator)}', line)
+        if not (found and source.own_header[0] and _OF_A_CUT.search(line, 0, found.start())):
+            return line
+        return rest if self._names_sensors(piece, source.cells(rest := line[found.start() :])) else line
 
     def _has_head(self, piece: Piece, before: HeadedLines, opening: list[str]) -> bool:
         """It has none if a record of the table before comes first, or after nothing but remarks."""
@@ -103,6 +115,8 @@ class Heads:
             return True
         width = max(source.columns.read) + 1
         for line in opening:
+            if _rearranges(source, line):
+                return True
             if len(cells := source.cells(line)) >= width and source.is_dated(cells):
                 return False
             if not source.has_a_reading(line) and self._is_header(piece, line, opening):
@@ -125,19 +139,21 @@ class Heads:
 
     def _next_head(self, piece: Piece, table: HeadedLines, start: int) -> int | None:
         """Where another head may begin, as when a logger got a new program and wrote on in the same file."""
-        source, clock, own = self.source(piece, table), 0, ""
+        source, words = self.source(piece, table), list[str]()
         if isinstance(source, str):  # Until there is a record, all lines may belong to one head.
             records = (n for n, line in enumerate(table.opening, 1) if LIKE_A_RECORD.search(line))
             height = next(records, len(table.opening))
         else:
             height = max(source.head_lines, 1) if table.start else 1
-            own = source.own_header[clock := source.columns.clock[0]]
+            own = (source.own_header[n] for n in (source.columns.clock[0], *source.columns.values[:3]))
+            words = [each for each in own if each and not of_a_record(each)]
         first, layout = max(start + height - table.row, 0), self._layouts[piece.layer]
         for index, line in enumerate(table.lines[first:], first):
-            if _OF_A_HEADER.search(line, 0, 200) or (own and own in line):
-                for cells in (split_row([line], mark)[0] for mark in SEPARATORS if mark in line):
-                    alike = not isinstance(source, str) and cells[clock : clock + 1] == [own] != [""]
-                    if (alike and not source.is_record(line)) or self._names_sensors(piece, cells):  # type: ignore[union-attr]
+            if _OF_A_HEADER.search(line, 0, 200) or any(each in line for each in words):
+                uncut = self._uncut(piece, table, line)
+                for cells in (split_row([uncut], mark)[0] for mark in SEPARATORS if mark in line):
+                    alike = not isinstance(source, str) and _is_alike(source, line, cells)
+                    if alike or self._names_sensors(piece, cells):
                         return index - bool(
                             index > first and logger_format(layout.held([table.lines[index - 1]]))
                         )
@@ -171,3 +187,17 @@ class Heads:
         widths = [[line.count(source.separator) for line in each[size:][:1]] for each in (opening, known)]
         is_record = all(map(LIKE_A_RECORD.search, opening[size:][:1]))
         return opening[:size] == known[:size] and is_record and widths[0] == widths[1]
+
+
+def _is_alike(source: LiveSource, line: str, cells: list[str]) -> bool:
+    """Whether the line heads a time where this table does, or has its other headings."""
+    own, cell = source.own_header[clock := source.columns.clock[0]], "".join(cells[clock : clock + 1])
+    heads_a_time = bool(cell) and (cell == own or role(cell) == "time")
+    return (heads_a_time and not source.is_record(line)) or _rearranges(source, line)
+
+
+def _rearranges(source: LiveSource, line: str) -> bool:
+    """Whether a line as wide as the table has its headings in another order. The old head then ends."""
+    cells, columns = source.cells(line), {source.own_header[n]: n for n in source.columns.read}
+    shifts = {columns[x] - n for n, x in enumerate(cells) if x and x in columns and not of_a_record(x)}
+    return len(shifts) > 1 and len(cells) > max(source.columns.read)

@@ -17,6 +17,7 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
+from oddspan.feed.ahead import AheadRecords, DatedLines
 from oddspan.feed.loggers import Units
 from oddspan.feed.repeated_hour import NO_BEARINGS, Bearings, bearings_of
 from oddspan.feed.spool import FeedSpool, Habits
@@ -50,6 +51,7 @@ _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or
 _UNSET: Final = "is from a clock that has not been set"
 _UNDATED: Final = f"a live record needs its date and time; {how_to_set('time_column', 'start_time')}"
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}|^[\s\d.,]+$")
+_BRACKETED: Final = re.compile(r"[(\[]\s*(.*?)\s*[)\]]")
 _OF_AN_IMPORT: Final = re.compile(r", or import with --[\w-]+")
 
 
@@ -82,6 +84,8 @@ class Task(NamedTuple):
     """If not all."""
     bearings: Bearings = NO_BEARINGS
     """If they have been held."""
+    ahead: AheadRecords | None = None
+    """For a file's lines that are read for the first time."""
 
 
 class NeedsHabits(Exception):
@@ -192,6 +196,9 @@ class LiveSource(CsvSource):
         """The columns of a wide file that are headed as its sensors' temperature."""
         self._unread = dict(self._unread_columns())
         self._checked: object = None
+        value, is_shared = self.columns.values[0], self.columns.long and not self.columns.units
+        self._unit = (self.under[value] or "".join(_BRACKETED.findall(self.header[value])[:1])) * is_shared
+        """That of a long table's whole column of values."""
         self._table.sample = self._sample = [
             row for row in self._table.sample if len(row) <= len(self.header)
         ]
@@ -316,16 +323,23 @@ class LiveSource(CsvSource):
             raise self.error(row, f"{doubt}; {SET_MARK}")
         rows = np.concatenate([np.zeros(0, np.int64), *(batch.rows for batch in batches)])
         if len(rows):
-            self._check_units()
+            self._check_units(batches)
             stamps, order = self._stamps(batches, habits, task.now_us)
             own = np.concatenate([batch.stamps for batch in batches])
             first_us, second_us = stamps.first[own], stamps.second[own]
-            for unfit, cause in (first_us > task.now_us + AHEAD_US, _AHEAD), (first_us < UNSET_US, _UNSET):
+            ahead = first_us > task.now_us + AHEAD_US
+            if task.ahead:
+                dated = DatedLines(
+                    first_us, [lines[n - row] for n in rows.tolist()], len(self.columns.values)
+                )
+                if repeats := task.ahead.repeats(dated):
+                    return self._read(_without(lines, row, {*rows[repeats].tolist()}), row, task)
+                task.ahead.keep(dated, ahead)
+            for unfit, cause in (ahead, _AHEAD), (first_us < UNSET_US, _UNSET):
                 if unfit.any():
                     cell, left = list(self.stamps)[own[unfit][0]], {*rows[unfit].tolist()}
                     refused = Refused([*left], str(self.error(min(left), f"the time {shown(cell)} {cause}")))
-                    rest = ["\n" if number in left else line for number, line in enumerate(lines, row)]
-                    return [refused, *self._read(rest, row, task)]
+                    return [refused, *self._read(_without(lines, row, left), row, task)]
             if task.habits is None and stamps.local and _nears_autumn(second_us, zone_of(self.label, stated)):
                 raise NeedsHabits
             times, habits.trail = habits.trail.continued(
@@ -360,12 +374,14 @@ class LiveSource(CsvSource):
             self._layout.warn(self._layout.worded(notice, task.origin))
         return found
 
-    def _check_units(self) -> None:
-        units = self._layout.units
-        if not self.columns.units and self._checked is (units.chosen if units else self):
+    def _check_units(self, batches: list[Batch]) -> None:
+        units, headed = self._layout.units, []
+        if self._unit:
+            headed = [(n, self._unit) for each in batches for n in np.unique(each.sensors).tolist() if n >= 0]
+        if not (self.columns.units or headed) and self._checked is (units.chosen if units else self):
             return
         if units:
-            self.notices += units.require(self.path, self.units())
+            self.notices += units.require(self.path, [*self.units(), *headed])
         else:
             require_celsius(self)
         self._checked = units.chosen if units else self
@@ -427,6 +443,10 @@ class LiveSource(CsvSource):
             if doubted.any() and not (self._kind and abs(marker) == FP2_LIMIT):
                 self.notices.append(f"taken as no reading: {markers.doubt(marker, [marker])}")
         return Taken(times[rows], sensors, values)
+
+
+def _without(lines: Sequence[str], row: int, left: set[int]) -> list[str]:
+    return ["\n" if number in left else line for number, line in enumerate(lines, row)]
 
 
 def _nears_autumn(times: Times, zone: tzinfo | None) -> bool:

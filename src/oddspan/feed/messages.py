@@ -15,12 +15,13 @@ from oddspan.site.formats.text import shown
 from oddspan.site.formats.units import is_other_than_celsius
 from oddspan.site.settings import ReadingsSettings, how_to_add
 
-HEADER: Final = "sensor,value,time"
 _FORM: Final = 'send {"sensor": "H1", "value": 601.2, "time": "2027-03-02T08:50:30Z"}'
 _NO_TIME: Final = f"has no time, so it may have waited at the broker for any length of time; {_FORM}"
 _NOT_BARE: Final = "is not in the form H1,601.2,2027-03-02T08:50:30Z, and has no header above it"
 _TIME: Final = r"\d:\d\d|\d{8}"
 _BARE: Final = re.compile(rf"[^,]+,[^,]*,[^,]*({_TIME})[^,]*(,[^,]*)?")
+_ZONED_FRACTION: Final = re.compile(r"(?<=:\d\d),(?=\d+(Z|[-+]\d\d:?\d\d)\b)")
+"""The comma that ISO 8601 allows in a time."""
 _DECIMAL: Final = re.compile(r"\s*[-+]?\d+\.\d+([eE][-+]?\d{1,3})?\s*")
 _NOT_FINITE: Final = re.compile(r"(?<=[:,\[\s])[-+]?(nan(\(\w*\))?|inf(inity)?)(?=\s*[,}\]])", re.I)
 """Python, C and many loggers write these, though JSON lacks them."""
@@ -65,10 +66,10 @@ def _bare(line: str, stated: ReadingsSettings) -> MadeLine | Unfit:
     """Commas part its cells, so a point in an unquoted one is decimal."""
     if not _BARE.fullmatch(line):
         return Unfit(line, f"{shown(line)} {_NOT_BARE}")
-    name, first, time, *more = (cell.strip() for cell in line.split(","))
+    name, first, time, *more = (cell.strip() for cell in _ZONED_FRACTION.sub(".", line).split(","))
     value, *warmth = (Decimal(c) if _DECIMAL.fullmatch(c) else c.strip('"') for c in (first, *more))
     further = {"temperature": warmth[0]} if warmth else {}
-    return _line(name.strip('"'), value, time.strip('"'), further, stated)
+    return _line(name.strip('"'), ("value", value), {"time": time.strip('"')}, further, stated)
 
 
 def _json(topic: str, text: str, layout: LiveLayout) -> Iterator[MadeLine | Unfit]:
@@ -99,7 +100,8 @@ def _record(topic: str, record: Any, layout: LiveLayout) -> Iterator[MadeLine | 
             both = f"{shown(keys[0])} and {shown(keys[1])}"
             yield Unfit(_encoded(record), f"{both} could each be the {own}; send one")
             return
-    time, cells = " ".join(str(record[key]) for key in clocks), {roles[key]: record[key] for key in record}
+    time, cells = {key: str(record[key]) for key in clocks}, {roles[key]: record[key] for key in record}
+    heading = next((key for key in roles if roles[key] == "value"), "value")
     if "value" in cells:
         values = {cells["sensor"] if "sensor" in cells else topic.rpartition("/")[2]: cells["value"]}
         further = _warmth(record) | {key: cells[key] for key in ("unit", "units") if key in cells}
@@ -116,7 +118,7 @@ def _record(topic: str, record: Any, layout: LiveLayout) -> Iterator[MadeLine | 
             part = record if "value" in cells else {key: record[key] for key in clocks} | {name: value}
             yield Unfit(_encoded(part), f"{cause}; {cure}")
         else:
-            yield _line(name, value, time, further, stated)
+            yield _line(name, (heading, value), time, further, stated)
 
 
 def _warmth(record: dict[str, Any]) -> dict[str, Any]:
@@ -131,13 +133,27 @@ def _encoded(record: Any) -> str:
     return _ENCODER.encode(record).decode()
 
 
-def _line(name: Any, value: Any, time: str, further: dict[str, Any], stated: ReadingsSettings) -> MadeLine:
-    cells = [str(name), _cell(value), time, *map(_cell, further.values())]
-    csv.writer(line := io.StringIO(), lineterminator="\n").writerow(" ".join(c.splitlines()) for c in cells)
-    marks = stated.decimal_mark or all(map(_ONE_MEANING.fullmatch, [cells[1], *cells[3:]]))
+def _line(
+    name: Any,
+    value: tuple[str, Any],
+    clock: dict[str, str],
+    further: dict[str, Any],
+    stated: ReadingsSettings,
+) -> MadeLine:
+    """Each cell keeps its key as its heading, which may name a unit or a zone."""
+    numbers, time = [_cell(value[1]), *map(_cell, further.values())], " ".join(clock.values())
+    marks = stated.decimal_mark or all(map(_ONE_MEANING.fullmatch, numbers))
     order = stated.date_order or stated.time_format or _YEAR_FIRST.fullmatch(time)
-    form = time.translate(_ZEROS) if marks and order else None
-    return MadeLine(",".join([HEADER, *further]) + "\n", line.getvalue(), form)
+    header, line = (
+        _row("sensor", value[0], *clock, *further),
+        _row(str(name), numbers[0], *clock.values(), *numbers[1:]),
+    )
+    return MadeLine(header, line, time.translate(_ZEROS) if marks and order else None)
+
+
+def _row(*cells: str) -> str:
+    csv.writer(line := io.StringIO(), lineterminator="\n").writerow(" ".join(c.splitlines()) for c in cells)
+    return line.getvalue()
 
 
 def _cell(value: Any) -> str:

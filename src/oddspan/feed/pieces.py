@@ -20,6 +20,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec import msgpack, structs
 
+from oddspan.feed.ahead import AheadRecords
 from oddspan.feed.heads import LIKE_A_RECORD, HeadedLines, Heads
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.live import LiveLayout, LiveSource, NeedsHabits, Refused, Taken, Task, cause_of, lines_of
@@ -188,6 +189,8 @@ class PieceReader:
         taken: list[tuple[int, Taken]],
     ) -> list[_Left]:
         task, left = Task(piece.origin, None, self._now_us, _columns(piece), _bearings(piece)), []
+        if self._stage == Stage.NEW and piece.stream not in (MESSAGE, RECORDS):
+            task = task._replace(ahead=AheadRecords(self._db, f"{piece.stream} {piece.row // FILE_ROWS}"))
         for found in self._found(source, piece, layer, table, task, alone) if table.lines else ():
             if isinstance(found, Refused):
                 cause = re.sub(r", row \d+", "", found.cause, count=1) if table.made else found.cause

@@ -9,7 +9,7 @@ from oddspan.feed.cells import OpenRound, RoundRecords
 from oddspan.feed.spool import FeedSpool
 from oddspan.log.decision import Decision
 from oddspan.site.model import Site
-from oddspan.site.wired import WiredMemory, WiredSensors
+from oddspan.site.wired import TURN_ROUNDS, Reports, WiredMemory, WiredSensors
 
 LEARNERS_PER_STEP: Final = 100
 """A learner takes up to 3 kB. So those of a large site are saved only now and then, and at a clean stop."""
@@ -41,22 +41,31 @@ class GaugeReports:
         own = {numbers[column]: each for column, each in learners.learners.items() if column in numbers}
         self._wired = WiredSensors(WiredMemory(sensors, kept.memory.motions, own))
         self._roster = np.flatnonzero(site.measures(np.arange(site.sensors)))
+        if not kept.memory.sensors:  # A spool of 0.4.0 has only the values that show which gauges are lively.
+            self._wired.revise(site, self._roster[:0])
+            sql = "SELECT place FROM rounds WHERE cells IS NOT NULL AND place < ? ORDER BY place DESC LIMIT ?"
+            for (place,) in sorted(self._spool.db.execute(sql, (self._spool.state.head or 0, TURN_ROUNDS))):
+                self._take(self._cells.load(place))
         self._wired.revise(site, self._roster)
         self._revision = site.revision
 
     def added(self, this: OpenRound, decision: Decision) -> Decision:
         """With the reports on the round's readings. Each gauge's count in their order, however late."""
+        if (reports := self._take(this)) is None:
+            return decision
+        lines = reports.lines if decision.revision == self._revision else []
+        return structs.replace(decision, motions=reports.motions, lines=lines)
+
+    def _take(self, this: OpenRound) -> Reports | None:
         assert self._wired
         columns = self._columns[self._roster]
         values, celsius = this.cells["value"][columns].T
         last = self._places[columns]
         is_new = ~np.isnan(values) & ((this.place > last) | (last > self._spool.state.newest))
         if not is_new.any():
-            return decision
+            return None
         self._places[columns[is_new]] = this.place
-        reports = self._wired.take(this.place, self._roster, np.where(is_new, values, np.nan), celsius)
-        lines = reports.lines if decision.revision == self._revision else []
-        return structs.replace(decision, motions=reports.motions, lines=lines)
+        return self._wired.take(this.place, self._roster, np.where(is_new, values, np.nan), celsius)
 
     def tend(self) -> None:
         """After each step that has judged a round."""

@@ -85,7 +85,10 @@ UPDATE pieces SET source = coalesce((
     WHERE own.stream = pieces.stream OR instr(pieces.origin, path || '/') = 1 ORDER BY length(path) DESC
 ), '') WHERE source = '' AND stream > 0;
 """
-_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA, _FIFTH_SCHEMA
+_SIXTH_SCHEMA: Final = """
+CREATE TABLE ahead (time_us INTEGER, digest BLOB, file TEXT, PRIMARY KEY (time_us, digest));
+"""
+_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA, _FIFTH_SCHEMA, _SIXTH_SCHEMA
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
 

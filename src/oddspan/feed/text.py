@@ -29,9 +29,11 @@ def _read_at(file: IO[bytes], start: int, stop: int) -> bytes:
     return os.pread(file.fileno(), stop - max(start, 0), max(start, 0))
 
 
-def mark_of(file: IO[bytes], offset: int) -> bytes:
-    """Of the bytes at its beginning, and just before the offset."""
-    ends = _read_at(file, 0, min(offset, MARK_BYTES)) + _read_at(file, offset - MARK_BYTES, offset)
+def mark_of(file: IO[bytes], offset: int, line_bytes: int) -> bytes:
+    """Of the bytes at its beginning, and of over a line before the offset, so that they hold a time."""
+    ends = _read_at(file, 0, min(offset, MARK_BYTES)) + _read_at(
+        file, offset - MARK_BYTES - line_bytes, offset
+    )
     return hashlib.sha256(ends).digest()[:16] if offset else b""
 
 

@@ -1,0 +1,13 @@
+# A record that was dated ahead came true in a later upload
+
+**Found by** a model testing the feed.
+
+**How it showed.** A logger uploaded its last 30 records again and again. One was held as lying ahead, was later taken from another upload, and took a true record's round.
+
+**Cause.** Each copy of a line was held only against its own arrival.
+
+**Fix.** The spool keeps a digest of each such record, and its repeat in another file counts once. That takes a record of three values or more, as a corrected logger may well repeat fewer by chance, and would lose them.
+
+**Cost.** About 60 bytes for each record that lay ahead. Smaller records, and messages that are sent anew, still go by their own arrival.
+
+**Test.** `test_a_record_that_was_dated_ahead_does_not_come_true_in_a_later_upload`.

@@ -1,0 +1,45 @@
+"""Records that are held as lying ahead. Their repeats in later files must not come true by waiting."""
+
+import hashlib
+import sqlite3
+from collections.abc import Iterator, Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.feed.repeated_hour import LEAST_VALUES
+from oddspan.site.formats.times import Times
+
+
+class DatedLines(NamedTuple):
+    times: Times
+    texts: Sequence[str]
+    width: int
+    """The number of values in each."""
+
+    def records(self, chosen: NDArray[np.bool_]) -> Iterator[tuple[int, bytes, list[int]]]:
+        """Each run of lines with one time, and its digest. A small one may well be repeated by chance."""
+        runs = np.cumsum(np.diff(self.times, prepend=0) != 0)
+        for _, group in groupby(np.flatnonzero(chosen).tolist(), runs.item):
+            if len(run := list(group)) * self.width >= LEAST_VALUES:
+                text = "\n".join(self.texts[index].strip() for index in run)
+                yield int(self.times[run[0]]), hashlib.sha256(text.encode()).digest()[:16], run
+
+
+class AheadRecords(NamedTuple):
+    db: sqlite3.Connection
+    file: str
+    """Stands for the content that is being read. A line that is appended to the same is no repeat."""
+
+    def keep(self, lines: DatedLines, ahead: NDArray[np.bool_]) -> None:
+        rows = [(time_us, digest, self.file) for time_us, digest, _ in lines.records(ahead)]
+        self.db.executemany("INSERT OR IGNORE INTO ahead VALUES (?, ?, ?)", rows)
+
+    def repeats(self, lines: DatedLines) -> list[int]:
+        """By their indices."""
+        sql = "SELECT time_us, digest FROM ahead WHERE time_us BETWEEN ? AND ? AND file != ?"
+        kept = {*self.db.execute(sql, (int(lines.times.min()), int(lines.times.max()), self.file))}
+        records = lines.records(np.isin(lines.times, [time_us for time_us, _ in kept])) if kept else ()
+        return [index for time_us, digest, run in records if (time_us, digest) in kept for index in run]
