@@ -10,6 +10,7 @@ import pytest
 
 from harness.feeds import append, readings
 from harness.known import known_issue, symptom
+from oddspan.feed import files
 
 
 def assert_all_judged(bench, logger, records):
@@ -91,7 +92,7 @@ def packing(suffix, module):
 
 def moving(name):
     def rotate(path, number):
-        (copy := path.parent / name.format(number)).parent.mkdir(exist_ok=True)
+        (copy := path.parent / name.format(number)).parent.mkdir(parents=True, exist_ok=True)
         shutil.move(path, copy)
 
     return rotate
@@ -102,6 +103,11 @@ ROTATIONS = {
     "bz2": packing(".bz2", bz2),
     "xz": packing(".xz", lzma),
     "numbered": moving("pier-{}.csv"),
+    "with its date in front": moving("2027030{}_pier.csv"),
+    "with its month's name": moving("pier_Mar0{}.csv"),
+    "into a day's folder": moving("0{}.03.2027/pier.csv"),
+    "into an hour's folder": moving("2027-03-25T0{}/pier.csv"),
+    "into a year's month's day": moving("2027/03/0{}/pier.csv"),
     "into a folder": moving("old/pier.csv.{}"),
     "beside its folder": moving("../old/pier.csv.{}"),
 }
@@ -278,20 +284,31 @@ def test_a_subfolder_s_own_logger_gives_no_copy_to_a_file_that_was_never_seen(be
     assert_all_judged(bench, logger, range(2))
 
 
-@known_issue("until the fed file is seen, only a namesake tells another logger's subfolder from its own")
-def test_a_subfolder_s_logger_that_was_never_seen_either_gives_no_copy(begin, path):
+def beside_an_unseen_logger(begin, path, has_next_file):
+    """The readings that are judged, if another logger's fresh copy of record 2 lies in a subfolder."""
     bench, logger = begin(at=3)
     bench.run()
     (other := path.with_name("span2")).mkdir()
     append(other / "pier.csv.1", logger.header + logger.lines([2]))
     bench.run()
-    append(other / "pier.csv", logger.header)
+    if has_next_file:
+        append(other / "pier.csv", logger.header)
     append(path, logger.header + logger.lines(range(2)))
     bench.run(20)
     judged = [readings(each) for each in bench.verdicts() if each.covered]
     assert logger.values(0) in judged and logger.values(1) in judged
+    return judged
+
+
+def test_a_subfolder_s_logger_that_was_never_seen_either_gives_no_copy(begin, path):
+    assert len(beside_an_unseen_logger(begin, path, has_next_file=True)) == 2
+
+
+@known_issue("only a namesake tells another logger's subfolder from that of an unseen first file")
+def test_a_subfolder_s_logger_that_shows_only_a_rotated_file_gives_no_copy(begin, path):
+    judged = beside_an_unseen_logger(begin, path, has_next_file=False)
     with symptom():
-        assert logger.values(2) not in judged
+        assert len(judged) == 2
 
 
 @pytest.mark.parametrize("other", ["deck.csv", "pier2.csv", "span2/pier.csv"])
@@ -317,11 +334,12 @@ def test_a_moved_file_is_known_by_its_inode_and_name_though_only_its_head_was_se
     assert_all_judged(bench, logger, range(2))
 
 
+@pytest.mark.parametrize("form", ["2027-03-0{}", "2027/03/0{}", "0{}.03.2027", "27030{}"])
 @pytest.mark.parametrize("name", ["pier.csv", "Table1.csv"])
-def test_a_link_s_missed_day_is_read_in_its_dated_folder(begin, path, name):
+def test_a_link_s_missed_day_is_read_in_its_dated_folder(begin, path, name, form):
     bench, logger = begin(at=9)
     for day in range(3):
-        (folder := path.with_name(f"2027-03-0{day + 1}")).mkdir()
+        (folder := path.parent / form.format(day + 1)).mkdir(parents=True)
         append(folder / name, logger.header + logger.lines([day]))
         append(folder / "Table2.csv", logger.header + logger.lines([day + 5]))
         path.unlink(missing_ok=True)
@@ -381,3 +399,86 @@ def test_a_wide_file_is_not_taken_for_the_one_before_though_both_its_ends_are_al
         bench.run()
         bench.restart()
     assert_all_judged(bench, logger, range(3))
+
+
+@pytest.mark.parametrize("target", ["{}", "{}/pier.csv"])
+def test_a_link_that_moves_to_a_replaced_logger_s_folder_reads_no_third_logger(begin, path, target):
+    bench, logger = begin(path, at=2)
+    for record, serial in (0, 20417), (2, 20418), (1, 20555):
+        path.with_name(f"{serial}").mkdir()
+        append(path.parent / f"{serial}/pier.csv", logger.header + logger.lines([record]))
+        if record != 2:
+            path.unlink(missing_ok=True)
+            path.symlink_to(target.format(serial))
+            bench.run()
+    assert_all_judged(bench, logger, range(2))
+
+
+def test_the_files_that_a_link_has_left_are_found_though_they_are_compressed(begin, path):
+    bench, logger = begin(link := path.with_name("current.csv"), at=3)
+    days = [path.with_name(f"pier-2027-03-0{n}.csv") for n in (1, 2, 3)]
+    append(days[0], logger.header + logger.lines([0]))
+    link.symlink_to(days[0])
+    bench.run()
+    for record, day in enumerate(days, 1):
+        append(day, logger.header * (record > 1) + logger.lines([record]))
+    for day in days[:2]:
+        day.with_suffix(".csv.gz").write_bytes(gzip.compress(day.read_bytes()))
+        day.unlink()
+    link.unlink()
+    link.symlink_to(days[2])
+    assert_all_judged(bench, logger, range(4))
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+@pytest.mark.parametrize("copy", ["old/pier.csv.{}", "../old/pier.csv.{}"])
+def test_lines_that_were_rotated_out_of_a_fed_folder_are_found(begin, path, copy, is_replaced):
+    bench, logger = begin(path.parent, at=3)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    for record in 1, 2:
+        append(path, logger.lines([record]))
+        moving(copy)(path, record)
+    if is_replaced:
+        append(path, logger.lines([3]))
+    bench.restart()
+    assert_all_judged(bench, logger, range(3 + is_replaced))
+
+
+def test_a_file_of_a_fed_folder_that_was_replaced_without_a_copy_is_named(begin, path):
+    bench, logger = begin(path.parent, at=1)
+    for record in range(2):
+        path.write_text(logger.header + logger.lines([record]))
+        bench.restart()
+        bench.run()
+    assert "pier.csv was replaced while the feed was away" in bench.warning
+
+
+def test_the_folders_that_a_fed_link_has_left_are_read_to_their_end(begin, path, monkeypatch):
+    monkeypatch.setattr(files, "STEP_BYTES", 1)
+    today = path.with_name("today")
+    bench, logger = begin(today, at=6, temperatures=(str(today / "air.csv"),))
+    for day in range(3):
+        path.with_name(f"27030{day}").mkdir()
+        today.unlink(missing_ok=True)
+        today.symlink_to(f"27030{day}")
+        append(today / "pier.csv", logger.header + logger.lines([2 * day]))
+        if day == 0:
+            bench.run()
+        append(today / "more.csv", logger.header + logger.lines([2 * day + 1]))
+        append(today / "air.csv", f"{logger.header}{logger.stamp(6)}{',20' * 8}\n")
+    bench.feed.gather(bench.now_s, at_once=True)
+    bench.restart()
+    assert_all_judged(bench, logger, range(6))
+
+
+def test_records_that_a_rotation_has_hidden_from_an_absent_feed_are_missed_aloud(begin, path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([0]))
+    bench.run(90)
+    for record, copy in (1, "monday.csv"), (2, "tuesday.csv"):
+        moving(copy)(path, 0)
+        append(path, logger.header + logger.lines([record]))
+    bench.restart()
+    assert_all_judged(bench, logger, [0, 2])
+    assert "records are missing" in bench.warning and "give it to the feed by its name" in bench.warning

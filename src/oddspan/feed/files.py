@@ -10,19 +10,33 @@ import os
 import re
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable
 from contextlib import suppress
+from functools import cache
+from itertools import filterfalse
 from pathlib import Path
 from stat import S_ISDIR, S_ISREG
-from typing import IO, Final
+from typing import Final
 
-from msgspec import Struct, field, msgpack, structs
+from msgspec import msgpack, structs
 
+from oddspan.feed.copies import (
+    DATE,
+    PACKING,
+    SEALED,
+    CopySearch,
+    Cursor,
+    Files,
+    copies_of,
+    listed,
+    other_days,
+    target_of,
+)
 from oddspan.feed.live import lines_of
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import Broker, FeedOptions
-from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece, draw_id
-from oddspan.feed.text import Opener, Text, first_byte, mark_of, version_of
+from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece
+from oddspan.feed.text import Opener, Text, first_byte, version_of
 
 POLL_S: Final = 0.1
 STEP_BYTES: Final = 1 << 22
@@ -32,47 +46,14 @@ WATCHED_S: Final = 10.0
 """After so long without a look, the feed has been away."""
 KEPT_CURSORS: Final = 64
 """Of rotated copies, and of files that are gone but may turn up under other names."""
-MOST_FOLDERS: Final = 256
 _COARSEST_NS: Final = 2 * 10**9
 """Of the times that file systems keep."""
-_PACKING: Final = r"(\.(gz|bz2|xz))?"
 _TABLE: Final = re.compile(
-    rf"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))([._-](\d[\d:_T-]*|bak|backup|old))*{_PACKING}", re.I
+    rf"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))([._-](\d[\d:_T-]*|bak|backup|old))*{PACKING}", re.I
 )
 _ALSO_A_TABLE: Final = re.compile(r"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))[._-]\d[\w.:-]*", re.I)
-_DATE: Final = r"(\.\d+|[._ -]*(20\d\d[-_.]?[01]\d|\d{10})[\dT._ -]*)"
-"""What a rotation may put before a name's suffix. A serial number is none of these."""
-_DATED: Final = re.compile(rf"{_DATE}(?=\.\w+$)")
-_A_DAY: Final = re.compile(r"(?<!\d)20\d\d([-_.]?[01]\d[-_.]?[0-3]\d|[-_.][01]\d)(?!\d)")
-"""Or a month, in a folder's name."""
+_DATED: Final = re.compile(rf"{DATE}(?=\.\w+$)")
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}")
-_NOT_READY: Final = re.compile(r"\..*|.*(~|\.(tmp|temp|part|partial|filepart|crdownload))", re.I)
-_SEALED: Final = (".zip", ".zst", ".7z", ".lz4")
-
-Files = dict[str, os.stat_result]
-"""By their paths from the source's folder."""
-
-
-class Cursor(Struct):
-    stream: int = field(default_factory=draw_id)
-    offset: int = 0
-    row: int = 1
-    mark: bytes = b""
-    inode: int = 0
-    modified_ns: int = 0
-    done: tuple[int, ...] = ()
-    """The file's version when it had nothing more to give."""
-    first: int = 0
-    """Where its text begins."""
-    dated: bool = True
-    """Its last line has a time, so it has come further than a head."""
-    target: bytes = b""
-    """Where the file really is, if its name is a link."""
-    line_bytes: int = 0
-    """Of its longest line."""
-
-    def mark_in(self, file: IO[bytes]) -> bytes:
-        return mark_of(file, self.offset, self.line_bytes)
 
 
 def file_sources(options: FeedOptions, spool: FeedSpool, notices: Notices) -> list["FileSource"]:
@@ -90,43 +71,14 @@ def file_sources(options: FeedOptions, spool: FeedSpool, notices: Notices) -> li
     ]
 
 
-def _copies_of(name: str) -> re.Pattern[str]:
-    """The names that a rotation may give to a file, and that no other logger's is likely to have."""
-    stem, suffix = map(re.escape, os.path.splitext(name))
-    return re.compile(rf"{stem}({suffix}[._-].+|{_DATE}{suffix}|\.bak|\.old)(\.\w{{2,3}})?")
-
-
 def _base(name: str) -> str | None:
     """A table's name before any rotation. None if it is no table."""
-    found = not name.endswith(_SEALED) and (_TABLE.fullmatch(name) or _ALSO_A_TABLE.fullmatch(name))
+    found = not name.endswith(SEALED) and (_TABLE.fullmatch(name) or _ALSO_A_TABLE.fullmatch(name))
     return found["base"] if found else None
 
 
 def _undated(name: str) -> str:
     return _DATED.sub("", _base(name) or name)
-
-
-def _dayless(folder: Path) -> str:
-    return _A_DAY.sub("#", str(folder))
-
-
-def _other_days(folder: Path) -> list[Path]:
-    """The folders beside it whose names differ from its own only by their dates."""
-    beside = _folders_in(folder.parent) if _A_DAY.search(folder.name) else []
-    return [each for each in beside if each != folder and _dayless(each) == _dayless(folder)]
-
-
-def _family(name: str, stem: str) -> str:
-    """Equal for names that differ only in the numbers after this stem."""
-    return re.sub(r"\d+", "#", re.sub(rf"{_PACKING}$", "", Path(name).name.removeprefix(stem)))
-
-
-def _is_between(name: str, first: str, last: str) -> bool:
-    """Whether it differs from a link's earlier and present targets only in numbers in which those differ."""
-    own, *ends = (re.split(r"(\d+)", each) for each in (name, first, last))
-    parts = enumerate(zip(own, *ends, strict=False))
-    alike = all(part == one == other or (n % 2 and one != other) for n, (part, one, other) in parts)
-    return alike and len(own) == len(ends[0]) == len(ends[1])
 
 
 class FileSource:
@@ -150,7 +102,10 @@ class FileSource:
         """For a file whose first content is only ever seen in a copy."""
         self._unended: dict[str, tuple[tuple[int, ...], float]] = {}
         """The files whose last lines lack their ends: each one's version, and since when it has had that."""
-        self._copies: set[str] = set()
+        self._kept = spool.recall(self._key.hex(), tuple[bytes, list[bytes]]) or (b"", [])
+        self._home = os.fsdecode(self._kept[0])
+        """Where a fed folder really was at the last look."""
+        self._copies = {*map(os.fsdecode, self._kept[1])}
         """The rotated copies that have been found, and are yet to be read."""
         self._rotating: set[str] = set()
         """The names that have lost their content at the last look."""
@@ -160,6 +115,8 @@ class FileSource:
         self._unfinished: Files = {}
         """Those that had more to give at the last look."""
         self.has_temperatures = False
+        self.was_rotated = False
+        """While the feed was away."""
         self.due_s = 0.0
         """Of the next poll. A folder of many files is looked at less often."""
 
@@ -172,7 +129,7 @@ class FileSource:
             except OSError as error:
                 files, self._troubles = {}, [f"cannot read {self._path}: {error.strerror}"] * self._needed
                 if not self._cursors:  # Its first file may be rotated away before it is ever seen.
-                    since_ns, target = time.time_ns() - _COARSEST_NS, _target(self._path)
+                    since_ns, target = time.time_ns() - _COARSEST_NS, target_of(self._path)
                     self._keep(self._path.name, Cursor(modified_ns=since_ns, dated=False, target=target))
             looked_s = time.monotonic() - began_s
             for name, stat in files.items():
@@ -182,6 +139,10 @@ class FileSource:
                     pass
                 except OSError as error:
                     self._troubles.append(f"cannot read {_shown(self._folder / name)}: {error.strerror}")
+            self._copies -= self._cursors.keys()
+            if (kept := (os.fsencode(self._home), sorted(map(os.fsencode, self._copies)))) != self._kept:
+                self._spool.remember(self._key.hex(), kept)
+                self._kept = kept
         self._unfinished = {name: stat for name, stat in files.items() if not self._is_done(name, stat)}
         more = f" (and {len(self._troubles) - 1:,} more)" * (len(self._troubles) > 1)
         self._notices.state(self, self._troubles[-1] + more if self._troubles else None)
@@ -205,7 +166,19 @@ class FileSource:
         if own and not (S_ISDIR(own.st_mode) or S_ISREG(own.st_mode)):
             raise OSError(0, "it is neither a file nor a folder")
         self._folder = self._path if own and S_ISDIR(own.st_mode) else self._path.parent
-        found = self._dropped() if self._folder == self._path else self._rotated(own)
+        if self._folder == self._path:
+            found = self._dropped(self._path)
+            self._mind_link()
+        else:
+            found = {self._path.name: own} if own else {}
+        for name in (self._cursors.keys() | self._copies) - found.keys():
+            if self._is_copy(name):
+                with suppress(OSError):
+                    found[name] = (self._folder / name).stat()
+        lister = cache(listed)
+        for name in self._restless(found):
+            found |= self._copies_of(name, found, lister)
+        self._copies &= found.keys()
         self.has_temperatures = any(self._layer_of(name) == Layer.TEMPERATURES for name in found)
         changed = {name: stat for name, stat in found.items() if not self._is_done(name, stat)}
         self._move_cursors(changed, found)
@@ -225,18 +198,22 @@ class FileSource:
     def _is_followed(self, name: str) -> bool:
         return self._folder != self._path and name == self._path.name
 
+    def _is_copy(self, name: str) -> bool:
+        """Whether it is read only because a rotation has led to it."""
+        return os.path.isabs(name) if self._folder == self._path else name != self._path.name
+
     def _layer_of(self, name: str) -> Layer:
-        is_dropped = self._folder == self._path and name.lower().startswith("temperatures")
+        is_dropped = self._folder == self._path and os.path.basename(name).lower().startswith("temperatures")
         return Layer.TEMPERATURES if is_dropped else self._layer
 
     def _foreign(self, folder: Path) -> re.Pattern[str]:
         """The names there that other sources follow, and those of their copies, if not its own too."""
         names = [each for each in self._others if each.parent.resolve() == folder.resolve()]
         apart = (x for x in names if self._folder != self._path or self._others[x] != self._layer)
-        patterns = [*(re.escape(x.name) for x in names), *(_copies_of(x.name).pattern for x in apart)]
+        patterns = [*(re.escape(x.name) for x in names), *(copies_of(x.name).pattern for x in apart)]
         return re.compile("|".join(patterns) or "(?!)")
 
-    def _dropped(self) -> Files:
+    def _dropped(self, folder: Path) -> Files:
         found, foreign, home = {}, self._foreign(self._path), self._path.resolve()
         unlike = [each for each, layer in self._others.items() if layer != self._layer]
         numbered = (
@@ -246,20 +223,18 @@ class FileSource:
         targets = {
             _undated(x.resolve().name) for x in unlike if x.is_symlink() and x.resolve().parent == home
         }
-        for name, stat in sorted(_listed(self._path).items()):
+        for name, stat in sorted(listed(folder).items()):
             if foreign.fullmatch(name) or (self._layer and name.lower().startswith("readings")):
                 continue
             if doubted.fullmatch(_base(name) or name) or _undated(name) in targets:
                 cause = "may belong to a source of another kind; if not, give it to the feed by its name"
-                self._troubles.append(f"{_shown(self._path / name)} is not read, as it {cause}")
+                self._troubles.append(f"{_shown(folder / name)} is not read, as it {cause}")
             elif S_ISREG(stat.st_mode) and _base(name):
                 found[name] = stat
             elif not S_ISDIR(stat.st_mode):
-                self._troubles.append(
-                    f"{_shown(self._path / name)} is not read, as it is no .csv, .dat or .txt"
-                )
-            elif self._is_unread(self._path / name):
-                self._troubles.append(f"{_shown(self._path / name)} is not read, as it is a folder")
+                self._troubles.append(f"{_shown(folder / name)} is not read, as it is no .csv, .dat or .txt")
+            elif self._is_unread(folder / name):
+                self._troubles.append(f"{_shown(folder / name)} is not read, as it is a folder")
         return found
 
     def _is_unread(self, folder: Path) -> bool:
@@ -270,110 +245,61 @@ class FileSource:
             )
         return False
 
-    def _rotated(self, own: os.stat_result | None) -> Files:
-        """The followed file, and those in which its earlier content is."""
-        name, last = self._path.name, self._cursors.get(self._path.name)
-        found = {name: own} if own else {}
-        self._copies -= self._cursors.keys()
-        for other in (self._cursors.keys() | self._copies) - {name}:
-            with suppress(FileNotFoundError):
-                found[other] = (self._folder / other).stat()
-        if last is None or (own and last.done == version_of(own)):
-            return found
+    @property
+    def _is_watched(self) -> bool:
+        return time.monotonic() - self._looked_s < WATCHED_S
+
+    def _mind_link(self) -> None:
+        """If the fed folder is a link that has moved on, those that it has left are read to their end."""
+        before, self._home = Path(self._home), str(present := self._path.resolve())
+        if before in (Path(), present):
+            return
+        self.was_rotated |= not self._is_watched
+        since_ns = max((each.modified_ns for each in self._cursors.values()), default=math.inf)
+        done = {each.done for each in self._cursors.values()}
+        for folder in {before, *other_days(before, present, self._path.parent.resolve())} - {present}:
+            with suppress(OSError):
+                for name, stat in self._dropped(folder).items():
+                    if version_of(stat) not in done and (folder == before or stat.st_mtime_ns >= since_ns):
+                        self._copies.add(str(folder / name))
+
+    def _restless(self, found: Files) -> list[str]:
+        """The names whose content may have been rotated. A dropped file that goes may just be done with."""
+        own = [name for name in self._cursors if not self._is_copy(name)]
+        gone = sorted((x for x in own if x not in found), key=lambda name: self._cursors[name].modified_ns)
+        changed = [name for name in own if name in found and not self._is_done(name, found[name])]
+        return changed if self._folder == self._path and self._is_watched else changed + gone[-KEPT_CURSORS:]
+
+    def _copies_of(self, name: str, found: Files, lister: Callable[[Path], Files]) -> Files:
+        """The files in which its earlier content is."""
+        path, last, own = self._folder / name, self._cursors[name], found.get(name)
         is_there = bool(own and self._fits(name, last))
         is_same = is_there and last.offset > 0 and own is not None and own.st_ino == last.inode
         if is_same and last.dated:
-            return found
-        fitting, is_watched = list[str](), time.monotonic() - self._looked_s < WATCHED_S
-        # Only content shows that another folder holds its copies, and not another logger's.
-        proved = [*{self._folder: 0} | {(self._folder / other).parent: 0 for other in self._cursors}]
-        for folder in proved if is_same or (is_there and last.dated) else self._folders(last, proved):
-            near = self._near(folder, last)
-            own_fits = [other for other, stat in near.items() if self._is_content(other, stat, last)]
-            if own_fits and folder.resolve() != self._folder.resolve():
-                for day in _other_days(folder.resolve()):
-                    near |= self._near(day, last)
-            if own_fits or folder in proved or (not last.inode and self._is_own_subfolder(folder)):
-                is_unsure = (
-                    not (own_fits or is_there) or not last.offset or bool(last.target and not is_watched)
-                )
-                found |= self._copies_among(near, [*own_fits, *found.keys() - {name}], last, is_unsure)
-            for other in near.keys() - found.keys():
-                if near[other].st_ino == last.inode and last.offset and self._fits(other, last):
-                    self._doubt(other)
-            fitting += own_fits
-            if fitting and (folder not in proved or folder == proved[-1]):
-                break
-        if own and last.offset and not (fitting or is_there or is_watched):
+            return {}
+        earlier = [x for x in (*self._cursors, *self._copies) if self._is_copy(x) and self._origin(x) == name]
+        search = CopySearch(path, last, earlier, self._fits, self._foreign, lister)
+        proved = [self._folder, *((self._folder / each).parent for each in earlier)]
+        if not last.inode:
+            # Its first file may have gone unseen into a subfolder, unless that has shown a namesake.
+            within = search.folders_in(self._folder)
+            self._neighbours |= {each for each in within if os.path.lexists(each / name)}
+            proved += (each for each in within if own and each not in self._neighbours)
+        goes_far = not (is_same or (is_there and last.dated))
+        sought = search.run([*dict.fromkeys(proved)], goes_far, is_there, self._is_watched)
+        copies = {x: stat for x, stat in sought.copies.items() if self._layer_of(x) == self._layer_of(name)}
+        for other in (each for each in sought.doubts if each not in found):
             self._notices.report(
-                f"{_shown(self._path)} was replaced while the feed was away, and no copy of it is found;"
+                f"{_shown(self._folder / other)} may hold records of {name}, but is not read"
+            )
+        self.was_rotated |= not (is_there or self._is_watched) and bool(own or copies.keys() - found.keys())
+        if own and last.offset and not (sought.has_content or is_there or self._is_watched):
+            self._notices.report(
+                f"{_shown(path)} was replaced while the feed was away, and no copy of it is found;"
                 f" any lines that it had after row {last.row % FILE_ROWS - 1:,} are lost"
             )
-        return found
-
-    def _is_own_subfolder(self, folder: Path) -> bool:
-        """One that has had a file of the followed name is another logger's, and so are the copies in it."""
-        if os.path.lexists(folder / self._path.name):
-            self._neighbours.add(folder)
-        return self._folder in folder.parents and folder not in self._neighbours
-
-    def _folders(self, last: Cursor, proved: list[Path]) -> Iterator[Path]:
-        """Where a rotation may have put the followed file, as with logrotate's `olddir`."""
-        yield from proved
-        if last.target:
-            yield Path(os.fsdecode(last.target)).parent
-        for parent in self._folder, self._folder.resolve().parent:
-            yield from _folders_in(parent)
-
-    def _near(self, folder: Path, last: Cursor) -> Files:
-        """Those that have changed since, and that a rotation may have made of the followed file."""
-        target, found = Path(os.fsdecode(last.target)), {}
-        own = re.compile(rf"{re.escape(self._path.stem)}(?![-_ ]?[^\W\d_]).*")
-        with suppress(OSError):
-            folder, foreign = folder.resolve(), self._foreign(folder)
-            has_targets = _dayless(folder) == _dayless(target.parent)
-            for name, stat in _listed(folder).items():
-                is_named = own.fullmatch(name) or (has_targets and name.endswith(target.suffix))
-                is_kin = stat.st_ino == last.inode or (is_named and not foreign.fullmatch(name))
-                if S_ISREG(stat.st_mode) and is_kin and (folder / name).resolve() != self._path.resolve():
-                    found[name if folder == self._folder.resolve() else str(folder / name)] = stat
-        # A few that seem older may be known by their content, as the writer's clock may have been set back.
-        older = [
-            name
-            for name, stat in found.items()
-            if stat.st_mtime_ns < last.modified_ns and stat.st_ino != last.inode
-        ]
-        for name in sorted(older, key=lambda name: -found[name].st_mtime_ns)[3:]:
-            del found[name]
-        return found
-
-    def _is_content(self, name: str, stat: os.stat_result, last: Cursor) -> bool:
-        """A head alone proves nothing, as another logger's file may have the same, and a freed inode too."""
-        is_moved = stat.st_ino == last.inode and bool(_copies_of(self._path.name).fullmatch(Path(name).name))
-        is_same = is_moved or os.fsencode(self._folder.resolve() / name) == last.target
-        return (is_same or (last.dated and last.offset > 0)) and self._fits(name, last)
-
-    def _copies_among(self, near: Files, known: list[str], last: Cursor, is_unsure: bool) -> Files:
-        """Those that are named as copies are, or like the `known` ones. If `is_unsure`, it names the rest."""
-        alike, stem, found = _copies_of(self._path.name), self._path.stem, {}
-        families = {_family(name, stem) for name in known}
-        targets = [Path(os.fsdecode(each)).name for each in (last.target, _target(self._path))]
-        for name, stat in near.items():
-            if stat.st_mtime_ns < last.modified_ns and name not in known:
-                continue
-            own = Path(name).name
-            is_named = _is_between(own, *targets) if all(targets) else _family(name, stem) in families
-            is_copy = name in known or is_named or alike.fullmatch(own)
-            if is_copy and not name.endswith(_SEALED):
-                found[name] = stat
-            elif is_copy or is_unsure:
-                self._doubt(name)
-        self._copies |= found.keys()
-        return found
-
-    def _doubt(self, name: str) -> None:
-        cause = f"may hold records of {self._path.name}, but is not read"
-        self._notices.report(f"{_shown(self._folder / name)} {cause}")
+        self._copies |= (names := {*filter(self._is_copy, copies)})
+        return {each: copies[each] for each in names}
 
     # Which cursor each has
 
@@ -386,6 +312,7 @@ class FileSource:
         """The name of the file that it is a rotated copy of, or else its own."""
         if self._folder != self._path:
             return self._path.name
+        name = os.path.basename(name)
         return undated if (undated := _undated(name)) in self._cursors else _base(name) or name
 
     def _move_cursors(self, changed: Files, found: Files) -> None:
@@ -406,9 +333,8 @@ class FileSource:
                 (x for x in sorted(own, key=lambda x: -x.offset) if self._fits(name, x)), None
             ):
                 self._keep(name, structs.replace(fitting, done=()))
-        if self._folder != self._path:
-            finished = self._cursors.keys() - changed.keys() - {self._path.name}
-            gone = sorted(finished, key=lambda name: self._cursors[name].modified_ns)
+        finished = {*gone, *filter(self._is_copy, self._cursors.keys() - changed.keys())}
+        gone = sorted(filterfalse(self._is_followed, finished), key=lambda x: self._cursors[x].modified_ns)
         origins = {*map(self._origin, found)} if len(gone) > KEPT_CURSORS else ()
         for name in {*gone[:-KEPT_CURSORS]}.difference(origins):
             self._keep(name, None)
@@ -452,7 +378,7 @@ class FileSource:
                 before.first = before.offset = first
                 before.mark, before.dated = before.mark_in(file), False
             cursor = structs.replace(before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns)
-            cursor.target = _target(path)
+            cursor.target = target_of(path)
             text, pieces, start = Text(file, cursor.first), list[tuple[int, str]](), cursor.offset
             lines = ""
             while cursor.offset - before.offset < room:
@@ -507,28 +433,6 @@ class FileSource:
             self._cursors[name] = self._by_undated[_undated(name)] = cursor
             row = *key, cursor.stream, cursor.row, msgpack.encode(cursor)
             self._spool.db.execute("REPLACE INTO cursors VALUES (?, ?, ?, ?, ?)", row)
-
-
-def _listed(folder: Path) -> Files:
-    found = {}
-    with os.scandir(folder) as entries:
-        for entry in entries:
-            with suppress(OSError):  # It has gone, or is a link to nothing.
-                if not _NOT_READY.fullmatch(entry.name):
-                    found[entry.name] = entry.stat()
-    return found
-
-
-def _folders_in(parent: Path) -> list[Path]:
-    """Those that have changed last."""
-    with suppress(OSError):
-        entries = sorted(_listed(parent).items(), key=lambda entry: -entry[1].st_mtime_ns)
-        return [parent / name for name, stat in entries if S_ISDIR(stat.st_mode)][:MOST_FOLDERS]
-    return []
-
-
-def _target(path: Path) -> bytes:
-    return os.fsencode(os.path.realpath(path)) if path.is_symlink() else b""
 
 
 def _shown(path: Path) -> str:

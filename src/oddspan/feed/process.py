@@ -138,12 +138,18 @@ class Feed:
 
     def _revise(self, history: History, now_s: float) -> None:
         if not self._digest:
-            self._rounds = Rounds(self._spool, self.notices, now_s, bool(self._brokers))
+            self._rounds = Rounds(self._spool, self.notices, now_s, self._ways_to_miss)
         self.notices.forget()
         self._digest = history.digests[-1]
         self._pieces = PieceReader(self._spool, history.site, self.notices, self._held, self._lacks_warmth)
         self._rounds.revise(history, now_s)
         self._held.again()
+
+    def _ways_to_miss(self) -> list[str]:
+        """How records may have got lost while it was away."""
+        broker = "the broker loses messages if it crashes, or if its queue is full"
+        rotation = "if a rotated file has them, give it to the feed by its name"
+        return [broker] * bool(self._brokers) + [rotation] * any(each.was_rotated for each in self._files)
 
     def _lacks_warmth(self) -> bool:
         return not (self._options.temperatures or any(each.has_temperatures for each in self._files))

@@ -11,7 +11,7 @@
 """
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import groupby, takewhile
 from typing import Final
 
@@ -43,9 +43,11 @@ NO_RECORD: Final = "no record of this time had reached the feed"
 
 
 class Rounds:
-    """It is `brokered` if a broker keeps any of its records while it is away."""
+    """`ways_to_miss` says how records may have got lost while the feed was away."""
 
-    def __init__(self, spool: FeedSpool, notices: Notices, now_s: float, brokered: bool) -> None:
+    def __init__(
+        self, spool: FeedSpool, notices: Notices, now_s: float, ways_to_miss: Callable[[], list[str]]
+    ) -> None:
         self._spool, self._state, self._notices = spool, spool.state, notices
         self.cells = RoundRecords(spool, notices, now_s)
         self._reports = GaugeReports(spool, self.cells)
@@ -53,7 +55,8 @@ class Rounds:
         self._unlisted = Unlisted(spool, self.cells, notices)
         self._started_s = now_s
         """Since when any record could come."""
-        self._left_at = spool.state.head if brokered else None
+        self._ways_to_miss = ways_to_miss
+        self._left_at = spool.state.head
         """The head at its start, until it has judged the rounds of its absence."""
         self._gaps: list[int] = []
 
@@ -214,7 +217,7 @@ class Rounds:
             )
 
     def _mind_absence(self, this: OpenRound) -> None:
-        """A broker that has crashed goes on from its last save, and shows no sign of it."""
+        """Neither a broker's crash nor a file that came and went leaves any other sign."""
         if self._left_at is None:
             return
         silent = self.cells.load(self._left_at - 1).covered & np.isnan(this.cells["offset_s"][:, 0])
@@ -222,10 +225,11 @@ class Rounds:
         if left_us < is_back and (
             this.place > (self._state.head or 0) or (silent & (self._eras.latest.pace == 1)).any()
         ):
-            self._notices.report(
-                f"records are missing from the time since {as_datetime(left_us):%F %T} UTC, when the feed was"
-                " away; the broker loses messages if it crashes, or if its queue is full"
-            )
+            if ways := self._ways_to_miss():
+                self._notices.report(
+                    f"records are missing from the time since {as_datetime(left_us):%F %T} UTC, when the feed"
+                    f" was away; {'; '.join(ways)}"
+                )
             self._left_at = None
         elif self.cells.time_us(this.place + 1) >= is_back:
             self._left_at = None
