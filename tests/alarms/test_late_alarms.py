@@ -202,6 +202,7 @@ def test_a_late_absence_gets_its_own_id_for_the_sensors_that_have_no_alarm(clust
     events = answered(f"{cluster.urls[0]}/api/events")
     shared = {each["alarm"]: each["sensors"]["names"] for each in events if not each["reading"]}
     assert shared == {"unreached-12": ["S8", "S9"], "unreached-12.1": ["S10", "S11"]}
+    assert shared == {name: a["sensors"]["names"] for name, a in alarms(cluster).items() if not a["reading"]}
 
 
 def test_a_relapse_in_late_verdicts_raises_an_acknowledged_alarm_again(cluster):

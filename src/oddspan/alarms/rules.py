@@ -198,14 +198,16 @@ class Tracker(Struct, omit_defaults=True):
         return own | beyond | self._shared()
 
     def wanting(self) -> dict[AlarmId, Ranges]:
-        """The shared ones, without the sensors that are back and only await the delay."""
+        """The shared ones, without the sensors that are back. None is back in the round of its alarm."""
         found: dict[AlarmId, Ranges] = {}
         for kind, timers in self.timers.items():
             is_listed = kind in ("unreached", "no_reading")
             off = common(sensors_of(self.runs.listed(kind)), self.excused_sensors) if is_listed else []  # type: ignore[arg-type]
             cut = overlay(timers, marked(off, True))
             found |= sensors_by_alarm(
-                (a, b, timer) for a, b, timer, is_off in cut if timer and (is_off or not timer.rounds)
+                (a, b, timer)
+                for a, b, timer, is_off in cut
+                if timer and timer.alarm and (is_off or not timer.rounds or timer.alarm.raised == self.round)
             )
         return found
 
