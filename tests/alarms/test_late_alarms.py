@@ -1,11 +1,11 @@
 """Late verdicts raise the alarms that they would have raised in time, and end none."""
 
+import random
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue, symptom
 from harness.late_alarms import LateAlarms
 from harness.web.alarms import post
 from harness.web.fake import START, decide, served
@@ -287,10 +287,18 @@ def test_behind_a_late_logger_only_enough_certain_listings_raise_an_alarm(tmp_pa
     assert bool(panel.alarms) == alarmed
 
 
-@known_issue("growth is measured from what was paged, and a backlog may come after a later failure's page")
-@pytest.mark.parametrize("seed", [40694, 41150, 41597, 41869])
+@pytest.mark.parametrize("seed", [40694, 41150, 41597, 41869, 50905])
 def test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time(tmp_path, seed):
-    breaches = LateAlarms(tmp_path, seed).breaches()
-    assert all(each.endswith("no rise showed as much") for each in breaches)
-    with symptom():
-        assert breaches == []
+    assert LateAlarms(tmp_path, seed).breaches() == []
+
+
+@pytest.mark.parametrize("seed", [None, *range(5)])
+def test_a_brief_overload_after_slight_damage_is_paged_in_whatever_order_its_backlog_comes(tmp_path, seed):
+    site, panel, ticks, rises = small_site(tmp_path), Panel(), [*range(60)][::-1], []
+    damage = dict.fromkeys(range(5, 45), (4126, 100)) | dict.fromkeys((46, 50, 51), (12026, 8000))
+    for tick in range(60):
+        panel.take_round(decide(site, tick, unreached=[(4, 5)]), site)
+    for tick in ticks if seed is None else random.Random(seed).sample(ticks, 60):
+        late = decide(site, tick, {4: damage[tick]} if tick in damage else [])
+        rises += [each.rise.reading for each in panel.take_late(late, site, panel.alarms.get)]
+    assert 12026 in {each.value for each in rises}

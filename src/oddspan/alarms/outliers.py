@@ -15,7 +15,7 @@ from oddspan.alarms.chronology import Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
 from oddspan.alarms.latch import Condition, Observation, OperatorState
 from oddspan.alarms.letters import AwaitedUpdates
-from oddspan.alarms.severity import Course, Terms
+from oddspan.alarms.severity import TRAIL_DELAYS, Course, Stride, Terms
 from oddspan.alarms.stretches import common, is_among, sensors_of, without
 from oddspan.alarms.tracks import DOUBTFUL, PRESENT, Delays, Presence, Spell, Tracks
 from oddspan.api.views import values_in_roster
@@ -71,6 +71,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
     disproved: set[int] = field(default_factory=set)
     unproved: set[int] = field(default_factory=set)
     """Those whose alarms still need an uncertain listing. Only these can be disproved."""
+    unraised: dict[int, list[Suspicion]] = field(default_factory=dict)
+    """The last listings of the sensors that have no alarm. A late verdict may raise one before them."""
 
     def take(
         self, decision: Decision, site: Site, at: Placement, round: int, heed: OperatorState, revision: int
@@ -92,6 +94,10 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 self.suspicions[sensor] = Suspicion(
                     outlier, at.instant, site.revision, time_ms, decision.reason == LACKS_RECORDS
                 )
+        for sensor in sorted((new | overruled) - self.cases.keys()):
+            others = [each for each in self.unraised.get(sensor, ()) if each.instant != at.instant]
+            own = [self.suspicions[sensor]] if sensor in new else []
+            self.unraised[sensor] = (others + own)[-TRAIL_DELAYS * rule.on :]
         grown = self._follow_cases(listed, new, overruled, decision.time_ms, site, at, news)
         told = []
         for start, stop, spell in self.tracks.due():
@@ -101,8 +107,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
                     self.tracks.unsay(sensor, at.instant)
                 elif sensor < site.sensors and not self._waits(sensor, spell, site, at):
                     told.append(sensor)
-                    self._raise(sensor, site, at, round, heed, news, grown.pop(sensor, None) is not None)
-        news.rises.extend(grown.values())
+                    self._raise(sensor, spell, site, at, round, heed, news, grown.pop(sensor, None))
+        news.rises.extend(_growth(self.cases[sensor], worse, at) for sensor, worse in grown.items())
         self.tracks.tell(ranges(told))
         certain = {*told, *(sensor for sensor in new if listed[sensor].certain)} & self.unproved
         self.unproved -= {sensor for sensor in certain if self.tracks.is_founded(sensor, least=PRESENT)}
@@ -118,6 +124,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         if len(self.suspicions) > 2 * len(self.tracks.awake) + 2 * len(self.tracks.resting):
             tracked = sensors_of([*self.tracks.awake, *self.tracks.resting])
             self.suspicions = {s: each for s, each in self.suspicions.items() if is_among(s, tracked)}
+            self.unraised = {s: each for s, each in self.unraised.items() if s in self.suspicions}
         return news
 
     def revise(self, old: Site, new: Site) -> None:
@@ -145,6 +152,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
 
     def drop(self, alarm: AlarmId) -> None:
         self.samples[alarm.sensor] = self.cases.pop(alarm.sensor).latest
+        self.unraised.pop(alarm.sensor, None)
         self.disproved.discard(alarm.sensor)
         self.unproved.discard(alarm.sensor)
         self.tracks.untell([(alarm.sensor, alarm.sensor + 1)])
@@ -158,8 +166,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
         site: Site,
         at: Placement,
         news: OutlierNews,
-    ) -> dict[int, Rise]:
-        """Returns the rises of those that have grown."""
+    ) -> dict[int, Stride]:
+        """Returns those that have grown."""
         grown = {}
         for sensor in sorted((listed.keys() | overruled) & self.cases.keys() - self.disproved):
             case = self.cases[sensor]
@@ -170,10 +178,25 @@ class OutlierAlarms(Struct, omit_defaults=True):
             else:
                 case.course.overrule(at.instant)
                 worse = case.course.grow(at.instant, site.alarms.on_rounds)
-            if worse and worse.listing:
-                rise = _rise(case, worse.listing, case.course.terms.revision, True, worse.size)
-                grown[sensor] = rise._replace(time_ms=worse.time_ms if at.late else None)
+            if worse := _worst(worse, self._as_in_time(sensor, site, at)):
+                grown[sensor] = worse
         return grown
+
+    def _as_in_time(self, sensor: int, site: Site, at: Placement) -> Stride | None:
+        """A late verdict can move the listing at which a spell was due, and from which growth counts."""
+        course, worst = self.cases[sensor].course, None
+        for spell in self.tracks.spells(sensor) if at.late else ():
+            course.begin_at(spell.due)
+            worst = _worst(worst, course.grow(spell.due, site.alarms.on_rounds))
+        return worst
+
+    def _last_listing(self, sensor: int, spell: Spell) -> Suspicion:
+        """Of that spell, unless all of those are forgotten."""
+        last, known = self.suspicions[sensor], self.unraised.get(sensor, [])
+        if case := self.cases.get(sensor):
+            revision, trail = case.course.terms.revision, case.course.trail
+            known = [Suspicion(s.listing, s.instant, revision, s.time_ms, False) for s in trail if s.listing]
+        return next((each for each in (last, *reversed(known)) if spell.has(each.instant)), last)
 
     def _waits(self, sensor: int, spell: Spell, site: Site, at: Placement) -> bool:
         assert at.chronology.newest is not None
@@ -193,15 +216,16 @@ class OutlierAlarms(Struct, omit_defaults=True):
     def _raise(
         self,
         sensor: int,
+        spell: Spell,
         site: Site,
         at: Placement,
         round: int,
         heed: OperatorState,
         news: OutlierNews,
-        has_grown: bool,
+        grown: Stride | None,
     ) -> None:
         """For a spell that is due. It rises by its last listing, which may be an earlier verdict's."""
-        outlier, instant, revision, time_ms, _ = self.suspicions[sensor]
+        outlier, instant, revision, time_ms, _ = self._last_listing(sensor, spell)
         site = _under(site, revision)
         if not (case := self.cases.get(sensor)):
             self.unproved.add(sensor)
@@ -216,11 +240,17 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 StoredSample(outlier.value, round, site.revision, time_ms),
                 before,
             )
+            for each in self.unraised.pop(sensor, ()):
+                if each.revision == site.revision:
+                    case.course.recall(each.outlier, each.instant, each.time_ms)
+            if (worse := self._as_in_time(sensor, site, at)) and worse.listing:
+                outlier, time_ms = worse.listing, worse.time_ms
             news.rises.append(_rise(case, outlier, site.revision, False)._replace(time_ms=time_ms))
             return
-        is_told = has_grown or sensor in self.disproved or heed.has_set_aside(case.alarm)
+        is_told = grown is not None or sensor in self.disproved or heed.has_set_aside(case.alarm)
         case.course.relapse(outlier, instant, site, is_told)
-        if worse := case.course.grow(instant, site.alarms.on_rounds):  # Later listings came first.
+        later = case.course.grow(instant, site.alarms.on_rounds)  # Those may have come first.
+        if worse := _worst(grown, later, self._as_in_time(sensor, site, at)):
             outlier, time_ms, is_told = worse.listing or outlier, worse.time_ms, True
         if is_told:
             self.disproved.discard(sensor)
@@ -318,6 +348,16 @@ def _release(sensor: int, site: Site) -> str | None:
     if site.channels[site.channel_of[sensor]].threshold_steps is None:
         return "its channel has no threshold now"
     return None
+
+
+def _worst(*strides: Stride | None) -> Stride | None:
+    return max(filter(None, strides), key=lambda each: each.distance, default=None)
+
+
+def _growth(case: OutlierCase, worse: Stride, at: Placement) -> Rise:
+    assert worse.listing
+    rise = _rise(case, worse.listing, case.course.terms.revision, True, worse.size)
+    return rise._replace(time_ms=worse.time_ms if at.late else None)
 
 
 def _rise(case: OutlierCase, outlier: StepOutlier, revision: int, escalated: bool, size: int = 0) -> Rise:

@@ -12,6 +12,7 @@ The value counts because a failing member can pass other members' readings, and 
 
 import math
 from bisect import bisect_left
+from copy import copy
 from itertools import pairwise
 from typing import Final, NamedTuple, Self
 
@@ -25,7 +26,7 @@ CREEP_ROUNDS: Final = 4
 LEAST_GROWTH: Final = 4
 """In thresholds. With less, noise at the threshold raises alarms again and again."""
 _MOST_CELSIUS: Final = 80
-_TRAIL_DELAYS: Final = 8
+TRAIL_DELAYS: Final = 8
 """A trail holds so many times `on_rounds` listings."""
 
 
@@ -117,21 +118,31 @@ class Course(Struct, array_like=True):
         grown = self.grow(instant, on_rounds)
         if at is not None and trail[at].place >= 2 * on_rounds and at > on_rounds:
             self._forget(at - on_rounds)
-        elif at is not None and len(trail) > _TRAIL_DELAYS * on_rounds:
+        elif at is not None and len(trail) > TRAIL_DELAYS * on_rounds:
             far = range(at - on_rounds) if at > 3 * on_rounds else range(at + on_rounds + 1, len(trail) - 1)
-            self._forget(min(far, key=lambda index: self._is_worse(trail[index])))
+            self._forget(min(far, key=lambda index: self._worth(index, on_rounds)))
         return grown
 
+    def recall(self, outlier: StepOutlier, instant: int, time_ms: int | None) -> None:
+        """Takes a listing that came before the alarm rose."""
+        self._place(
+            outlier, outlier.distance if outlier.certain else self._doubted(outlier), instant, time_ms
+        )
+
     def relapse(self, outlier: StepOutlier, instant: int, site: Site, is_told: bool) -> None:
-        """Growth is counted from the new failure. One that is not told can only make that a lower start."""
         if site.revision != self.terms.revision:
             self._convert(Terms.of(outlier.sensor, site), outlier.value)
-        own = self._trail()[self._place(outlier, outlier.distance, instant, None)]
+        self._place(outlier, outlier.distance, instant)
+        self.begin_at(instant, is_told)
+
+    def begin_at(self, instant: int, is_told: bool = False) -> None:
+        """Growth counts from the listing at that instant. Unless that is told, it can only lower the start."""
         self._follow()
-        if is_told or (outlier.distance < own.size and not self._is_worse(own)):
-            own.fix(outlier.distance)
+        own = next((each for each in self.trail if each.instant == instant), None)
+        if own and own.listing and (is_told or (own.listing.distance < own.size and not self._is_worse(own))):
+            own.fix(own.listing.distance)
             for later in (each for each in self.trail if each.instant > instant):  # They came before it.
-                later.size = min(later.size, max(int(later.distance), outlier.distance))
+                later.size = min(later.size, max(int(later.distance), own.size))
             self._follow()
 
     def rise_anew(self, outlier: StepOutlier) -> None:
@@ -144,8 +155,8 @@ class Course(Struct, array_like=True):
             self.trail = rest
 
     def grow(self, instant: int, on_rounds: int) -> Stride | None:
-        """Rule 3, from that instant on. If that raises the alarm again, returns the last of its row."""
-        row = list[Stride]()
+        """Rule 3, from that instant on. If that raises the alarm again, returns the last of its worst row."""
+        row, risen = list[Stride](), list[Stride]()
         self._follow()
         for each in self.trail:
             row = [*row, each] if self._is_worse(each) else []
@@ -154,11 +165,16 @@ class Course(Struct, array_like=True):
                 for worse in row:
                     worse.fix(size)
                 self._follow()
-                return each
-        return None
+                row, risen = [], [*risen, each]
+        return max(risen, key=lambda each: each.distance, default=None)
 
     def _is_worse(self, stride: Stride) -> bool:
         return bool(stride.listing) and stride.growth >= max(stride.size, LEAST_GROWTH * self.terms.threshold)
+
+    def _worth(self, index: int, on_rounds: int) -> tuple[bool, float]:
+        """One among more than `on_rounds` that read alike is the least worth keeping."""
+        values = [each.value for each in self.trail[max(index - 1, 0) :][: on_rounds + 2]]
+        return self._is_worse(self.trail[index]), max(values) - min(values)
 
     def _follow(self) -> None:
         for earlier, later in pairwise(trail := self._trail()):
@@ -170,7 +186,7 @@ class Course(Struct, array_like=True):
         self.trail = self.trail or [Stride(self.seen, self.baseline, self.size, self.baseline, self.size)]
         return self.trail
 
-    def _place(self, outlier: StepOutlier, distance: float, instant: int, time_ms: int | None) -> int:
+    def _place(self, outlier: StepOutlier, distance: float, instant: int, time_ms: int | None = None) -> int:
         """Returns its index. One that comes before all others is measured against what the first showed."""
         trail, value = self._trail(), outlier.value
         at = bisect_left(trail, instant, key=lambda each: each.instant)
@@ -180,23 +196,27 @@ class Course(Struct, array_like=True):
             size = earlier.size if at else min(earlier.size, int(earlier.distance))
             trail.insert(at, Stride(instant, value, distance, value, size, False, place))
         own = trail[at]
-        own.value, own.distance, own.listing, own.time_ms = value, distance, outlier, time_ms
+        own.value, own.distance, own.listing, own.time_ms = value, distance, outlier, time_ms or own.time_ms
         return at
 
     def _forget(self, index: int) -> None:
-        del self.trail[index]
-        self.trail[index].is_fixed = True
+        """Unless the next then follows as it did, it is fixed. So a late listing can still reach it."""
+        gone, own = self.trail.pop(index), self.trail[index]
+        (anew := copy(own)).follow(self.trail[max(index - 1, 0)], self.terms.threshold)
+        own.is_fixed |= gone.is_fixed or anew != own
+
+    def _doubted(self, outlier: StepOutlier) -> float:
+        """Its distance, as far as its own move explains it."""
+        return min(outlier.distance, self.distance + abs(outlier.value - self.value))
 
     def _trusted_distance(self, outlier: StepOutlier) -> float:
         """A certain listing also corrects the size, for missing sensors and for revisions."""
-        moved = abs(outlier.value - self.value)
-        explained = self.distance + moved
         if not outlier.certain:
-            return min(outlier.distance, explained)
+            return self._doubted(outlier)
         if not self.certain:
-            self.size = min(self.size, int(outlier.distance + moved))
+            self.size = min(self.size, int(outlier.distance + abs(outlier.value - self.value)))
         if self.revised:
-            self.size += max(0, int(outlier.distance - explained))
+            self.size += int(outlier.distance - self._doubted(outlier))
         self.value, self.distance, self.certain, self.revised = outlier.value, outlier.distance, True, False
         return outlier.distance
 

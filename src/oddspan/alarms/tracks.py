@@ -191,6 +191,9 @@ class Tracks(Struct, omit_defaults=True):
         """The sensors that are in a spell, or on their way to one."""
         return sensors_of(each for each in self._tallies() if each[2].score or each[2].lasts)
 
+    def spells(self, sensor: int) -> tuple[Spell, ...]:
+        return _tally(value_at(sensor, self.awake) or SensorTrack(), self.on, self.off).spells
+
     def doubts(self, sensor: int, instant: int) -> bool:
         track = value_at(sensor, self.awake) or value_at(sensor, self.resting)
         return track is not None and track.doubts(instant)
