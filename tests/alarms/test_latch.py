@@ -11,7 +11,6 @@ from msgspec import structs
 import oddspan
 from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
 from harness.hangers import DECK, HANGERS, SLACK, Played, bridge, during, new_zeros
-from harness.known import known_issue, symptom
 from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, decide, decide_exactly
@@ -361,11 +360,37 @@ def test_a_second_failure_that_is_far_worse_raises_an_unacknowledged_alarm_again
     assert Played(tmp_path, rows).changes("raised") == [(7, SLACK), (33, SLACK)]
 
 
-@known_issue("a reading with k others near it is no outlier")
-def test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm(tmp_path):
-    rows = slack()
+@pytest.mark.parametrize("failing", [FIVE, OTHERS], ids=["five", "all"])
+@pytest.mark.parametrize("dead", [(), [(HANGERS, HANGERS + 8)]], ids=["certain", "uncertain"])
+@pytest.mark.parametrize("value", [4000, 5700])
+def test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm(tmp_path, failing, dead, value):
+    rows = bridge(70)
+    rows[5:, SLACK] = rows[20:, failing] = value
+    played = Played(tmp_path, rows, gone=during(0, 70, *dead), seen=[10, 32, 45])
+    assert played.changes("raised") == [(7, SLACK), (29, SLACK)]
+    assert all("may have failed alike" in each.alarm.reason for each in played.events if each.round >= 29)
+
+
+def test_an_acknowledgement_from_before_others_failed_alike_is_refused(tmp_path):
+    rows = slack(30)
     rows[20:, FIVE] = 4000
-    first, *later = Played(tmp_path, rows, seen=[10]).changes("raised")
-    assert first == (7, SLACK)
-    with symptom():
-        assert later
+    played = Played(tmp_path, rows)
+    acts = (Act(b"", ("outlier-8-7",), "", "", seen_round=seen) for seen in (15, 29))
+    assert [bool(played.panel.refusal(act, played.site, {}.get)) for act in acts] == [True, False]
+
+
+@pytest.mark.parametrize("cause", ["a repair", "heat", "the twins' return", "the others' zeros"])
+def test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing(tmp_path, cause):
+    rows, more = slack(), {}
+    if cause == "a repair":
+        rows[20:, SLACK] = 6050
+        rows[40:, :HANGERS] -= 2050
+    elif cause == "heat":
+        rows[:, OTHERS] -= np.clip(50 * (np.arange(70) - 10), 0, 2050)[:, None]
+    elif cause == "the twins' return":
+        rows, more = bridge(70), {"gone": during(5, 20, (0, SLACK), (SLACK + 1, HANGERS))}
+    else:
+        more = {"edits": {20: new_zeros(2050, OTHERS)}}
+    played = Played(tmp_path, rows, seen=[10], **more)
+    assert (played.changes("raised"), played.resettable) == ([(7, SLACK)], {SLACK: True})
+    assert "alike" not in played.active[SLACK].reason

@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from harness.hangers import acknowledge_all
 from harness.late_alarms import LateAlarms
 from harness.web.alarms import post
 from harness.web.fake import START, decide, served
@@ -302,3 +303,17 @@ def test_a_brief_overload_after_slight_damage_is_paged_in_whatever_order_its_bac
         late = decide(site, tick, {4: damage[tick]} if tick in damage else [])
         rises += [each.rise.reading for each in panel.take_late(late, site, panel.alarms.get)]
     assert 12026 in {each.value for each in rises}
+
+
+@pytest.mark.parametrize("lag", [0, 4])
+def test_members_of_a_late_logger_that_fail_to_an_alarmed_one_raise_it_again_once(tmp_path, lag):
+    site, panel, events = small_site(tmp_path), Panel(), []
+    for tick in range(60):
+        lacking = decide(site, tick, [4], unreached=[(10, 40)], certain=False)
+        events += panel.take_round(replace(lacking, reason=LACKS_RECORDS), site)
+        if (late := tick - lag) >= 0:
+            made_up = {"outliers": [4]} if late < 20 else {"values": [Value(4, 4026, 1)], "top": []}
+            events += panel.take_late(decide(site, late, **made_up), site, panel.alarms.get)
+        acknowledge_all(panel)
+    rises = [each for each in events if each.change == "raised" and each.rise.reading]
+    assert [each.round for each in rises] == [2, 29 + lag]

@@ -133,6 +133,11 @@ class Placement(NamedTuple):
         """Those whose readings no other verdict has had. So a reading counts once."""
         return without(listed, self.earlier.of(aspect)) if self.earlier and not self.is_rival else listed
 
+    def has_returns(self, instant: int) -> bool:
+        """Whether it may have read a sensor that the verdicts on that instant did not."""
+        then = value_at(instant, self.chronology.spans)
+        return then is None or bool(without(self.own.read, then.read))
+
     def fresh(self, sensors: Ranges, aspect: Aspect = "read") -> Ranges:
         """Those of which nothing later is known."""
         for _, _, covered in self.chronology.after(self.instant) if self.late else ():

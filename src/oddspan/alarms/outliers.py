@@ -4,6 +4,9 @@ A listing that is not `certain` counts, but a verdict that covers more sensors m
 likely, the rise waits for up to `unreached_rounds`: if a feed's records may still come and the sensor's own
 value has not moved, or if an earlier listing of the sensor has just been overruled. A sensor that has an
 alarm already waits as long as it has not moved since one was.
+
+Members that fail to where an alarmed one reads are never listed, as they end its listing too. So a spell that
+ends because others have come to its sensor counts as a relapse.
 """
 
 from itertools import islice
@@ -21,9 +24,11 @@ from oddspan.alarms.tracks import DOUBTFUL, PRESENT, Delays, Presence, Spell, Tr
 from oddspan.api.views import values_in_roster
 from oddspan.detect.exact import StepOutlier
 from oddspan.log.decision import LACKS_RECORDS, Decision, members, ranges
+from oddspan.log.values import Value
 from oddspan.site.model import Site
 
 DISPROVED: Final = "a fuller verdict has disproved the listings that raised it"
+JOINED: Final = "others have come to read like it, and may have failed alike"
 MOST_SAMPLES: Final = 20_000
 """Unless one verdict has more. More gives more alarms a value from before, but enlarges checkpoints."""
 _LEAP_ROUNDS: Final = 120
@@ -37,6 +42,10 @@ class OutlierCase(Struct, array_like=True):
     course: Course
     latest: StoredSample
     before: StoredSample | None
+    unlisted_after: int | None = None
+    """The instant of the last listing of its last spell that has ended."""
+    is_joined: bool | None = False
+    """Whether others ended that spell, by coming to its value. None until a value tells."""
 
 
 class Suspicion(NamedTuple):
@@ -108,7 +117,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 elif sensor < site.sensors and not self._waits(sensor, spell, site, at):
                     told.append(sensor)
                     self._raise(sensor, spell, site, at, round, heed, news, grown.pop(sensor, None))
-        news.rises.extend(_growth(self.cases[sensor], worse, at) for sensor, worse in grown.items())
+        news.rises.extend(_rise_again(self.cases[sensor], worse, at) for sensor, worse in grown.items())
         self.tracks.tell(ranges(told))
         certain = {*told, *(sensor for sensor in new if listed[sensor].certain)} & self.unproved
         self.unproved -= {sensor for sensor in certain if self.tracks.is_founded(sensor, least=PRESENT)}
@@ -117,9 +126,12 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 self.disproved.add(sensor)
                 self.tracks.retract(sensor)
                 news.disproved.append(self.cases[sensor].alarm)
+        values = {} if decision.status == "refused" else values_in_roster(decision, site)
+        for sensor in sorted(self.cases.keys() - listed.keys() - self.disproved - {*told, *grown}):
+            self._follow_unlisted(sensor, values.get(sensor), site, at, heed, news)
         news.rises.sort(key=lambda rise: rise.alarm.sensor)
         news.findings.update(self._findings(listed, new, overruled, site, at, revision))
-        self._note_values(decision, listed, overruled, site, at, round)
+        self._note_values(values, listed, overruled, site, at, round, time_ms)
         self.tracks.rest(at, rule)
         if len(self.suspicions) > 2 * len(self.tracks.awake) + 2 * len(self.tracks.resting):
             tracked = sensors_of([*self.tracks.awake, *self.tracks.resting])
@@ -181,6 +193,36 @@ class OutlierAlarms(Struct, omit_defaults=True):
             if worse := _worst(worse, self._as_in_time(sensor, site, at)):
                 grown[sensor] = worse
         return grown
+
+    def _follow_unlisted(
+        self,
+        sensor: int,
+        own: Value | None,
+        site: Site,
+        at: Placement,
+        heed: OperatorState,
+        news: OutlierNews,
+    ) -> None:
+        """Its first value after a spell tells whether others have come to it, by half a threshold or more."""
+        course = (case := self.cases[sensor]).course
+        for spell in (each for each in self.tracks.spells(sensor) if each.stop is not None):
+            last = course.last_listed(spell.has)
+            if last and (case.unlisted_after is None or last.instant > case.unlisted_after):
+                case.unlisted_after, case.is_joined = last.instant, None
+        if case.is_joined is not None or own is None or at.instant < (since := case.unlisted_after or 0):
+            return
+        case.is_joined, last = False, course.last_listed(since.__eq__)
+        if not (last and last.listing and course.terms.revision == site.revision):
+            return
+        if at.has_returns(since) and (course.revised or not course.certain):
+            return  # It may only have lacked its twins.
+        distance = course.terms.threshold if own.distance is None else own.distance
+        others_moved = last.distance - distance - abs(own.value - last.value)
+        case.is_joined = 2 * others_moved >= course.terms.threshold
+        if case.is_joined and heed.has_set_aside(case.alarm):
+            news.rises.append(_rise_again(case, last, at))
+        elif case.is_joined:
+            news.relapsed.append(case.alarm)
 
     def _as_in_time(self, sensor: int, site: Site, at: Placement) -> Stride | None:
         """A late verdict can move the listing at which a spell was due, and from which growth counts."""
@@ -248,6 +290,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
             news.rises.append(_rise(case, outlier, site.revision, False)._replace(time_ms=time_ms))
             return
         is_told = grown is not None or sensor in self.disproved or heed.has_set_aside(case.alarm)
+        case.is_joined = False
         case.course.relapse(outlier, instant, site, is_told)
         later = case.course.grow(instant, site.alarms.on_rounds)  # Those may have come first.
         if worse := _worst(grown, later, self._as_in_time(sensor, site, at)):
@@ -289,16 +332,16 @@ class OutlierAlarms(Struct, omit_defaults=True):
 
     def _note_values(
         self,
-        decision: Decision,
+        values: dict[int, Value],
         listed: dict[int, StepOutlier],
         overruled: set[int],
         site: Site,
         at: Placement,
         round: int,
+        time_ms: int | None,
     ) -> None:
-        if decision.status == "refused":
+        if not values:
             return
-        values, time_ms = values_in_roster(decision, site), decision.time_ms if at.late else None
         suspects = {*listed, *members(self.tracks.counting())} - overruled
         for sensor in [*members(at.fresh(ranges(values))), *overruled & values.keys()] if at.late else values:
             sample = StoredSample(values[sensor].value, round, site.revision, time_ms)
@@ -354,10 +397,10 @@ def _worst(*strides: Stride | None) -> Stride | None:
     return max(filter(None, strides), key=lambda each: each.distance, default=None)
 
 
-def _growth(case: OutlierCase, worse: Stride, at: Placement) -> Rise:
-    assert worse.listing
-    rise = _rise(case, worse.listing, case.course.terms.revision, True, worse.size)
-    return rise._replace(time_ms=worse.time_ms if at.late else None)
+def _rise_again(case: OutlierCase, by: Stride, at: Placement) -> Rise:
+    assert by.listing
+    rise = _rise(case, by.listing, case.course.terms.revision, True, by.size)
+    return rise._replace(time_ms=by.time_ms if at.late else None)
 
 
 def _rise(case: OutlierCase, outlier: StepOutlier, revision: int, escalated: bool, size: int = 0) -> Rise:

@@ -21,7 +21,7 @@ from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import GROUP, AlarmId, Rise, StoredAlarm
 from oddspan.alarms.latch import UNHEEDED, Latch, LogPlace, OperatorState
 from oddspan.alarms.limits import Incident, LimitAlarms
-from oddspan.alarms.outliers import OutlierAlarms
+from oddspan.alarms.outliers import JOINED, OutlierAlarms
 from oddspan.alarms.runs import ListRun, RunKind, Runs
 from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.stretches import common, joined, marked, overlay, put_in, sensors_of, without
@@ -118,6 +118,8 @@ class Tracker(Struct, omit_defaults=True):
         alarm = structs.replace(alarm, resettable=latch.resettable, announced=latch.announced, reason=reason)
         if case := self.outliers.cases.get(sensor := alarm.origin.alarm.sensor):
             values = structs.replace(alarm, latest=case.latest, before=case.before, hiders=())
+            if case.is_joined and not latch.release:
+                values = structs.replace(values, reason="; it is ".join(filter(None, (JOINED, reason))))
             return structs.replace(
                 values, uncertain=not case.course.certain, disproved=sensor in self.outliers.disproved
             )

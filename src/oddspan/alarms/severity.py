@@ -12,6 +12,7 @@ The value counts because a failing member can pass other members' readings, and 
 
 import math
 from bisect import bisect_left
+from collections.abc import Callable
 from copy import copy
 from itertools import pairwise
 from typing import Final, NamedTuple, Self
@@ -136,9 +137,9 @@ class Course(Struct, array_like=True):
         self.begin_at(instant, is_told)
 
     def begin_at(self, instant: int, is_told: bool = False) -> None:
-        """Growth counts from the listing at that instant. Unless that is told, it can only lower the start."""
+        """Growth counts from the listing at that instant. One that is not told can only lower the start."""
         self._follow()
-        own = next((each for each in self.trail if each.instant == instant), None)
+        own = self.last_listed(instant.__eq__)
         if own and own.listing and (is_told or (own.listing.distance < own.size and not self._is_worse(own))):
             own.fix(own.listing.distance)
             for later in (each for each in self.trail if each.instant > instant):  # They came before it.
@@ -153,6 +154,12 @@ class Course(Struct, array_like=True):
     def overrule(self, instant: int) -> None:
         if rest := [each for each in self.trail if each.instant != instant or each.is_fixed]:
             self.trail = rest
+        if fixed := self.last_listed(instant.__eq__):
+            fixed.listing = None
+
+    def last_listed(self, among: Callable[[int], bool]) -> Stride | None:
+        """Of those whose instants are `among`."""
+        return next((each for each in reversed(self.trail) if each.listing and among(each.instant)), None)
 
     def grow(self, instant: int, on_rounds: int) -> Stride | None:
         """Rule 3, from that instant on. If that raises the alarm again, returns the last of its worst row."""

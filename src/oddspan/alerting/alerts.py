@@ -78,6 +78,7 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
         else dashboard,
         "uncertain": "Other sensors are unreached, so it may only lack its twins" * alarm.uncertain,
         "disproved": "A fuller verdict has overruled what raised it" * alarm.disproved,
+        "reason": alarm.reason if reading else None,
         "unsaved": "The stations cannot save, so it cannot be acknowledged yet" * isinstance(alarm, Change),
     }
     return Alert(_given(labels), _given(annotations))

@@ -61,7 +61,9 @@ export function limitWords({ beyond: { sensors, furthest }, settings }) {
 export function reasonWords(alarm) {
   const { reason, ended_by_revision: revision } = alarm;
   if (revision !== null) return [h("strong", null, "Ended through a revision"), `: ${reason}`];
-  return alarm.resettable && [h("strong", null, "Can be reset"), `: ${reason}`];
+  if (alarm.resettable) return [h("strong", null, "Can be reset"), `: ${reason}`];
+  const isActiveOutlier = alarm.kind === "outlier" && alarm.cleared_round === null;
+  return isActiveOutlier && reason !== null && [h("strong", null, "Check its neighbours"), `: ${reason}`];
 }
 
 const ACTIONS = {
