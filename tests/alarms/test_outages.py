@@ -260,6 +260,21 @@ def test_a_pair_that_keeps_breaking_before_it_saves_holds_up_no_page(tmp_path, p
         eventually(lambda: flap() or pager.paged() == {ALARM})
 
 
+@pytest.mark.parametrize(("mended", "missed", "is_shelved"), [(10, 0, False), (6, 4, False), (10, 20, True)])
+def test_a_lone_station_pages_a_second_failure_though_it_has_missed_the_reset(
+    tmp_path, pager, mended, missed, is_shelved
+):
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        cluster.save(times=mended)
+        eventually(lambda: not is_shelved or post(cluster.urls[0], "shelve", seconds=28800).is_success)
+        cluster.backends[0].doubted = first = 3 + mended + missed
+        restart_alone(cluster)
+        cluster.pending = [decide(site, number, [4, 6]) for number in range(first, first + 3)]
+        eventually(lambda: f"outlier-6-{first + 2}" in pager.open())
+        assert f"outlier-4-{first + 2}" in pager.open()
+
+
 @pytest.mark.parametrize(("missed", "is_paged"), [(10, True), (9, False)])
 def test_a_station_that_has_missed_enough_rounds_for_a_reset_pages_an_alarmed_sensor(
     tmp_path, pager, missed, is_paged

@@ -20,6 +20,7 @@ _MOST_RANGES: Final = 16_384
 _LEAST_SPANS: Final = 8
 """The oldest coverage is forgotten beyond so many ranges. A listing that is then repeated counts as new."""
 _CLOCKS: Final = 64
+_RIVALLED_RANGES: Final = 256
 _LONG_AGO: Final = 2**41
 """More instants than a clock has ticks."""
 
@@ -49,6 +50,13 @@ class Covered(NamedTuple):
         sensors: Ranges = getattr(self, aspect)
         return sensors
 
+    def rivals(self, earlier: "Covered") -> bool:
+        """No verdict is saved twice, so one that hears the same and adds nothing has other readings."""
+        return self.clock != earlier.clock or (self.heard == earlier.heard and not self._adds_to(earlier))
+
+    def _adds_to(self, earlier: "Covered") -> bool:
+        return self.read != earlier.read and not without(earlier.read, self.read)
+
     @property
     def size(self) -> int:
         return 1 + sum(map(len, self[1:]))
@@ -63,6 +71,8 @@ class Chronology(Struct, omit_defaults=True):
     spans: list[tuple[int, int, Covered]] = field(default_factory=list)
     """Stretches of instants, with what all their verdicts have covered."""
     size: int = 0
+    rivalled: Ranges = field(default_factory=list)
+    """The instants that have had a rival. Their neighbours may get one too, as a clock was set back."""
 
     def take(self, decision: Decision, site: Site, late: bool) -> "Placement":
         own, instant = Covered.by(decision, site), self._place(decision, site, late)
@@ -76,8 +86,16 @@ class Chronology(Struct, omit_defaults=True):
         self.size += sum(each[2].size for each in around)
         while self.size > _MOST_RANGES and len(self.spans) > _LEAST_SPANS:
             self.size -= self.spans.pop(0)[2].size
-        is_rival = earlier is not None and (earlier.clock != own.clock or earlier == own)
+        if is_rival := earlier is not None and own.rivals(earlier):
+            nearest = sorted(self.rivalled, key=lambda each: abs(each[1] - instant))[:_RIVALLED_RANGES]
+            self.rivalled = union(sorted(nearest), [(instant, instant + 1)])
         return Placement(instant, late, own, earlier, is_rival, self)
+
+    def rounds_until(self, decision: Decision, site: Site) -> int | None:
+        """From the last round, if both have a time."""
+        if decision.time_ms is None or self.newest_ms is None:
+            return None
+        return round((decision.time_ms - self.newest_ms) / 1000 / site.round_seconds)
 
     def after(self, instant: int) -> Iterator[tuple[int, int, Covered]]:
         for first, stop, covered in self.spans[self._index(instant + 1) :]:
@@ -99,9 +117,8 @@ class Chronology(Struct, omit_defaults=True):
 
     def _place(self, decision: Decision, site: Site, late: bool) -> int:
         assert self.newest is not None
-        offset, tick, gap = self.offsets.pop(decision.clock, None), decision.tick, None
-        if decision.time_ms is not None and self.newest_ms is not None:
-            gap = round((decision.time_ms - self.newest_ms) / 1000 / site.round_seconds)
+        offset, tick = self.offsets.pop(decision.clock, None), decision.tick
+        gap = self.rounds_until(decision, site)
         if late and offset is None:
             is_placed = gap is not None and gap <= 0
             offset = (

@@ -33,6 +33,7 @@ from oddspan.errors import DecodeError
 from oddspan.log.decision import LACKS_REVISION, Decision, refused
 from oddspan.log.late import verdict_of
 from oddspan.site.history import History
+from oddspan.site.model import Site
 
 _BATCH: Final = 256
 _PENDING_BATCH: Final = 16
@@ -82,7 +83,9 @@ class _Forecast:
         """How many pending late verdicts it has taken."""
         self.is_whole = True
         """It has not stopped amid the queue."""
-        self._saved_rounds, self._latched = self.rounds, [*panel.tracker.latches]
+        self._saved_alarms = {*panel.tracker.latches}
+        self._judged_rounds = self.rounds
+        """Up to the last that it has not passed over."""
 
     @property
     def rounds(self) -> int:
@@ -115,7 +118,8 @@ class _Forecast:
     def take_late(self, decision: Decision) -> None:
         verdict, history, views = self._opened(decision, self._backend.history())
         if verdict.status != "refused":
-            events = self._panel.take_late(verdict, history.sites[verdict.revision], self._panel.alarms.get)
+            self._doubt_latches(0, site := history.sites[verdict.revision])
+            events = self._panel.take_late(verdict, site, self._panel.alarms.get)
             self.raised += _ahead(events, history, views, verdict)
 
     def _opened(self, decision: Decision, logged: History) -> tuple[Decision, History, AlarmViews]:
@@ -144,17 +148,24 @@ class _Forecast:
                 self._panel.tracker.rounds = decision.round + 1
             else:
                 site = history.sites[decision.revision]
-                if decision.round >= first >= self._saved_rounds + site.alarms.off_rounds:
-                    self._doubt_latches()
+                self._doubt_latches(self._missed_before(decision, site), site)
+                self._judged_rounds = decision.round + 1
                 events = self._panel.take_round(decision, site)
                 self.raised += _ahead(events, history, views, decision)
 
-    def _doubt_latches(self) -> None:
-        """In the rounds that it has missed they may have been reset. A repeated page is better than none."""
-        panel, latched, self._latched = self._panel, self._latched, []
-        for alarm in (panel.alarms[name] for name in latched if name in panel.tracker.latches):
-            if not alarm.shelf:
-                panel.tracker.reset(alarm.origin.alarm)
+    def _missed_before(self, decision: Decision, site: Site) -> int:
+        """A new clock skips no number, so the times count too."""
+        by_time = self._panel.tracker.chronology.rounds_until(decision, site) or 0
+        return max(decision.round - self._judged_rounds, by_time - 1)
+
+    def _doubt_latches(self, missed_rounds: int, site: Site) -> None:
+        """It hears of no action, so what could be reset counts as reset. Two pages are better than none."""
+        panel = self._panel
+        for name, latch in [*panel.tracker.latches.items()]:
+            unlisted = latch.absent_rounds + missed_rounds * (name in self._saved_alarms)
+            if latch.resettable or unlisted >= site.alarms.off_rounds:
+                panel.tracker.reset(alarm := panel.alarms[name].origin.alarm)
+                panel.shelves.pop(alarm.tag, None)
 
     def _follow_loan(self, history: History, revision: int, borrowed: bool) -> None:
         """A tracker cannot go back, but borrowed revisions can be taken back."""
