@@ -317,3 +317,15 @@ def test_members_of_a_late_logger_that_fail_to_an_alarmed_one_raise_it_again_onc
         acknowledge_all(panel)
     rises = [each for each in events if each.change == "raised" and each.rise.reading]
     assert [each.round for each in rises] == [2, 29 + lag]
+
+
+@pytest.mark.parametrize("back", [5, 10, 11, 50])
+@pytest.mark.parametrize("blank", [[], [(8, 9)]], ids=["whole", "with a dead gauge"])
+def test_damage_alarms_after_its_loggers_clock_was_set_back(tmp_path, back, blank):
+    site, panel = small_site(tmp_path), Panel()
+    for tick in range(60):
+        panel.take_round(decide(site, tick), site)
+    for tick in range(60, 63):
+        panel.take_round(decide(site, tick, unreached=[(0, 10)]), site)
+        panel.take_late(decide(site, tick - back, [4], no_reading=blank), site, panel.alarms.get)
+    assert [*panel.alarms] == ["outlier-4-62"]

@@ -23,7 +23,7 @@ from typing import Final, NamedTuple
 from msgspec import Struct, field
 
 from oddspan.alarms.chronology import Aspect, Placement
-from oddspan.alarms.stretches import joined, marked, overlay, put_in, sensors_of, take_out, value_at
+from oddspan.alarms.stretches import common, joined, marked, overlay, put_in, sensors_of, take_out, value_at
 from oddspan.log.decision import Ranges
 
 ABSENCES_TO_FORGET: Final = 2
@@ -310,6 +310,8 @@ def _may_change(runs: tuple[_Run, ...], sensors: tuple[int, int], at: Placement,
     present = [run for run in runs if run[2] != ABSENT]
     is_told = any(level & _TOLD for _, _, level in present)
     if is_told and rule.aspect == "judged" and any(level & ~_TOLD == DOUBTFUL for _, _, level in present):
+        return True
+    if present and rule.awaited and common([(runs[0][0], runs[-1][1])], at.chronology.rivalled):
         return True
     if rule.awaited is None:
         gaps = sum(later[0] - earlier[1] for earlier, later in pairwise(runs))
