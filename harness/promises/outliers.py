@@ -89,6 +89,7 @@ class Case:
     unlisted: int = 0
     owes_hidden: bool = True
     acknowledged: bool = False
+    """Or it has been shelved since it last rose."""
     shelved: bool = False
     muted: bool = False
     """It last rose under a shelf."""
@@ -164,10 +165,10 @@ class Outliers:
     def shelve(self, alarm, number, is_shelved):
         """What rose under a shelf rises again when that ends."""
         if case := self._active(alarm):
-            case.shelved = is_shelved
+            case.shelved, case.acknowledged = is_shelved, case.acknowledged or is_shelved
             if case.muted and not is_shelved:
                 case.episode.escalations.append(number)
-                case.muted = False
+                case.muted = case.acknowledged = False
 
     def _active(self, alarm):
         case = self.cases.get(int(alarm.split("-")[1]))

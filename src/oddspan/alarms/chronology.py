@@ -97,6 +97,10 @@ class Chronology(Struct, omit_defaults=True):
             return None
         return round((decision.time_ms - self.newest_ms) / 1000 / site.round_seconds)
 
+    def read_at(self, instant: int) -> Ranges:
+        covered = value_at(instant, self.spans)
+        return covered.read if covered else []
+
     def after(self, instant: int) -> Iterator[tuple[int, int, Covered]]:
         for first, stop, covered in self.spans[self._index(instant + 1) :]:
             yield max(first, instant + 1), stop, covered
@@ -149,11 +153,6 @@ class Placement(NamedTuple):
     def news(self, listed: Ranges, aspect: Aspect) -> Ranges:
         """Those whose readings no other verdict has had. So a reading counts once."""
         return without(listed, self.earlier.of(aspect)) if self.earlier and not self.is_rival else listed
-
-    def has_returns(self, instant: int) -> bool:
-        """Whether it may have read a sensor that the verdicts on that instant did not."""
-        then = value_at(instant, self.chronology.spans)
-        return then is None or bool(without(self.own.read, then.read))
 
     def fresh(self, sensors: Ranges, aspect: Aspect = "read") -> Ranges:
         """Those of which nothing later is known."""

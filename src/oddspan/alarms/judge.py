@@ -149,7 +149,7 @@ class AlarmJudge:
         if is_late(note):
             verdict = verdict_of(note)
             site = self._history.sites[verdict.revision]
-            finding = Finding(self._panel.take_late(verdict, site, self._finder(), note.number))
+            finding = Finding(self._panel.take_late(verdict, site, self._finder(), note.number, self._site))
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
         else:

@@ -42,7 +42,7 @@ class OperatorState(NamedTuple):
     """What operators have done with the active alarms, and have been told."""
 
     acknowledged: Container[str] = ()
-    """Their ids."""
+    """Their ids. A shelving counts too, even if it is over."""
     shelved: Container[str] = ()
     """Their tags."""
     is_taken: Callable[[str], object] = frozenset[str]().__contains__

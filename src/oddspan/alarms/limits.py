@@ -127,7 +127,14 @@ class LimitAlarms(Struct, omit_defaults=True):
     overshoots: Overshoots = field(default_factory=Overshoots)
 
     def take(
-        self, decision: Decision, site: Site, at: Placement, round: int, heed: OperatorState, revision: int
+        self,
+        decision: Decision,
+        site: Site,
+        latest: Site,
+        at: Placement,
+        round: int,
+        heed: OperatorState,
+        revision: int,
     ) -> LimitNews:
         """`round` is the last, and `revision` the latest. A verdict under an earlier one releases none."""
         listed, news = _listed(decision), LimitNews([], [], {})
@@ -149,7 +156,7 @@ class LimitAlarms(Struct, omit_defaults=True):
             for sensor, each in (values_of(decision) if wanted else {}).items()
             if is_among(sensor, wanted) and sensor < site.sensors
         }
-        worse = self.overshoots.take(new, union(*self.alarmed.values()), values, site, at)
+        worse = self.overshoots.take(new, union(*self.alarmed.values()), values, site, latest, at)
         due = _merged(
             self._due(new, listed, site, at), {limit: common(own, worse) for limit, own in new.items()}
         )
@@ -163,7 +170,7 @@ class LimitAlarms(Struct, omit_defaults=True):
             own = _merged({limit: common(each, sensors) for limit, each in due.items()})
             channel = Due(site.channels[index].name, own, worse, shown, site.revision)
             told = self._admit(channel, AlarmId("limit", GROUP, round, index), site, heed, news)
-            self.overshoots.rebase(sensors, common(told, fresh), decision, values, site)
+            self.overshoots.rebase(sensors, common(told, fresh), decision, values, site, latest)
         stirred = union(*new.values(), *due.values())
         for incident in self.incidents.values():
             self._follow(incident, values, fresh, site)

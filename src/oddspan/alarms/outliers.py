@@ -1,9 +1,9 @@
 """What raises an outlier's alarm, and what each verdict says of it. `latch.py` says how it ends.
 
 A listing that is not `certain` counts, but a verdict that covers more sensors may overrule it. Where that is
-likely, the rise waits for up to `unreached_rounds`: if a feed's records may still come and the sensor's own
-value has not moved, or if an earlier listing of the sensor has just been overruled. A sensor that has an
-alarm already waits as long as it has not moved since one was.
+likely and the sensor's own value has not moved, the rise waits: while its earlier listings are being
+overruled, or for `unreached_rounds` if a feed's records may still come. If the spell began as records went
+missing, a sensor in alarm also waits for as long as they have taken to overrule it before.
 
 Members that fail to where an alarmed one reads are never listed, as they end its listing too. So a spell that
 ends because others have come to its sensor counts as a relapse.
@@ -46,6 +46,8 @@ class OutlierCase(Struct, array_like=True):
     """The instant of the last listing of its last spell that has ended."""
     is_joined: bool | None = False
     """Whether others ended that spell, by coming to its value. None until a value tells."""
+    lag: int = 0
+    """The most instants after which one of its listings was overruled."""
 
 
 class Suspicion(NamedTuple):
@@ -81,7 +83,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
     unproved: set[int] = field(default_factory=set)
     """Those whose alarms still need an uncertain listing. Only these can be disproved."""
     unraised: dict[int, list[Suspicion]] = field(default_factory=dict)
-    """The last listings of the sensors that have no alarm. A late verdict may raise one before them."""
+    """By sensor, the last listings that may yet raise it: it had no alarm, or they may be overruled."""
 
     def take(
         self, decision: Decision, site: Site, at: Placement, round: int, heed: OperatorState, revision: int
@@ -103,7 +105,9 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 self.suspicions[sensor] = Suspicion(
                     outlier, at.instant, site.revision, time_ms, decision.reason == LACKS_RECORDS
                 )
-        for sensor in sorted((new | overruled) - self.cases.keys()):
+        for sensor in sorted(
+            overruled | (new if decision.reason == LACKS_RECORDS else new - self.cases.keys())
+        ):
             others = [each for each in self.unraised.get(sensor, ()) if each.instant != at.instant]
             own = [self.suspicions[sensor]] if sensor in new else []
             self.unraised[sensor] = (others + own)[-TRAIL_DELAYS * rule.on :]
@@ -188,6 +192,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
                     news.confirmed.append(case.alarm)
                 worse = case.course.take(outlier, at.instant, time_ms, site, sensor in new)
             else:
+                case.lag = max(case.lag, (at.chronology.newest or 0) - at.instant)
                 case.course.overrule(at.instant)
                 worse = case.course.grow(at.instant, site.alarms.on_rounds)
             if worse := _worst(worse, self._as_in_time(sensor, site, at)):
@@ -212,9 +217,9 @@ class OutlierAlarms(Struct, omit_defaults=True):
         if case.is_joined is not None or own is None or at.instant < (since := case.unlisted_after or 0):
             return
         case.is_joined, last = False, course.last_listed(since.__eq__)
-        if not (last and last.listing and course.terms.revision == site.revision):
+        if not (last and last.revision == site.revision):
             return
-        if at.has_returns(since) and (course.revised or not course.certain):
+        if without(at.own.read, at.chronology.read_at(since)) and (course.revised or not course.certain):
             return  # It may only have lacked its twins.
         distance = course.terms.threshold if own.distance is None else own.distance
         others_moved = last.distance - distance - abs(own.value - last.value)
@@ -232,28 +237,48 @@ class OutlierAlarms(Struct, omit_defaults=True):
             worst = _worst(worst, course.grow(spell.due, site.alarms.on_rounds))
         return worst
 
-    def _last_listing(self, sensor: int, spell: Spell) -> Suspicion:
+    def _last_listing(self, sensor: int, spell: Spell, site: Site) -> Suspicion:
         """Of that spell, unless all of those are forgotten."""
         last, known = self.suspicions[sensor], self.unraised.get(sensor, [])
         if case := self.cases.get(sensor):
-            revision, trail = case.course.terms.revision, case.course.trail
-            known = [Suspicion(s.listing, s.instant, revision, s.time_ms, False) for s in trail if s.listing]
-        return next((each for each in (last, *reversed(known)) if spell.has(each.instant)), last)
+            trail = case.course.trail
+            known = [
+                Suspicion(s.listing, s.instant, s.revision, s.time_ms, False) for s in trail if s.listing
+            ]
+        own = (each for each in (last, *reversed(known)) if each.revision <= site.revision)
+        return next((each for each in own if spell.has(each.instant)), last)
+
+    def _has_moved(self, sensor: int, spell: Spell, site: Site) -> bool:
+        """In its last `on_rounds` listings: from its value from before or, without one, from the oldest."""
+        known, on_rounds = self.unraised.get(sensor, []), site.alarms.on_rounds
+        last = [each for each in known if spell.has(each.instant)][-on_rounds:]
+        if len(last) < on_rounds:
+            return False
+        before = self.samples.get(sensor) or StoredSample(known[0].outlier.value, 0, known[0].revision)
+        return all(
+            each.revision == before.revision == site.revision
+            and not _is_near(before, each.outlier.value, sensor, site)
+            for each in last
+        )
 
     def _waits(self, sensor: int, spell: Spell, site: Site, at: Placement) -> bool:
         assert at.chronology.newest is not None
         if not (suspicion := self.suspicions.get(sensor)):
             return True  # Its count is from an earlier release, and its next listing will tell.
-        if sensor in self.overruled:
+        if suspicion.revision > site.revision:
+            return True  # The next round has the terms of that listing.
+        if sensor in self.overruled and not self._has_moved(sensor, spell, site):
             return spell.due > self.overruled[sensor][1] and not self.tracks.is_founded(
                 sensor, spell, PRESENT
             )
         if suspicion.outlier.certain:
             return False
-        is_recent = at.chronology.newest - spell.due < site.alarms.unreached_rounds
+        case, then = self.cases.get(sensor), at.chronology.read_at
+        lag = case.lag if case and without(then(spell.first - 1), then(spell.first)) else 0
+        is_recent = at.chronology.newest - spell.due < site.alarms.unreached_rounds + lag
         before = self.samples.get(sensor)
         is_unmoved = before is not None and _is_near(before, suspicion.outlier.value, sensor, site)
-        return suspicion.may_be_overruled and is_unmoved and (is_recent or sensor in self.cases)
+        return suspicion.may_be_overruled and is_unmoved and is_recent
 
     def _raise(
         self,
@@ -267,7 +292,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         grown: Stride | None,
     ) -> None:
         """For a spell that is due. It rises by its last listing, which may be an earlier verdict's."""
-        outlier, instant, revision, time_ms, _ = self._last_listing(sensor, spell)
+        outlier, instant, revision, time_ms, _ = self._last_listing(sensor, spell, site)
         site = _under(site, revision)
         if not (case := self.cases.get(sensor)):
             self.unproved.add(sensor)
@@ -283,23 +308,24 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 before,
             )
             for each in self.unraised.pop(sensor, ()):
-                if each.revision == site.revision:
-                    case.course.recall(each.outlier, each.instant, each.time_ms)
+                if each.revision <= site.revision:
+                    case.course.recall(each.outlier, each.instant, each.time_ms, _under(site, each.revision))
             if (worse := self._as_in_time(sensor, site, at)) and worse.listing:
-                outlier, time_ms = worse.listing, worse.time_ms
-            news.rises.append(_rise(case, outlier, site.revision, False)._replace(time_ms=time_ms))
+                outlier, revision, time_ms = worse.listing, worse.revision, worse.time_ms
+            news.rises.append(_rise(case, outlier, revision, False)._replace(time_ms=time_ms))
             return
         is_told = grown is not None or sensor in self.disproved or heed.has_set_aside(case.alarm)
         case.is_joined = False
         case.course.relapse(outlier, instant, site, is_told)
         later = case.course.grow(instant, site.alarms.on_rounds)  # Those may have come first.
         if worse := _worst(grown, later, self._as_in_time(sensor, site, at)):
-            outlier, time_ms, is_told = worse.listing or outlier, worse.time_ms, True
-        if is_told:
+            outlier, revision, time_ms = worse.listing or outlier, worse.revision, worse.time_ms
+        if is_told or worse:
             self.disproved.discard(sensor)
-            case.course.rise_anew(outlier)
-            rise = _rise(case, outlier, site.revision, True, outlier.distance)
-            news.rises.append(rise._replace(time_ms=time_ms))
+            case.course.rise_anew(outlier, revision)
+            shown = worse or case.course.last_listed(instant.__eq__)
+            rise = _rise(case, outlier, revision, True, int(shown.distance) if shown else 0)
+            news.rises.append(rise._replace(time_ms=time_ms if at.late or not worse else None))
         else:
             news.relapsed.append(case.alarm)
 
@@ -399,7 +425,7 @@ def _worst(*strides: Stride | None) -> Stride | None:
 
 def _rise_again(case: OutlierCase, by: Stride, at: Placement) -> Rise:
     assert by.listing
-    rise = _rise(case, by.listing, case.course.terms.revision, True, by.size)
+    rise = _rise(case, by.listing, by.revision, True, by.size)
     return rise._replace(time_ms=by.time_ms if at.late else None)
 
 

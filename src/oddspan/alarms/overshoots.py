@@ -38,27 +38,36 @@ WIDER_THAN: Final[dict[LimitName, LimitName]] = {"low": "low_low", "high": "high
 WIDER: Final = frozenset(WIDER_THAN.values())
 ByLimit = dict[LimitName, Ranges]
 Shown = tuple[int, StoredSample]
+Values = list[tuple[int, int, int]]
 
 
 class Overshoots(Struct, omit_defaults=True):
-    shown: list[tuple[int, int, int]] = field(default_factory=list)
+    """Its values are under the `latest` revision, and a verdict's are under `site`."""
+
+    shown: Values = field(default_factory=list)
     """The values from which sensors in alarm grow. Where none came, the furthest that it can have been."""
     tracks: Tracks = field(default_factory=Tracks)
     unread: Ranges = field(default_factory=list)
     """Those whose values did not come. Their first may lie nearer."""
 
     def take(
-        self, new: ByLimit, alarmed: Ranges, values: dict[int, StoredSample], site: Site, at: Placement
+        self,
+        new: ByLimit,
+        alarmed: Ranges,
+        values: dict[int, StoredSample],
+        site: Site,
+        latest: Site,
+        at: Placement,
     ) -> Ranges:
         """Returns those that have become much worse. One that has shown no value grows from its first."""
         beyond, wider = common(union(*new.values()), alarmed), union(*(new.get(limit, []) for limit in WIDER))
-        present = []
+        present, shown_then = [], _converted(self.shown, latest, site)
         for sensor in sorted(each for each in values if is_among(each, beyond)):
             channel = site.channels[site.channel_of[sensor]]
-            value, shown = values[sensor].value, value_at(sensor, self.shown)
+            value, shown = values[sensor].value, value_at(sensor, shown_then)
             size = max(_overshoot(value if shown is None else shown, channel), 0)
             if shown is None or (is_among(sensor, self.unread) and _overshoot(value, channel) < size):
-                put_in(self.shown, [(sensor, sensor + 1, value)])
+                put_in(self.shown, _converted([(sensor, sensor + 1, value)], site, latest))
             elif _overshoot(value, channel) - size >= max(size, _margin(channel)):
                 present.append((sensor, sensor + 1, Presence(GRAVE if is_among(sensor, wider) else PRESENT)))
         self.unread = without(self.unread, ranges(values)) if self.unread else []
@@ -69,43 +78,36 @@ class Overshoots(Struct, omit_defaults=True):
         return worse
 
     def rebase(
-        self, due: Ranges, told: Ranges, decision: Decision, values: dict[int, StoredSample], site: Site
+        self,
+        due: Ranges,
+        told: Ranges,
+        decision: Decision,
+        values: dict[int, StoredSample],
+        site: Site,
+        latest: Site,
     ) -> None:
         """They grow from this verdict on. Only those whose newest reading is `told` may begin further out."""
         for channel, verdict in zip(site.channels, decision.channels, strict=False):
-            found: list[tuple[int, int, int]] = []
+            found: Values = []
             for breach in sorted(
                 (each for each in verdict.beyond if each.furthest), key=lambda each: each.limit in WIDER
             ):
                 put_in(found, marked(common(breach.sensors, due), breach.furthest[-1][1]))
             put_in(found, [(s, s + 1, values[s].value) for s in values if value_at(s, found) is not None])
             self.unread = union(self.unread, without(sensors_of(found), ranges(values)))
-            olds = overlay(take_out(self.shown, sensors_of(found)), marked(told, True))
+            olds = overlay(
+                _converted(take_out(self.shown, sensors_of(found)), latest, site), marked(told, True)
+            )
             kept = ((a, b, old) for a, b, old, is_told in olds if old is not None and not is_told)
             for start, stop, new, old in overlay(found, [*kept]):
                 nearest = min(
                     (each for each in (new, old) if each is not None),
                     key=partial(_overshoot, channel=channel),
                 )
-                put_in(self.shown, [(start, stop, nearest)])
+                put_in(self.shown, _converted([(start, stop, nearest)], site, latest))
 
     def revise(self, old: Site, new: Site) -> None:
-        """What a revision does to a value is no growth. In a new unit, a sensor grows from its limit."""
-        sensors = np.fromiter(
-            members(common(sensors_of(self.shown), common(old.measuring, new.measuring))), np.int64
-        )
-        if not len(sensors):
-            return
-        raw = np.array([value_at(each, self.shown) for each in sensors.tolist()]) * old.resolutions(sensors)
-        values = np.rint((raw + old.zeros(sensors) - new.zeros(sensors)) / new.resolutions(sensors))
-        self.shown = []
-        for sensor, value in zip(sensors.tolist(), values.astype(int).tolist(), strict=True):
-            before, now = (site.channels[site.channel_of[sensor]] for site in (old, new))
-            if now.limits:
-                self.shown.append(
-                    (sensor, sensor + 1, value if now.unit == before.unit else now.limits[0].steps)
-                )
-        self.shown = joined(self.shown)
+        self.shown = _converted(self.shown, old, new)
 
     def drop(self, sensors: Ranges) -> None:
         take_out(self.shown, sensors)
@@ -125,6 +127,23 @@ def by_gravity(readings: Iterable[Shown | None], site: Site) -> list[Shown]:
 
 def gravest(readings: Iterable[Shown | None], site: Site) -> Shown | None:
     return next(iter(by_gravity(readings, site)), None)
+
+
+def _converted(shown: Values, old: Site, new: Site) -> Values:
+    """What a revision does to a value is no growth. In a new unit, a sensor grows from its limit."""
+    if old.revision == new.revision:
+        return shown
+    sensors = np.fromiter(members(common(sensors_of(shown), common(old.measuring, new.measuring))), np.int64)
+    if not len(sensors):
+        return []
+    raw = np.array([value_at(each, shown) for each in sensors.tolist()]) * old.resolutions(sensors)
+    values = np.rint((raw + old.zeros(sensors) - new.zeros(sensors)) / new.resolutions(sensors))
+    found = []
+    for sensor, value in zip(sensors.tolist(), values.astype(int).tolist(), strict=True):
+        before, now = (site.channels[site.channel_of[sensor]] for site in (old, new))
+        if now.limits:
+            found.append((sensor, sensor + 1, value if now.unit == before.unit else now.limits[0].steps))
+    return joined(found)
 
 
 def _overshoot(value: int, channel: Channel) -> int:

@@ -52,6 +52,8 @@ class Panel(Struct, omit_defaults=True):
     """Latched alarms that it had found, and that the saved events lack. They rise with the next record."""
     newly_shelved: set[str] = field(default_factory=set)
     """The tags that have been shelved since the last round."""
+    once_shelved: set[str] = field(default_factory=set)
+    """The active alarms that have been shelved since they last rose. An operator has seen them."""
 
     def apply(self, event: StoredEvent) -> list[StoredAlarm]:
         """Returns the alarms that the event changes, its own first."""
@@ -64,6 +66,10 @@ class Panel(Struct, omit_defaults=True):
             self.muted.add(alarm.id)
         elif event.change in ("raised", "acknowledged", "cleared"):
             self.muted.discard(alarm.id)
+        if event.change == "shelved" and alarm.cleared is None:
+            self.once_shelved.add(alarm.id)
+        elif event.change in ("raised", "cleared"):
+            self.once_shelved.discard(alarm.id)
         if event.change == "cleared":
             self.note_end(alarm, event.round)
         changed = [alarm]
@@ -121,12 +127,14 @@ class Panel(Struct, omit_defaults=True):
         events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
         return events + self._events_of(step) + self._unmute(freed, None)
 
-    def take_late(self, decision: Decision, site: Site, find: Find, note: int = 0) -> list[StoredEvent]:
+    def take_late(
+        self, decision: Decision, site: Site, find: Find, note: int = 0, latest: Site | None = None
+    ) -> list[StoredEvent]:
         """Its events come after the last round, so other alarms may have the ids that they would take."""
         if decision.status == "refused":
             return []
         step = self.tracker.take(
-            decision, site, self._heed(lambda name: name in self.paged or find(name)), note
+            decision, site, self._heed(lambda name: name in self.paged or find(name)), note, latest
         )
         self.paged |= {str(rise.alarm): rise.alarm.raised for rise in step.raised}
         return self._events_of(step)
@@ -204,7 +212,7 @@ class Panel(Struct, omit_defaults=True):
 
     def _heed(self, is_taken: Callable[[str], object]) -> OperatorState:
         acknowledged = {name for name, each in self.alarms.items() if each.acknowledged is not None}
-        return OperatorState(acknowledged, self.shelves, is_taken)
+        return OperatorState(acknowledged | self.once_shelved, self.shelves, is_taken)
 
     def _events_of(self, step: Step) -> list[StoredEvent]:
         events = []

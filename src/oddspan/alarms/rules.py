@@ -83,9 +83,17 @@ class Tracker(Struct, omit_defaults=True):
         return max(self.rounds - 1, 0)
 
     def take(
-        self, decision: Decision, site: Site, heed: OperatorState = UNHEEDED, note: int | None = None
+        self,
+        decision: Decision,
+        site: Site,
+        heed: OperatorState = UNHEEDED,
+        note: int | None = None,
+        latest: Site | None = None,
     ) -> Step:
-        """`site` is under the decision's revision. A late one has a `note`. Skipped rounds are unknown."""
+        """`site` is under the decision's revision. Skipped rounds are unknown.
+
+        A late verdict has a `note`, and the last round's site as `latest`.
+        """
         step, late = Step([], {}, []), note is not None
         if self.chronology.newest is None:
             self._begin(self.rounds - 1 if late else decision.round - 1)
@@ -100,7 +108,7 @@ class Tracker(Struct, omit_defaults=True):
             excused = self.excused_sensors = self.schedule.take(decision, site)
             self.ended = self.runs.take(decision, site)
         at = self.chronology.take(decision, site, late)
-        self._follow_latched(decision, site, at, heed, LogPlace(self.round, note), step)
+        self._follow_latched(decision, site, latest or site, at, heed, LogPlace(self.round, note), step)
         self._follow_shared(decision, site, at, heed, excused, step)
         if late:
             step.raised[:] = [
@@ -264,10 +272,17 @@ class Tracker(Struct, omit_defaults=True):
         self.outliers.counts, self.limits.counts = {}, {}
 
     def _follow_latched(
-        self, decision: Decision, site: Site, at: Placement, heed: OperatorState, place: LogPlace, step: Step
+        self,
+        decision: Decision,
+        site: Site,
+        latest: Site,
+        at: Placement,
+        heed: OperatorState,
+        place: LogPlace,
+        step: Step,
     ) -> None:
         own = self.outliers.take(decision, site, at, self.round, heed, self.revision)
-        shared = self.limits.take(decision, site, at, self.round, heed, self.revision)
+        shared = self.limits.take(decision, site, latest, at, self.round, heed, self.revision)
         step.raised.extend(rises := own.rises + shared.rises)
         step.remarked.extend(("confirmed", alarm) for alarm in own.confirmed)
         for rise in rises:

@@ -47,6 +47,19 @@ class Terms(NamedTuple):
         _, zero, per_kelvin, resolution = site.gauging([sensor]).ravel().tolist()
         return cls(site.revision, channel.unit, resolution, zero, channel.threshold_steps or 1, per_kelvin)
 
+    def conversion(self, new: "Terms", before: float, after: float) -> tuple[float, float, float]:
+        """The scales of a distance and of a value, and the value's jump. It read `before`, and then `after`.
+
+        Between two units the thresholds stand for each other, and only the distance can show growth. No
+        station knows what a new `per_kelvin` adds, so it excuses any move that a temperature could give.
+        """
+        is_relabelled = math.isclose(self.threshold * self.resolution, new.threshold * new.resolution)
+        if new.unit != self.unit and not is_relabelled:
+            return new.threshold / self.threshold, 0, after
+        scale, jump = self.resolution / new.resolution, (self.zero - new.zero) / new.resolution
+        reach = abs(new.per_kelvin - self.per_kelvin) * _MOST_CELSIUS / new.resolution
+        return scale, scale, jump + min(max(after - (before * scale + jump), -reach), reach)
+
 
 class Stride(Struct, array_like=True):
     """One listing of an outlier that is in alarm."""
@@ -64,6 +77,8 @@ class Stride(Struct, array_like=True):
     """How many listings came straight before it."""
     listing: StepOutlier | None = None
     time_ms: int | None = None
+    revision: int = 0
+    """That of its `listing`. All else is in the course's terms."""
 
     def follow(self, earlier: "Stride", threshold: int) -> None:
         creep = threshold * (self.instant - earlier.instant) / CREEP_ROUNDS
@@ -110,12 +125,11 @@ class Course(Struct, array_like=True):
     ) -> Stride | None:
         """Takes a listing. If that raises the alarm again, it returns the last of those that are worse."""
         trail, on_rounds = self._trail(), site.alarms.on_rounds
-        if site.revision != self.terms.revision:
-            self._convert(Terms.of(outlier.sensor, site), outlier.value)
-        size, distance = self.size, self._trusted_distance(outlier)
+        own = self._in_terms(outlier, site)
+        size, distance = self.size, self._trusted_distance(own, site.revision == self.terms.revision)
         for each in trail if self.size != size else ():
             each.size = self.size if each.size == size else each.size
-        at = self._place(outlier, distance, instant, time_ms) if is_new else None
+        at = self._place(outlier, site, own.value, distance, instant, time_ms) if is_new else None
         grown = self.grow(instant, on_rounds)
         if at is not None and trail[at].place >= 2 * on_rounds and at > on_rounds:
             self._forget(at - on_rounds)
@@ -124,32 +138,32 @@ class Course(Struct, array_like=True):
             self._forget(min(far, key=lambda index: self._worth(index, on_rounds)))
         return grown
 
-    def recall(self, outlier: StepOutlier, instant: int, time_ms: int | None) -> None:
+    def recall(self, outlier: StepOutlier, instant: int, time_ms: int | None, site: Site) -> None:
         """Takes a listing that came before the alarm rose."""
-        self._place(
-            outlier, outlier.distance if outlier.certain else self._doubted(outlier), instant, time_ms
-        )
+        own = self._in_terms(outlier, site)
+        distance = own.distance if own.certain else self._doubted(own)
+        self._place(outlier, site, own.value, distance, instant, time_ms)
 
     def relapse(self, outlier: StepOutlier, instant: int, site: Site, is_told: bool) -> None:
-        if site.revision != self.terms.revision:
-            self._convert(Terms.of(outlier.sensor, site), outlier.value)
-        self._place(outlier, outlier.distance, instant)
+        own = self._in_terms(outlier, site)
+        self._place(outlier, site, own.value, own.distance, instant, None)
         self.begin_at(instant, is_told)
 
     def begin_at(self, instant: int, is_told: bool = False) -> None:
         """Growth counts from the listing at that instant. One that is not told can only lower the start."""
         self._follow()
         own = self.last_listed(instant.__eq__)
-        if own and own.listing and (is_told or (own.listing.distance < own.size and not self._is_worse(own))):
-            own.fix(own.listing.distance)
+        if own and (is_told or (own.distance < own.size and not self._is_worse(own))):
+            own.fix(int(own.distance))
             for later in (each for each in self.trail if each.instant > instant):  # They came before it.
                 later.size = min(later.size, max(int(later.distance), own.size))
             self._follow()
 
-    def rise_anew(self, outlier: StepOutlier) -> None:
+    def rise_anew(self, outlier: StepOutlier, revision: int) -> None:
         """The alarm is as certain as the listing that last raised it."""
-        _, self.value, self.distance, self.certain = outlier
-        self.revised = False
+        self.certain = outlier.certain
+        if revision == self.terms.revision:
+            self.value, self.distance, self.revised = outlier.value, outlier.distance, False
 
     def overrule(self, instant: int) -> None:
         if rest := [each for each in self.trail if each.instant != instant or each.is_fixed]:
@@ -193,9 +207,11 @@ class Course(Struct, array_like=True):
         self.trail = self.trail or [Stride(self.seen, self.baseline, self.size, self.baseline, self.size)]
         return self.trail
 
-    def _place(self, outlier: StepOutlier, distance: float, instant: int, time_ms: int | None = None) -> int:
+    def _place(
+        self, outlier: StepOutlier, site: Site, value: int, distance: float, instant: int, time_ms: int | None
+    ) -> int:
         """Returns its index. One that comes before all others is measured against what the first showed."""
-        trail, value = self._trail(), outlier.value
+        trail = self._trail()
         at = bisect_left(trail, instant, key=lambda each: each.instant)
         if at == len(trail) or trail[at].instant != instant:
             earlier = trail[max(at - 1, 0)]
@@ -203,7 +219,8 @@ class Course(Struct, array_like=True):
             size = earlier.size if at else min(earlier.size, int(earlier.distance))
             trail.insert(at, Stride(instant, value, distance, value, size, False, place))
         own = trail[at]
-        own.value, own.distance, own.listing, own.time_ms = value, distance, outlier, time_ms or own.time_ms
+        own.value, own.distance, own.time_ms = value, distance, time_ms or own.time_ms
+        own.listing, own.revision = outlier, site.revision
         return at
 
     def _forget(self, index: int) -> None:
@@ -216,35 +233,35 @@ class Course(Struct, array_like=True):
         """Its distance, as far as its own move explains it."""
         return min(outlier.distance, self.distance + abs(outlier.value - self.value))
 
-    def _trusted_distance(self, outlier: StepOutlier) -> float:
+    def _trusted_distance(self, outlier: StepOutlier, is_current: bool) -> float:
         """A certain listing also corrects the size, for missing sensors and for revisions."""
         if not outlier.certain:
             return self._doubted(outlier)
         if not self.certain:
             self.size = min(self.size, int(outlier.distance + abs(outlier.value - self.value)))
-        if self.revised:
-            self.size += int(outlier.distance - self._doubted(outlier))
-        self.value, self.distance, self.certain, self.revised = outlier.value, outlier.distance, True, False
+        self.certain = True
+        if is_current:
+            self.size += int(outlier.distance - self._doubted(outlier)) * self.revised
+            self.value, self.distance, self.revised = outlier.value, outlier.distance, False
         return outlier.distance
 
-    def _convert(self, new: Terms, value: int) -> None:
-        """Between two units the thresholds stand for each other, and only the distance can show growth.
+    def _in_terms(self, outlier: StepOutlier, site: Site) -> StepOutlier:
+        """Its terms only go forward, as late verdicts under one revision alternate with newer rounds."""
+        if site.revision > self.terms.revision:
+            self._convert(Terms.of(outlier.sensor, site), outlier.value)
+        if site.revision == self.terms.revision:
+            return outlier
+        scale, gain, jump = Terms.of(outlier.sensor, site).conversion(self.terms, outlier.value, self.value)
+        value, distance = round(outlier.value * gain + jump), round(outlier.distance * scale)
+        return outlier._replace(value=value, distance=distance)
 
-        No station knows what a new `per_kelvin` adds, so it excuses any move that a temperature could give.
-        """
-        old = self.terms
-        is_relabelled = math.isclose(old.threshold * old.resolution, new.threshold * new.resolution)
-        if is_comparable := new.unit == old.unit or is_relabelled:
-            scale, jump = old.resolution / new.resolution, (old.zero - new.zero) / new.resolution
-            reach = abs(new.per_kelvin - old.per_kelvin) * _MOST_CELSIUS / new.resolution
-            jump += min(max(value - (self.value * scale + jump), -reach), reach)
-            self.baseline, self.value = self.baseline * scale + jump, self.value * scale + jump
-        else:
-            scale = new.threshold / old.threshold
-            self.baseline = self.value = value
-        self.size, self.distance = round(self.size * scale), self.distance * scale
-        self.trail[:] = [Stride(self.seen, self.baseline, self.size, self.baseline, self.size)]
-        self.terms, self.revised = new, is_comparable
+    def _convert(self, new: Terms, value: int) -> None:
+        scale, gain, jump = self.terms.conversion(new, self.value, value)
+        parts: list[Course | Stride] = [self, *self._trail()]
+        for each in parts:
+            each.baseline, each.value = each.baseline * gain + jump, each.value * gain + jump
+            each.size, each.distance = round(each.size * scale), each.distance * scale
+        self.terms, self.revised = new, bool(gain)
 
 
 def absence_severity(sensors: int) -> int:

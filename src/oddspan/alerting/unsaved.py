@@ -119,7 +119,8 @@ class _Forecast:
         verdict, history, views = self._opened(decision, self._backend.history())
         if verdict.status != "refused":
             self._doubt_latches(0, site := history.sites[verdict.revision])
-            events = self._panel.take_late(verdict, site, self._panel.alarms.get)
+            latest = (self._loan.history if self._loan else history).sites[self._panel.tracker.revision]
+            events = self._panel.take_late(verdict, site, self._panel.alarms.get, latest=latest)
             self.raised += _ahead(events, history, views, verdict)
 
     def _opened(self, decision: Decision, logged: History) -> tuple[Decision, History, AlarmViews]:

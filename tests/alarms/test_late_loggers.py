@@ -1,0 +1,131 @@
+"""A logger that is late, dead or set back hides no damage of the others, also across a revision."""
+
+import pytest
+from msgspec.structs import replace
+
+from harness.hangers import acknowledge_all, new_zeros, reset
+from harness.known import known_issue, symptom
+from harness.sites import random_site
+from harness.web.fake import Log, decide, decide_exactly, save_findings
+from harness.web.helpers import small_site
+from oddspan.alarms.notes import Act, encode_note
+from oddspan.alarms.panel import Panel
+from oddspan.log.decision import LACKS_RECORDS
+from oddspan.log.values import Value
+
+
+class Fed:
+    """Each page is acknowledged at once."""
+
+    def __init__(self, folder):
+        self.log, self.panel, self.rises = Log(small_site(folder)), Panel(), []
+        self.first = self.log.site
+
+    def round(self, tick, *outliers, **made_up):
+        site = self.log.site
+        decision = replace(decide(site, tick, *outliers, **made_up), revision=site.revision)
+        self._page(self.panel.take_round(replace(decision, reason=LACKS_RECORDS), site))
+
+    def late(self, tick, *outliers, **made_up):
+        decision = decide(self.first, tick, *outliers, **made_up)
+        self._page(self.panel.take_late(decision, self.first, self.panel.alarms.get, latest=self.log.site))
+
+    def _page(self, events):
+        readings = ((each.round, each.rise.reading) for each in events if each.change == "raised")
+        self.rises += [(round, reading.value) for round, reading in readings if reading]
+        acknowledge_all(self.panel)
+
+
+@pytest.mark.parametrize("grows", [70, 120], ids=["while the logger is late", "afterwards"])
+def test_late_verdicts_under_an_earlier_revision_hide_no_growth(tmp_path, grows):
+    fed = Fed(tmp_path)
+    for tick in range(125):
+        if tick == 55:
+            fed.log.edit(**new_zeros(4, [0]))
+        listing = (4900, 1000) if tick >= grows else (4026, 100 + 40 * (tick >= 55))
+        fed.round(tick, {4: listing}, unreached=[(30, 40)])
+        if 50 <= tick < 105:
+            fed.late(tick - 50, {4: (4026, 100)})
+    assert fed.rises == [(2, 4026), (grows + 2, 4900)]
+
+
+def test_a_backlog_from_before_a_new_zero_is_no_growth_unless_it_grew(tmp_path):
+    fed = Fed(tmp_path)
+    for tick in range(23):
+        if tick == 20:
+            fed.log.edit(**new_zeros(300, [4]))
+        listed = {4: (4026 - 3000 * (tick >= 20), 100)} if not 3 <= tick < 20 else {}
+        fed.round(tick, listed, unreached=[] if listed else [(4, 5)])
+    for tick in range(3, 20):
+        fed.late(tick, {4: (4900, 974) if tick >= 17 else (4026, 100)})
+    assert fed.rises == [(2, 4026), (22, 4900)]
+
+
+@pytest.mark.parametrize("values", [[], [Value(4, 4026, 1)]], ids=["unwatched", "watched"])
+def test_a_sensor_that_leaps_does_not_wait_for_its_twins_late_logger(tmp_path, values):
+    fed = Fed(tmp_path)
+    for tick in range(80):
+        listing = (9000, 5000) if tick == 60 or tick >= 70 else (4026, 1632)
+        fed.round(tick, {4: listing}, unreached=[(10, 40)], certain=False)
+        if tick >= 40:
+            fed.late(tick - 40, values=values)
+    assert fed.rises == [(2, 4026), (72, 9000)]
+
+
+@pytest.mark.parametrize(("dies", "paged"), [(40, 62), (50, 80)], ids=["before", "just then"])
+def test_a_disproved_alarm_does_not_wait_for_ever_for_a_dead_logger(tmp_path, dies, paged):
+    fed, sound = Fed(tmp_path), [Value(4, 4026, 1)]
+    for tick in range(100):
+        is_listed, gone = 1 <= tick < 20 or tick >= 50, [(10, 40)] * (1 <= tick < 20 or tick >= dies)
+        fed.round(tick, [4] * is_listed, unreached=gone, certain=False, values=sound * (not is_listed))
+        for late in range(1, 20) if tick == 19 else ():
+            fed.late(late, values=sound)
+    assert fed.rises == [(13, 4026), (paged, 4026)]
+
+
+@known_issue("a verdict on a second record does not say whose readings are new")
+def test_one_loggers_second_records_do_not_raise_anothers_damage_that_was_reset(tmp_path):
+    fed = Fed(tmp_path)
+    for tick in range(20):
+        fed.round(tick, [4] * (tick < 3))
+    reset(fed.panel, fed.first, "outlier-4-2")
+    for tick in range(3):
+        fed.late(tick, [4], values=[Value(30, 7, 1)])
+    with symptom():
+        assert fed.rises == [(2, 4026)]
+
+
+def with_limits(folder, **more):
+    channel = {"k": 3, "top": 1, "low": 400, "high": 800} | more
+    return Log(random_site(folder, sensors=20, channels={"cables": channel}))
+
+
+def verdict(site, tick, value, unreached=()):
+    return replace(decide_exactly(site, tick, [value, *[600] * 19], unreached), revision=site.revision)
+
+
+def rises(log, kind):
+    events = (each.event for each in save_findings(log).events(0, 99))
+    return [each.round for each in events if (each.change, each.rise.alarm.kind) == ("raised", kind)]
+
+
+@pytest.mark.parametrize(("zero", "value", "paged"), [(-300, 1300, [2, 19]), (700, 850, [2])])
+def test_growth_beyond_a_limit_in_a_backlog_is_judged_under_its_own_revision(tmp_path, zero, value, paged):
+    first = (log := with_limits(tmp_path)).site
+    for tick in range(20):
+        if tick == 15:
+            log.edit(**new_zeros(zero, [0]))
+        log.save(verdict(log.site, tick, 850, [(0, 1)] * (tick >= 3)))
+    for tick in range(3, 15):
+        log.save_late(verdict(first, tick, value))
+    assert rises(log, "limit") == paged
+
+
+@pytest.mark.parametrize("alarm", ["outlier-0-2", "limit-2"])
+def test_a_second_failure_pages_after_a_shelf_has_run_out(tmp_path, alarm):
+    log = with_limits(tmp_path, threshold=50)
+    for tick in range(60):
+        log.save(verdict(log.site, tick, 900 if tick % 25 < 5 else 600))
+        if tick == 3:
+            log.save_note(encode_note(Act(b"1", (alarm,), "", "", rounds=15)))
+    assert rises(log, alarm.split("-")[0]) == [2, 27]
