@@ -86,6 +86,20 @@ def _logged_early(history):
     return {event["alarm"] for event in served if event["round"] < named.get(event["alarm"], 0)}
 
 
+def _own_rises(history):
+    """The sensor and the round of each outlier's rise, but for those that only the end of a shelf repeats."""
+    found, shelved, muted = set(), set(), set()
+    for event in (each for each in late_alarms.served(history) if each["alarm"].startswith("outlier")):
+        alarm, change = event["alarm"], event["change"]
+        if change == "raised" and (alarm in shelved or alarm not in muted):
+            found.add((int(alarm.split("-")[1]), event["round"]))
+        if change in ("shelved", "unshelved"):
+            (shelved.add if change == "shelved" else shelved.discard)(alarm)
+        elif change in ("raised", "acknowledged"):
+            (muted.add if change == "raised" and alarm in shelved else muted.discard)(alarm)
+    return found
+
+
 def _between_rounds(history):
     """By the round before: the actions that were sent, the ends of shelves, and the rises from pages."""
     pages = paged(history) | {*history.events["paged before"]}
@@ -143,7 +157,7 @@ def _from_rounds(history, truth):
     """The alarms without late verdicts, the shared ones by kind, and how many rounds that went by."""
     found, revision, between = {}, 0, _between_rounds(history)
     taken = _logged_early(history)
-    outliers = Outliers(found, len(truth.names), taken)
+    outliers = Outliers(found, len(truth.names), taken, _own_rises(history))
     shared = {kind: Shared(kind, found, len(truth.names), taken) for kind in ("unreached", "no_reading")}
     numbers = list(takewhile(history.rounds.__contains__, count()))
     for number in numbers:
@@ -212,7 +226,13 @@ def of_late_verdicts(history, truth, found):
         *by_kind.items(),
         *(("limit", each) for each in limits.ticks(history, truth)),
     ):
-        yield from late_alarms.breaches(history, truth, kind, ticks, found)
+        yield from late_alarms.unalarmed_spells(history, truth, kind, ticks, found)
+    pages = paged(history) | {*history.events["paged before"]}
+    for kind, ticks in by_kind.items():
+        yield from late_alarms.groundless_rises(history, kind, ticks, pages)
+    for kind in "unreached", "no_reading":
+        yield from late_alarms.early_ends(history, truth, kind, by_kind[kind])
+    yield from late_alarms.untold_growth(history, truth, by_kind["outlier"])
 
 
 def _states(episode, number):

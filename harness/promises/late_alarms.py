@@ -10,7 +10,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from harness.promises.outliers import Episode, entries
+from harness.promises.outliers import Episode, entries, in_steps
 
 
 def verdicts(history):
@@ -40,6 +40,8 @@ class Ticks:
         for round in history.rounds.values():
             name = round["clock"], round["tick"]
             self.known[name], self.round_of[name] = evidence(round, truth.of(round)), round["round"]
+        self.in_time = dict(self.known)
+        """The same, by the rounds alone."""
         for verdict in verdicts(history):
             name, (present, absent) = (
                 (verdict["clock"], verdict["tick"]),
@@ -50,8 +52,29 @@ class Ticks:
             is_own_clock = any(clock == name[0] for clock, _ in self.round_of)
             news |= (present & ~np.asarray(listed)) | (absent & ~np.asarray(sound) & is_own_clock)
             self.known[name] = listed | present, sound | absent
-        self.listings = sum((listed * 1 for listed, _ in self.known.values()), np.zeros(len(truth.names)))
-        self.stirred = news & (self.listings > 0)
+        listings = sum((listed * 1 for listed, _ in self.known.values()), np.zeros(len(truth.names)))
+        self.stirred = news & (listings > 0)
+
+    def can_be_due(self, sensors, last=np.inf):
+        """Whether each has a run of listings that the sound rounds up to `last` do not take back.
+
+        A late verdict that does may have come after the rise. Runs on different clocks may be neighbours.
+        """
+        counts, peaks = defaultdict(int), defaultdict(int)
+        for name, (listed, _) in sorted(self.known.items(), key=lambda each: each[0]):
+            is_known, clock = name in self.in_time and self.round_of[name] <= last, name[0]
+            sound = self.in_time[name][1][sensors] if is_known else 0
+            counts[clock] = np.maximum(counts[clock] + listed[sensors] - sound / 2, 0)
+            peaks[clock] = np.maximum(peaks[clock], counts[clock])
+        return np.asarray(sum(peaks.values()) >= self.delay)
+
+    def returns(self, sensors, first, last):
+        """How often each can have been shown sound after round `first`, and up to `last`."""
+        total = np.zeros(len(sensors))
+        for name, (_, sound) in self.known.items():
+            is_outside = name in self.in_time and not first < self.round_of[name] <= last
+            total += sound[sensors] & ~self.in_time[name][1][sensors] if is_outside else sound[sensors]
+        return total
 
     def spells(self):
         """Yields the sensor and the first round of each. That is 0 if no round has its tick."""
@@ -99,18 +122,68 @@ def _ends(event, history, truth):
     return not (entry and entry[2])
 
 
-def breaches(history, truth, kind, ticks, found):
+def _of_kind(history, kind):
+    return [each for each in served(history) if each["alarm"].split("-")[0] == kind]
+
+
+def groundless_rises(history, kind, ticks, pages):
+    """The `pages` came from one station's verdicts alone."""
+    rises = (each for each in _of_kind(history, kind) if each["change"] == "raised")
+    for event in (each for each in rises if each.get("late") or ticks.stirred.any()):
+        sensors = sensors_of(event)
+        if not event.get("late"):
+            sensors = [each for each in sensors if ticks.stirred[each] and event["alarm"] not in pages]
+        if sensors and not ticks.can_be_due(sensors, -1 if event["alarm"] in pages else event["round"]).all():
+            yield "alarms", f"{event['alarm']} rose, though the verdicts do not list it often enough in a run"
+
+
+def early_ends(history, truth, kind, ticks):
+    """Of the shared alarms that a round raised. A late verdict's sensors may be back already."""
+    rises = {}
+    kept = np.all([each.in_use for each in truth.under.values()], axis=0)
+    for event in _of_kind(history, kind) if ticks.stirred.any() else ():
+        if event["change"] == "raised" and not event.get("late"):
+            rises[event["alarm"]] = event
+        elif event["change"] == "cleared" and (rise := rises.get(event["alarm"])):
+            returns = ticks.returns([s for s in sensors_of(rise) if kept[s]], rise["round"], event["round"])
+            if event["round"] in history.rounds and (returns < truth.alarms["off_rounds"]).any():
+                yield "alarms", f"{event['alarm']} cleared in round {event['round']}, before all were back"
+
+
+def untold_growth(history, truth, ticks):
+    """An alarm that has risen once must rise again if its distance doubles before any revision."""
+    own = defaultdict(list)
+    for event in (each for each in _of_kind(history, "outlier") if each["change"] in ("raised", "cleared")):
+        own[int(event["alarm"].split("-")[1])].append(event)
+    once = {s: e[0] for s, e in own.items() if ticks.stirred[s] and [x["change"] for x in e] == ["raised"]}
+    last, listings = max((stop["last"] for stop in history.events["stop"]), default=-1), defaultdict(dict)
+    for verdict in (*verdicts(history), *history.rounds.values()) if once else ():
+        number = ticks.round_of.get((verdict["clock"], verdict["tick"]), np.inf)
+        for sensor, (_, distance, certain) in entries(verdict, truth.of(verdict)).items():
+            if sensor in once and once[sensor]["round"] < number <= last:
+                known = listings[sensor].setdefault(number, [])
+                known += [distance] * bool(certain and truth.of(verdict) is truth)
+    for sensor, by_round in listings.items():
+        size, row = in_steps(once[sensor]["reading"], truth)[1], 0
+        for number, distances in sorted(by_round.items()):
+            row = (row + 1) * (min(distances, default=0) - size >= max(size, 4 * truth.d(sensor)))
+            if row == ticks.delay:
+                yield (
+                    "alarms",
+                    f"{once[sensor]['alarm']} had doubled by round {number}, and did not rise again",
+                )
+                break
+
+
+def unalarmed_spells(history, truth, kind, ticks, found):
     """A spell may also meet an active alarm, unless an operator has set that aside since it last rose."""
-    own = [each for each in served(history) if each["alarm"].split("-")[0] == kind]
-    for event in (each for each in own if each["change"] == "raised" and each.get("late")):
-        if not all(ticks.listings[sensor] >= ticks.delay for sensor in sensors_of(event) if kind != "limit"):
-            yield "alarms", f"{event['alarm']} rose from late verdicts, which do not list it often enough"
+    own = _of_kind(history, kind)
     last = max((stop["last"] for stop in history.events["stop"]), default=-1) - truth.alarms["off_rounds"]
-    for sensor, first in ticks.spells() if kind != "unreached" else ():
+    for sensor, first in ticks.spells():
         if not ticks.stirred[sensor] or first > last:
             continue
         events = [each for each in own if each["change"] != "merged" and sensor in sensors_of(each)]
-        telling = "raised", "cleared", *["acknowledged", "shelved"] * (kind != "no_reading")
+        telling = "raised", "cleared", *["acknowledged", "shelved"] * (kind in ("outlier", "limit"))
         before = [each["change"] for each in events if each["round"] < first and each["change"] in telling]
         has_risen = any(each["change"] == "raised" and each["round"] >= first for each in events)
         if not history.events["events"]:  # All that the record can show is whether an outlier has an alarm.

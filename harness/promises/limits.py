@@ -21,13 +21,19 @@ def beyond(round, truth, limits=LIMITS):
     return listed, ~listed & ~unknown
 
 
-def _due(verdicts, truth):
-    """Yields each verdict, with the sensors that have been beyond a limit for long enough."""
+def _due(verdicts, truth, by_limit=None):
+    """Yields each verdict, with the sensors that have been beyond a limit for long enough.
+
+    With the `Ticks` of each limit, a sensor is within it if any verdict on that tick says so.
+    """
     counts = defaultdict(int)
     for verdict in verdicts:
         due = False
         for limit in LIMITS:
             present, absent = beyond(verdict, truth, [limit])
+            if by_limit:
+                absent = by_limit[limit].known[verdict["clock"], verdict["tick"]][1]
+                present &= ~absent
             delay = 1 if "_" in limit else truth.of(verdict).alarms["on_rounds"]
             counts[limit] = np.maximum(counts[limit] + present - absent / 2, 0)
             due |= counts[limit] >= delay
@@ -86,14 +92,17 @@ def episodes(history, truth):
 def breaches(history, truth, found):
     events = _events(history)
     stirred = np.any([each.stirred for each in ticks(history, truth)], axis=0)
-    enough = np.any([each.listings >= each.delay for each in ticks(history, truth)], axis=0)
+    enough = np.any([each.can_be_due(slice(None)) for each in ticks(history, truth)], axis=0)
     grounds = {*np.flatnonzero(stirred & enough).tolist()}
     last = max((stop["last"] for stop in history.events["stop"]), default=-1)
-    for round, due in _due((round for _, round in sorted(history.rounds.items())), truth):
+    rounds = [round for _, round in sorted(history.rounds.items())]
+    # Late verdicts can only take back from a count what they show sound.
+    least = _due(rounds, truth, dict(zip(LIMITS, ticks(history, truth), strict=True)))
+    for (round, due), (_, sure) in zip(_due(rounds, truth), least, strict=True):
         number, by = round["round"], round["round"] + truth.of(round).alarms["off_rounds"]
         active = [own for alarm, own in events.items() if found[alarm].cleared >= number]
         grave = beyond(round, truth, ["low_low", "high_high"])[0]
-        for sensor in [each for each in due if not stirred[each]] if by <= last else ():
+        for sensor in sorted({*sure, *(s for s in due if not stirred[s])}) if by <= last else ():
             if not any(sensor in _sensors(own, by) for own in active) or (
                 grave[sensor] and not any(sensor in _sensors(own, number) for own in active)
             ):

@@ -95,6 +95,17 @@ class Case:
     """It last rose under a shelf."""
     relapse: float | None = None
     """Once it has been resettable, its count towards a relapse."""
+    last: tuple | None = None
+    """The last listing of its spell, with the truth of then, until others have raised it by joining it."""
+
+    def is_joined(self, number, truth):
+        """Whether, by the true values, others have come half a threshold nearer since that listing."""
+        if self.last is None or self.last[1] is not truth:
+            return False
+        (value, distance, _), sensor, steps = self.last[0], self.growth.sensor, truth.steps[number]
+        gaps = np.sort(abs(steps[truth.channel_of == truth.channel_of[sensor]] - steps[sensor]))
+        nearer = distance - gaps[truth.query(sensor)["k"]] - abs(steps[sensor] - value)
+        return 2 * nearer >= truth.d(sensor)
 
     def rise(self, number):
         self.episode.escalations.append(number)
@@ -102,8 +113,9 @@ class Case:
 
 
 class Outliers:
-    def __init__(self, found, sensors, taken=()):
-        self.found, self.cases, self.taken = found, {}, taken
+    def __init__(self, found, sensors, taken=(), rises=()):
+        """A round does not say whose values it saves. So the `rises` tell when a joined sensor had one."""
+        self.found, self.cases, self.taken, self.rises = found, {}, taken, rises
         self.counts, self.awaited, self.waited = np.zeros(sensors), np.zeros(sensors, bool), 0
 
     def revise(self, old, new):
@@ -141,6 +153,15 @@ class Outliers:
             queried = truth.in_use[sensor] and "threshold" in truth.query(sensor)
             case.unlisted = 0 if sensor in listed else case.unlisted + bool(queried and absent[sensor])
             case.episode.listed += [number] * (sensor in listed)
+            if sensor in listed and case.relapse is None:
+                case.last = listed[sensor], truth
+            has_ended = case.relapse is not None or case.unlisted >= truth.alarms["off_rounds"]
+            if queried and absent[sensor] and has_ended and case.is_joined(number, truth):
+                case.episode.relapses.append(number)
+                if (case.acknowledged or case.shelved) and (sensor, number) in self.rises:
+                    case.rise(number)
+                    case.episode.listed.append(number)
+                    case.last, case.unlisted, case.relapse = None, 1, case.relapse or 0
             if not queried or case.unlisted >= truth.alarms["off_rounds"]:
                 case.episode.resettable.add(number)
                 case.episode.hidden += [number] * case.owes_hidden

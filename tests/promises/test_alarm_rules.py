@@ -155,7 +155,7 @@ def test_the_checker_judges_the_alarms_of_late_verdicts(record, doctor, breaches
     ("doctor", "breaches"),
     [
         pytest.param(list, 0, id="as saved"),
-        pytest.param(lacking("unreached-94", "raised"), 1, id="unalarmed"),
+        pytest.param(lacking("unreached-94", "raised"), 2, id="unalarmed"),
         pytest.param(also("unreached-40", 40, "raised"), 1, id="groundless"),
     ],
 )
@@ -164,3 +164,65 @@ def test_a_late_verdict_that_reaches_one_sensor_excuses_no_others_absence(record
     fuller = rounds[99] | {"unreached": [each for each in rounds[99]["unreached"] if each != "S9"]}
     history = history_of((truth, rounds, [*late, fuller], events), doctor(events))
     assert len(list(of_late_verdicts(history, truth, {}))) == breaches
+
+
+def with_late(record, number, unreached=None):
+    """The record, with that round's verdict as a late one. The round or else the late verdict lacks some."""
+    truth, rounds, late, events = record
+    own = rounds[number]
+    if unreached is None:
+        return truth, rounds, [*late, own | {"unreached": own["unreached"][1:]}], events
+    verdict = own["channels"]["strain"]
+    listed = [each for each in verdict["threshold"] if each["sensor"] != unreached]
+    lacking = own | {"unreached": [unreached], "channels": {"strain": verdict | {"threshold": listed}}}
+    return truth, [*rounds[:number], lacking, *rounds[number + 1 :]], [*late, own], events
+
+
+def changed(alarm, change, **fields):
+    return lambda events: [e | fields if (e["alarm"], e["change"]) == (alarm, change) else e for e in events]
+
+
+def raised_once(events):
+    again = [each for each in events if each["alarm"] == "outlier-7-2" and each["escalated"]]
+    return [each for each in events if each not in again]
+
+
+@pytest.mark.parametrize(
+    ("late", "doctor", "words"),
+    [
+        ([99], changed("unreached-94", "raised", sensors={"ranges": [[10, 20]]}), "had no alarm"),
+        ([99], changed("unreached-94", "cleared", round=104), "before all were back"),
+        ([8, "S7"], raised_once, "did not rise again"),
+        ([8, "S7"], also("outlier-25-40", 40, "raised", late=True), "in a run"),
+    ],
+    ids=["an absence", "an early end", "growth", "no run"],
+)
+def test_a_late_verdict_on_a_sensor_excuses_no_fault_of_its_own_alarm(record, late, doctor, words):
+    truth, rounds, verdicts, events = with_late(record, *late)
+    for number in 10, 20, 30:
+        (verdict,) = rounds[number]["channels"].values()
+        spike = {"threshold": [*verdict["threshold"], verdict["threshold"][0] | {"sensor": "S25"}]}
+        rounds = [
+            *rounds[:number],
+            rounds[number] | {"channels": {"strain": verdict | spike}},
+            *rounds[number + 1 :],
+        ]
+
+    def breaches(events):
+        return [
+            text
+            for _, text in of_late_verdicts(history_of((truth, rounds, verdicts, events), events), truth, {})
+        ]
+
+    assert breaches(events) == []
+    assert [words in each for each in breaches(doctor(events))] == [True]
+
+
+@pytest.mark.parametrize(
+    ("alarm", "number", "is_joined"), [("outlier-1-12", 39, True), ("outlier-0-7", 24, False)]
+)
+def test_an_unlisted_alarm_may_rise_again_only_if_others_have_joined_it(record, alarm, number, is_joined):
+    events = sorted(
+        also(alarm, number, "raised")(also(alarm, 13, "acknowledged")(record[3])), key=lambda e: e["round"]
+    )
+    assert (number in episodes(history_of(record, events), record[0])[0][alarm].escalations) == is_joined
