@@ -7,6 +7,7 @@ import sqlite3
 from contextlib import closing
 from itertools import count
 from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 
@@ -193,12 +194,14 @@ def told(url):
 def test_a_station_whose_file_was_scribbled_on_answers_as_the_other_does(cluster):
     busy_log(cluster, 3, 200)
     truth, path = told(cluster.urls[1]), cluster.options[0].folder / "derived.sqlite"
+    truth[0]["notes"] = ANY  # The stations may still be saving notes of their own.
     for seed in range(8):
         cluster.stop(0)
         scribble(data := bytearray(path.read_bytes()), None, random.Random(seed))
         path.write_bytes(data)
         cluster.start(0)
         assert told(cluster.urls[0]) == truth
+        eventually(lambda: len({answered(f"{url}/api/alarms")["notes"] for url in cluster.urls}) == 1)
     assert told(cluster.urls[0]) == truth
 
 

@@ -11,6 +11,7 @@ from msgspec import structs
 import oddspan
 from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
 from harness.hangers import DECK, HANGERS, SLACK, Played, bridge, during, new_zeros
+from harness.known import known_issue, symptom
 from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, decide, decide_exactly
@@ -369,6 +370,16 @@ def test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm(tmp_path
     played = Played(tmp_path, rows, gone=during(0, 70, *dead), seen=[10, 32, 45])
     assert played.changes("raised") == [(7, SLACK), (29, SLACK)]
     assert all("may have failed alike" in each.alarm.reason for each in played.events if each.round >= 29)
+
+
+@known_issue("a reading with k others near it is no outlier, and it ends no listing")
+def test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_path):
+    rows = slack()
+    rows[20:, FIVE] = rows[45:, 20] = 4000
+    rises = Played(tmp_path, rows, seen=[10, 40]).changes("raised")
+    assert rises[:2] == [(7, SLACK), (29, SLACK)]
+    with symptom():
+        assert rises[2:]
 
 
 def test_an_acknowledgement_from_before_others_failed_alike_is_refused(tmp_path):

@@ -95,6 +95,17 @@ def test_one_loggers_second_records_do_not_raise_anothers_damage_that_was_reset(
         assert fed.rises == [(2, 4026)]
 
 
+@known_issue("a verdict on a second record does not say whose readings are new")
+def test_damage_in_second_records_alarms_though_their_verdicts_lack_other_loggers(tmp_path):
+    fed = Fed(tmp_path)
+    for tick in range(20):
+        fed.round(tick)
+    for tick in range(3):
+        fed.late(tick, [4], unreached=[(10, 40)], certain=False)
+    with symptom():
+        assert fed.rises
+
+
 def with_limits(folder, **more):
     channel = {"k": 3, "top": 1, "low": 400, "high": 800} | more
     return Log(random_site(folder, sensors=20, channels={"cables": channel}))

@@ -1,0 +1,13 @@
+# A lone station that had missed a reset did not page new damage
+
+**Found by** a model testing the paging on running clusters.
+
+**How it showed.** A station was down for one round, in which a mended hanger's alarm was reset. It came back alone, the hanger failed again, and nothing paged.
+
+**Cause.** It doubted its alarms only after missing `off_rounds`, and never a shelved one. So it took the failure for the silent relapse of an alarm that nobody had handled.
+
+**Fix.** A station that judges ahead of the log takes each alarm that could be reset for reset, shelf and all. The rounds that it has missed count towards that for the alarms of its log, by their numbers or their times.
+
+**Cost.** While no rounds are saved, a gauge that flickers pages in each spell, even under a shelf. Those ids are `merged` later.
+
+**Test.** `test_a_lone_station_pages_a_second_failure_though_it_has_missed_the_reset`.

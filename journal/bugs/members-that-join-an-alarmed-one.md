@@ -1,0 +1,19 @@
+# Members that failed to where an alarmed one read paged nobody
+
+**Found by** a model reading the project's own stated limits.
+
+**How it showed.** One hanger was slack, and its alarm was acknowledged. Five more failed to the same value at once, and nothing paged.
+
+**Cause.** A reading with k others near it is no outlier. So the five were never listed, and the first one's listing ended as if it had been mended.
+
+**Fix.** The first saved value after a spell is compared with the spell's last listing. If the distance has fallen by half a threshold more than the sensor has moved,
+others have come to it. That counts as a relapse, and the alarm's `reason` says so. A revision between the two, or the return of sensors that an uncertain listing lacked, explains the fall.
+Unlike [the rule of 0.3.0](../latched-alarms.md), this one never ends an alarm.
+
+**Cost.** A load that brings other members to the sensor for `off_rounds` pages too. An alarm that still awaits an operator does not page again.
+
+**Test.** `test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm`, and `test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing`.
+
+**What stays open.** The rule needs the sensor to be watched. On a mesh, which only bounds an ordinary sensor's distance, it needs a listing of 1.5 d or more.
+Once more than k members read alike, a further one changes no list and no watched value. The verdicts are then those of a site where it stayed sound, so no alarm rule can find it.
+Limits do. `test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm` is expected to fail.
