@@ -99,3 +99,15 @@ def test_a_week_of_two_hourly_records_keeps_the_days_swing():
         learner.take(400 + 6 * celsius, celsius)
     _, _, per_kelvin, _, low_c, high_c, *_ = read_line(Learner.after(learner, 2).report(has_turn=True))
     assert (per_kelvin, low_c, high_c) == pytest.approx((6, 5, 15), abs=0.05)
+
+
+def test_each_sensor_goes_by_its_own_last_period(tmp_path, capsys):
+    folder, out = tmp_path / "site", tmp_path / "out"
+    hangers = learning(folder, 'sensors = ["S7", "S8"]')
+    edit_site(folder, folder / f"revisions/{CLOSED - 10}", toml={'"S7", ': ""})
+    backtest(load_site(folder), out, CLOSED + 1, lambda _: None)
+    assert fitted(folder, out).zero[7:9] == pytest.approx(hangers.zero[7:9], abs=1)
+    assert "Revisions 1, 2 closed 2 sensors' periods, and 2 have reported" in capsys.readouterr().out
+    edit_site(folder, folder, sensors=with_cells("zero", S7=400))  # a new gauge
+    assert fitted(folder, out).zero[7] == 400
+    assert "Earlier periods are passed over for the 1 with a baseline" in capsys.readouterr().out

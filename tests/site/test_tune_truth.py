@@ -161,3 +161,16 @@ def test_slight_damage_that_was_there_from_the_start_is_flagged_without_a_sound_
     said = tuned()[0]
     with symptom():
         assert "It flags H0" in said
+
+
+@pytest.mark.parametrize(("allowed", "rounds"), [(150, 5), (300, 10)])
+def test_a_delay_is_timed_by_the_slowest_logger(tmp_path, capsys, allowed, rounds):
+    readings = noise(5 * DAY)
+    for start in range(0, len(readings), 50):  # lorries
+        readings[start : start + rounds - 1, start // 50] += 30
+    readings[np.arange(len(readings)) % 3 > 0, SIZE:] = np.nan
+    write(tmp_path, readings, toml=f"due_seconds = {{deck = {3 * STEP_S}}}")
+    tuning.tune(tmp_path, delay_minutes=allowed)
+    said = capsys.readouterr().out
+    assert re.search(f"needed with on_rounds.* {rounds}\n", said)
+    assert f"on_rounds = {rounds}, or {10 * rounds} minutes, and {allowed} minutes for the slowest" in said

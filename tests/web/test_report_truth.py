@@ -13,7 +13,7 @@ from msgspec import structs
 import oddspan
 from harness.sites import with_cells, write_site
 from harness.web import dashboard
-from harness.web.fake import START, decide_exactly, served
+from harness.web.fake import START, as_watched, decide_exactly, served
 from harness.web.helpers import http, small_site, with_sensor, without
 from harness.web.reports import act, save_from, stopped, words
 from oddspan.api.models import Status
@@ -429,3 +429,43 @@ def test_an_exported_alarm_s_latest_value_has_its_time(cluster):
     cluster.save(no_reading=[(3, 4)], times=5)
     (row,) = oddspan.Results(cluster.urls[0]).frame("alarms").to_dicts()
     assert (row["latest_time"] - START, row["resettable"]) == (timedelta(seconds=90), False)
+
+
+def read(cluster, number, s4, unreached=()):
+    """A true decision under the first revision, in which all but S4 read 0."""
+    steps = np.where(np.arange(cluster.site.sensors) == 4, s4, 0)
+    time_ms = 1000 * (int(START.timestamp()) + 30 * number)
+    return structs.replace(
+        decide_exactly(cluster.site, number, steps, unreached), revision=1, time_ms=time_ms
+    )
+
+
+@pytest.mark.parametrize("ticks", [range(8), range(7, -1, -1)])
+@pytest.mark.parametrize("last", [5000, 0])
+def test_a_late_loggers_last_reading_says_whether_it_is_back(cluster, ticks, last):
+    cluster.edit(toml={"threshold = 4.0": "threshold = 4.0\nhigh_high = 100"})
+    for number in range(8):
+        cluster.save(read(cluster, number, 0, unreached=[(4, 5)]))
+    for tick in ticks:
+        cluster.save_late(read(cluster, tick, last if tick == 7 else 5000))
+    cluster.save(read(cluster, 8, 0, unreached=[(4, 5)]))
+    text = words(cluster)
+    assert ("1 sensor of strain beyond a limit" in text, "had been beyond" in text) == (bool(last), not last)
+    assert f"Last an outlier on 2027-03-02 08:33:{30 if last else 0:02}" in text
+
+
+def test_a_gauge_that_died_beyond_a_limit_is_not_called_back(cluster):
+    cluster.edit(toml={"threshold = 4.0": "threshold = 4.0\nhigh_high = 100"})
+    for number, steps in enumerate([5000] * 4 + [np.nan] * 6 + [0]):
+        cluster.save(read(cluster, number, steps))
+    text = words(cluster, "2027-03-02T08:33", "2027-03-02T08:34:30")
+    assert "all back" not in text and "S4 gave no reading in this period, and may still be beyond" in text
+    assert "The gravest is 1 sensor of strain that had been beyond a limit" in text
+    assert "all back, and it can be reset" in words(cluster, "2027-03-02T08:33")
+
+
+def test_no_catch_is_promised_of_a_limit_outside_the_range(cluster):
+    cluster.edit(toml={"threshold = 4.0": "threshold = 4.0\nlow = -500\nhigh = 1200\nrange = [-1000, 1000]"})
+    cluster.save(as_watched(cluster.site, read(cluster, 0, 0), np.zeros(cluster.site.sensors), []))
+    catches = words(cluster).split("What would be caught")[-1].split("Availability")[0]
+    assert "500" in catches and "1,200" not in catches

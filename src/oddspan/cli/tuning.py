@@ -18,10 +18,8 @@ if TYPE_CHECKING:
 
     from oddspan.detect.limits import Limits
     from oddspan.launch.backtest import SensorsInAlarm
-    from oddspan.results import Results
     from oddspan.site.calibrate import Fit
     from oddspan.site.history import History
-    from oddspan.site.lines import Lines
     from oddspan.site.model import Site
     from oddspan.site.settings import Channel
     from oddspan.site.tune import Advice, Tuning
@@ -63,6 +61,7 @@ def calibrate(
     import numpy as np
     from rich.console import Console
 
+    from oddspan.cli.learned import learned_lines
     from oddspan.results import Results
     from oddspan.site import calibrate as calibration
     from oddspan.site.formats.roster import Index
@@ -84,9 +83,8 @@ def calibrate(
             raise UserError(str(error)) from None
         notices = site.check()
         if source:
-            sensors, lines, basis = _learned(Results(source, token=token), site)
-            chosen = np.isin(site.channel_of[sensors], channels)
-            fits = calibration.fits_of(site, sensors[chosen], lines.where(chosen))
+            sensors, lines, basis = learned_lines(Results(source, token=token), site, channels)
+            fits = calibration.fits_of(site, sensors, lines)
         else:
             rounds = _sound_rounds(site, sound_from, sound_to, site.rounds - 1) or range(site.rounds)
             fits, hours = calibration.calibrate(site, rounds, channels), len(rounds) * site.interval_s / 3600
@@ -116,39 +114,6 @@ def _shorter_periods(site: "Site", sensors: "NDArray[np.int64]", rounds: range) 
         "\nA revision changes the baselines of these, so each goes by its longest spell of rounds with one"
     )
     return f"{words}: {listed(list(labels), labels, NAMED)}." if labels else ""
-
-
-def _learned(results: "Results", site: "Site") -> tuple["NDArray[np.int64]", "Lines", str]:
-    """The sensors whose period was closed last, their lines, and some words on those."""
-    from dataclasses import astuple
-
-    import numpy as np
-
-    from oddspan.log.decision import members
-    from oddspan.site.lines import Lines
-
-    revisions = results.revisions()
-    if not (closing := next((each for each in reversed(revisions) if each.learned), None)):
-        raise UserError(
-            "no period of learning has been closed: revise the site with [learning], then without"
-        )
-    first = next((each.round for each in revisions[closing.revision :] if each.round is not None), None)
-    layout, numbers = results.layout(closing.revision), set(members(closing.learned))
-    found: dict[str, tuple[float | None, ...]] = {}
-    for each in results.round_values(results.select(first)) if first is not None else ():
-        found.update((line.sensor, astuple(line)[1:]) for line in each.lines)
-    listed = zip(layout.numbers, layout.names, strict=True) if layout else ()
-    names = [name for number, name in listed if number in numbers]
-    if len(names) < len(numbers):  # The layout of a vast site is a sample.
-        names = sorted({*names, *found})
-    sensors, none = site.named(names), [None] * len(Lines._fields)
-    lines = Lines(*np.array([found.get(name, none) for name in names], np.float64).reshape(-1, len(none)).T)
-    told = len(found.keys() & names)
-    basis = (
-        f"Revision {closing.revision} closed {len(numbers):,} sensors' periods, and {told:,} have reported."
-    )
-    basis += " The others may yet do so." * (told < len(numbers))
-    return sensors[sensors < site.sensors], lines.where(sensors < site.sensors), basis
 
 
 def _require_fit_for(out: Path, folder: Path, name: str) -> None:
@@ -401,12 +366,16 @@ def _limit_words(channel: "Channel", limits: "Limits") -> str:
 
 
 def _delay_lines(advice: "Advice", site: "Site") -> Iterator[str]:
+    from oddspan.site.tune import slowest_pace
+
     rows = [["the threshold needed with on_rounds", *map(str, advice.thresholds_steps)]]
     for channel, *own in zip(site.channels, *advice.thresholds_steps.values(), strict=True):
         rows.append([channel.name, *(channel.in_units(steps) if steps else "-" for steps in own)])
     yield from _aligned(rows)
-    minutes = advice.on_rounds * site.interval_s / 60
-    yield f"  Suggested: on_rounds = {advice.on_rounds}, or {minutes:,.3g} minutes. The rest goes by that."
+    minutes, pace = advice.on_rounds * site.interval_s / 60, slowest_pace(site)
+    usual, longest = (f"{round(minutes * each, 2):,g} minutes" for each in (1, pace))
+    slow = f", and {longest} for the slowest logger" * (pace > 1)
+    yield f"  Suggested: on_rounds = {advice.on_rounds}, or {usual}{slow}. The rest goes by that."
 
 
 def _mark(channel: "Channel", k: int, threshold_steps: int) -> str:

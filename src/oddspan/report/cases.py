@@ -39,6 +39,8 @@ class Case:
     still_listed: bool = False
     overshoot: float = 0
     """Of a limit's active alarm, by how many thresholds it is passed at the period's end."""
+    unread: Sequence[str] = ()
+    """Of a limit's active alarm, the sensors that raised it and gave no reading in the period."""
     resettable: bool | None = None
     """Known only if the period reaches the present."""
 
@@ -62,7 +64,7 @@ class Case:
     @property
     def slight(self) -> bool:
         """A limit that is passed by less than makes an outlier, or no longer, ranks with the outliers."""
-        return self.worst.kind == "limit" and not self.cleared and self.overshoot < 1
+        return self.worst.kind == "limit" and not (self.cleared or self.unread) and self.overshoot < 1
 
     @property
     def thresholds(self) -> float:
@@ -182,13 +184,15 @@ def at_the_end(
             case.listing = listings.latest.get(reading.sensor)
             case.still_listed = reading.sensor in listings.lasting
         elif case.worst.kind == "limit":
-            _take_beyond(case, active, beyond, roster)
+            _take_beyond(case, active, beyond, listings, roster)
         else:
             case.wanting = _wanting(case.since, alarm, last_heard, roster)
     return sorted(found, key=_gravity)
 
 
-def _take_beyond(case: Case, active: list[Case], beyond: dict[str, Overshoot], roster: ReportRoster) -> None:
+def _take_beyond(
+    case: Case, active: list[Case], beyond: dict[str, Overshoot], listings: Listings, roster: ReportRoster
+) -> None:
     """A channel's newest alarm has all that are beyond its limits, but for those of its older alarms."""
 
     def raised_by(each: Case) -> set[str]:
@@ -204,6 +208,7 @@ def _take_beyond(case: Case, active: list[Case], beyond: dict[str, Overshoot], r
     ]
     names.sort(key=lambda name: -beyond[name].thresholds)
     case.overshoot = max([beyond.pop(name).thresholds for name in names], default=0)
+    case.unread = sorted(name for name in own if not listings.was_read(name))
     case.still_listed, shown = bool(names), names[:_NAMED]
     case.wanting = Group(len(names), shown, [roster.places[name] for name in shown if name in roster.places])
 

@@ -1,9 +1,12 @@
 """How far out each outlier last lay. An alarm's events tell only of the moments at which it rose."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from heapq import merge
 from math import inf
 from typing import NamedTuple
 
+from oddspan.api.intervals import seconds
 from oddspan.api.models import Breach, ChannelInfo, Revision, Round
 
 
@@ -38,8 +41,13 @@ def _thresholds(breach: Breach, settings: ChannelInfo) -> float:
     return inf
 
 
+def _order(verdict: Round) -> tuple[float, int]:
+    """Of those on one moment, the fullest has the last word."""
+    return seconds(verdict.time), verdict.covered
+
+
 class Listings:
-    """It takes verdicts in order."""
+    """What a period's verdicts last showed of each sensor."""
 
     def __init__(self, revisions: Iterable[Revision]) -> None:
         self._settings = {(each.revision, own.name): own for each in revisions for own in each.channels}
@@ -50,6 +58,21 @@ class Listings:
         """Those that none has shown to be back within their limits."""
         self.first_beyond: dict[str, str] = {}
         """When each sensor first passed a limit, the earliest first."""
+        self._unread: set[str] | None = None
+        """Those that every exact verdict lacked, once there has been one."""
+
+    def was_read(self, sensor: str) -> bool:
+        return self._unread is not None and sensor not in self._unread
+
+    def passing(self, rounds: Iterable[Round], late: Iterable[Round]) -> Iterator[Round]:
+        """Takes both in the order of their times, and passes the rounds on."""
+        tagged = ((each, True) for each in rounds), ((each, False) for each in sorted(late, key=_order))
+        number = 0
+        for verdict, is_round in merge(*tagged, key=lambda each: _order(each[0])):
+            number = verdict.round if is_round else number
+            self._take(verdict if is_round else replace(verdict, round=number))
+            if is_round:
+                yield verdict
 
     def of(self, verdict: Round) -> dict[str, Listing]:
         return {
@@ -60,10 +83,11 @@ class Listings:
             for each in channel.threshold
         }
 
-    def take(self, verdict: Round) -> Round:
+    def _take(self, verdict: Round) -> None:
         if verdict.status in ("complete", "partial"):
             unjudged = {name for name, channel in verdict.channels.items() if channel.too_few}
             missing = {*verdict.unreached, *verdict.no_reading}
+            self._unread = missing if self._unread is None else self._unread & missing
             self.lasting = {
                 name
                 for name in self.lasting
@@ -80,4 +104,3 @@ class Listings:
             self.first_beyond.setdefault(sensor, verdict.time)
         self.latest |= listed
         self.lasting.update(listed)
-        return verdict

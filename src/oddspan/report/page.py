@@ -80,11 +80,13 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         return RoundIntervals(around_s[at:][: len(own)], lead, after[0].time_s if after else None, stated)
 
     revisions = results.revisions(judged)
-    losses, listings = Losses(revisions, results.layout), Listings(revisions)
+    losses, listings = Losses(revisions, results.layout), Listings(results.revisions())
+    late_verdicts = list(results.late(start, end))
     slowest = max((pace for *_, pace in revisions[0].slow), default=0)
     for each in results.rounds(range(max(rounds.start - slowest, 0), rounds.start)):
         losses.recall(each, revisions[0].revision)
-    service = Availability.of(map(listings.take, results.rounds(selected)), losses, intervals, period)
+    verdicts = listings.passing(results.rounds(selected), late_verdicts)
+    service = Availability.of(verdicts, losses, intervals, period)
     criteria = losses.criteria or {last.revision: losses.roster(last.revision).criteria}
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
@@ -101,7 +103,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     ]
     in_force = revisions[-1]
     histograms = results.histograms(range(max(judged.start, in_force.round or 0), judged.stop))
-    late = late_runs(results.late(start, end))
+    late = late_runs(late_verdicts)
     longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
         site=overview,
@@ -136,9 +138,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         limits=_listed([case for case in found if case.worst.kind == "limit"]),
         others=_listed([case for case in found if not case.about_readings]),
         revisions=revisions,
-        sensitivities=sensitivities(
-            in_force.channels, (e for e in histograms if e.revision == in_force.revision)
-        ),
+        sensitivities=sensitivities(in_force, (e for e in histograms if e.revision == in_force.revision)),
         subjects={each.alarm: each for each in events if each.change == "raised"},
         works=works_in(events, overview.works, rounds, service.start_s),
         outage=present.reason if present else None,

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.api.models import Bucket, ChannelInfo, Histograms
+from oddspan.api.models import Bucket, ChannelInfo, Histograms, Revision
 from oddspan.site.distances import least_changes
 
 _PROBES: Final = 9
@@ -29,18 +29,24 @@ class Sensitivity(NamedTuple):
     """These two are of many sensors at once, which only a limit sees."""
 
 
-def sensitivities(channels: Sequence[ChannelInfo], rounds: Iterable[Histograms]) -> list[Sensitivity]:
+def sensitivities(revision: Revision, rounds: Iterable[Histograms]) -> list[Sensitivity]:
     exact = [each.channels for each in rounds if each.status in ("complete", "partial")]
     return [
-        _of(channel, [buckets for each in exact if (buckets := each[channel.name].buckets)])
-        for channel in channels
+        _of(
+            channel,
+            revision.dead_limits.get(channel.name, ()),
+            [buckets for each in exact if (buckets := each[channel.name].buckets)],
+        )
+        for channel in revision.channels
     ]
 
 
-def _of(channel: ChannelInfo, histograms: list[list[Bucket]]) -> Sensitivity:
+def _of(channel: ChannelInfo, dead: Sequence[str], histograms: list[list[Bucket]]) -> Sensitivity:
     if not histograms:
         return Sensitivity(channel, False)
-    limits = [(name, value / channel.resolution) for name, value in channel.limits.items()]
+    limits = [
+        (name, value / channel.resolution) for name, value in channel.limits.items() if name not in dead
+    ]
     low = max((steps for name, steps in limits if name.startswith("low")), default=-np.inf)
     high = min((steps for name, steps in limits if name.startswith("high")), default=np.inf)
     changes = []

@@ -133,9 +133,14 @@ def sample_rounds(site: Site, wanted: int | None = None, within: range | None = 
     return [within[at] for at in np.arange(count) + skipped[np.arange(count) * stretches // count]]
 
 
+def slowest_pace(site: Site) -> int:
+    """The most rounds between a sensor's readings. A delay counts readings, not rounds."""
+    return max((pace for *_, pace in slow_stretches(site)), default=1)
+
+
 def delays_within(site: Site, rounds: int, longest_s: float) -> list[int]:
     """The site's own, and the usual ones that take no longer than that and that so many rounds can judge."""
-    most = min(longest_s / site.interval_s, rounds / DELAY_SPELLS)
+    most = min(longest_s / site.interval_s, rounds / DELAY_SPELLS) / slowest_pace(site)
     return sorted({site.alarms.on_rounds, *(each for each in DELAYS if each <= most)})
 
 
