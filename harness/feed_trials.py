@@ -188,7 +188,9 @@ class Trial:
                     assert zero == site.zeros([sensor])[0], f"{name}'s {raw} is under another round's zero"
                 assert zeros_used.setdefault((name, raw), zero) == zero or bench.losses
                 found.add((name, raw))
-            assert not verdict.covered or found - judged, f"a verdict only repeats {sorted(found)}"
+            blank = (sites[-1].names[n] for each in verdict.no_reading for n in range(*each))
+            found |= {(name, ("no reading", verdict.time_ms)) for name in blank}
+            assert not verdict.covered or found - judged, f"a verdict only repeats {sorted(found, key=str)}"
             judged |= found
         lost = sorted(self.truth.keys() - judged)
         assert not lost, f"{len(lost)} records were not judged, such as {lost[:4]}; {bench.warning}"

@@ -306,3 +306,56 @@ def test_a_gauge_that_stuck_before_the_spool_kept_its_motion_is_reported(begin, 
     bench.restart()
     append(path, "".join(lines[170:]))
     assert {sensor for each in bench.run(15) for sensor, stuck in each.motions if stuck} == {7}
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_late_record_without_any_reading_gives_one_verdict_that_says_so(begin, path, is_refused):
+    bench, logger = begin(path.parent, at=2)
+    append(path, long(logger, range(0, 3, 1 + is_refused), range(6)))
+    saved(bench)
+    append(path.with_name("south.csv"), text := f"time,H7,H8\n{logger.stamp(1)},NaN,NaN\n")
+    assert [(each.tick, each.no_reading) for each in saved(bench)] == [(1, [(6, 8)])]
+    append(path.with_name("again.csv"), text.replace("08:00:30", "08:00:29") + text)
+    assert saved(bench) == []
+    bench.lose_folder()
+    saved(bench)
+    assert len(bench.late) == 1
+
+
+@known_issue("lines are read by the latest roster, whatever their time")
+def test_a_retired_sensor_s_earlier_readings_are_judged_though_they_come_after_that(begin, path, tmp_path):
+    bench, logger = begin(more=BATCHES)
+    append(path, logger.header + logger.lines([0]))
+    saved(bench, 100)
+    bench.revise(
+        wired_site(tmp_path / "revised", 7, more=f'{BATCHES}\n[readings]\nignore = ["H8"]'), dated=True
+    )
+    append(path, logger.lines([1]))
+    (verdict,) = saved(bench, 4000)[:1]
+    assert readings(verdict)[:7] == logger.values(1)[:7]
+    with symptom():
+        assert verdict.covered == 8
+
+
+def test_a_retired_sensor_s_later_readings_wait_for_nothing(begin, path, tmp_path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([0, 2]))
+    saved(bench)
+    bench.revise(wired_site(tmp_path / "revised", 7), dated=True)
+    assert saved(bench, 70)[-1].covered == 7 and not bench.warning
+
+
+def test_a_feed_does_not_give_up_on_the_log_s_values_while_it_has_no_station(begin, path, monkeypatch):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, logger = begin(at=2)
+    for text in logger.header + logger.lines([0]), logger.lines([1]):
+        append(path, text)
+        saved(bench)
+    append(path, set_back(logger, 2))
+    bench.feed.gather(bench.now_s, at_once=True)
+    bench.feed.read(bench.now_s)
+    bench.feed.judge(bench.now_s, (), (), 256)
+    assert bench.feed.recalls
+    bench.now_s += 70
+    bench.feed.judge(bench.now_s, (), (), 256)  # A station is back, and has yet to hear the question.
+    assert [readings(each) for each in saved(bench, 0)] == [logger.values(2)]

@@ -23,7 +23,7 @@ from oddspan.site.settings import SLOTS_PER_SECOND
 KEPT_BYTES: Final = 256 << 20
 """Of judged rounds' records, among which late ones are judged."""
 STEP_CELLS: Final = 1 << 17
-FIELDS: Final = "place, opened_s, touched_s, covered, doubted, cells"
+FIELDS: Final = "place, opened_s, touched_s, covered, doubted, unheard, cells"
 _CELL: Final = np.dtype([("offset_s", "<f4"), ("value", "<f8")])
 """A sensor's record, and how long after the round's time it was taken. Both are NaN without one."""
 
@@ -39,6 +39,8 @@ class OpenRound:
     covered: NDArray[np.bool_]
     doubted: NDArray[np.bool_]
     """Readings that came behind later ones, in the place of forgotten ones. The log shows if they are new."""
+    unheard: NDArray[np.bool_]
+    """The sensors of which no verdict has had a record, not even one without a reading."""
     cells: NDArray[np.void]
     """By column and layer."""
     recalled: NDArray[np.float64] | None = None
@@ -188,13 +190,20 @@ class RoundRecords:
             if layer == Layer.READINGS and this.place >= self._state.newest:
                 self._state.newest, self.news_s = this.place, now_s
                 self._state.newest_us = self.time_us(this.place) - self.round_us
-            stored = this.place, this.opened_s, now_s, packed(this.covered), packed(this.doubted)
-            sql = f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?, ?)"
+            stored = (
+                this.place,
+                this.opened_s,
+                now_s,
+                *map(packed, (this.covered, this.doubted, this.unheard)),
+            )
+            sql = f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?, ?, ?)"
             self._spool.db.execute(sql, (*stored, this.cells.tobytes()))
 
     def load(self, place: int) -> OpenRound:
         found = self._spool.db.execute(f"SELECT {FIELDS} FROM rounds WHERE place = ?", (place,)).fetchone()
-        return self.opened(*found or (place, None, 0.0, b"", b"", None))
+        this = self.opened(*found or (place, None, 0.0, b"", b"", b"", None))
+        this.unheard |= not found
+        return this
 
     def opened(
         self,
@@ -203,13 +212,22 @@ class RoundRecords:
         touched_s: float,
         covered: bytes,
         doubted: bytes,
+        unheard: bytes,
         body: bytes | None,
     ) -> OpenRound:
         """A revision may have added columns since it was stored."""
         cells = np.full((self.width, len(Layer)), np.nan, _CELL)
         stored = np.frombuffer(body or b"", _CELL).reshape(-1, len(Layer))[: self.width]
         cells[: len(stored)] = stored
-        return OpenRound(place, opened_s, touched_s, self.unpacked(covered), self.unpacked(doubted), cells)
+        return OpenRound(
+            place,
+            opened_s,
+            touched_s,
+            self.unpacked(covered),
+            self.unpacked(doubted),
+            self.unpacked(unheard),
+            cells,
+        )
 
     def unpacked(self, bits: bytes) -> NDArray[np.bool_]:
         covered = np.frombuffer(zlib.decompress(bits) if bits else b"\0", np.uint8)

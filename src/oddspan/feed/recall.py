@@ -12,13 +12,15 @@ from oddspan.site.history import History
 
 PATIENCE_S: Final = 60.0
 """A station of 0.4.0 gives no answer."""
+PAUSE_S: Final = 10.0
+"""A feed that has not tried for so long has had no station to ask."""
 
 
 class Recall:
     def __init__(self, cells: RoundRecords) -> None:
         self._cells = cells
         self.wanted_ms: int | None = None
-        self._asked_s = 0.0
+        self._asked_s = self._tried_s = 0.0
         self._span_ms = range(0)
         self._rounds: dict[int | None, Decision] = {}
         """Those that the log has within that span, by their times."""
@@ -38,9 +40,9 @@ class Recall:
         if not (forgotten | this.doubted).any():
             return True
         if time_ms not in self._span_ms:
-            if self.wanted_ms is None:
+            if self.wanted_ms is None or now_s - self._tried_s > PAUSE_S:
                 self._asked_s = now_s
-            self.wanted_ms = time_ms
+            self.wanted_ms, self._tried_s = time_ms, now_s
             return not 0 <= now_s - self._asked_s < PATIENCE_S
         if (decision := self._rounds.get(time_ms)) and decision.revision <= history.site.revision:
             site, steps = history.sites[decision.revision], values_of(decision)

@@ -67,7 +67,7 @@ class Rounds:
         self._reports.save()
         self.cells.revise(site)
         self._eras = Eras(self._state, history, self.cells, now_s)
-        self._unlisted.revise(self._eras.latest.in_use)
+        self._unlisted.revise(site, self._eras.latest.in_use)
         self._reports.revise(site)
         self._valued = np.zeros(self.cells.width, np.int64)
         """By column, the last place at which it had a reading."""
@@ -135,7 +135,11 @@ class Rounds:
         return bool(had_late or timely or rivalled)
 
     def _has_news(self, this: OpenRound, changed: NDArray[np.bool_]) -> bool:
-        return bool((~np.isnan(self._eras.of(this).steps(this)) & (~this.covered | changed)).any())
+        """A record without a reading is news too, if its sensor was thought to be unreached."""
+        gauging, own = self._eras.of(this), this.cells[:, 0]
+        blank = ~np.isnan(own["offset_s"]) & np.isnan(own["value"]) & gauging.in_use & (gauging.pace == 1)
+        read = ~np.isnan(gauging.steps(this)) & (~this.covered | changed)
+        return bool((read | (blank & this.unheard & ~this.covered)).any())
 
     def _judge_rivals(self, now_s: float, first: int, size: int) -> bool:
         db, head, wait_s = self._spool.db, self._state.head or 0, min(self._late_s, USUAL_LATE_S[1])
@@ -191,12 +195,13 @@ class Rounds:
         this.opened_s = None
         this.covered |= (judged := ~np.isnan(self._eras.of(this).steps(this)))
         this.doubted &= ~judged
+        this.unheard &= np.isnan(this.cells["offset_s"][:, 0])
         self._unlisted.keep(
             this.place, ~(np.isnan(this.cells["value"][:, 0]) | this.covered | self._eras.of(this).in_use)
         )
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
-        sql = "UPDATE rounds SET opened_s = NULL, covered = ?, doubted = ? WHERE place = ?"
-        self._spool.db.execute(sql, (packed(this.covered), packed(this.doubted), this.place))
+        sql = "UPDATE rounds SET opened_s = NULL, covered = ?, doubted = ?, unheard = ? WHERE place = ?"
+        self._spool.db.execute(sql, (*map(packed, (this.covered, this.doubted, this.unheard)), this.place))
 
     def _advance(self, head: int) -> None:
         self._state.head, self._state.reached = head, max(head, self._state.reached)

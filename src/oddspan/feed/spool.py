@@ -70,25 +70,32 @@ CREATE TABLE logged (place INTEGER PRIMARY KEY, covered BLOB);
 CREATE TABLE logged_late (verdict BLOB PRIMARY KEY);
 CREATE TABLE memory (name TEXT PRIMARY KEY, body BLOB);
 """
-_THIRD_SCHEMA: Final = """
-ALTER TABLE pieces ADD bearings BLOB DEFAULT x'';
-"""
-_FOURTH_SCHEMA: Final = """
-ALTER TABLE rounds ADD doubted BLOB DEFAULT x'';
-ALTER TABLE pieces ADD boot TEXT DEFAULT '';
-ALTER TABLE pieces ADD uptime_us INTEGER DEFAULT 0;
-"""
-_FIFTH_SCHEMA: Final = """
-CREATE TABLE unlisted (place INTEGER PRIMARY KEY, sensors BLOB);
-UPDATE pieces SET source = coalesce((
-    SELECT path FROM (SELECT stream, CAST(substr(cursors.source, 2) AS TEXT) AS path FROM cursors) AS own
-    WHERE own.stream = pieces.stream OR instr(pieces.origin, path || '/') = 1 ORDER BY length(path) DESC
-), '') WHERE source = '' AND stream > 0;
-"""
-_SIXTH_SCHEMA: Final = """
-CREATE TABLE ahead (time_us INTEGER, digest BLOB, file TEXT, PRIMARY KEY (time_us, digest));
-"""
-_SCHEMAS: Final = _FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA, _FIFTH_SCHEMA, _SIXTH_SCHEMA
+_SCHEMAS: Final = (
+    _FIRST_SCHEMA,
+    _SECOND_SCHEMA,
+    """
+    ALTER TABLE pieces ADD bearings BLOB DEFAULT x'';
+    """,
+    """
+    ALTER TABLE rounds ADD doubted BLOB DEFAULT x'';
+    ALTER TABLE pieces ADD boot TEXT DEFAULT '';
+    ALTER TABLE pieces ADD uptime_us INTEGER DEFAULT 0;
+    """,
+    """
+    CREATE TABLE unlisted (place INTEGER PRIMARY KEY, sensors BLOB);
+    UPDATE pieces SET source = coalesce((
+        SELECT path FROM (SELECT stream, CAST(substr(cursors.source, 2) AS TEXT) AS path FROM cursors) AS own
+        WHERE own.stream = pieces.stream OR instr(pieces.origin, path || '/') = 1
+        ORDER BY length(path) DESC
+    ), '') WHERE source = '' AND stream > 0;
+    """,
+    """
+    CREATE TABLE ahead (time_us INTEGER, digest BLOB, file TEXT, PRIMARY KEY (time_us, digest));
+    """,
+    """
+    ALTER TABLE rounds ADD unheard BLOB DEFAULT x'';
+    """,
+)
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
 

@@ -7,15 +7,19 @@ from oddspan.feed.cells import RoundRecords, packed
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool
 from oddspan.site.formats.roster import some
+from oddspan.site.model import Site
 
 
 class Unlisted:
     def __init__(self, spool: FeedSpool, cells: RoundRecords, notices: Notices) -> None:
         self._db, self._cells, self._notices = spool.db, cells, notices
 
-    def revise(self, in_use: NDArray[np.bool_]) -> None:
+    def revise(self, site: Site, in_use: NDArray[np.bool_]) -> None:
         """Reopens the rounds that have any of these columns. Call this before anything else too."""
         db, self._waiting = self._db, np.zeros_like(in_use)
+        self._lost = ~np.isin(self._cells.names, site.settings.readings.ignore or [""])
+        """Neither retired nor passed over."""
+        self._lost[self._cells.columns] = False
         for place, bits in db.execute("SELECT place, sensors FROM unlisted").fetchall():
             own = self._cells.unpacked(bits)
             self._waiting |= own & ~in_use
@@ -33,5 +37,5 @@ class Unlisted:
 
     def _tell(self) -> None:
         text = "readings wait for a revision that adds their sensors again; sensors: "
-        names = self._waiting.any() and some(self._cells.names, self._waiting)
+        names = (missed := self._waiting & self._lost).any() and some(self._cells.names, missed)
         self._notices.state(self, f"{text}{names}" if names else None)
