@@ -6,10 +6,10 @@
 
 **Cause.** [The search](selection-by-time-missed-rounds.md) could not place the round, and a station did not use the times that its index had seen.
 
-**Fix.** A station learns each 1,024 rounds' earliest and latest time from its index, as `export` does for a folder. A period within those bounds still gets 503 until the round is repaired. That is the true answer, as nothing else holds the round's time.
+**Fix.** A station learns each 1,024 rounds' earliest and latest time from its index, as `export` does for a folder. The index also keeps the times of the two rounds beside each step back, so every other round does lie between its neighbours. Only a round that was damaged before the index saw it has no known time, and a period then gets 503 until the repair.
 
-**Cost.** None.
+**Cost.** One small question to the index in each round.
 
-**Test.** `test_a_round_that_is_damaged_where_time_went_back_stops_no_period_beyond_its_block`.
+**Test.** `test_a_round_that_is_damaged_where_time_went_back_stops_no_period`.
 
 **Attempts that failed.** None.

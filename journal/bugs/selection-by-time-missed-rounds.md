@@ -11,6 +11,6 @@ newest, with exit code 0, and `/api/events?since=` lacked an alarm.
 gaps. The first one by time reads the whole log: once for each start of a station, and each time for a folder.
 
 That made one damaged round stop every selection by time. Such a round is now taken to lie between its sound neighbours,
-and stops only a period that reaches them. If their times go back, it still stops every period.
+and stops only a period that reaches them. [Where their times go back](damaged-round-stopped-every-selection-by-time.md), the index knows its time.
 
 **Test.** `tests/web/test_periods.py`.

@@ -143,7 +143,8 @@ def test_only_the_blocks_round_a_period_and_at_the_logs_ends_are_read_whole():
     assert len(read) < 6000
 
 
-def test_a_round_that_is_damaged_where_time_went_back_stops_no_period_beyond_its_block(tmp_path):
+@pytest.mark.parametrize("lost", [500, 501])
+def test_a_round_that_is_damaged_where_time_went_back_stops_no_period(tmp_path, lost):
     with served(small_site(tmp_path), tmp_path) as live:
         (backend,), block = live.backends, periods.BLOCK_ROUNDS
         for number in range(block + 9):
@@ -153,10 +154,12 @@ def test_a_round_that_is_damaged_where_time_went_back_stops_no_period_beyond_its
         read = backend.rounds
 
         def damaged(first, limit):
-            if first <= 500 < first + limit:
-                raise DamagedRecordError("round", 500)
+            if first <= lost < first + limit:
+                raise DamagedRecordError("round", lost)
             return read(first, limit)
 
         backend.rounds = damaged
         since_ms = 10**12 + 1000 * block
         assert answered(f"{live.urls[0]}/api/period", since_ms=since_ms) == [[block + 5, block + 9]]
+        near = {"since_ms": 10**12 + 499_000, "until_ms": 10**12 + 501_000}
+        assert answered(f"{live.urls[0]}/api/period", **near) == [[499, 501], [504, 506]]

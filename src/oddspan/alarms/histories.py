@@ -33,6 +33,8 @@ CREATE TABLE runs (
 ) WITHOUT ROWID;
 CREATE TABLE valued (sensor INTEGER, block INTEGER, PRIMARY KEY (sensor, block)) WITHOUT ROWID;
 CREATE TABLE times (block INTEGER PRIMARY KEY, earliest_ms INTEGER, latest_ms INTEGER, undated INTEGER);
+CREATE TABLE turns (round INTEGER PRIMARY KEY, time_ms INTEGER);
+CREATE TABLE last_dated (id INTEGER PRIMARY KEY, round INTEGER, time_ms INTEGER);
 """
 _SHEAVES: Final = """
 CREATE TABLE IF NOT EXISTS sheaves (
@@ -93,10 +95,23 @@ class Histories:
         if self._due_rows <= 0 and self.folder:
             self._bind(self.folder)
         self._db.execute(_TIMED, (decision.round // BLOCK_ROUNDS, decision.time_ms))
+        if decision.time_ms is not None:
+            self._take_time(decision.round, decision.time_ms)
 
-    def blocks(self) -> list[BlockTimes]:
+    def _take_time(self, round: int, time_ms: int) -> None:
+        query = "SELECT round, time_ms FROM last_dated WHERE time_ms > ?"
+        if later := self._db.execute(query, (time_ms,)).fetchone():
+            self._db.executemany("REPLACE INTO turns VALUES (?, ?)", (later, (round, time_ms)))
+        self._db.execute("REPLACE INTO last_dated VALUES (0, ?, ?)", (round, time_ms))
+
+    def turns(self) -> dict[int, int]:
+        """The times of the rounds on either side of each step back."""
+        return dict(self._db.execute("SELECT * FROM turns"))
+
+    def blocks(self, first: int = 0) -> list[BlockTimes]:
         """Those that are filed whole."""
-        rows = self._db.execute("SELECT * FROM times WHERE block < ?", (self.rounds // BLOCK_ROUNDS,))
+        query = "SELECT * FROM times WHERE block >= ? AND block < ?"
+        rows = self._db.execute(query, (first, self.rounds // BLOCK_ROUNDS))
         return list(map(BlockTimes._make, rows))
 
     def runs_of(self, sensor: int, sensors: int, before: int, limit: int) -> tuple[list[ListRun], bool]:

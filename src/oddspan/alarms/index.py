@@ -28,7 +28,7 @@ from oddspan.site.history import History
 CHECKPOINT_ROUNDS: Final = 2880
 """A start without a snapshot judges up to so many rounds. Fewer make the log grow faster."""
 
-_VERSION: Final = 38
+_VERSION: Final = 39
 _NOTES_AT_ONCE: Final = 2048
 _FILED_AT_ONCE: Final = 64
 """Rounds of the histories. A question about alarms waits for one such batch."""

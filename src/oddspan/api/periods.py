@@ -39,6 +39,8 @@ class Periods:
         self._unchecked_ms = unchecked_ms
         self._times_ms = times_ms
         self._bounds: dict[range, tuple[int, int]] = {}
+        self.turns: dict[int, int] = {}
+        """The times of the rounds beside each step back. Any other round lies between its neighbours."""
 
     def learn(self, blocks: Iterable[BlockTimes], ms: Callable[[int, int | None], int]) -> None:
         """It need not read these to pass over them. `ms` gives a round's time from what is stored."""
@@ -79,7 +81,7 @@ class Periods:
         found, number = list[range](), block.start
         while number < block.stop:
             try:
-                found += stretches_in(self._times_ms(range(number, number + 1)), since_ms, until_ms, number)
+                found += stretches_in([self._time_ms(number)], since_ms, until_ms, number)
                 number += 1
             except _DAMAGE:
                 _, before_ms = self._first_sound(range(number - 1, -1, -1)) or (-1, -NEVER_MS)
@@ -92,8 +94,11 @@ class Periods:
         """Its number and its time. Damage that runs on for long leaves the time open."""
         for number in numbers[:BLOCK_ROUNDS]:
             with suppress(*_DAMAGE):
-                return number, self._times_ms(range(number, number + 1))[0]
+                return number, self._time_ms(number)
         return None
+
+    def _time_ms(self, number: int) -> int:
+        return self.turns.get(number) or self._times_ms(range(number, number + 1))[0]
 
 
 @dataclass(frozen=True)

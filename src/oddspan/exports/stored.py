@@ -71,7 +71,9 @@ class StoreSource:
             lambda rounds: [times.ms(*each) for each in self._reader.unchecked_times(rounds)],
         )
         self._load_copy()
-        periods.learn(self._kept.histories.blocks() if self._kept else (), times.ms)
+        if self._kept:
+            periods.learn(self._kept.histories.blocks(), times.ms)
+            periods.turns = self._kept.histories.turns()
         return periods
 
     def _load_copy(self) -> None:

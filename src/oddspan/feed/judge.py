@@ -76,8 +76,8 @@ class CentralJudge:
         values, beyond = steps[sensors].astype(np.int64), list[StepBreach]()
         for limit in channel.limits:
             if len(over := np.flatnonzero((values - limit.steps) * limit.sign > 0)):
-                excess = excess_of(limit, zip(sensors[over].tolist(), values[over].tolist(), strict=True))
-                beyond.append(breach_of(limit, excess, sensors[over]))
+                readings = zip(sensors[over].tolist(), values[over].tolist(), strict=True)
+                beyond.append(breach_of(limit, excess_of(limit, readings, self._site.order), sensors[over]))
         if len(sensors) <= channel.k:
             return StepVerdict(True, [], [], tuple(beyond))
         gaps = distance[sensors].astype(np.int64)

@@ -21,7 +21,7 @@ from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.downloads import Downloads
 from oddspan.api.headers import STALE
 from oddspan.api.models import Problem
-from oddspan.api.periods import BLOCK_ROUNDS, Periods
+from oddspan.api.periods import BLOCK_ROUNDS, BlockTimes, Periods
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
@@ -174,12 +174,20 @@ class WebService:
     async def _learn_periods(self) -> None:
         """The index saw each round while it was sound, so a search by time need not read what is damaged."""
         known = 0
+
+        def times(index: AlarmIndex) -> tuple[int, list[BlockTimes], dict[int, int]]:
+            return (
+                index.histories.rounds,
+                index.histories.blocks(known // BLOCK_ROUNDS),
+                index.histories.turns(),
+            )
+
         while True:
-            if known < self.watch.rounds // BLOCK_ROUNDS and self.alerting.indexer.has_caught_up:
+            if known < self.watch.rounds and self.alerting.indexer.has_caught_up:
                 with suppress(Unavailable, StoreError):
-                    blocks = await self.ask(lambda index: index.histories.blocks())
-                    await asyncio.to_thread(self.periods.learn, blocks[known:], self.alerting.times.ms)
-                    known = len(blocks)
+                    filed, blocks, self.periods.turns = await self.ask(times)
+                    await asyncio.to_thread(self.periods.learn, blocks, self.alerting.times.ms)
+                    known = filed
             await self.watch.next_round_or_tick()
 
     async def _sample_shares(self) -> None:
