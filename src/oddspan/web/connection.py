@@ -111,6 +111,7 @@ class HttpConnection(H11Protocol, asyncio.BufferedProtocol):
         # Or all that it holds would wait for the collector.
         self._unset_keepalive_if_required()
         self.app_state.clear()
+        self._read = bytearray()
         self.cycle = self.scope = self._timer = self._socket = None  # type: ignore[assignment]
 
     def get_buffer(self, sizehint: int) -> memoryview:
