@@ -141,3 +141,13 @@ def test_among_many_gateways_a_sensor_that_always_needs_a_repair_is_soon_waited_
     assert covered == [False] * LATE_ROUNDS + [True] * 3
     paced(mesh, steps=steps)
     assert mend(mesh, [202], 1600, steps=steps).decided_slot < 1600
+
+
+@pytest.mark.parametrize(("lost", "waits"), [(2, False), (4, True)])
+def test_in_any_fleet_a_gateway_that_seeks_most_of_its_mesh_is_waited_for(lost, waits):
+    """As a deputy does in its first round. Even its whole mesh is under a thousandth of this site."""
+    steps = np.random.default_rng(0).normal(0, 3000, 5500).round()
+    mesh = cold(np.arange(len(steps)) % 1100, steps)
+    paced(mesh, steps=steps)
+    decision = mend(mesh, [2 + 1100 * each for each in range(lost)], 1690, steps=steps)
+    assert (decision.status == "complete") == waits

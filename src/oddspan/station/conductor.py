@@ -11,8 +11,8 @@ A step depends on the latest Answers alone, so a new leader carries on from thos
 
 In lockstep it waits for as long as it takes. When paced, no step waits for a gateway that is mending its
 mesh, or that is past its cut-off on the slot clock. Only the verdict may, and only if that gateway matters to
-it: its mesh would be left out, or it holds readings in doubt, or its repair is worth the wait. It is sent
-the queries all the same, and breaks off its repair for them.
+it: most of its mesh would be left out, or it holds readings in doubt, or its repair is worth the wait. It is
+sent the queries all the same, and breaks off its repair for them.
 """
 
 from collections import Counter, defaultdict
@@ -440,6 +440,7 @@ class Conductor:
             gateway
             for gateway in busy
             if gateway not in evaluation.answers
+            or 2 * sought.get(gateway, 0) > roster.sizes[gateway]
             or (gateway in evaluation.owing and not evaluation.decided)
             or (gateway in mending and (worthwhile or self._latecomers.lacks_a_regular(gateway)))
         }
