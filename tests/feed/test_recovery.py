@@ -359,3 +359,15 @@ def test_a_feed_does_not_give_up_on_the_log_s_values_while_it_has_no_station(beg
     bench.now_s += 70
     bench.feed.judge(bench.now_s, (), (), 256)  # A station is back, and has yet to hear the question.
     assert [readings(each) for each in saved(bench, 0)] == [logger.values(2)]
+
+
+@pytest.mark.parametrize("was_alive", [False, True])
+def test_a_dead_gauge_is_awaited_only_once_through_restarts_and_revisions(begin, path, tmp_path, was_alive):
+    bench, logger = begin(more=BATCHES, round_seconds=3600)
+    append(path, logger.header + logger.lines([-1]) * was_alive)
+    revised = wired_site(tmp_path / "revised", 8, 3600, BATCHES, {"zero": 1})
+    for record, upset in enumerate([bench.run, bench.run, bench.restart, lambda: bench.revise(revised)]):
+        upset()
+        append(path, f"{logger.stamp(record)}{',600' * 7},NaN\n")
+        assert [each.covered for each in bench.run()].count(7) == (record > 0)
+        bench.run(3700)

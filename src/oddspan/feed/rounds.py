@@ -69,8 +69,9 @@ class Rounds:
         self._eras = Eras(self._state, history, self.cells, now_s)
         self._unlisted.revise(site, self._eras.latest.in_use)
         self._reports.revise(site)
-        self._valued = np.zeros(self.cells.width, np.int64)
-        """By column, the last place at which it had a reading."""
+        valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
+        self._valued = np.pad(valued, (0, self.cells.width - len(valued)))
+        """By column, the last place at which it had a reading, or before it first showed that it has none."""
         stated_s = site.settings.feed.late_seconds
         self._late_s = float(np.clip(site.round_seconds / 2, *USUAL_LATE_S)) if stated_s is None else stated_s
 
@@ -132,6 +133,7 @@ class Rounds:
         self._mind_silence(now_s)
         if late or timely:
             self._reports.tend()
+            self._spool.remember("valued", self._valued.tobytes())
         return bool(had_late or timely or rivalled)
 
     def _has_news(self, this: OpenRound, changed: NDArray[np.bool_]) -> bool:
@@ -195,7 +197,8 @@ class Rounds:
         this.opened_s = None
         this.covered |= (judged := ~np.isnan(self._eras.of(this).steps(this)))
         this.doubted &= ~judged
-        this.unheard &= np.isnan(this.cells["offset_s"][:, 0])
+        this.unheard &= (unheard := np.isnan(this.cells["offset_s"][:, 0]))
+        np.putmask(self._valued, (self._valued == 0) & ~unheard, this.place - self._eras.latest.pace)
         self._unlisted.keep(
             this.place, ~(np.isnan(this.cells["value"][:, 0]) | this.covered | self._eras.of(this).in_use)
         )
