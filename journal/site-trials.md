@@ -33,4 +33,4 @@ and `steel-fades` 1.6 against 2.3.
 Seven rounds catch the first plans, whose margins are wide. They condemned 40 channels at 2.9 years, and 24 rounds gave 5.2. So a warning is played again, for longer.
 
 With fades, a trusting schedule did not bear a cold start, with or without detours: 52 to 57% of raw, and 2 to 5% of the readings lost. That was not traced.
-Such sites keep the installer's schedule, which gives 35% of raw where a day gives 20%.
+The installer's schedule gave 35% of raw where a day gave 20%. So such a site [plays its whole start](bugs/check-overstated-fades.md) as the warm-up.

@@ -1,39 +1,22 @@
 """Small forms of the reference sites on which the mesh misses its share of raw, its life or its coverage."""
 
 import numpy as np
-import pytest
 
 from harness.known import known_issue, symptom
 from harness.mesh.radio_cost import coverage, share_of_raw
 from harness.scenes import event, played
 from harness.sites import edit_site, random_site
 from oddspan.sim.local import play
-from oddspan.sim.trial import trials_of
 from oddspan.site.bridge.write import write_tables
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
 
 
-@pytest.fixture(scope="module")
-def fading(tmp_path_factory):
-    """A site, and its rounds up to well after the census."""
-    folder = tmp_path_factory.mktemp("fading")
-    site = random_site(folder, "strip", 400, rounds=60, degree=14, loss=0.07, burst_slots=500)
-    return site, played(site)
-
-
 @known_issue("weak links that fade need escorts, detours and many tries")
-def test_weak_links_that_fade_stay_under_a_fifth_of_raw(fading):
+def test_weak_links_that_fade_stay_under_a_fifth_of_raw(tmp_path):
+    result = played(random_site(tmp_path, "strip", 400, rounds=60, degree=14, loss=0.07, burst_slots=500))
     with symptom():
-        assert share_of_raw(fading[1].radio[40:]) < 0.2
-
-
-@known_issue("its trial keeps the installer's wary schedule where links fade")
-def test_check_predicts_the_share_of_raw_where_links_fade(fading):
-    site, result = fading
-    (trial,) = trials_of(site)
-    with symptom():
-        assert trial.share == pytest.approx(share_of_raw(result.radio[40:]), rel=0.2)
+        assert share_of_raw(result.radio[40:]) < 0.2
 
 
 @known_issue("at a loss of 50%, a round has no time for all tries or for a further pass")

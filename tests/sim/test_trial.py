@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.mesh.radio_cost import share_of_raw
 from harness.scenes import played
 from harness.sites import random_readings, random_site, write_site
 from oddspan.cli.sites import check
@@ -124,3 +125,8 @@ def test_a_logger_that_begins_late_does_not_make_the_mesh_look_dear(tmp_path):
     readings[:120, 50:] = np.nan
     late = trial_of(random_site(tmp_path / "late", "strip", 150, readings=readings))
     assert late.share == pytest.approx(whole.share, rel=0.15)
+
+
+def test_check_predicts_the_share_of_raw_where_links_fade(tmp_path):
+    site = random_site(tmp_path, "strip", 400, rounds=150, degree=14, loss=0.07, burst_slots=500)
+    assert trial_of(site).share == pytest.approx(share_of_raw(play(site).radio[60:]), rel=0.05)

@@ -4,6 +4,8 @@ A formula would be quicker, but it could not see a query's second pass, a deep m
 planner's choices, and it would go stale with each change of the protocol.
 
 It begins after the first census. That, and the installer's wary schedule, cost far more than a lasting round.
+Where links fade, the lasting schedule depends on what the mesh measures, so there it plays all of the start
+as its warm-up.
 """
 
 from collections.abc import Iterator
@@ -13,6 +15,7 @@ from typing import Final
 
 import numpy as np
 
+from oddspan.mesh.gateway.shifts import UPDATES_A_ROUND
 from oddspan.mesh.timetable import CENSUS_ROUNDS
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt
@@ -32,6 +35,8 @@ _UNSEEN_PART: Final = 0.25
 """Faults and new schedules, which no trial sees, are taken to add so much to the radio's charge."""
 _SETTLING_PART: Final = 3
 """One part in so many of the trial is its warm-up."""
+_START_ROUNDS: Final = 50
+"""The first measured schedule has settled after so many, and those that it takes to send out its routes."""
 _MOST_READINGS: Final = 600_000
 """Sensors times rounds, in all trials: 14 meshes of 6,000, or twenty of 300. The most loaded go first."""
 _LONG_LIST: Final = 200
@@ -43,6 +48,8 @@ _DEARER: Final = 1.15
 @dataclass(frozen=True)
 class MeshTrial:
     mesh: Site
+    rounds: int
+    """With the warm-up."""
     worst_uc: float
     """The worst-off sensor's projected charge a round, if relays take exactly even turns."""
     unrelieved_uc: float
@@ -58,10 +65,6 @@ class MeshTrial:
     """Readings in a verdict."""
     brief: "MeshTrial | None" = None
     """The same mesh with the shortest of lists, if a long one may be the cause of a warning."""
-
-    @property
-    def rounds(self) -> int:
-        return self.mesh.rounds - CENSUS_ROUNDS
 
     def warnings(self) -> Iterator[str]:
         brief = self.brief or self
@@ -89,26 +92,31 @@ class MeshTrial:
 def trials_of(site: Site) -> list[MeshTrial]:
     """The worst battery first. There is none for a gateway whose sensors are wired, or that has none."""
     trials, readings, wired = list[MeshTrial](), 0, wired_gateways(site)
+    fewest = _CONFIRMING_ROUNDS if site.burst_slots else _FEWEST_ROUNDS  # Fades make rounds uneven.
     for row in most_loaded(site):
         if row in wired:
             continue
         sensors = len(site.members(row))
-        rounds = int(np.clip(_READINGS / sensors, _FEWEST_ROUNDS, _MOST_ROUNDS))
+        rounds = int(np.clip(_READINGS / sensors, fewest, _MOST_ROUNDS))
         if trials and readings + sensors * rounds > _MOST_READINGS:
             break
-        trial = _trial(Excerpt(site, row, CENSUS_ROUNDS + rounds))
+        trial = _trial(site, row, rounds)
         if rounds < _CONFIRMING_ROUNDS and any(trial.warnings()):
-            trial = _trial(Excerpt(site, row, CENSUS_ROUNDS + _CONFIRMING_ROUNDS))
+            trial = _trial(site, row, _CONFIRMING_ROUNDS)
         if trial.listed >= _LONG_LIST and any(trial.warnings()):
-            trial = replace(trial, brief=_trial(Excerpt(site, row, CENSUS_ROUNDS + rounds, brief=True)))
+            trial = replace(trial, brief=_trial(site, row, rounds, brief=True))
         trials.append(trial)
         readings += sensors * trial.rounds
     return sorted(trials, key=lambda trial: -trial.unrelieved_uc)
 
 
-def _trial(mesh: Site) -> MeshTrial:
-    warmup = ceil((mesh.rounds - CENSUS_ROUNDS) / _SETTLING_PART)
-    result = play(mesh, warmup=warmup, first_round=CENSUS_ROUNDS)
+def _trial(site: Site, row: int, rounds: int, brief: bool = False) -> MeshTrial:
+    first, warmup = CENSUS_ROUNDS, ceil(rounds / _SETTLING_PART)
+    if site.burst_slots:
+        first, warmup = 0, _START_ROUNDS + len(site.members(row)) // UPDATES_A_ROUND
+        rounds += warmup
+    mesh = Excerpt(site, row, first + rounds, brief)
+    result = play(mesh, warmup=warmup, first_round=first)
     decisions, meters = result.decisions[warmup:], result.meters
     settled_uc = meters.radio_uc[meters.loads.sensor] / meters.rounds
     loads = meters.loads._replace(radio_uc=np.minimum(meters.loads.radio_uc, settled_uc))
@@ -123,6 +131,7 @@ def _trial(mesh: Site) -> MeshTrial:
     emptied_uc = mesh.battery.capacity_uc / mesh.rounds if meters.empty else 0
     return MeshTrial(
         mesh,
+        rounds,
         float(projected_uc(loads, meters.basis, margin=0).max(initial=emptied_uc)),
         float(cautious_uc(burdened, meters.basis).max(initial=emptied_uc)),
         float(loads.rest_uc.max(initial=0)),
