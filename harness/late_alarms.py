@@ -5,7 +5,6 @@ time.
 """
 
 from collections import defaultdict
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -147,8 +146,8 @@ class LateAlarms:
         """The steps from the first of these records, until all up to `due` have come and waits are over."""
         first = min(self.came[tick, sensor][0] for tick in ticks)
         whole = max(self.came[tick, each][0] for tick in range(due + 1) for each in range(SENSORS))
-        rounds = self.watch.rounds
-        return first, int(np.searchsorted(rounds, rounds[whole] + self.delays.off_rounds + 10, "right"))
+        rounds, wait = self.watch.rounds, max(self.delays.off_rounds, self.delays.unreached_rounds)
+        return first, int(np.searchsorted(rounds, rounds[whole] + wait, "right"))
 
     def _is_open(self, kind, sensor, first, last):
         """Whether an alarm of the sensor still awaited an operator, and none acted without seeing that."""
@@ -169,7 +168,7 @@ class LateAlarms:
                     first, last = self._window(sensor, ticks, due)
                     rises = (e for step, e in self.watch.rises(kind, sensor) if first <= step <= last)
                     is_paged = any(kind == "outlier" or not each.alarm.shelf for each in rises)
-                    is_ended = kind == "outlier" and self._was_reset(sensor, ticks[0], due, last)
+                    is_ended = kind == "outlier" and self._was_reset(sensor, said[:, sensor], ticks)
                     if not (is_paged or is_ended or self._is_open(kind, sensor, first, last)):
                         yield f"S{sensor} was {words} from tick {ticks[0]} to {ticks[-1]}, unpaged"
 
@@ -179,29 +178,28 @@ class LateAlarms:
             values, rises = self.records.rows[:, sensor], self.timely.rises("outlier", sensor)
             said = np.where(np.isnan(values), np.nan, self.listed[:, sensor])
             for ticks, _ in spells(said, 1, self.delays.off_rounds):
-                for (_, earlier), (tick, event) in pairwise(each for each in rises if each[0] in ticks):
-                    if _is_as_bad(earlier.rise.reading, event.rise.reading):
-                        continue
+                for tick, event in [each for each in rises if each[0] in ticks][1:]:
                     worse, row = event.rise.reading, [t for t in ticks if t <= tick][-self.delays.on_rounds :]
                     came = min(self.came[each, sensor][0] for each in row)
-                    last = max(self.came[each, sensor][-1] for each in row)
+                    last = max(self.came[each, sensor][0] for each in row)
                     shown = self.watch.rises("outlier", sensor)
                     is_told = any(
                         came <= step <= last or _is_as_bad(e.rise.reading, worse) for step, e in shown
                     )
-                    is_known = self._is_open("outlier", sensor, came, last) or self._was_reset(
-                        sensor, ticks[0], tick
-                    )
-                    if not (is_told or is_known):
+                    if not (is_told or self._was_reset(sensor, said, [t for t in ticks if t <= tick])):
                         yield f"S{sensor} grew to {worse.value} by tick {tick}, and no rise showed as much"
 
-    def _was_reset(self, sensor, first, tick, last=0):
-        """By an operator who knew of the spell, before all of it had come. Its count then begins anew."""
-        steps = [step for each in range(first, tick + 1) for step in self.came[each, sensor]]
+    def _was_reset(self, sensor, said, ticks):
+        """By an operator who had seen some of these listings, if those that came later make no spell."""
         own = (each for each in self.watch.deeds if each.alarm.startswith(f"outlier-{sensor}-"))
-        return any(
-            d.change == "reset" and min(steps) <= d.seen_step and d.step < max(*steps, last) for d in own
-        )
+        for deed in (each for each in own if each.change == "reset"):
+            unseen = np.where(said == 0, 0, np.nan)
+            unseen[[t for t in ticks if self.came[t, sensor][0] > deed.seen_step]] = 1
+            if np.nansum(unseen) < len(ticks) and not any(
+                spells(unseen, self.delays.on_rounds, self.delays.off_rounds)
+            ):
+                return True
+        return False
 
     def _blind_actions(self):
         for step, seen, name, change in self.watch.deeds:

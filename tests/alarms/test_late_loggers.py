@@ -106,6 +106,19 @@ def test_damage_in_second_records_alarms_though_their_verdicts_lack_other_logger
         assert fed.rises
 
 
+def test_a_backlog_raises_no_reset_alarm_though_many_gauges_are_dead_and_one_flickers(tmp_path):
+    site, panel = small_site(tmp_path, 1000), Panel()
+
+    def made_up(tick, **more):
+        dead = [(each, each + 1) for each in range(100, 900 + 2 * (tick % 2), 2)]
+        return decide(site, tick, [4] * (30 <= tick < 33), no_reading=dead, **more)
+
+    for tick in range(80):
+        panel.take_round(made_up(tick, unreached=[(10, 20)] * (tick >= 25)), site)
+    reset(panel, site, "outlier-4-32")
+    assert not any(panel.take_late(made_up(tick), site, panel.alarms.get) for tick in range(25, 40))
+
+
 def with_limits(folder, **more):
     channel = {"k": 3, "top": 1, "low": 400, "high": 800} | more
     return Log(random_site(folder, sensors=20, channels={"cables": channel}))

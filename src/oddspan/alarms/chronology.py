@@ -18,7 +18,7 @@ from oddspan.site.model import Site, ranges_of
 
 _MOST_RANGES: Final = 16_384
 _LEAST_SPANS: Final = 8
-"""The oldest coverage is forgotten beyond so many ranges. A listing that is then repeated counts as new."""
+"""Beyond so many ranges, old coverage is coarsened or forgotten. A repeated listing may then count as new."""
 _CLOCKS: Final = 64
 _RIVALLED_RANGES: Final = 256
 _LONG_AGO: Final = 2**41
@@ -85,7 +85,7 @@ class Chronology(Struct, omit_defaults=True):
         self.spans[first : last + 1] = around = joined(around)
         self.size += sum(each[2].size for each in around)
         while self.size > _MOST_RANGES and len(self.spans) > _LEAST_SPANS:
-            self.size -= self.spans.pop(0)[2].size
+            self.size -= self._coarsen() or self.spans.pop(0)[2].size
         if is_rival := earlier is not None and own.rivals(earlier):
             nearest = sorted(self.rivalled, key=lambda each: abs(each[1] - instant))[:_RIVALLED_RANGES]
             self.rivalled = union(sorted(nearest), [(instant, instant + 1)])
@@ -114,6 +114,20 @@ class Chronology(Struct, omit_defaults=True):
             if before and own[before - 1][1] >= sensors[1]:
                 known += max(min(end, stop) - max(start, first), 0)
         return stop - first - known
+
+    def _coarsen(self) -> int:
+        """Of the two spans that are shortest for their age, keeps what both cover. Returns the saving."""
+        spans, end = self.spans, self.spans[-1][1]
+        at = min(
+            range(len(spans) - _LEAST_SPANS), key=lambda n: (end - spans[n][0]) / (end - spans[n + 1][1])
+        )
+        (first, middle, one), (start, stop, other) = spans[at : at + 2]
+        both = Covered(one.clock, *map(common, one[1:], other[1:]))
+        saved = one.size + other.size - both.size
+        if (middle, one.clock) != (start, other.clock) or 2 * saved < min(one.size, other.size):
+            return 0
+        spans[at : at + 2] = [(first, stop, both)]
+        return saved
 
     def _index(self, instant: int) -> int:
         """Of the first span that has this instant, or comes after it."""
