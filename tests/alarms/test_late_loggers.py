@@ -4,13 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all, new_zeros, reset
-from harness.known import known_issue, symptom
 from harness.sites import random_site
 from harness.web.fake import Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.alarms.panel import Panel
-from oddspan.log.decision import LACKS_RECORDS
+from oddspan.log.decision import LACKS_RECORDS, Decision
 from oddspan.log.values import Value
 
 
@@ -26,8 +25,9 @@ class Fed:
         decision = replace(decide(site, tick, *outliers, **made_up), revision=site.revision)
         self._page(self.panel.take_round(replace(decision, reason=LACKS_RECORDS), site))
 
-    def late(self, tick, *outliers, **made_up):
-        decision = decide(self.first, tick, *outliers, **made_up)
+    def late(self, tick, *outliers, rivals=(), **made_up):
+        decision = replace(decide(self.first, tick, *outliers, **made_up), rivals=[*rivals])
+        decision = Decision.decode(decision.encode(), explained=False)
         self._page(self.panel.take_late(decision, self.first, self.panel.alarms.get, latest=self.log.site))
 
     def _page(self, events):
@@ -83,27 +83,23 @@ def test_a_disproved_alarm_does_not_wait_for_ever_for_a_dead_logger(tmp_path, di
     assert fed.rises == [(13, 4026), (paged, 4026)]
 
 
-@known_issue("a verdict on a second record does not say whose readings are new")
 def test_one_loggers_second_records_do_not_raise_anothers_damage_that_was_reset(tmp_path):
     fed = Fed(tmp_path)
     for tick in range(20):
         fed.round(tick, [4] * (tick < 3))
     reset(fed.panel, fed.first, "outlier-4-2")
     for tick in range(3):
-        fed.late(tick, [4], values=[Value(30, 7, 1)])
-    with symptom():
-        assert fed.rises == [(2, 4026)]
+        fed.late(tick, [4], rivals=[(30, 40)])
+    assert fed.rises == [(2, 4026)]
 
 
-@known_issue("a verdict on a second record does not say whose readings are new")
 def test_damage_in_second_records_alarms_though_their_verdicts_lack_other_loggers(tmp_path):
     fed = Fed(tmp_path)
     for tick in range(20):
         fed.round(tick)
     for tick in range(3):
-        fed.late(tick, [4], unreached=[(10, 40)], certain=False)
-    with symptom():
-        assert fed.rises
+        fed.late(tick, [4], unreached=[(10, 40)], certain=False, rivals=[(0, 10)])
+    assert fed.rises
 
 
 def test_a_backlog_raises_no_reset_alarm_though_many_gauges_are_dead_and_one_flickers(tmp_path):

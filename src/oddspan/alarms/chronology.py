@@ -86,10 +86,10 @@ class Chronology(Struct, omit_defaults=True):
         self.size += sum(each[2].size for each in around)
         while self.size > _MOST_RANGES and len(self.spans) > _LEAST_SPANS:
             self.size -= self._coarsen() or self.spans.pop(0)[2].size
-        if is_rival := earlier is not None and own.rivals(earlier):
+        if is_rival := earlier is not None and (bool(decision.rivals) or own.rivals(earlier)):
             nearest = sorted(self.rivalled, key=lambda each: abs(each[1] - instant))[:_RIVALLED_RANGES]
             self.rivalled = union(sorted(nearest), [(instant, instant + 1)])
-        return Placement(instant, late, own, earlier, is_rival, self)
+        return Placement(instant, late, own, earlier, (decision.rivals or site.roster) * is_rival, self)
 
     def rounds_until(self, decision: Decision, site: Site) -> int | None:
         """From the last round, if both have a time."""
@@ -160,13 +160,13 @@ class Placement(NamedTuple):
     own: Covered
     earlier: Covered | None
     """By the other verdicts on its instant."""
-    is_rival: bool
-    """It has other readings than those, and not more or fewer of the same."""
+    rivals: Ranges
+    """The sensors of which it has, or may have, other readings than those."""
     chronology: Chronology
 
     def news(self, listed: Ranges, aspect: Aspect) -> Ranges:
         """Those whose readings no other verdict has had. So a reading counts once."""
-        return without(listed, self.earlier.of(aspect)) if self.earlier and not self.is_rival else listed
+        return without(listed, without(self.earlier.of(aspect), self.rivals)) if self.earlier else listed
 
     def fresh(self, sensors: Ranges, aspect: Aspect = "read") -> Ranges:
         """Those of which nothing later is known."""

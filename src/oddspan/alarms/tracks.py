@@ -169,9 +169,9 @@ class Tracks(Struct, omit_defaults=True):
                         now + 1 - instants, now + 1, level, (*range(level),)
                     )
                 elif track and is_absent:
-                    if not at.is_rival and track.doubts(now):
+                    if not at.rivals and track.doubts(now):
                         overruled.append((a, b))
-                    track = track.with_run(now, now + 1, ABSENT, () if at.is_rival else (DOUBTFUL,))
+                    track = track.with_run(now, now + 1, ABSENT, () if at.rivals else (DOUBTFUL,))
                 yield a, b, track
 
         self.awake = joined(changed())

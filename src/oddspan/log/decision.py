@@ -30,6 +30,8 @@ _MOTIONS: Final = 32
 """A sixth. The gauges' reports follow the values."""
 _LINES: Final = 64
 """A seventh. What sensors have learned follows those."""
+_RIVALS: Final = 128
+"""An eighth. Those sensors follow the explanation, where 0.4.0 stops reading."""
 
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
@@ -118,6 +120,8 @@ class Decision(Struct, frozen=True):
     """The gauges that reported in this round, by rising sensor: whether each is stuck, or moves."""
     lines: list[tuple[int, bytes]] = []
     """What sensors have learned of their baselines, by rising sensor. The log does not look inside."""
+    rivals: Ranges = []
+    """The sensors for which it has a second reading of its time. It repeats the others' first."""
 
     @property
     def tick(self) -> int:
@@ -148,7 +152,7 @@ class Decision(Struct, frozen=True):
         breached = any(channel.beyond for channel in self.channels)
         if self.version > 1:
             extras = _RECALLS * bool(self.earlier) | _WITHHOLDS * bool(self.withheld)
-            extras |= _MOTIONS * bool(self.motions) | _LINES * bool(self.lines)
+            extras |= _MOTIONS * bool(self.motions) | _LINES * bool(self.lines) | _RIVALS * bool(self.rivals)
             out.fixed(_REVISED * (self.revision > 0) | _BREACHES * breached | extras, 8)
             for byte in self.revision.to_bytes(_REVISION_BYTES) if self.revision else ():
                 out.fixed(byte, 8)
@@ -193,11 +197,13 @@ class Decision(Struct, frozen=True):
         for each in self.explanation.passes:
             out.number(each.query_bytes, 6)
             out.number(each.summary_bytes, 8)
+        if self.rivals:
+            _write_ranges(out, self.rivals)
         return dated(out.to_bytes(), self.time_ms)
 
     @staticmethod
     def decode(data: bytes, explained: bool = True) -> "Decision":
-        """The explanation takes most of the time, and is left empty unless `explained`."""
+        """The explanation takes most of the time, and may be left empty unless `explained`."""
         source = Reader(data)
         if not 1 <= (version := source.fixed(8)) <= _VERSION:
             raise DecodeError(f"a decision of version {version}; this program reads up to version {_VERSION}")
@@ -243,7 +249,9 @@ class Decision(Struct, frozen=True):
         )
         if version >= _FIRST_NAMED_VERSION:
             decision = _read_origin(source, decision)
-        return structs.replace(decision, explanation=_read_explanation(source)) if explained else decision
+        if explained or flags & _RIVALS:
+            decision = structs.replace(decision, explanation=_read_explanation(source))
+        return structs.replace(decision, rivals=_read_ranges(source)) if flags & _RIVALS else decision
 
 
 def dated(body: bytes, time_ms: int | None) -> bytes:

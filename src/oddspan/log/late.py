@@ -35,6 +35,7 @@ def verdict_digest(decision: Decision) -> bytes:
         charges=[],
         motions=[],
         lines=[],
+        rivals=[],
         values=b"",
         earlier=[],
         after=(),
