@@ -11,6 +11,7 @@
 Saving the open call in the log was no option, as a station that calls for help can seldom save.
 
 **Cost.** A replaced station may send `saving_again` for an id that was never used. A folder that is rolled back to a copy, and does not know it, still forgets.
+Its disk and the log are then just those of a station that was killed as the copy was taken, and never called. So the only fix is a `saving_again` at every such start, for an outage that nearly never was.
 
 **Test.** `test_a_call_for_help_is_taken_back_after_a_restart`, `test_a_restart_takes_back_no_call_for_help_before_a_round_is_saved` and
 `test_a_call_for_help_ends_though_the_site_was_renamed_meanwhile`.

@@ -6,6 +6,7 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from oddspan.log.decision import ranges
 
 BERLIN = '[readings]\ntime_zone = "Europe/Berlin"'
 AUTUMN_S = datetime(2027, 10, 30, 23, tzinfo=UTC).timestamp()
@@ -86,6 +87,10 @@ def test_records_after_a_clock_was_set_back_are_judged_too_and_only_once(begin, 
     bench.run(15)
     assert sorted(judged(bench)) == sorted(logger.values(n) for n in range(12))
     assert "two values" in bench.warning
+    firsts = {}
+    for each in bench.verdicts():
+        pairs = zip(firsts.setdefault(each.name, readings(each)), readings(each), strict=True)
+        assert each.rivals == ranges(sensor for sensor, (first, own) in enumerate(pairs) if first != own)
     bench.restart()
     path.write_text("\n" + path.read_text())
     assert bench.run(15) == []

@@ -245,6 +245,7 @@ def test_a_second_record_for_a_round_whose_values_are_forgotten_is_judged(
     (late,) = saved(bench, 100)
     assert late.name == bench.rounds[0].name and values_of(late)[3].value == logger.values(2)[3]
     assert more or readings(late) == logger.values(2)
+    assert late.rivals == [(0, len(logger.values(2)))]
 
 
 def test_a_file_that_comes_again_gives_no_verdict_on_forgotten_rounds(begin, path, monkeypatch, tmp_path):

@@ -34,6 +34,7 @@ from oddspan.port.names import Names, RoundName, merged
 from oddspan.site.formats.roster import some
 from oddspan.site.formats.times import SECOND_US, as_datetime
 from oddspan.site.history import History
+from oddspan.site.model import ranges_of
 
 USUAL_LATE_S: Final = 5.0, 60.0
 """Unless the site says otherwise, a round waits for half its length, within these."""
@@ -113,6 +114,7 @@ class Rounds:
                 self._close(this)
         late = [this for this in late if this.opened_s is not None]
         for this, decision in zip(late, self._verdicts(late), strict=True):
+            decision = self._with_rivals(decision, this.doubted & self._eras.differing(this).any())
             self._send(this.place, self._reports.added(this, decision))
             age_s = this.touched_s - cells.time_us(this.place) / SECOND_US
             self._notices.warn(
@@ -152,8 +154,12 @@ class Rounds:
             for cell, value in each.values.items():
                 this.cells["value"][cell] = value
         for each, decision in zip(due, self._verdicts(rounds), strict=True):
-            each.judged(db, verdict_digest(self._send(each.place, decision)))
+            own = np.isin(np.arange(self.cells.width), [column for column, _ in each.values])
+            each.judged(db, verdict_digest(self._send(each.place, self._with_rivals(decision, own))))
         return bool(due)
+
+    def _with_rivals(self, decision: Decision, by_column: NDArray[np.bool_]) -> Decision:
+        return structs.replace(decision, rivals=ranges_of(by_column[self.cells.columns]))
 
     def _ready(self, now_s: float, places: range, size: int) -> Iterator[OpenRound]:
         """The first rounds of these places that wait for nothing more."""
