@@ -3,7 +3,7 @@
 import math
 import operator
 from fractions import Fraction
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from oddspan.errors import UserError
 
@@ -43,7 +43,10 @@ def verdict(
     from oddspan.site.values import to_steps
 
     try:
-        readings = np.ma.asarray(values, np.float64).filled(np.nan)
+        given: Any = np.ma.asarray(values)
+        if resolution and given.dtype == np.float32:  # As in a Parquet file, it stands for its decimal.
+            given = given.astype(str)
+        readings = given.astype(np.float64).filled(np.nan)
         k, top = operator.index(k), None if top is None else operator.index(top)
     except (TypeError, ValueError) as error:
         raise UserError(f"the values must be numbers, and k and top whole ones: {error}") from None

@@ -182,6 +182,12 @@ def test_the_verdict_of_an_array_matches_scikit_learn():
         oddspan.verdict([[1, 2]], 1)
 
 
+def test_the_verdict_reads_narrow_floats_as_a_parquet_file_does():
+    values = [0.05, 0.15, 0.35, 0.45, 0.65, 0.85, 1.05]
+    narrow, wide = (oddspan.verdict(each, 1, top=7, resolution=0.1) for each in (np.float32(values), values))
+    assert narrow == wide
+
+
 def test_the_verdict_does_not_round_without_a_resolution():
     assert oddspan.verdict([0.11, 0.12, 0.13, 0.12, 0.45], k=2, threshold=0.2).threshold == [
         (4, 0.45, 0.45 - 0.12)

@@ -469,3 +469,17 @@ def test_no_catch_is_promised_of_a_limit_outside_the_range(cluster):
     cluster.save(as_watched(cluster.site, read(cluster, 0, 0), np.zeros(cluster.site.sensors), []))
     catches = words(cluster).split("What would be caught")[-1].split("Availability")[0]
     assert "500" in catches and "1,200" not in catches
+
+
+def test_a_period_s_report_tells_of_the_alarm_that_its_readings_raised_later(cluster):
+    cluster.edit(toml={"threshold = 4.0": "threshold = 5.0"})
+    for number in range(12):
+        cluster.save(read(cluster, number, 0, unreached=[(4, 5)]))
+    for tick in range(12):
+        cluster.save_late(read(cluster, tick, 5000 * (tick > 2)))
+
+    def until(minutes):
+        return report(oddspan.Results(cluster.urls[0]), None, START + timedelta(minutes=minutes))
+
+    assert "raised 1 alarm after its end" in until(4) and "There was no alarm" not in until(4)
+    assert "after its end" not in until(1) + until(60) and "There was no alarm" in until(1)

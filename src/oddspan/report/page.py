@@ -103,7 +103,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     ]
     in_force = revisions[-1]
     histograms = results.histograms(range(max(judged.start, in_force.round or 0), judged.stop))
-    late = late_runs(late_verdicts)
+    late, late_times = late_runs(late_verdicts), {each.time for each in late_verdicts}
+    later = results.alarms(range(rounds.stop, whole.stop)) if late else ()
     longest = sorted(service.gaps, key=lambda gap: gap.start_s - gap.end_s)
     return _template().render(
         site=overview,
@@ -125,6 +126,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         ),
         late_count=sum(run.statuses.total() for run in late),
         late_flagged=len({sensor for run in late for sensor in run.flagged}),
+        raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later),
         cases=found,
         first_beyond=list(listings.first_beyond.items()),
         alarms=sum(case.active_in(rounds) for case in found),

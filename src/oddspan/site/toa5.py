@@ -268,7 +268,7 @@ class _Import:
         # A field that holds anything larger is not in the two-byte format, so its 7999 is a value.
         two_bytes = not (np.isfinite(values) & (np.abs(values) > FP2_LIMIT)).any()
         clipped = np.isinf(values) | (two_bytes & (np.abs(values) == FP2_LIMIT))
-        self.out_of_range += int(clipped.sum())
+        self.out_of_range += len(np.unique(times[clipped]))
         kept = np.flatnonzero(~clipped & ~np.isnan(values))
         try:
             cells.put(start + timeline.rounds(times[kept]), timeline.nearness(times[kept]), values[kept])

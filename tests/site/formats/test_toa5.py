@@ -64,6 +64,14 @@ def test_loggers_and_overlapping_downloads_merge(tmp_path):
     assert_array_equal(table, [[1, nan], [2, 5], [3, 6]])
 
 
+def test_a_marker_in_two_overlapping_downloads_is_counted_once(tmp_path):
+    files = [
+        logger(tmp_path, "a.dat", ["SG"], [("00:00", "1"), ("00:30", "-7999")]),
+        logger(tmp_path, "b.dat", ["SG"], [("00:30", "-7999"), ("01:00", "3"), ("01:30", "7999")]),
+    ]
+    assert "No reading: 2; records of ±7999 or INF: 2." in import_toa5(tmp_path / "site", files)
+
+
 def test_every_takes_the_record_nearest_to_each_round(tmp_path):
     records = [(f"00:{second:02}", str(second)) for second in range(0, 41, 4)]
     import_toa5(tmp_path / "site", [logger(tmp_path, "a.dat", ["SG"], records)], every_s=19)
