@@ -1,13 +1,21 @@
 """Beats on a link that cannot carry five a second."""
 
+import asyncio
+import time
 from collections import deque
+from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
+from oddspan.cli.survivors import Survivors
+from oddspan.launch.ports import Ports
 from oddspan.log.messages import ClockSample, Heartbeat
 from oddspan.log.replica import ReplicaReport, Role, State
+from oddspan.net.config import Cluster, Station
+from oddspan.net.keys import make_keys
+from oddspan.net.transport import Endpoint, Handler
 from oddspan.station import beat_window
 from oddspan.station.beat_window import BeatWindow
 
@@ -54,3 +62,28 @@ def test_beats_go_on_after_some_were_lost_with_their_connection(monkeypatch):
         20 <= made_s <= came_s < 20.5
         for made_s, came_s in arrivals_s(monkeypatch, 50_000, 10**7, range(9, 20))
     )
+
+
+def test_replace_station_hears_a_station_whose_beats_have_long_gone_unanswered(tmp_path):
+    window, report = BeatWindow(), ReplicaReport(State(), Role.LEADER, 1, None)
+    beat = Heartbeat(None, report, hears=False, notes=(("note", bytes(beat_window.WINDOW_BYTES)),))
+
+    async def survivor(cluster):
+        handler = Handler(
+            ClockSample,
+            lambda peer, sample: window.hear(endpoint, peer, sample),
+            lambda peer: endpoint.send(peer, ClockSample(time.monotonic())),
+        )
+        endpoint = Endpoint(cluster, "a", 1, {"station": handler})
+        await endpoint.listen()
+        for _ in range(3):
+            window.send(endpoint, "b", beat)
+        return endpoint
+
+    with Ports() as ports, asyncio.Runner() as runner, ExitStack() as stack:
+        stations = tuple(Station(name, str(ports.prefer("127.0.0.1"))) for name in "ab")
+        cluster = Cluster("site", stations, gateways=1, keys=str(tmp_path))
+        make_keys(tmp_path, cluster.addresses)
+        endpoint = runner.run(survivor(cluster))
+        stack.callback(lambda: runner.run(endpoint.close()))
+        assert stack.enter_context(closing(Survivors(cluster, "b", 1, 20, runner))).hear() == {"a": beat}

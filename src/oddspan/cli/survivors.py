@@ -1,10 +1,11 @@
 """The other stations, as `replace-station` meets them.
 
 It connects as the lost station, but sends no beat, so it counts for nothing. Stations tell their peers
-their state unasked.
+their state unasked, but only while those answer their clock samples.
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 
 from oddspan.errors import UserError
@@ -63,6 +64,8 @@ class Survivors:
             self._beats[peer] = message
         elif isinstance(message, Chunk | RepairReply):
             self._answers[peer] = message
+        elif isinstance(message, ClockSample) and message.wall_s is None:
+            self._endpoint.send(peer, ClockSample(message.asked_s, time.time()))
         self._news.set()
 
     def _waited(self, done: Callable[[], bool]) -> bool:
