@@ -6,6 +6,7 @@ is read, though both write like files into one folder.
 
 import hashlib
 import zlib
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -35,7 +36,10 @@ class Loggers:
         marks = ",".join("?" * len(sensors))
         sql = f"SELECT sensor, logger FROM writers WHERE form = ? AND sensor IN ({marks})"
         known = dict(self._db.execute(sql, (form, *sensors)))
-        logger: int = next((known[name] for name in sensors if name in known), 0) or draw_id()
+        # A sensor that first came alone, as a held one does, has a logger of its own with outdated habits.
+        shares = Counter(known[name] for name in dict.fromkeys(sensors) if name in known)
+        logger: int = max(shares, key=lambda x: (shares[x], self._kept(x).trail.last_us or 0), default=0)
+        logger = logger or draw_id()
         new = [(form, name, logger) for name in {*sensors} - known.keys()]
         self._db.executemany("INSERT INTO writers VALUES (?, ?, ?)", new)
         if not known and (old := self._earlier(zlib.crc32(",".join(header).encode(), layer), now_us)):
@@ -53,11 +57,14 @@ class Loggers:
 
     @contextmanager
     def habits(self, logger: int) -> Iterator[Habits]:
-        found = self._db.execute("SELECT body FROM habits WHERE logger = ?", (logger,)).fetchone()
-        before = msgpack.decode(found[0], type=Habits) if found else Habits()
+        before = self._kept(logger)
         yield (habits := structs.replace(before))
         if habits != before:
             self._keep(logger, habits)
+
+    def _kept(self, logger: int) -> Habits:
+        found = self._db.execute("SELECT body FROM habits WHERE logger = ?", (logger,)).fetchone()
+        return msgpack.decode(found[0], type=Habits) if found else Habits()
 
     def _keep(self, logger: int, habits: Habits) -> None:
         self._db.execute("REPLACE INTO habits VALUES (?, ?)", (logger, msgpack.encode(habits)))
