@@ -62,21 +62,30 @@ class Atlas:
         gateways, sensors = self._gateways, self.site.sensors
         return Parents(*(None if n is None else gateways.get(n, n if n < sensors else None) for n in parents))
 
+    def meshes_of(self, sensors: ArrayLike) -> Ints:
+        """Their homes, but for a lodger the mesh that has taken it in."""
+        meshes = np.array(self.site.home_of(sensors), np.int64)
+        for mesh, chart in self.charts.items():
+            meshes[np.isin(sensors, chart.lodgers)] = mesh
+        return meshes
+
     def charts_of(self, sensors: Ints) -> list[Chart | None]:
-        return [self.charts.get(home) for home in self.site.home_of(sensors).tolist()]
+        return [self.charts.get(mesh) for mesh in self.meshes_of(sensors).tolist()]
 
     @cached_property
     def parents(self) -> dict[int, Parents]:
+        served = [(chart, self.site.members(mesh).tolist()) for mesh, chart in self.charts.items()]
+        served += [(chart, chart.lodgers) for chart in self.charts.values()]
         return {
             sensor: self.numbered(chart.parents[sensor])
-            for mesh, chart in self.charts.items()
-            for sensor in self.site.members(mesh).tolist()
-            if sensor in chart.parents
+            for chart, sensors in served
+            for sensor in sensors
+            if sensor in chart.parents and sensor < self.site.sensors
         }
 
     def measured(self, a: ArrayLike, b: ArrayLike) -> Measured:
         """The links between these nodes. Each of `a` is a sensor."""
-        homes, ends = self.site.home_of(a), [self.site.addresses(each) for each in (a, b)]
+        homes, ends = self.meshes_of(a), [self.site.addresses(each) for each in (a, b)]
         forth, back, loss = np.full((3, len(homes)), np.nan)
         whole = Measured(forth, back, loss, np.full(len(homes), -1))
         for mesh in self.charts.keys() & set(np.unique(homes).tolist()):

@@ -59,7 +59,7 @@ def forecasts(atlas: Atlas, facts: LogFacts, sensors: Ints) -> list[BatteryForec
         drain_of(facts.charges.get(sensor), first, round, reckoned_uc, capacity_uc)
         for sensor, first, reckoned_uc in zip(numbers, installed, reckoned, strict=True)
     ]
-    homes, hardest_uc = site.home_of(sensors), np.zeros(site.gateways + 1)
+    homes, hardest_uc = atlas.meshes_of(sensors), np.zeros(site.gateways + 1)
     np.maximum.at(hardest_uc, homes, [drain_uc for drain_uc, _ in drains])
 
     def forecast(

@@ -138,9 +138,17 @@ class Inspector:
 
     async def _of(self, meshes: list[int]) -> tuple[Atlas, Ints]:
         site = self._site
-        holdings = await self._backend.holdings([mesh for mesh in meshes if mesh != _HOMELESS])
+        asked = {*meshes} - {_HOMELESS}
+        near = await self._work(lambda: sorted(asked.union(*map(site.neighbour_gateways, asked))))
+        held = await self._backend.holdings(near)
 
         def gather() -> tuple[Atlas, Ints]:
+            # A neighbour bears on the question only if it has taken sensors in.
+            holdings = {
+                mesh: each
+                for mesh, each in held.items()
+                if mesh in asked or ((chart := self._charts.of(each.deposit)) and chart.lodgers)
+            }
             # A generated site gives every sensor a home.
             parts = [site.members(mesh) for mesh in meshes if mesh != _HOMELESS or not site.settings.bridge]
             sensors = np.sort(np.concatenate(parts))

@@ -15,7 +15,7 @@ class LinkTable:
     def __init__(self, atlas: Atlas, surveyed: Links) -> None:
         self._atlas, self._surveyed = atlas, surveyed
         a, b, _ = surveyed
-        self._measured, self._homes = atlas.measured(a, b), atlas.site.home_of(a)
+        self._measured, self._homes = atlas.measured(a, b), atlas.meshes_of(a)
         self._poor = self._measured.loss > POOR_LOSS
         pairs = ((node, each) for node, own in atlas.parents.items() for each in own if each is not None)
         used = [min(pair) << 32 | max(pair) for pair in pairs]

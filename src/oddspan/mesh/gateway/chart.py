@@ -44,6 +44,7 @@ class Chart(NamedTuple):
     """Rising, as in `Graph.keys`: those whose probes were counted."""
     lost: Floats
     seats: dict[tuple[int, int], SeatLoss]
+    lodgers: list[int]
 
     def parents_in(self, sensor: int, number: int) -> Parents | None:
         """For the round in which a missing sensor was last heard. None if that is not on record."""
@@ -95,4 +96,5 @@ def chart_of(deposit: Deposit) -> Chart:
         edges=edges[known],
         lost=np.array(GRADES).take(grades[known], mode="clip") / FREQUENCIES,
         seats=ledger.logbook.seats,
+        lodgers=sorted(ledger.lodgers & routes.keys()),
     )
