@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-LETTER_ROUNDS = 3
+LETTER_ROUNDS, WATCH_ROUNDS = 3, 24
 
 
 @dataclass
@@ -95,17 +95,17 @@ class Case:
     """It last rose under a shelf."""
     relapse: float | None = None
     """Once it has been resettable, its count towards a relapse."""
-    last: tuple | None = None
-    """The last listing of its spell, with the truth of then, until others have raised it by joining it."""
+    listings: list = field(default_factory=list)
+    """Each with the truth of then, until others have raised it by joining it."""
+    is_joined: bool = False
 
-    def is_joined(self, number, truth):
-        """Whether, by the true values, others have come half a threshold nearer since that listing."""
-        if self.last is None or self.last[1] is not truth:
-            return False
-        (value, distance, _), sensor, steps = self.last[0], self.growth.sensor, truth.steps[number]
+    def has_company(self, number, truth):
+        """Whether, by the true values, others have come half a threshold nearer since one of those."""
+        sensor, steps = self.growth.sensor, truth.steps[number]
         gaps = np.sort(abs(steps[truth.channel_of == truth.channel_of[sensor]] - steps[sensor]))
-        nearer = distance - gaps[truth.query(sensor)["k"]] - abs(steps[sensor] - value)
-        return 2 * nearer >= truth.d(sensor)
+        own = (entry for entry, then in self.listings if then is truth)
+        furthest = max((distance - abs(steps[sensor] - value) for value, distance, _ in own), default=0)
+        return 2 * (furthest - gaps[truth.query(sensor)["k"]]) >= truth.d(sensor)
 
     def rise(self, number):
         self.episode.escalations.append(number)
@@ -116,6 +116,7 @@ class Outliers:
     def __init__(self, found, sensors, taken=(), rises=()):
         """A round does not say whose values it saves. So the `rises` tell when a joined sensor had one."""
         self.found, self.cases, self.taken, self.rises = found, {}, taken, rises
+        self.unraised = {}
         self.counts, self.awaited, self.waited = np.zeros(sensors), np.zeros(sensors, bool), 0
 
     def revise(self, old, new):
@@ -134,6 +135,8 @@ class Outliers:
                 case.relapse = max(case.relapse - 1 / 2, 0)
         for sensor, entry in listed.items():
             trusted = entry[2] or truth.channel_of[sensor] not in unsettled
+            if sensor not in self.cases:
+                self.unraised.setdefault(sensor, []).append((entry, truth))
             if case := self.cases.get(sensor):
                 has_grown = case.growth.doubled(entry, number, truth)
                 is_due = case.relapse is not None and case.relapse + 1 >= truth.alarms["on_rounds"]
@@ -153,15 +156,20 @@ class Outliers:
             queried = truth.in_use[sensor] and "threshold" in truth.query(sensor)
             case.unlisted = 0 if sensor in listed else case.unlisted + bool(queried and absent[sensor])
             case.episode.listed += [number] * (sensor in listed)
-            if sensor in listed and case.relapse is None:
-                case.last = listed[sensor], truth
+            if sensor in listed:
+                case.listings.append((listed[sensor], truth))
+                case.is_joined &= case.relapse is not None
+            elif queried and absent[sensor] and case.listings and not case.is_joined:
+                case.is_joined = bool(case.has_company(number, truth))
             has_ended = case.relapse is not None or case.unlisted >= truth.alarms["off_rounds"]
-            if queried and absent[sensor] and has_ended and case.is_joined(number, truth):
-                case.episode.relapses.append(number)
+            if sensor not in listed and has_ended and case.is_joined:
+                is_recent = case.unlisted <= truth.alarms["off_rounds"] + WATCH_ROUNDS
+                case.episode.relapses += [number] * is_recent
                 if (case.acknowledged or case.shelved) and (sensor, number) in self.rises:
                     case.rise(number)
                     case.episode.listed.append(number)
-                    case.last, case.unlisted, case.relapse = None, 1, case.relapse or 0
+                    case.listings, case.is_joined = [], False
+                    case.unlisted, case.relapse = 1, case.relapse or 0
             if not queried or case.unlisted >= truth.alarms["off_rounds"]:
                 case.episode.resettable.add(number)
                 case.episode.hidden += [number] * case.owes_hidden
@@ -178,6 +186,7 @@ class Outliers:
         if sensor not in self.cases:
             self.found[alarm], self.counts[sensor] = episode, 0
             self.cases[sensor] = Case(episode, Growth(sensor, entry, number, truth))
+            self.cases[sensor].listings += self.unraised.pop(sensor, ())
 
     def acknowledge(self, alarm):
         if case := self._active(alarm):

@@ -10,7 +10,7 @@ from msgspec import structs
 
 import oddspan
 from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
-from harness.hangers import DECK, HANGERS, SLACK, Played, bridge, during, new_zeros
+from harness.hangers import DECK, HANGERS, SLACK, Played, acknowledge_all, bridge, during, new_zeros
 from harness.known import known_issue, symptom
 from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
@@ -382,6 +382,25 @@ def test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_p
         assert rises[2:]
 
 
+@pytest.mark.parametrize("how", ["slowly", "before a load", "before a revision"])
+def test_members_that_fail_alike_page_however_they_come(tmp_path, how):
+    rows, edits = slack(), {23: new_zeros(1, [40])} if how == "before a revision" else {}
+    rows[:, OTHERS] = np.interp(np.arange(70), (19, 50 if how == "slowly" else 20), (6000, 4000))[:, None]
+    rows[24:] += 3000 * (how == "before a load")
+    assert len(Played(tmp_path, rows, seen=[10], edits=edits).changes("raised")) == 2
+
+
+def test_twins_whose_gauges_read_again_have_not_failed_alike(tmp_path):
+    site, panel = small_site(tmp_path), Panel()
+    for number in range(20):
+        made_up = (
+            {"outliers": [4], "no_reading": [(6, 20)]} if number < 5 else {"values": [Value(4, 4026, 1)]}
+        )
+        panel.take_round(decide(site, number, **made_up), site)
+        acknowledge_all(panel)
+    assert panel.alarms["outlier-4-2"].escalation is None
+
+
 def test_an_acknowledgement_from_before_others_failed_alike_is_refused(tmp_path):
     rows = slack(30)
     rows[20:, FIVE] = 4000
@@ -390,14 +409,17 @@ def test_an_acknowledgement_from_before_others_failed_alike_is_refused(tmp_path)
     assert [bool(played.panel.refusal(act, played.site, {}.get)) for act in acts] == [True, False]
 
 
-@pytest.mark.parametrize("cause", ["a repair", "heat", "the twins' return", "the others' zeros"])
+@pytest.mark.parametrize(
+    "cause", ["a repair", "a repair under a load", "the twins' return", "the others' zeros"]
+)
 def test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing(tmp_path, cause):
     rows, more = slack(), {}
     if cause == "a repair":
         rows[20:, SLACK] = 6050
         rows[40:, :HANGERS] -= 2050
-    elif cause == "heat":
-        rows[:, OTHERS] -= np.clip(50 * (np.arange(70) - 10), 0, 2050)[:, None]
+    elif cause == "a repair under a load":
+        rows[20:, SLACK] = 6050
+        rows[20:, :HANGERS] -= 500
     elif cause == "the twins' return":
         rows, more = bridge(70), {"gone": during(5, 20, (0, SLACK), (SLACK + 1, HANGERS))}
     else:

@@ -7,6 +7,7 @@ from harness.hangers import acknowledge_all, new_zeros, reset
 from harness.sites import random_site
 from harness.web.fake import Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
+from oddspan.alarms.events import Shelf
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.alarms.panel import Panel
 from oddspan.log.decision import LACKS_RECORDS, Decision
@@ -62,10 +63,14 @@ def test_a_backlog_from_before_a_new_zero_is_no_growth_unless_it_grew(tmp_path):
 
 
 @pytest.mark.parametrize("values", [[], [Value(4, 4026, 1)]], ids=["unwatched", "watched"])
-def test_a_sensor_that_leaps_does_not_wait_for_its_twins_late_logger(tmp_path, values):
+@pytest.mark.parametrize("revised", [None, 69])
+def test_a_sensor_that_leaps_does_not_wait_for_its_twins_late_logger(tmp_path, values, revised):
     fed = Fed(tmp_path)
     for tick in range(80):
-        listing = (9000, 5000) if tick == 60 or tick >= 70 else (4026, 1632)
+        if tick == revised:
+            fed.log.edit(**new_zeros(1, [0]))
+        load = fed.first.channels[0].threshold_steps * (50 <= tick < 56)
+        listing = (9000, 5000) if tick == 60 or tick >= 70 else (4026 + load, 1632)
         fed.round(tick, {4: listing}, unreached=[(10, 40)], certain=False)
         if tick >= 40:
             fed.late(tick - 40, values=values)
@@ -139,6 +144,28 @@ def test_growth_beyond_a_limit_in_a_backlog_is_judged_under_its_own_revision(tmp
     for tick in range(3, 15):
         log.save_late(verdict(first, tick, value))
     assert rises(log, "limit") == paged
+
+
+@pytest.mark.parametrize(("value", "paged"), [(1500, [2]), (2500, [2, 19])])
+def test_a_unit_that_is_respelt_neither_makes_nor_hides_growth_in_a_backlog(tmp_path, value, paged):
+    first = (log := with_limits(tmp_path, unit="ue")).site
+    for tick in range(20):
+        if tick == 15:
+            log.edit(toml={'"ue"': '"microstrain"'})
+        log.save(verdict(log.site, tick, 1500, [(0, 1)] * (tick >= 3)))
+    for tick in range(3, 15):
+        log.save_late(verdict(first, tick, value))
+    assert rises(log, "limit") == paged
+
+
+def test_a_shelf_from_an_earlier_releases_checkpoint_counts_once_it_has_run_out(tmp_path):
+    site, panel = small_site(tmp_path), Panel()
+    for tick in range(28):
+        panel.take_round(decide(site, tick, [4] * (tick % 25 < 5)), site)
+        if tick == 3:
+            panel.shelves["outlier-4"] = shelf = Shelf(0, 18, None)
+            panel.restate(replace(panel.alarms["outlier-4-2"], shelf=shelf))
+    assert panel.alarms["outlier-4-2"].escalation
 
 
 @pytest.mark.parametrize("alarm", ["outlier-0-2", "limit-2"])

@@ -275,6 +275,16 @@ def test_a_lone_station_pages_a_second_failure_though_it_has_missed_the_reset(
         assert f"outlier-4-{first + 2}" in pager.open()
 
 
+def test_a_lone_station_that_has_missed_no_round_keeps_to_a_shelf(tmp_path, pager):
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: post(cluster.urls[0], "shelve", seconds=28800).is_success)
+        restart_alone(cluster)
+        cluster.pending = [decide(site, number, [4, 6] * (number >= 15)) for number in range(3, 18)]
+        eventually(lambda: "outlier-6-17" in pager.open())
+        assert "outlier-4-17" not in pager.open()
+
+
 @pytest.mark.parametrize(("missed", "is_paged"), [(10, True), (9, False)])
 def test_a_station_that_has_missed_enough_rounds_for_a_reset_pages_an_alarmed_sensor(
     tmp_path, pager, missed, is_paged

@@ -1,8 +1,8 @@
 """What raises an outlier's alarm, and what each verdict says of it. `latch.py` says how it ends.
 
 A listing that is not `certain` counts, but a verdict that covers more sensors may overrule it. Where that is
-likely and the sensor's own value has not moved, the rise waits: while its earlier listings are being
-overruled, or for `unreached_rounds` if a feed's records may still come. If the spell began as records went
+likely, the rise waits: while the sensor's earlier listings are being overruled, unless it has leapt, or for
+`unreached_rounds` if a feed's records may still come and it has not moved. If the spell began as records went
 missing, a sensor in alarm also waits for as long as they have taken to overrule it before.
 
 Members that fail to where an alarmed one reads are never listed, as they end its listing too. So a spell that
@@ -14,12 +14,12 @@ from typing import Final, NamedTuple
 
 from msgspec import Struct, field
 
-from oddspan.alarms.chronology import Placement
+from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
 from oddspan.alarms.latch import Condition, Observation, OperatorState
 from oddspan.alarms.letters import AwaitedUpdates
-from oddspan.alarms.severity import TRAIL_DELAYS, Course, Stride, Terms
-from oddspan.alarms.stretches import common, is_among, sensors_of, without
+from oddspan.alarms.severity import LEAST_GROWTH, TRAIL_DELAYS, Course, Stride, Terms, Unlisting
+from oddspan.alarms.stretches import common, is_among, sensors_of, union, without
 from oddspan.alarms.tracks import DOUBTFUL, PRESENT, Delays, Presence, Spell, Tracks
 from oddspan.api.views import values_in_roster
 from oddspan.detect.exact import StepOutlier
@@ -42,8 +42,8 @@ class OutlierCase(Struct, array_like=True):
     course: Course
     latest: StoredSample
     before: StoredSample | None
-    unlisted_after: int | None = None
-    """The instant of the last listing of its last spell that has ended."""
+    ended: tuple[int, int] | None = None
+    """The instants of the first and the last listing of its last spell that has ended."""
     is_joined: bool | None = False
     """Whether others ended that spell, by coming to its value. None until a value tells."""
     lag: int = 0
@@ -208,22 +208,20 @@ class OutlierAlarms(Struct, omit_defaults=True):
         heed: OperatorState,
         news: OutlierNews,
     ) -> None:
-        """Its first value after a spell tells whether others have come to it, by half a threshold or more."""
+        """Once a spell has ended, the first value after it tells whether others have come to the sensor."""
         course = (case := self.cases[sensor]).course
+        if own and (last := course.last_listed(at.instant.__gt__)) and not last.after:
+            last.after = Unlisting(at.instant, own.value, own.distance, site.revision)
         for spell in (each for each in self.tracks.spells(sensor) if each.stop is not None):
-            last = course.last_listed(spell.has)
-            if last and (case.unlisted_after is None or last.instant > case.unlisted_after):
-                case.unlisted_after, case.is_joined = last.instant, None
-        if case.is_joined is not None or own is None or at.instant < (since := case.unlisted_after or 0):
+            if (last := course.last_listed(spell.has)) and (not case.ended or last.instant > case.ended[1]):
+                case.ended, case.is_joined = (spell.first, last.instant), None
+        if case.is_joined is not None or not case.ended:
             return
-        case.is_joined, last = False, course.last_listed(since.__eq__)
-        if not (last and last.revision == site.revision):
+        first, final = case.ended
+        if not (last := course.last_listed(final.__eq__)) or not last.after:
             return
-        if without(at.own.read, at.chronology.read_at(since)) and (course.revised or not course.certain):
-            return  # It may only have lacked its twins.
-        distance = course.terms.threshold if own.distance is None else own.distance
-        others_moved = last.distance - distance - abs(own.value - last.value)
-        case.is_joined = 2 * others_moved >= course.terms.threshold
+        listings = [each for each in course.trail if each.listing and first <= each.instant <= final]
+        case.is_joined = _is_joined(listings, last.after, course.terms, at.chronology)
         if case.is_joined and heed.has_set_aside(case.alarm):
             news.rises.append(_rise_again(case, last, at))
         elif case.is_joined:
@@ -248,18 +246,21 @@ class OutlierAlarms(Struct, omit_defaults=True):
         own = (each for each in (last, *reversed(known)) if each.revision <= site.revision)
         return next((each for each in own if spell.has(each.instant)), last)
 
-    def _has_moved(self, sensor: int, spell: Spell, site: Site) -> bool:
-        """In its last `on_rounds` listings: from its value from before or, without one, from the oldest."""
+    def _has_leapt(self, sensor: int, spell: Spell, site: Site) -> bool:
+        """By 4 d, in its last `on_rounds` listings: from its value from before or else from the oldest."""
         known, on_rounds = self.unraised.get(sensor, []), site.alarms.on_rounds
-        last = [each for each in known if spell.has(each.instant)][-on_rounds:]
+        last = [each for each in known if spell.has(each.instant) and each.revision == site.revision]
         if len(last) < on_rounds:
             return False
         before = self.samples.get(sensor) or StoredSample(known[0].outlier.value, 0, known[0].revision)
-        return all(
-            each.revision == before.revision == site.revision
-            and not _is_near(before, each.outlier.value, sensor, site)
-            for each in last
-        )
+        old, new = (Terms.of(sensor, each) for each in (_under(site, before.revision), site))
+
+        def move(value: int) -> float:
+            _, gain, jump = old.conversion(new, before.value, value)
+            return abs(value - before.value * gain - jump)
+
+        least = min(move(each.outlier.value) for each in last[-on_rounds:])
+        return before.revision <= site.revision and least >= LEAST_GROWTH * new.threshold
 
     def _waits(self, sensor: int, spell: Spell, site: Site, at: Placement) -> bool:
         assert at.chronology.newest is not None
@@ -267,7 +268,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
             return True  # Its count is from an earlier release, and its next listing will tell.
         if suspicion.revision > site.revision:
             return True  # The next round has the terms of that listing.
-        if sensor in self.overruled and not self._has_moved(sensor, spell, site):
+        if sensor in self.overruled and not self._has_leapt(sensor, spell, site):
             return spell.due > self.overruled[sensor][1] and not self.tracks.is_founded(
                 sensor, spell, PRESENT
             )
@@ -407,6 +408,17 @@ def _is_near(sample: StoredSample, value: int, sensor: int, site: Site) -> bool:
     """Within half a threshold, and under the same revision."""
     threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
     return sample.revision == site.revision and 2 * abs(value - sample.value) < threshold
+
+
+def _is_joined(listings: list[Stride], after: Unlisting, terms: Terms, chronology: Chronology) -> bool:
+    """Whether others have come d/2 nearer, and more than it has moved, since the spell began or ended."""
+    if not (own := [each for each in listings if each.revision == after.revision == terms.revision]):
+        return False
+    if without(chronology.read_at(after.instant), union(*(chronology.read_at(each.instant) for each in own))):
+        return False  # It may only have lacked its twins.
+    distance = terms.threshold if after.distance is None else after.distance
+    falls = ((each.distance - distance, abs(after.value - each.value)) for each in (own[0], own[-1]))
+    return any(fall - moved >= max(moved, terms.threshold / 2) for fall, moved in falls)
 
 
 def _release(sensor: int, site: Site) -> str | None:

@@ -130,7 +130,7 @@ def gravest(readings: Iterable[Shown | None], site: Site) -> Shown | None:
 
 
 def _converted(shown: Values, old: Site, new: Site) -> Values:
-    """What a revision does to a value is no growth. In a new unit, a sensor grows from its limit."""
+    """What a revision does to a value is no growth. Between two units the limits stand for each other."""
     if old.revision == new.revision:
         return shown
     sensors = np.fromiter(members(common(sensors_of(shown), common(old.measuring, new.measuring))), np.int64)
@@ -141,8 +141,10 @@ def _converted(shown: Values, old: Site, new: Site) -> Values:
     found = []
     for sensor, value in zip(sensors.tolist(), values.astype(int).tolist(), strict=True):
         before, now = (site.channels[site.channel_of[sensor]] for site in (old, new))
-        if now.limits:
-            found.append((sensor, sensor + 1, value if now.unit == before.unit else now.limits[0].steps))
+        if not (before.limits and now.limits):
+            continue
+        beyond = ((value_at(sensor, shown) or 0) - before.limits[0].steps) * _margin(now) // _margin(before)
+        found.append((sensor, sensor + 1, value if now.unit == before.unit else now.limits[0].steps + beyond))
     return joined(found)
 
 

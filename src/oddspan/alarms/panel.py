@@ -53,7 +53,7 @@ class Panel(Struct, omit_defaults=True):
     newly_shelved: set[str] = field(default_factory=set)
     """The tags that have been shelved since the last round."""
     once_shelved: set[str] = field(default_factory=set)
-    """The active alarms that have been shelved since they last rose. An operator has seen them."""
+    """The active alarms whose shelf has ended since they last rose. An operator has seen them."""
 
     def apply(self, event: StoredEvent) -> list[StoredAlarm]:
         """Returns the alarms that the event changes, its own first."""
@@ -66,7 +66,7 @@ class Panel(Struct, omit_defaults=True):
             self.muted.add(alarm.id)
         elif event.change in ("raised", "acknowledged", "cleared"):
             self.muted.discard(alarm.id)
-        if event.change == "shelved" and alarm.cleared is None:
+        if event.change == "unshelved" and alarm.cleared is None:
             self.once_shelved.add(alarm.id)
         elif event.change in ("raised", "cleared"):
             self.once_shelved.discard(alarm.id)

@@ -61,6 +61,15 @@ class Terms(NamedTuple):
         return scale, scale, jump + min(max(after - (before * scale + jump), -reach), reach)
 
 
+class Unlisting(NamedTuple):
+    """The first value after a listing, from a verdict that did not list its sensor."""
+
+    instant: int
+    value: int
+    distance: int | None
+    revision: int
+
+
 class Stride(Struct, array_like=True):
     """One listing of an outlier that is in alarm."""
 
@@ -79,6 +88,7 @@ class Stride(Struct, array_like=True):
     time_ms: int | None = None
     revision: int = 0
     """That of its `listing`. All else is in the course's terms."""
+    after: Unlisting | None = None
 
     def follow(self, earlier: "Stride", threshold: int) -> None:
         creep = threshold * (self.instant - earlier.instant) / CREEP_ROUNDS

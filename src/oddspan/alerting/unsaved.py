@@ -163,9 +163,10 @@ class _Forecast:
         """It hears of no action, so what could be reset counts as reset. Two pages are better than none."""
         panel = self._panel
         for name, latch in [*panel.tracker.latches.items()]:
-            unlisted = latch.absent_rounds + missed_rounds * (name in self._saved_alarms)
-            if latch.resettable or unlisted >= site.alarms.off_rounds:
-                panel.tracker.reset(alarm := panel.alarms[name].origin.alarm)
+            alarm, missed = panel.alarms[name].origin.alarm, missed_rounds * (name in self._saved_alarms)
+            is_ready = latch.resettable or latch.absent_rounds + missed >= site.alarms.off_rounds
+            if is_ready and (missed or alarm.tag not in panel.shelves):  # A shelf holds unless it was away.
+                panel.tracker.reset(alarm)
                 panel.shelves.pop(alarm.tag, None)
 
     def _follow_loan(self, history: History, revision: int, borrowed: bool) -> None:
