@@ -65,4 +65,12 @@ a relapse that came with growth kept the earlier spell's size, which hid later g
 a late relapse left later listings the size of the spell before; a shuffled backlog pushed its worse listings out of the trail; and a track was dropped while uncertain listings still held two spells together.
 
 A model that had not written the rules then tested them on running clusters, and found eight faults that those seeds had passed. Their files in `bugs/` link here.
-The generator does not judge growth beyond a limit, makes no revision, and excuses a missed rise while the alarm still awaits an operator.
+The generator was then made stricter. A reset excuses a missing page only if the listings that its operator had not seen make no spell. Growth must rise even if the alarm
+still awaits an operator, or the rise before it showed about as much. A page may wait for `off_rounds` or `unreached_rounds`, where it had ten rounds more.
+
+It still does not judge growth beyond a limit, and makes no revision and no second record. It excuses a missed spell while the alarm awaits an operator, and a false alarm that was reset while `uncertain`.
+Any rise that comes while a row of worse listings is arriving counts for that row, whatever it shows. Without that, 1 of 350 seeds fails.
+
+The promise check cannot see between which rounds a late verdict was saved. For a sensor that one touches, it demands an alarm of every kind for each spell, a run of listings for each rise,
+a limit's timing by the rounds alone, the first rise for a doubled distance, and `off_rounds` sound rounds before a shared alarm ends. It still takes from the events each later rise, growth by value or across a revision,
+when such an alarm can be reset, an end that comes too late, and the end of a shared alarm that a late verdict raised.

@@ -6,8 +6,8 @@
 
 **Cause.** It doubted its alarms only after missing `off_rounds`, and never a shelved one. So it took the failure for the silent relapse of an alarm that nobody had handled.
 
-**Fix.** A station that judges ahead of the log takes each alarm that could be reset for reset, shelf and all. The rounds that it has missed count towards that for the alarms of its log, by their numbers or their times.
+**Fix.** A station that judges ahead of the log takes each alarm that could be reset for reset. It does so for a shelved one only after missing rounds, or a shelved loose wire would page throughout an outage. The rounds that it has missed count towards that for the alarms of its log, by their numbers or their times.
 
-**Cost.** While no rounds are saved, a gauge that flickers pages in each spell, even under a shelf. Those ids are `merged` later.
+**Cost.** While no rounds are saved, a gauge that flickers pages in each spell. Those ids are `merged` later.
 
 **Test.** `test_a_lone_station_pages_a_second_failure_though_it_has_missed_the_reset`.

@@ -6,11 +6,14 @@
 
 **Cause.** A reading with k others near it is no outlier. So the five were never listed, and the first one's listing ended as if it had been mended.
 
-**Fix.** The first saved value after a spell is compared with the spell's last listing. If the distance has fallen by half a threshold more than the sensor has moved,
-others have come to it. That counts as a relapse, and the alarm's `reason` says so. A revision between the two, or the return of sensors that an uncertain listing lacked, explains the fall.
+**Fix.** The first saved value after a spell is compared with the spell's first and last listings. If the distance has fallen by half a threshold more than the sensor has moved, and by twice as much,
+others have come to it. That counts as a relapse, and the alarm's `reason` says so. A revision between the two, or the return of sensors that all its listings lacked, explains the fall.
 Unlike [the rule of 0.3.0](../latched-alarms.md), this one never ends an alarm.
 
-**Cost.** A load that brings other members to the sensor for `off_rounds` pages too. An alarm that still awaits an operator does not page again.
+**Attempts that failed.** A model testing the first version broke it in five ways. It read the value only after `off_rounds`, so a load or a revision in between hid the members, or made a repair page.
+It missed members that came slowly. And it trusted a `certain` listing whose twins had had no reading.
+
+**Cost.** Heat or a load that brings other members to the sensor for `off_rounds` pages too. An alarm that still awaits an operator does not page again.
 
 **Test.** `test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm`, and `test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing`.
 

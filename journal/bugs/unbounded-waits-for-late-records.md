@@ -5,8 +5,8 @@
 | how it showed | cause | fix |
 |---|---|---|
 | A hanger whose false alarm had been disproved stopped taking load. With any logger dead, it never paged | A sensor in alarm waited for as long as records were missing | It waits for `unreached_rounds`. If its spell began as records went missing, it also waits as long as they took before |
-| A hanger leapt, and paged only when its twins' logger delivered, 50 rounds later | While earlier listings were being overruled, nothing asked whether it had moved | `on_rounds` listings that have moved by half a threshold end that wait |
+| A hanger leapt, and paged only when its twins' logger delivered, 50 rounds later | While earlier listings were being overruled, nothing asked whether it had moved | `on_rounds` listings that have moved by 4 d end that wait, also across a revision |
 
-**Cost.** A load that moves such a hanger for `on_rounds` raises an uncertain alarm, and so does a logger that is much later than it has ever been.
+**Cost.** A smaller move still waits for the twins' records, which are coming. Half a threshold was tried first, and each load then paged. A logger that is much later than it has ever been raises an uncertain alarm.
 
 **Test.** `test_a_disproved_alarm_does_not_wait_for_ever_for_a_dead_logger` and `test_a_sensor_that_leaps_does_not_wait_for_its_twins_late_logger`.

@@ -191,7 +191,7 @@ def test_an_overload_that_flickers_across_the_end_of_an_outage_raises_its_alarm(
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537, 31756, 40093]
+    "seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537, 31756, 40093, 70102, 71747]
 )
 def test_records_that_are_late_repeated_and_reordered_hide_no_damage_from_racing_operators(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
@@ -230,6 +230,15 @@ def test_an_overload_across_an_end_of_an_outage_counts_as_one(cluster, first, le
     for save, decision in backlog + live if backlog_first else live + backlog:
         save(decision)
     assert sum(name.startswith("outlier-4-") for name in alarms(cluster)) == (length == 3)
+
+
+def test_a_late_listing_keeps_a_count_going_that_sound_rounds_seemed_to_have_ended(cluster):
+    cluster.save(outliers=[4])
+    cluster.save(unreached=[(4, 5)])
+    cluster.save(times=2)
+    cluster.save(outliers=[4], times=2)
+    save_late(cluster, [4], 0, outliers=[4])
+    assert "outlier-4-8" in alarms(cluster)
 
 
 def test_a_late_verdict_on_a_saved_round_does_not_count_its_outlier_twice(cluster):

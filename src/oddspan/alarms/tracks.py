@@ -317,7 +317,10 @@ def _may_change(runs: tuple[_Run, ...], sensors: tuple[int, int], at: Placement,
         gaps = sum(later[0] - earlier[1] for earlier, later in pairwise(runs))
     else:
         gaps = at.chronology.gaps(sensors, runs[0][0] - rule.reach, runs[-1][1], rule.awaited)
-    return bool(present and gaps) and (is_told or gaps + sum(b - a for a, b, _ in present) >= rule.on)
+    if not (present and gaps):
+        return False
+    may_go_on = sum(b - a for a, b, _ in runs if a >= present[-1][1]) < rule.reach
+    return is_told or may_go_on or gaps + sum(b - a for a, b, _ in present) >= rule.on
 
 
 def _told(old: int | None, new: int) -> int:
