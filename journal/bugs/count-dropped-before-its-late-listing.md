@@ -7,5 +7,6 @@
 **Cause.** The track was dropped when its count reached zero, as its listings and gaps were too few for a spell. That left out the listings still to come.
 
 **Fix.** A track with a gap is kept until enough sound rounds part it from whatever follows. That costs such a track up to ten more rounds in memory.
+This holds for outliers and limits. Tried for lacking readings too, it made a station's index grow on a patchy site. So a late verdict can still delay a `no_reading` alarm of a gauge that flickers.
 
 **Test.** `test_a_late_listing_keeps_a_count_going_that_sound_rounds_seemed_to_have_ended`.

@@ -6,8 +6,11 @@
 
 **Cause.** It doubted its alarms only after missing `off_rounds`, and never a shelved one. So it took the failure for the silent relapse of an alarm that nobody had handled.
 
-**Fix.** A station that judges ahead of the log takes each alarm that could be reset for reset. It does so for a shelved one only after missing rounds, or a shelved loose wire would page throughout an outage. The rounds that it has missed count towards that for the alarms of its log, by their numbers or their times.
+**Fix.** A station that judges ahead of the log takes each saved alarm that could be reset for reset. It does so for a shelved one only after missing rounds, or a shelved loose wire would page throughout an outage. The rounds that it has missed count towards that.
 
-**Cost.** While no rounds are saved, a gauge that flickers pages in each spell. Those ids are `merged` later.
+**Attempts that failed.** Doubting the alarms that it had raised itself paged a loose wire at every flap. Counting missed rounds by their times paged every alarm of a file with a record every ten minutes.
+So an absence across a change of clock, which skips no number, counts for nothing.
+
+**Cost.** While no rounds are saved, a gauge that flickers pages once more. Those ids are `merged` later.
 
 **Test.** `test_a_lone_station_pages_a_second_failure_though_it_has_missed_the_reset`.

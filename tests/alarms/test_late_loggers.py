@@ -107,6 +107,15 @@ def test_damage_in_second_records_alarms_though_their_verdicts_lack_other_logger
     assert fed.rises
 
 
+def test_a_second_failure_pages_though_a_clock_was_set_back_into_the_first(tmp_path):
+    fed = Fed(tmp_path)
+    for tick in range(35):
+        fed.round(tick, [4] * (tick < 18))
+    for tick in range(8, 30):
+        fed.late(tick, [4] * (tick >= 12), rivals=[(0, 40)])
+    assert fed.rises == [(2, 4026), (34, 4026)]
+
+
 def test_a_backlog_raises_no_reset_alarm_though_many_gauges_are_dead_and_one_flickers(tmp_path):
     site, panel = small_site(tmp_path, 1000), Panel()
 

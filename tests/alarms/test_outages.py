@@ -7,6 +7,7 @@ import threading
 import time
 
 import pytest
+from msgspec import structs
 from msgspec.structs import replace
 
 from harness.web import pagers
@@ -280,7 +281,8 @@ def test_a_lone_station_that_has_missed_no_round_keeps_to_a_shelf(tmp_path, page
         cluster.save(outliers=[4], times=3)
         eventually(lambda: post(cluster.urls[0], "shelve", seconds=28800).is_success)
         restart_alone(cluster)
-        cluster.pending = [decide(site, number, [4, 6] * (number >= 15)) for number in range(3, 18)]
+        pending = (decide(site, number, [4, 6] * (number >= 15)) for number in range(3, 18))
+        cluster.pending = [structs.replace(each, time_ms=600_000 * each.round) for each in pending]
         eventually(lambda: "outlier-6-17" in pager.open())
         assert "outlier-4-17" not in pager.open()
 

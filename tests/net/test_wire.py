@@ -16,7 +16,6 @@ DROPPED = {
     (1, "checkpoint"): [
         ("panel", "late"),
         ("panel", "streaks"),
-        ("panel", "tracker", "outliers", "cases", "1", "4"),
     ]
 }
 """By version and message, the fields that the next version has dropped on purpose."""

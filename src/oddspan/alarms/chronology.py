@@ -86,12 +86,16 @@ class Chronology(Struct, omit_defaults=True):
         self.size += sum(each[2].size for each in around)
         while self.size > _MOST_RANGES and len(self.spans) > _LEAST_SPANS:
             self.size -= self._coarsen() or self.spans.pop(0)[2].size
+        near = [(instant - site.alarms.off_rounds, instant + site.alarms.off_rounds)]
+        set_back = [] if common(near, self.rivalled) else decision.rivals
         if is_rival := earlier is not None and (bool(decision.rivals) or own.rivals(earlier)):
             nearest = sorted(self.rivalled, key=lambda each: abs(each[1] - instant))[:_RIVALLED_RANGES]
             self.rivalled = union(sorted(nearest), [(instant, instant + 1)])
-        return Placement(instant, late, own, earlier, (decision.rivals or site.roster) * is_rival, self)
+        return Placement(
+            instant, late, own, earlier, (decision.rivals or site.roster) * is_rival, set_back, self
+        )
 
-    def rounds_until(self, decision: Decision, site: Site) -> int | None:
+    def _rounds_until(self, decision: Decision, site: Site) -> int | None:
         """From the last round, if both have a time."""
         if decision.time_ms is None or self.newest_ms is None:
             return None
@@ -136,7 +140,7 @@ class Chronology(Struct, omit_defaults=True):
     def _place(self, decision: Decision, site: Site, late: bool) -> int:
         assert self.newest is not None
         offset, tick = self.offsets.pop(decision.clock, None), decision.tick
-        gap = self.rounds_until(decision, site)
+        gap = self._rounds_until(decision, site)
         if late and offset is None:
             is_placed = gap is not None and gap <= 0
             offset = (
@@ -162,6 +166,8 @@ class Placement(NamedTuple):
     """By the other verdicts on its instant."""
     rivals: Ranges
     """The sensors of which it has, or may have, other readings than those."""
+    set_back: Ranges
+    """Those whose second readings begin here. What had ended before has no part in their next spell."""
     chronology: Chronology
 
     def news(self, listed: Ranges, aspect: Aspect) -> Ranges:

@@ -42,6 +42,8 @@ class OutlierCase(Struct, array_like=True):
     course: Course
     latest: StoredSample
     before: StoredSample | None
+    relapse: int | None = None
+    """Only 0.4.0 counted here."""
     ended: tuple[int, int] | None = None
     """The instants of the first and the last listing of its last spell that has ended."""
     is_joined: bool | None = False

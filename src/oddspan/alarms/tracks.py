@@ -151,6 +151,8 @@ class Tracks(Struct, omit_defaults=True):
     ) -> Ranges:
         """`present` is what is new among the `listed`. Returns those whose presence it has overruled."""
         self.on, self.off = rule.on, rule.off
+        if at.set_back:
+            self.untell(common(at.set_back, sensors_of(self.resting)))
         if not (present or self.awake or (at.late and self.resting)):
             return []
         now, overruled = at.instant, []
@@ -319,7 +321,9 @@ def _may_change(runs: tuple[_Run, ...], sensors: tuple[int, int], at: Placement,
         gaps = at.chronology.gaps(sensors, runs[0][0] - rule.reach, runs[-1][1], rule.awaited)
     if not (present and gaps):
         return False
-    may_go_on = sum(b - a for a, b, _ in runs if a >= present[-1][1]) < rule.reach
+    # Single lacking readings are too common to keep for the sake of later ones.
+    quiet = sum(b - a for a, b, _ in runs if a >= present[-1][1])
+    may_go_on = rule.awaited == rule.aspect and quiet < rule.reach
     return is_told or may_go_on or gaps + sum(b - a for a, b, _ in present) >= rule.on
 
 

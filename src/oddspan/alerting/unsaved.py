@@ -149,23 +149,21 @@ class _Forecast:
                 self._panel.tracker.rounds = decision.round + 1
             else:
                 site = history.sites[decision.revision]
-                self._doubt_latches(self._missed_before(decision, site), site)
+                self._doubt_latches(decision.round - self._judged_rounds, site)
                 self._judged_rounds = decision.round + 1
                 events = self._panel.take_round(decision, site)
                 self.raised += _ahead(events, history, views, decision)
 
-    def _missed_before(self, decision: Decision, site: Site) -> int:
-        """A new clock skips no number, so the times count too."""
-        by_time = self._panel.tracker.chronology.rounds_until(decision, site) or 0
-        return max(decision.round - self._judged_rounds, by_time - 1)
-
     def _doubt_latches(self, missed_rounds: int, site: Site) -> None:
-        """It hears of no action, so what could be reset counts as reset. Two pages are better than none."""
+        """It hears of no action, so a saved alarm that could be reset counts as reset.
+
+        Two pages are better than none. But a shelf holds, unless the station has been away.
+        """
         panel = self._panel
-        for name, latch in [*panel.tracker.latches.items()]:
-            alarm, missed = panel.alarms[name].origin.alarm, missed_rounds * (name in self._saved_alarms)
-            is_ready = latch.resettable or latch.absent_rounds + missed >= site.alarms.off_rounds
-            if is_ready and (missed or alarm.tag not in panel.shelves):  # A shelf holds unless it was away.
+        for name in sorted(self._saved_alarms & panel.tracker.latches.keys()):
+            alarm, latch = panel.alarms[name].origin.alarm, panel.tracker.latches[name]
+            is_ready = latch.resettable or latch.absent_rounds + missed_rounds >= site.alarms.off_rounds
+            if is_ready and (missed_rounds or alarm.tag not in panel.shelves):
                 panel.tracker.reset(alarm)
                 panel.shelves.pop(alarm.tag, None)
 
