@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from oddspan.api.holdings import Borrowing
 from oddspan.errors import UserError
 from oddspan.log.messages import Chunk, ClockSample, Fetch, Heartbeat, Message, RepairReply, RepairRequest
 from oddspan.net.config import Cluster
@@ -27,7 +28,7 @@ class Survivors:
         self._news = asyncio.Event()
 
         async def dial() -> Endpoint:
-            handler = Handler(Message | ClockSample, self._take)
+            handler = Handler(Message | ClockSample | Borrowing, self._take)
             endpoint = Endpoint(cluster, name, round_slots, {"station": handler})
             for other in self._others:
                 endpoint.dial(other)
@@ -59,7 +60,7 @@ class Survivors:
     def close(self) -> None:
         self._runner.run(self._endpoint.close())
 
-    def _take(self, peer: str, message: Message | ClockSample) -> None:
+    def _take(self, peer: str, message: object) -> None:
         if isinstance(message, Heartbeat):
             self._beats[peer] = message
         elif isinstance(message, Chunk | RepairReply):
