@@ -6,7 +6,7 @@
 
 **Cause.** A station holds back its beats once 32 kB of them are unconfirmed, and those to a lost station never are. Only the answer to a clock sample confirms them, and `replace-station` gave none. Tests ran it before so many had gone out.
 
-**Fix.** It answers clock samples, as a station does.
+**Fix.** The limit on beats begins afresh with each connection (`test_beats_to_a_peer_that_was_down_hold_up_none_on_its_new_connection`). It answers clock samples, as a station does.
 
 **Cost.** None.
 

@@ -87,3 +87,14 @@ def test_replace_station_hears_a_station_whose_beats_have_long_gone_unanswered(t
         endpoint = runner.run(survivor(cluster))
         stack.callback(lambda: runner.run(endpoint.close()))
         assert stack.enter_context(closing(Survivors(cluster, "b", 1, 20, runner))).hear() == {"a": beat}
+
+
+def test_beats_to_a_peer_that_was_down_hold_up_none_on_its_new_connection():
+    sent, window = [], BeatWindow()
+    endpoint = SimpleNamespace(send=lambda peer, message: sent.append(message) or 1000)
+    *lost, new = (Heartbeat(None, ReplicaReport(State(), Role.LEADER, 1, None), poll=n) for n in range(50))
+    for beat in lost:
+        window.send(endpoint, "b", beat)
+    window.renew("b")
+    window.send(endpoint, "b", new)
+    assert lost[-1] not in sent and sent[-1] == new

@@ -63,10 +63,6 @@ def survivors(tmp_path):
         runner.run(endpoint.close())
 
 
-def test_a_station_that_has_long_been_gone_can_be_replaced(survivors):
-    assert survivors.hear() == {"a": beat(hears=False)}
-
-
 def test_a_survivor_that_borrows_a_mesh_does_not_end_the_replacement_s_copy(survivors):
-    survivors.hear()
+    assert survivors.hear() == {"a": beat(hears=False)}
     assert survivors.ask("a", Fetch(LogHead())) == Chunk("log", LogHead(), ())

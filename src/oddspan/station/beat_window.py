@@ -41,5 +41,10 @@ class BeatWindow:
             if beat := self._held.pop(peer, None):
                 self.send(endpoint, peer, beat)
 
+    def renew(self, peer: str) -> None:
+        """Nothing is on its way on a new connection."""
+        self._unconfirmed.pop(peer, None)
+        self._held.pop(peer, None)
+
     def _bytes(self, peer: str) -> int:
         return sum(size for _, size in self._unconfirmed[peer])

@@ -86,9 +86,13 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         else:
             pair.handler.message(peer, message)
 
+    def station_up(peer: str) -> None:
+        pair.window.renew(peer)
+        clocks.ask(peer)
+
     handlers: dict[Role, Handler] = {
         "station": Handler(
-            pair.handler.message_type | ClockSample | Borrowing | Lending, from_station, clocks.ask
+            pair.handler.message_type | ClockSample | Borrowing | Lending, from_station, station_up
         )
     }
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run, clocks.run]
