@@ -6,7 +6,7 @@
 
 **Cause.** Each copy of a line was held only against its own arrival.
 
-**Fix.** The spool keeps a digest of each such record, and its repeat in another file counts once. That takes a record of three values or more, as a corrected logger may well repeat fewer by chance, and would lose them.
+**Fix.** The spool keeps a digest of each such record, and its repeat in another file counts once. That takes a record of three values or more, as a corrected logger may well repeat fewer by chance, and would lose them. The digest covers the sensors' names, as seed 400099 of the trials had two loggers write the same line.
 
 **Cost.** About 60 bytes for each record that lay ahead. Smaller records, and messages that are sent anew, still go by their own arrival.
 

@@ -244,3 +244,12 @@ def test_a_corrected_logger_may_append_the_very_line_that_had_lain_ahead(begin, 
     assert bench.run(600) == []
     append(path, logger.lines([20]))
     assert [readings(each) for each in bench.run()] == [logger.values(20)]
+
+
+def test_another_logger_s_like_line_is_no_repeat_of_one_that_lay_ahead(begin, path):
+    bench, logger = begin(path.parent)
+    line = f"{logger.stamp(20)},600,600,600,600\n"
+    append(path, f"time,H1,H2,H3,H4\n{line}")
+    assert bench.run(600) == []
+    append(path.with_name("south.csv"), f"time,H5,H6,H7,H8\n{line}")
+    assert [each.covered for each in bench.run(15)] == [4]

@@ -8,7 +8,25 @@ from harness.feed_trials import Trial
 
 @pytest.mark.parametrize(
     "seed",
-    [*range(40), 55, 69, 93, 100, 281, 1061, 1092, 1123, 1228, 1281, 10951, 20412, 21062, 40312, 300718],
+    [
+        *range(40),
+        55,
+        69,
+        93,
+        100,
+        281,
+        1061,
+        1092,
+        1123,
+        1228,
+        1281,
+        10951,
+        20412,
+        21062,
+        40312,
+        300718,
+        400099,
+    ],
 )
 def test_each_record_of_unlike_loggers_is_judged_once_or_held(tmp_path, seed):
     Trial(seed, tmp_path).play()

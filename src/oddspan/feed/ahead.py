@@ -16,15 +16,15 @@ from oddspan.site.formats.times import Times
 class DatedLines(NamedTuple):
     times: Times
     texts: Sequence[str]
-    width: int
-    """The number of values in each."""
+    headings: Sequence[str]
+    """Of their values, as another logger's lines may be the same."""
 
     def records(self, chosen: NDArray[np.bool_]) -> Iterator[tuple[int, bytes, list[int]]]:
         """Each run of lines with one time, and its digest. A small one may well be repeated by chance."""
         runs = np.cumsum(np.diff(self.times, prepend=0) != 0)
         for _, group in groupby(np.flatnonzero(chosen).tolist(), runs.item):
-            if len(run := list(group)) * self.width >= LEAST_VALUES:
-                text = "\n".join(self.texts[index].strip() for index in run)
+            if len(run := list(group)) * len(self.headings) >= LEAST_VALUES:
+                text = "\n".join([*self.headings, *(self.texts[index].strip() for index in run)])
                 yield int(self.times[run[0]]), hashlib.sha256(text.encode()).digest()[:16], run
 
 
@@ -37,9 +37,11 @@ class AheadRecords(NamedTuple):
         rows = [(time_us, digest, self.file) for time_us, digest, _ in lines.records(ahead)]
         self.db.executemany("INSERT OR IGNORE INTO ahead VALUES (?, ?, ?)", rows)
 
-    def repeats(self, lines: DatedLines) -> list[int]:
-        """By their indices."""
+    def repeats(self, lines: DatedLines, ahead: NDArray[np.bool_]) -> list[int]:
+        """The indices of those that no longer lie `ahead`."""
         sql = "SELECT time_us, digest FROM ahead WHERE time_us BETWEEN ? AND ? AND file != ?"
         kept = {*self.db.execute(sql, (int(lines.times.min()), int(lines.times.max()), self.file))}
-        records = lines.records(np.isin(lines.times, [time_us for time_us, _ in kept])) if kept else ()
+        records = (
+            lines.records(~ahead & np.isin(lines.times, [time_us for time_us, _ in kept])) if kept else ()
+        )
         return [index for time_us, digest, run in records if (time_us, digest) in kept for index in run]

@@ -330,9 +330,11 @@ class LiveSource(CsvSource):
             ahead = first_us > task.now_us + AHEAD_US
             if task.ahead:
                 dated = DatedLines(
-                    first_us, [lines[n - row] for n in rows.tolist()], len(self.columns.values)
+                    first_us,
+                    [lines[n - row] for n in rows.tolist()],
+                    [self.header[n] for n in self.columns.values],
                 )
-                if repeats := task.ahead.repeats(dated):
+                if repeats := task.ahead.repeats(dated, ahead):
                     return self._read(_without(lines, row, {*rows[repeats].tolist()}), row, task)
                 task.ahead.keep(dated, ahead)
             for unfit, cause in (ahead, _AHEAD), (first_us < UNSET_US, _UNSET):
