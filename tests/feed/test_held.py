@@ -168,6 +168,16 @@ def test_a_time_that_lay_ahead_does_not_come_true_while_the_feed_is_stopped(ahea
         assert bench.run() == [] and "lies ahead" in bench.warning
 
 
+def test_a_clock_that_is_set_forward_makes_a_time_true_only_if_the_stations_agree(ahead):
+    bench, logger = ahead
+    bench.set_clock(3000)
+    bench.station_lead_s = -3000
+    bench.restart()
+    assert bench.run() == [] and "lies ahead" in bench.warning
+    bench.station_lead_s = 0
+    assert [readings(each) for each in bench.run()] == [logger.values(100)]
+
+
 def test_a_clock_that_is_set_back_and_forth_makes_no_time_come_true(ahead):
     bench, _ = ahead
     for step_s in -3000, 3000:

@@ -78,6 +78,7 @@ class Feed:
         self._digest = self._vouched = b""
         self._booted_s: float | None = None
         """When this machine started, by its clock. That changes only if the clock is set."""
+        self._station_s: float | None = None
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
 
@@ -98,24 +99,30 @@ class Feed:
         waits = f"--from passes over all records until {as_datetime(since_us):%F %T} UTC"
         self.notices.state(self, waits if since_us > now_s * SECOND_US + AHEAD_US else None)
         self._spool.now_us = round(now_s * SECOND_US) if self._is_sure(now_s) else None
-        self._mind_clock(now_s)
+        self._spool.boot, uptime_s = self._uptime()
+        self._spool.uptime_us = round(uptime_s * SECOND_US)
         return any([source.poll() for source in self._sources if at_once or due_s >= source.due_s])
 
     def _is_sure(self, now_s: float) -> bool:
         """Whether this machine's clock may be right. It is not if it is behind the records that it has."""
         return now_s * SECOND_US + AHEAD_US >= self._spool.state.newest_us
 
-    def _mind_clock(self, now_s: float) -> None:
-        """What came under a clock that has since been set forward is dated anew, by the machine's uptime."""
-        spool = self._spool
-        spool.boot, uptime_s = self._uptime()
-        spool.uptime_us, booted_s = round(uptime_s * SECOND_US), now_s - uptime_s
+    def _mind_clock(self, now_s: float, station_s: float | None) -> None:
+        """What came under a clock that has since been set forward is dated anew, by the machine's uptime.
+
+        That clock may have been right before, so it counts only as far as the station's agrees.
+        """
+        if station_s and station_s == self._station_s:
+            return
+        spool, self._station_s = self._spool, station_s
+        boot, uptime_s = self._uptime()
+        booted_s = min(now_s, station_s or now_s) - uptime_s
         if self._booted_s is None or abs(booted_s - self._booted_s) > STEP_S:
             sql = (
                 "UPDATE pieces SET read_us = uptime_us + ?1 WHERE boot = ?2 AND read_us < uptime_us + ?1 - ?3"
             )
             with spool.transaction():
-                spool.db.execute(sql, (round(booted_s * SECOND_US), spool.boot, SECOND_US))
+                spool.db.execute(sql, (round(booted_s * SECOND_US), boot, SECOND_US))
                 self._held.again()
             self._booted_s = booted_s
 
@@ -124,6 +131,7 @@ class Feed:
         state, digest = self._spool.state, history.digests[-1]
         if not (state.log or voice.leads):  # Only a leader knows what the log holds.
             return False
+        self._mind_clock(now_s, voice.wall_s)
         with self._spool.transaction():
             if not state.log:
                 state.log, state.last_loss = voice.log, voice.last_loss

@@ -131,6 +131,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """For a feed."""
     sent_ms: Milliseconds | None = None
     """For a real gateway, by the station's steady clock."""
+    wall_s: float | None = None
+    """For a feed, the station's Unix time."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""
