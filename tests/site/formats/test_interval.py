@@ -156,11 +156,49 @@ def test_records_that_all_come_again_within_their_interval_leave_no_round_empty(
     assert len(read) == bench.site.rounds * len(NAMES)
 
 
-@known_issue("a few records with jitter fit several intervals, and the roundest is taken unasked")
-@pytest.mark.parametrize("seconds", [[0, 556, 1128], [0, 510, 1185, 1703, 2347, 2902]])
+@pytest.mark.parametrize(
+    "seconds",
+    [
+        [0, 556, 1128],
+        [0, 658, 1319],
+        [0, 597, 1194, 1801],
+        [0, 600, 1200, 1800, 2250],
+        [0, 510, 1185, 1703, 2347, 2902],
+    ],
+)
 def test_a_few_records_with_jitter_get_their_loggers_interval_or_a_question(tmp_path, seconds):
     bench = Bench(tmp_path)
     with suppress(UserError):
         bench.read(together(seconds))
+        assert bench.site.interval_s == 600
+
+
+def test_the_question_about_uneven_records_names_both_intervals(tmp_path):
+    with pytest.raises(UserError, match=r"tell 540 s from 600 s; .* set interval_seconds"):
+        Bench(tmp_path).read(together([0, 556, 1128]))
+
+
+@pytest.mark.parametrize("written", [together, toa5])
+@pytest.mark.parametrize(
+    ("seconds", "interval_s"),
+    [
+        ([0, 600], 600),
+        ([0, 540, 1080], 540),
+        ([0, 601, 1202], 601),
+        ([0, 45, 90, 135, 180], 45),
+        ([0, 602, 1199], 600),
+        ([0, 600, 1200, 2400], 600),
+    ],
+)
+def test_a_few_records_that_keep_their_pace_need_no_interval(tmp_path, written, seconds, interval_s):
+    bench = Bench(tmp_path)
+    assert (len(bench.read(written(seconds))), bench.site.interval_s) == (3 * len(seconds), interval_s)
+
+
+@known_issue("a logger of 240 s with less jitter writes the same file")
+def test_three_records_whose_jitter_suits_another_interval_get_their_own_or_a_question(tmp_path):
+    bench = Bench(tmp_path)
+    with suppress(UserError):
+        bench.read(together([0, 265, 542]))
         with symptom():
-            assert bench.site.interval_s == 600
+            assert bench.site.interval_s == 300

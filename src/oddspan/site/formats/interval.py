@@ -23,6 +23,11 @@ JITTER: Final = 0.25
 """A gap within this share of another is the same."""
 ODD_SHARE: Final = 0.1
 """Of the time, which may go by at another pace."""
+UNSEEN_JITTER: Final = 3
+"""A logger's jitter may be so many times what a few of its gaps show."""
+SLIGHT: Final = 0.01
+"""Nobody is asked to choose between intervals that differ by less than this share."""
+GRAINS_US: Final = (3600 * SECOND_US, 60 * SECOND_US, 10 * SECOND_US, SECOND_US, 1000)
 PACE_GAPS: Final = 4
 OUTAGES: Final = 3
 """So many of a sensor's longest gaps may have any length."""
@@ -66,11 +71,31 @@ class _Gaps:
         if np.mean(self.sizes == gap) > 0.5:
             return gap
         like = self.sizes[self.near(gap)]
-        for grain in (3600 * SECOND_US, 60 * SECOND_US, 10 * SECOND_US, SECOND_US, 1000):
+        for grain in GRAINS_US:
             figure: int = round(like.mean() / grain) * grain
             if abs(like.mean() - figure) * min(len(like), self.most) <= JITTER * gap:
                 return figure
         return round(float(like.mean()))
+
+    def rival_of(self, figure: int) -> int:
+        """Another that is as round, if jitter could hide the difference; or else 0.
+
+        Only a rounder one can rival a figure that most gaps have exactly.
+        """
+        like = self.sizes[self.near(self.sizes[abs(self.sizes - figure).argmin()])]
+        jitter = UNSEEN_JITTER * abs(like - figure).max()
+        if jitter and GRAINS_US[0] % figure:  # Few loggers have it, so the gaps may agree by chance.
+            jitter = max(jitter, JITTER * figure)
+        grains = [each for each in GRAINS_US if figure % each]
+        if np.mean(like == figure) <= 0.5:
+            grains += GRAINS_US[len(grains) :][:1]
+        for grain in (each for each in grains if each >= SLIGHT * figure):
+            below, above = (figure - 1) // grain * grain, (figure // grain + 1) * grain
+            rival = above if 2 * like.mean() > below + above else below
+            drift = abs(like.mean() - rival) * min(len(like), self.most)
+            if abs(rival - figure) <= JITTER * figure and drift <= jitter:
+                return rival
+        return 0
 
     def are_multiples(self, interval_us: int) -> bool:
         """Whether at least half of them are."""
@@ -113,6 +138,10 @@ def infer_interval(series: Sequence[SensorTimes], round_us: int) -> int:
     is_grid = interval_us == round_us or gaps.are_multiples(interval_us)
     outages = OUTAGES + gaps.most * paces.quantile(0.5) // SHIFT_US
     if (has_one_pace or is_unproved) and is_grid and _filled(series, interval_us, outages) > 0.5:
+        if interval_us != round_us and (rival_us := gaps.rival_of(interval_us)):
+            both = f"{seconds(interval_us)} from {seconds(rival_us)}"
+            cure = f"to give the logger's interval, {how_to_set('interval_seconds')}"
+            raise NoGrid(f"the records are too few and uneven to tell {both}; {cure}")
         return interval_us
     if not cycle_us and _filled(series, slow_us, outages=1) < 1 - ODD_SHARE:
         slow_us = max(_between_spells(series, gaps.quantile(0.5)), round_us)
