@@ -242,3 +242,9 @@ def test_settings_from_spring_find_small_damage_in_summer_and_nothing_else(tmp_p
     rises = [each for each in Results(tmp_path / "out").events() if each.change == "raised"]
     first = {name: each.round for each in reversed(rises) for name in each.sensors.names}
     assert first.keys() == {"S11", "S30"} and 700 < first["S11"] <= 720
+
+
+def test_a_gap_in_the_readings_does_not_count_among_the_hours_of_the_fit(calibrated):
+    hangers = Hangers()
+    hangers.strain[60:-60] = np.nan
+    assert line(calibrated(hangers)[1], "Fitted to").endswith(" 1.0 hours.")

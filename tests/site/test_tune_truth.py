@@ -174,3 +174,26 @@ def test_a_delay_is_timed_by_the_slowest_logger(tmp_path, capsys, allowed, round
     said = capsys.readouterr().out
     assert re.search(f"needed with on_rounds.* {rounds}\n", said)
     assert f"on_rounds = {rounds}, or {10 * rounds} minutes, and {allowed} minutes for the slowest" in said
+
+
+def swinging(days):
+    return noise(days * DAY) + 20 * np.sin(2 * np.pi * np.arange(days * DAY) / DAY)[:, None]
+
+
+@pytest.mark.parametrize("change", [-150, 150])
+def test_members_that_fail_together_do_not_widen_the_limits(tmp_path, tuned, change):
+    readings, limits = swinging(3), []
+    for each in 0, change:
+        readings[2 * DAY :, :6] += each
+        write(tmp_path, readings)
+        said = tuned()[0]
+        limits.append(dict(load_site(tmp_path).channels[0].limits))
+    assert max(limits[1][name] / sound for name, sound in limits[0].items()) < 1.2
+    assert "limit alarms rise on 6 of its 20 sensors" in said
+
+
+def test_a_few_gauges_that_swing_widely_every_day_stay_within_the_limits(tmp_path, tuned):
+    readings = swinging(3)[: 9 * DAY // 4]
+    readings[:, :6] += 5 * readings.mean(axis=1, keepdims=True)
+    write(tmp_path, readings)
+    assert "It raises no alarm" in tuned()[0]

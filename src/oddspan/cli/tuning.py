@@ -87,8 +87,8 @@ def calibrate(
             fits = calibration.fits_of(site, sensors, lines)
         else:
             rounds = _sound_rounds(site, sound_from, sound_to, site.rounds - 1) or range(site.rounds)
-            fits, hours = calibration.calibrate(site, rounds, channels), len(rounds) * site.interval_s / 3600
-            basis = f"Fitted to rounds {rounds[0]:,} to {rounds[-1]:,}: {hours:,.1f} hours."
+            fits = calibration.calibrate(site, rounds, channels)
+            basis = f"Fitted to rounds {rounds[0]:,} to {rounds[-1]:,}: {_hours_words(site, rounds, fits)}."
             basis += _shorter_periods(site, np.flatnonzero(np.isin(site.channel_of, channels)), rounds)
         if not any(len(fit.sensors) for fit in fits):
             raise UserError(f"there is nothing to go by in these channels. {basis}")
@@ -98,6 +98,19 @@ def calibrate(
     for fit in fits:
         print(_heading(fit.channel), *(f"  {line}" for line in _fit_lines(fit, site)), sep="\n")
     print(f"\nWrote {out}. It takes effect as the site's sensors.csv, in a cluster by `oddspan revise`.")
+
+
+def _hours_words(site: "Site", rounds: range, fits: "list[Fit]") -> str:
+    """Gaps do not count, so channels may differ."""
+    from oddspan.site.calibrate import hours_read
+
+    channels: dict[str, list[str]] = {}
+    for fit in fits:
+        channels.setdefault(f"{hours_read(site, rounds, fit.sensors):,.1f} hours", []).append(
+            fit.channel.name
+        )
+    named = (hours + f" of {', '.join(names)}" * (len(channels) > 1) for hours, names in channels.items())
+    return "; ".join(named) or "no readings"
 
 
 def _shorter_periods(site: "Site", sensors: "NDArray[np.int64]", rounds: range) -> str:

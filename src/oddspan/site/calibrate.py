@@ -18,7 +18,7 @@ from oddspan.site.history import History
 from oddspan.site.lines import Floats, Lines, fit_lines, medians
 from oddspan.site.model import Channel, Site
 from oddspan.site.settings import usual_k
-from oddspan.site.tune import edge_depth
+from oddspan.site.tune import days_read, edge_depth
 from oddspan.site.values import baselines
 
 Sensors = NDArray[np.int64]
@@ -104,6 +104,12 @@ def calibrate(site: Site, rounds: range, channels: list[int]) -> list[Fit]:
         hours.append(medians(values, celsius))
     readings = np.array(hours)[:, -1].sum(0)
     return fits_of(site, sensors, fit_lines(np.array(hours)), np.where(readings > 1, high - low, np.nan))
+
+
+def hours_read(site: Site, rounds: range, sensors: Sensors) -> float:
+    """For how long any of them has readings."""
+    values = site.values(sensors)
+    return 24 * days_read(site, sensors, np.array([np.isfinite(values(each)).any() for each in rounds]))
 
 
 def periods_of(site: Site, sensors: Sensors, rounds: range) -> NDArray[np.int64]:

@@ -210,7 +210,7 @@ class _Tuner:
     ) -> None:
         self._site, self._index, self._channel, self._sensors = site, index, site.channels[index], sensors
         counts = np.count_nonzero(~np.isnan(steps), axis=1)
-        self.days = _days_read(site, sensors, (counts if sound is None else counts[sound]) > 0)
+        self.days = days_read(site, sensors, (counts if sound is None else counts[sound]) > 0)
         self._most = int(counts.max(initial=0, where=True if sound is None else sound))
         # A round with no distance says nothing of any outlier.
         rows = slice(None) if (judged := counts >= min(self._most, 2)).all() else judged
@@ -324,14 +324,17 @@ class _Tuner:
         off = steps - centre
         for sign, narrow, wide in (-1, "low", "low_low"), (1, "high", "high_high"):
             off *= -1  # Towards `sign`. A copy of a week's table would take half a second.
-            lasting = max(LIMIT_ROOM * heights(off, delay).max(), least)
-            for name, reach in (narrow, lasting), (wide, LIMIT_ROOM * max(float(np.nanmax(off)), lasting)):
+            height, peak = np.maximum(heights(off, delay), least / LIMIT_ROOM), np.fmax.reduce(off)
+            gone = _gone(off, height, self._site.alarms.on_rounds) if self._sound is None else []
+            lasting = LIMIT_ROOM * np.delete(height, gone).max()
+            furthest = float(np.nanmax(np.delete(peak, gone), initial=lasting))
+            for name, reach in (narrow, lasting), (wide, LIMIT_ROOM * furthest):
                 grain = max(10.0 ** math.floor(math.log10(reach * resolution / 4)) / resolution, 1)
                 found[name] = sign * round(math.ceil((sign * centre + reach) / grain) * grain)
         return passable(self._site, self._index, tuple(Limit(name, found[name]) for name in LIMIT_NAMES))
 
 
-def _days_read(site: Site, sensors: NDArray[np.int64], read: NDArray[np.bool_]) -> float:
+def days_read(site: Site, sensors: NDArray[np.int64], read: NDArray[np.bool_]) -> float:
     """A round with readings stands for the time until the next, unless that is long enough for an alarm."""
     paces = (
         pace for start, stop, pace in slow_stretches(site) if ((start <= sensors) & (sensors < stop)).any()
@@ -361,6 +364,18 @@ def _quartiles_at_ends(distance: Table, on_rounds: int) -> NDArray[np.float64]:
             if len(own := distance[~np.isnan(distance[:, column]), column]) >= 2 * stretch:
                 note(column, own[:stretch], own[-stretch:])
     return ends
+
+
+def _gone(off: Table, height: NDArray[np.float64], on_rounds: int) -> list[int]:
+    """The columns that have risen out of their channel for good. More than k that do so are no outliers."""
+    first, last = _quartiles_at_ends(off, on_rounds)
+    moved = last - first - np.median(last - first) > np.abs(last) / 2
+    fence = LEFT_FENCE * height[~moved].max()
+    return [
+        column
+        for column in np.flatnonzero(moved & (last >= fence)).tolist()
+        if np.nanquantile(off[(off[:, column] >= fence).argmax() :, column], 0.25) >= fence
+    ]
 
 
 def edge_depth(sensors: int) -> int:
