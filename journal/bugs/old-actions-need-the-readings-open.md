@@ -8,7 +8,7 @@ had. An export of its backup had none.
 **Cause.** Version 0.2.0 counted these actions by the readings' interval, and saved it neither in them nor in the rounds' times.
 Without the file, they are counted by `round_seconds`.
 
-**Test.** `test_unconverted_actions_on_elapsed_times_are_the_same_without_the_readings`, a known issue.
+**Test.** `test_a_conversion_beside_a_file_of_another_interval_keeps_a_shelf_s_end`, a known issue.
 
 **Why it is open.** No fix is possible for a backup from before the upgrade. Two files with the same records, an hour and a minute apart, give the
 same rounds and notes, yet 0.2.0 ended their shelves in different rounds. Counting by `round_seconds` everywhere would make all agree,

@@ -7,8 +7,11 @@ If `P1` had no column, it was judged by the broken gauge's readings. If it had o
 
 **Cause.** Headings were matched against the sensors in use alone.
 
-**Fix and cost.** A heading that names a retired sensor stands for no sensor that was in use beside it. A folder by itself has no history, so there the
-heading still reads as a name and a unit.
+**Fix and cost.** A heading that names a retired sensor stands for no sensor that was in use beside it.
+
+**Still open.** A folder without a log has no history, so there `P1 (b)` is read as `P1` if that has no column. The folder is byte for byte
+that of a sound site whose logger labels a column, as in `H1 (north)`. A question about every unknown label would refuse those. `ignore` settles it.
+The known issue is `test_a_retired_sensor_s_column_is_not_its_namesake_s_in_a_folder_without_a_log`.
 
 **Test.** `test_a_retired_sensor_s_column_is_not_taken_for_its_namesake_s`.
 
