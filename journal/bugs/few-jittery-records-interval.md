@@ -15,8 +15,8 @@ the gaps show, and at least a quarter of an interval that does not divide an hou
 | No jitter, 3 to 40 records | 0 | 0 | 0 |
 | 2% of jitter, 3 records | 13 | 11 | 54 |
 | 2%, 6 records | 41 | 3 | 65 |
-| 10%, 3 records | 172 | 6 | 302 |
-| 10%, 6 records | 128 | 3 | 359 |
+| 10%, 3 records | 172 | 4 | 304 |
+| 10%, 6 records | 128 | 0 | 362 |
 | 10%, 12 records | 55 | 1 | 210 |
 | 10%, 40 records | 0 | 0 | 0 |
 

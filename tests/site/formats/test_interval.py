@@ -199,6 +199,6 @@ def test_a_few_records_that_keep_their_pace_need_no_interval(tmp_path, written, 
 def test_three_records_whose_jitter_suits_another_interval_get_their_own_or_a_question(tmp_path):
     bench = Bench(tmp_path)
     with suppress(UserError):
-        bench.read(together([0, 265, 542]))
+        bench.read(together([0, 255, 511]))
         with symptom():
             assert bench.site.interval_s == 300

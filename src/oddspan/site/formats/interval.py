@@ -82,7 +82,7 @@ class _Gaps:
 
         Only a rounder one can rival a figure that most gaps have exactly.
         """
-        like = self.sizes[self.near(self.sizes[abs(self.sizes - figure).argmin()])]
+        like = self.sizes[self.near(self.sizes[abs(self.sizes - figure).argmin()], 1 / 3)]
         jitter = UNSEEN_JITTER * abs(like - figure).max()
         if jitter and GRAINS_US[0] % figure:  # Few loggers have it, so the gaps may agree by chance.
             jitter = max(jitter, JITTER * figure)
