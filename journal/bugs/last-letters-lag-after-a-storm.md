@@ -1,34 +1,35 @@
 # The last letters lag after a storm
 
-**Open.** The change that moved the failing seeds is known. The cause of the lag is not, and no fix worked.
+**Open.** The cause is shown. A fix cured it, but made two other things worse, and has not landed.
 
-**Found by** `test_the_post_regains_its_pace_after_a_storm`, which is expected to fail on the seeds that it lists. A model studied it after [the redesign](../lasting-losses.md).
+**Found by** `test_the_post_regains_its_pace_after_a_storm`. A model traced every parcel that was held.
 
-**How it showed.** Sixteen rounds after a storm, 10 or more of 1,000 letters are still out on 9 of the test's 16 seeds. Before the redesign they were on 4.
+**How it showed.** Sixteen rounds after a storm, 10 or more of 1,000 letters were still out on 9 of the test's 16 seeds. Before [the new order of mends](half-a-mend-cut-the-trunk.md) they were on 4.
 
-**Which change it was.** [The new order of mends](half-a-mend-cut-the-trunk.md), on both seeds that were compared. With only `mesh/gateway/mends.py` put back, seeds 3 and 12 give
-the earlier code's count of unreached sensors in every round from 9 on. They end with 6 and 2, where the new code ends with 23 and 24.
+**Cause.** A sensor listens for parcels in one cell of a round. The storm left old parcels all over the mesh, and the gateway sent new ones round the links that were reported as blocked.
+Two or three senders then had parcels for one receiver, and collided in its cell for up to six rounds. Each collision was reported as one more blocked link, which brought one more sender.
+A sender that kept failing also used up the slots of its other receivers.
 
-It is not shown that the new order is worse in general. These are the sensors still unreached at the end, on fresh seeds.
+The order of mends has no part in that, beyond changing which parcels meet. On twelve fresh seeds the earlier order failed on 4 and the new one on 6, with means of 18 and 14 letters.
 
-| | 100 | 101 | 102 | 103 | 104 | 105 | 106 | 107 | 108 | 109 | 110 | 111 | seeds that fail |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| The earlier mends | 2 | 44 | 8 | 77 | 3 | 1 | 36 | 9 | 1 | 26 | 7 | 6 | 4 of 12 |
-| The new mends | 30 | 8 | 15 | 14 | 9 | 18 | 8 | 12 | 2 | 35 | 7 | 5 | 6 of 12 |
+**The fix that was tried.** A sensor that still holds a parcel in the next round, and has no cargo, offers it once in its receiver's fallback cells, in a drawn sweep. The receiver listens there anyway, and rivals mostly draw different sweeps.
+Every sensor must then open its downlink before the fallback, or it takes the parcel's sender for a dead end.
 
-The new order fails somewhat more often, but its mean is lower (14 against 18), and the earlier one has the worst cases. So few seeds cannot tell that from chance.
-Both break the test's guard of 30, which it checks on seed 0 alone.
+It was measured together with [starts in every fourth round](deputy-had-no-time-for-a-second-change-of-shift.md), [a longer wait for calls](far-end-of-a-lossy-chain-went-to-rest.md) and some small changes at the gateway.
 
-**What is known of the lag.** In traces of the last rounds of seeds 3 and 12, the gateway hears every sensor, and sends nearly every letter that is due. The others wait out the five rounds
-before a letter is sent again. So letters are lost or held on their way down. Where that happens was not traced. Without a storm, seed 3 is below 10 after ten rounds.
+| case | before | with it |
+|---|---|---|
+| Seeds of this test that fail | 9 of 16 | None |
+| Of 30 parcels from rivals, those through in six rounds | 6 to 13 | At least 27 |
+| Rounds until a lossy chain's schedule starts | About 540, on one seed | 140 to 170 |
+| Fresh seeds on which a gateway's return loses a round | 3 of 8 | 3 of 8 |
+| Round in which half of a mesh is back, after most of its gateway's links die, on six seeds | 16 to 24 | 15 to 31 |
+| Seeds on which a neighbour of sensors that brown out lasts under three years | 1 of 8 | 3 of 7 |
 
-**What failed.** Each was tried on the new code.
+The last two each failed a test that passes today, as did `a dense chain with two gateways` in the fault simulation. None of the three was traced to its cause.
+A failed try in the fallback also counts towards a report that the link is blocked, which is the first thing to look at.
 
-| change | result |
-|---|---|
-| Send a letter again after 3 rounds in place of 5 | 6 of 10 seeds fail, three of them with 41 to 73 left |
-| Send it again after 2 rounds, once at most 120 are left | 5 of 8 seeds fail, which all failed before |
-| Hold a schedule's routes back until no letter is left | Seeds 3 and 12 still fail, with 14 and 24 |
-| Put no tolls on links that were reported as blocked | 3 of 4 seeds fail, which all failed before |
+**Tests.** The one above, and `test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through`. Both are expected to fail.
 
-A change moves the count of a single seed by tens in either direction. So the next fix should be judged on some dozens of fresh seeds.
+**What failed.** Sending letters again after 2 or 3 rounds, holding routes back for them, and putting no tolls on blocked links.
+Refreshing the costs of ways from the sensors' complaints in every round slowed the letters on a wrong survey, and cost readings there.

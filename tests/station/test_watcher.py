@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue, symptom
+from harness.mesh.revisions import grid
 from harness.scenes import played
 from harness.sites import edit_site, random_site, with_cells, write_site
 from harness.station.rounds import EACH, STEPS, paced, three_gateways
@@ -213,6 +214,23 @@ def test_a_sensor_that_is_pinned_while_a_schedule_is_announced_has_its_values(tm
     whole = [each for each in played(site).decisions[20:] if each.status == "complete"]
     with symptom():
         assert [each.round for each in whole if 5 not in values_of(each)] == []
+
+
+@known_issue("nothing holds the watch list to what a deep trunk carries in a round")
+def test_hundreds_of_pins_cost_a_mesh_of_100_hops_no_reading(tmp_path, monkeypatch):
+    grid(tmp_path, [(n // 2 * 10, n % 2 * 10, 0) for n in range(400)], 24, (-8, 5, 0))
+    edit_site(tmp_path, tmp_path, toml={"[radio]": "[alarms]\nwatched_sensors = 400\n[radio]"})
+    pins, review = frozenset(np.random.default_rng(0).choice(400, 300, False).tolist()), Watcher.review
+
+    def pin_from_round_8(watcher, decision, *rest):
+        if decision.round >= 8:
+            watcher.told = Wanted(tuple(sorted(pins)), pins, pins)
+        review(watcher, decision, *rest)
+
+    monkeypatch.setattr(Watcher, "review", pin_from_round_8)
+    decisions = played(load_site(tmp_path)).decisions
+    with symptom():
+        assert {each.status for each in decisions[6:]} == {"complete"}
 
 
 def test_a_station_that_has_not_been_told_yet_keeps_watching_those_whom_the_mesh_watches(mesh, tmp_path):

@@ -16,6 +16,7 @@ from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
+from oddspan.station.deputies import Deputies
 from oddspan.station.turns import Turns
 
 SLOW_GRAFT = known_issue("a deputy has no time to graft the second of two changes of shift")
@@ -257,3 +258,27 @@ def test_a_distant_deputy_serves_all_of_its_ward_within_eight_rounds(tmp_path):
     site = random_site(tmp_path, "strip", 1900, gateways=2, rounds=19, degree=14)
     with symptom():
         assert max(missing(site, *power(site, [1901], 8, 8, "off"))[16:]) <= 1900 // 100
+
+
+@known_issue("a ward has one deputy, and another neighbour takes the rest in only as lodgers")
+def test_a_ward_that_is_cut_in_two_is_served_from_both_sides_within_20_rounds(tmp_path):
+    deck(tmp_path, 225, 28, (71, 21, 0), (221, 21, 0), (371, 21, 0))
+    site, dead = load_site(tmp_path), range(105, 120)
+    last = played(site, *away(site, 226, 8), *power(site, dead, 8, 0, "off")).decisions[-1]
+    with symptom():
+        assert unreached(last) == {*dead}
+
+
+@known_issue("the stations do not save deposits, so the deputy must send a whole schedule")
+def test_a_deputy_serves_within_20_rounds_though_all_stations_have_lost_the_deposit(tmp_path):
+    site, note = random_site(tmp_path, "strip", 400, gateways=2, rounds=50, degree=14), Deputies.note
+
+    def forgetting(deputies, answer):
+        if answer.round == 30:
+            deputies.__init__()
+        note(deputies, answer)
+
+    with patch.object(Deputies, "note", forgetting):
+        counts = missing(site, *away(site, 400, 30))
+    with symptom():
+        assert max(counts[-3:]) <= site.sensors // 100

@@ -1,0 +1,48 @@
+"""Parcels on their way down."""
+
+from unittest.mock import patch
+
+import pytest
+
+from harness.known import known_issue, symptom
+from harness.mesh.revisions import grid
+from harness.mesh.trunks import no_new_schedule
+from harness.scenes import played
+from oddspan.mesh.downlink import Forwarder, Heading, Parcel
+from oddspan.mesh.routes import Neighbour
+from oddspan.mesh.sensor import Sensor
+from oddspan.site.load import load_site
+
+SENSORS, WIDTH = 200, 5
+
+
+def deck(folder, rounds):
+    grid(folder, [(n // WIDTH * 10, n % WIDTH * 10, 0) for n in range(SENSORS)], rounds, (-8, 20, 0))
+    return load_site(folder)
+
+
+@known_issue("they collide in their receiver's one cell, round after round")
+@pytest.mark.parametrize("seed", range(3))
+def test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through(tmp_path, firmware, seed):
+    receivers, taken, take = range(17 + seed, SENSORS, 4 * WIDTH), set(), Forwarder.take
+
+    def noting(forwarder, message):
+        if (left := take(forwarder, message)) is None:
+            taken.add((message.sender, forwarder._link.node))
+        return left
+
+    def opening(sensor, cargo, use=Sensor._use_cells):
+        for node in receivers if sensor.link.round == 6 else ():
+            if WIDTH <= node - sensor.link.node < WIDTH + 3:
+                parcel = Parcel(Neighbour(node, firmware[node].held.depth), b"", [])
+                sensor._forwarder.add(Heading((0, -1), 0), [parcel])
+        return use(sensor, cargo)
+
+    with (
+        no_new_schedule(),
+        patch.object(Forwarder, "take", noting),
+        patch.object(Sensor, "_use_cells", opening),
+    ):
+        played(deck(tmp_path, 12), seed=seed)
+    with symptom():
+        assert sum(node in receivers for _, node in taken) >= 0.9 * 3 * len(receivers)
