@@ -8,6 +8,8 @@
 
 **Fix.** The spool keeps a digest of each such record, and its repeat in another file counts once. That takes a record of three values or more, as a corrected logger may well repeat fewer by chance, and would lose them. The digest covers the sensors' names, as seed 400099 of the trials had two loggers write the same line.
 
-**Cost.** About 60 bytes for each record that lay ahead. Smaller records, and messages that are sent anew, still go by their own arrival.
+**Cost.** About 60 bytes for each record that lay ahead.
+
+**Still open.** Smaller records, and messages that are sent anew, go by their own arrival. `test_a_single_reading_that_was_dated_ahead_does_not_come_true_in_a_later_upload` is expected to fail.
 
 **Test.** `test_a_record_that_was_dated_ahead_does_not_come_true_in_a_later_upload`.

@@ -6,6 +6,7 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from harness.known import known_issue, symptom
 from oddspan.log.decision import ranges
 
 BERLIN = '[readings]\ntime_zone = "Europe/Berlin"'
@@ -253,3 +254,14 @@ def test_another_logger_s_like_line_is_no_repeat_of_one_that_lay_ahead(begin, pa
     assert bench.run(600) == []
     append(path.with_name("south.csv"), f"time,H5,H6,H7,H8\n{line}")
     assert [each.covered for each in bench.run(15)] == [4]
+
+
+@known_issue("a corrected logger may write so small a record again, so its repeat is not known as one")
+def test_a_single_reading_that_was_dated_ahead_does_not_come_true_in_a_later_upload(begin, path):
+    bench, logger = begin(path.parent)
+    append(path, text := f"{LONG}{logger.stamp(12)},H4,400\n")
+    assert bench.run(360) == [] and "lies ahead" in bench.warning
+    append(path.with_name("again.csv"), text)
+    verdicts = bench.run(15)
+    with symptom():
+        assert verdicts == []

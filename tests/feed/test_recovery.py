@@ -1,5 +1,7 @@
 """Each record is judged once, and by its own time's baseline, across revisions, restores and new folders."""
 
+import re
+
 import pytest
 
 from harness.feeds import Bench, Logger, append, readings, wired_site
@@ -39,6 +41,12 @@ def test_a_backlog_is_judged_by_the_zeros_of_its_own_rounds(begin, path, tmp_pat
     assert [(each.revision, readings(each)) for each in saved(bench)] == wanted
 
 
+def edited(site, pattern, text):
+    table = site.folder / "sensors.csv"
+    table.write_text(re.sub(pattern, text, table.read_text()))
+    return load_site(site.folder, live=True)
+
+
 def less(logger, record, zero):
     return [each - zero for each in logger.values(record)]
 
@@ -75,7 +83,8 @@ def test_no_round_names_an_earlier_revision_than_the_one_before(begin, path, tmp
     append(path, logger.header + logger.lines([0]))
     saved(bench)
     bench.now_s += 200
-    bench.revise(wired_site(tmp_path / "revised", 9, columns={"zero": 200}), dated=True)
+    site = wired_site(tmp_path / "revised", 9, columns={"zero": 0})
+    bench.revise(edited(site, r"(H[19],.*,)0", r"\g<1>200"), dated=True)
     append(path, logger.lines([1, 2, 4]))
     append(path.with_name("new.csv"), f"time,H9\n{logger.stamp(2)},800\n")
     verdicts = saved(bench)
@@ -372,3 +381,74 @@ def test_a_dead_gauge_is_awaited_only_once_through_restarts_and_revisions(begin,
         append(path, f"{logger.stamp(record)}{',600' * 7},NaN\n")
         assert [each.covered for each in bench.run()].count(7) == (record > 0)
         bench.run(3700)
+
+
+@pytest.fixture
+def between_batches(begin, path):
+    """Record 0 is saved, and record 1 has been taken."""
+    bench, logger = begin(more=BATCHES)
+    append(path, logger.header + logger.lines([0]))
+    saved(bench, 40)
+    return bench, logger
+
+
+def test_an_added_sensor_is_not_compared_across_its_channel_s_new_zeros(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(site := wired_site(tmp_path / "revised", 9, columns={"zero": 600}), dated=True)
+    logger = Logger(site, logger.start_s)
+    append(path, logger.header + logger.lines([1]))
+    assert [readings(each) for each in saved(bench)] == [less(logger, 1, 600)]
+
+
+def test_a_backlog_does_not_call_a_retired_sensor_unreached(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(wired_site(tmp_path / "revised", 7, columns={"zero": 600}), dated=True)
+    append(path, logger.lines([1]))
+    (verdict,) = saved(bench)
+    assert not verdict.unreached and readings(verdict)[:7] == logger.values(1)[:7]
+
+
+def test_a_revision_does_not_reach_back_in_a_spool_that_never_knew_any(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    with bench.spool.transaction():
+        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+    bench.revise(wired_site(tmp_path / "revised", columns={"zero": 200}), dated=True)
+    bench.restart()
+    append(path, logger.lines([1, 2]))
+    assert [readings(each) for each in saved(bench)] == [logger.values(1), less(logger, 2, 200)]
+
+
+@known_issue("a slow logger's new record looks like a late one from before the revision")
+def test_a_new_zero_counts_at_once_for_a_logger_whose_clock_is_slow(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(wired_site(tmp_path / "revised", columns={"zero": 200}), dated=True)
+    bench.run(50)
+    append(path, logger.lines([3]).replace(logger.stamp(3), logger.stamp(1)))
+    (verdict,) = saved(bench)
+    with symptom():
+        assert readings(verdict) == less(logger, 3, 200)
+
+
+@known_issue("lines are read by the latest range, whatever their time")
+def test_a_new_range_blanks_no_reading_from_before_its_revision(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(wired_site(tmp_path / "revised", more="range = [-300, 300]"), dated=True)
+    append(path, logger.lines([1]))
+    (verdict,) = saved(bench)
+    with symptom():
+        assert readings(verdict) == logger.values(1)
+
+
+@known_issue("units are checked by the latest channels, and the round is judged by its own")
+def test_held_readings_that_get_their_own_channel_are_not_compared_in_the_old_one(begin, path, tmp_path):
+    bench, logger = begin(path.parent)
+    append(path, f"time,H1 (mV),H2 (mV),H3 (mV)\n{logger.stamp(0)},601,602,603\n")
+    saved(bench)
+    append(path.with_name("south.csv"), f"time,H8 (V)\n{logger.stamp(0)},1\n")
+    assert saved(bench) == []
+    site = wired_site(tmp_path / "revised")
+    append(site.folder / "site.toml", "[channels.coarse]\nresolution = 1\nhigh = 5\n")
+    bench.revise(edited(site, "H8,strain", "H8,coarse"), dated=True)
+    (late,) = saved(bench)
+    with symptom():
+        assert not any(channel.threshold for channel in late.channels)

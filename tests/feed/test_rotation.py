@@ -482,3 +482,36 @@ def test_records_that_a_rotation_has_hidden_from_an_absent_feed_are_missed_aloud
     bench.restart()
     assert_all_judged(bench, logger, [0, 2])
     assert "records are missing" in bench.warning and "give it to the feed by its name" in bench.warning
+
+
+@pytest.mark.parametrize("form", ["time,sensor,value\n{},H1,601\n", "time,H1,H2\n{},601,602\n"])
+def test_a_remark_about_the_time_costs_no_later_line(begin, path, form):
+    bench, logger = begin(at=1)
+    header, line = form.splitlines(True)
+    remark = "Time synchronised, source NTP, offset 0.3 s\n"
+    append(path, header + line.format(logger.stamp(0)))
+    bench.run()
+    append(path, remark + line.format(logger.stamp(1)))
+    bench.run(20)
+    assert [readings(each)[:1] for each in bench.verdicts()] == [[601], [601]]
+
+
+def test_a_file_that_is_moved_out_of_a_fed_folder_under_its_own_name_is_left_alone(begin, path):
+    bench, logger = begin(path.parent, at=1)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    moving("../elsewhere/pier.csv")(path, 0)
+    append(path.parent / "../elsewhere/pier.csv", logger.lines([1]))
+    bench.restart()
+    assert_all_judged(bench, logger, [0])
+
+
+def test_a_fed_folder_s_file_is_found_under_a_name_that_is_no_table_s(begin, path):
+    bench, logger = begin(path.parent, at=2)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    append(path, logger.lines([1]))
+    path.rename(path.with_suffix(".bak"))
+    append(path, logger.header + logger.lines([2]))
+    assert_all_judged(bench, logger, range(3))
+    assert not bench.warning

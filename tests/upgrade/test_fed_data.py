@@ -41,8 +41,9 @@ def test_a_feed_of_36f3acb1_goes_on_with_its_unsaved_and_held_records(processes,
     assert [each["tick"] for each in fed.get("late")] in ([11, 12], [12, 11])
 
 
-def test_a_line_that_36f3acb1_held_in_a_fed_folder_is_decided_by_a_later_one(tmp_path):
-    site, folder = wired_site(tmp_path / "site"), tmp_path / "in"
+@pytest.mark.parametrize("name", ["in", "br\udcfccke"], ids=["ascii", "latin-1"])
+def test_a_line_that_36f3acb1_held_in_a_fed_folder_is_decided_by_a_later_one(tmp_path, name):
+    site, folder = wired_site(tmp_path / "site"), tmp_path / name
     logger, lines = Logger(site, 1.8e9), ["time;H1;H2\n"]
     lines += [f"{logger.stamp(0)};600,234;601,234\n", f"{logger.stamp(1)};602,25;603,25\n"]
     for each in folder, tmp_path / "feed":

@@ -7,6 +7,7 @@ revision's *era* begins with the first round after it was saved, however far beh
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
+from itertools import pairwise
 from typing import Final
 
 import numpy as np
@@ -33,10 +34,13 @@ class Gauging:
             pace[start:stop] = rounds
         self.site, self._judge, self._columns = site, CentralJudge(site), cells.columns[: site.sensors]
         terms, left = site.gauging(sensors), site.measures(sensors).copy()
-        for each in earlier:
+        for each, later in pairwise([*earlier, site]):
             own = np.flatnonzero(left[: each.sensors] & each.measures(sensors[: each.sensors]))
             if len(own):
                 terms[1:3, own], left[own] = each.gauging(own)[1:3], False
+            anew = np.flatnonzero(_rebased(later, each) & site.measures(sensors[: later.sensors]))
+            if len(anew):
+                terms[1:3, anew], left[anew] = later.gauging(anew)[1:3], False
         self.in_use, self.pace = cells.spread(site.measures(sensors)), cells.spread(pace)
         _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, terms)
 
@@ -57,6 +61,22 @@ class Gauging:
             yield self._judge.decision(
                 0, steps, distance, watched, unreached[self._columns] & np.isnan(steps)
             )
+
+
+def _rebased(site: Site, before: Site) -> NDArray[np.bool_]:
+    """The sensors of each channel whose new sensors or limits were made for new baselines of most of it."""
+    shared = np.arange(before.sensors)
+    shared = shared[before.measures(shared) & site.measures(shared)]
+    moved = (site.gauging(shared)[1:3] != before.gauging(shared)[1:3]).any(axis=0)
+    limits, rebased = {each.name: each.limits for each in before.channels}, np.zeros(site.sensors, bool)
+    for number, channel in enumerate(site.channels):
+        members = (site.channel_of == number) & site.measures(np.arange(site.sensors))
+        own = moved[members[shared]]
+        if 2 * own.sum() > len(own) and (
+            members.sum() > len(own) or channel.limits != limits.get(channel.name)
+        ):
+            rebased |= members
+    return rebased
 
 
 class Eras:
@@ -117,4 +137,7 @@ class Eras:
         if (own := self.at(this.place)) is self.latest:
             return own
         added = self.latest.in_use & ~own.in_use & ~np.isnan(this.cells["value"][:, 0])
-        return self._widened(own.site.revision) if added.any() else own
+        # A retired sensor's records are not read, which must not make it unreached.
+        retired = own.in_use & ~self.latest.in_use & np.isnan(this.cells["offset_s"][:, 0])
+        is_widened = added.any() or (retired.any() and this.place >= (self._state.head or 0))
+        return self._widened(own.site.revision) if is_widened else own

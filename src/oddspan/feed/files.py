@@ -200,7 +200,9 @@ class FileSource:
 
     def _is_copy(self, name: str) -> bool:
         """Whether it is read only because a rotation has led to it."""
-        return os.path.isabs(name) if self._folder == self._path else name != self._path.name
+        if self._folder == self._path:
+            return os.path.isabs(name) or not _base(name)
+        return name != self._path.name
 
     def _layer_of(self, name: str) -> Layer:
         is_dropped = self._folder == self._path and os.path.basename(name).lower().startswith("temperatures")
@@ -229,7 +231,7 @@ class FileSource:
             if doubted.fullmatch(_base(name) or name) or _undated(name) in targets:
                 cause = "may belong to a source of another kind; if not, give it to the feed by its name"
                 self._troubles.append(f"{_shown(folder / name)} is not read, as it {cause}")
-            elif S_ISREG(stat.st_mode) and _base(name):
+            elif S_ISREG(stat.st_mode) and (_base(name) or name in self._cursors):
                 found[name] = stat
             elif not S_ISDIR(stat.st_mode):
                 self._troubles.append(f"{_shown(folder / name)} is not read, as it is no .csv, .dat or .txt")
@@ -288,6 +290,8 @@ class FileSource:
         goes_far = not (is_same or (is_there and last.dated))
         sought = search.run([*dict.fromkeys(proved)], goes_far, is_there, self._is_watched)
         copies = {x: stat for x, stat in sought.copies.items() if self._layer_of(x) == self._layer_of(name)}
+        if not own and self._folder == self._path:  # It has been taken out, and nothing has taken its place.
+            copies = {x: stat for x, stat in copies.items() if os.path.basename(x) != name}
         for other in (each for each in sought.doubts if each not in found):
             self._notices.report(
                 f"{_shown(self._folder / other)} may hold records of {name}, but is not read"

@@ -192,7 +192,8 @@ class Heads:
 def _is_alike(source: LiveSource, line: str, cells: list[str]) -> bool:
     """Whether the line heads a time where this table does, or has its other headings."""
     own, cell = source.own_header[clock := source.columns.clock[0]], "".join(cells[clock : clock + 1])
-    heads_a_time = bool(cell) and (cell == own or role(cell) == "time")
+    is_a_word = not source.columns.long and " " not in cell.partition(" (")[0].strip()  # Unlike a remark.
+    heads_a_time = bool(cell) and (cell == own or (is_a_word and role(cell) == "time"))
     return (heads_a_time and not source.is_record(line)) or _rearranges(source, line)
 
 

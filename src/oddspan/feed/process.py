@@ -150,7 +150,11 @@ class Feed:
         self.notices.forget()
         self._digest = history.digests[-1]
         self._pieces = PieceReader(self._spool, history.site, self.notices, self._held, self._lacks_warmth)
+        state, saved_ms = self._spool.state, history.revisions[-1].saved_ms or 0
+        knew_eras = bool(state.eras)
         self._rounds.revise(history, now_s)
+        if state.head and not knew_eras and 1000 * saved_ms >= self._rounds.cells.time_us(state.head):
+            audit.begin(self._spool, state.last_loss)  # Only the log knows which revision 0.4.0 had.
         self._held.again()
 
     def _ways_to_miss(self) -> list[str]:

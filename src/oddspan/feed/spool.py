@@ -84,7 +84,7 @@ _SCHEMAS: Final = (
     """
     CREATE TABLE unlisted (place INTEGER PRIMARY KEY, sensors BLOB);
     UPDATE pieces SET source = coalesce((
-        SELECT path FROM (SELECT stream, CAST(substr(cursors.source, 2) AS TEXT) AS path FROM cursors) AS own
+        SELECT path FROM (SELECT stream, shown(substr(cursors.source, 2)) AS path FROM cursors) AS own
         WHERE own.stream = pieces.stream OR instr(pieces.origin, path || '/') = 1
         ORDER BY length(path) DESC
     ), '') WHERE source = '' AND stream > 0;
@@ -219,6 +219,7 @@ class FeedSpool:
     def _open(self) -> None:
         self.db.execute("PRAGMA journal_mode = WAL")
         self.db.execute("PRAGMA synchronous = FULL")
+        self.db.create_function("shown", 1, lambda path: path.decode(errors="replace"))
         (version,) = self.db.execute("PRAGMA user_version").fetchone()
         if version > len(_SCHEMAS):
             raise UserError(f"{self.path} is from a later version of oddspan; upgrade this one")
