@@ -8,7 +8,8 @@ and the report said “They are all back”.
 **Cause.** A sensor's present state is that of its reading with the latest time. The records from before the step bear later times than
 those after it.
 
-**Fix.** Open. The feed knows which readings are second records. A late verdict would have to record that, which changes its format.
+**Fix.** Open. A late verdict names the sensors whose readings are second records. The limits' rule and the report would have to rank
+those by their place in the log, and the served verdicts would have to name them too.
 
 **Cost.** None.
 

@@ -486,7 +486,7 @@ def test_a_period_s_report_tells_of_the_alarm_that_its_readings_raised_later(clu
     assert "after its end" not in until(1) + until(60) and "There was no alarm" in until(1)
 
 
-@known_issue("a verdict does not record that its reading is a second record, and so newer than its time")
+@known_issue("a second record is ranked by its time, though it is newer than that")
 def test_a_sensor_that_is_beyond_a_limit_since_its_clock_went_back_is_not_called_back(cluster):
     cluster.edit(toml={"threshold = 4.0": "threshold = 4.0\nhigh_high = 100"})
     for number in range(8):
