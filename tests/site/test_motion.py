@@ -3,18 +3,18 @@
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
 from oddspan.site.motion import Motion, Motions
 
 
 def changes(steps, forget_at=None):
     """Each change of a gauge's motion, with its round."""
-    motions, found = Motions(), []
+    motions, found, in_flash = Motions(), [], False
     for number, row in enumerate(np.atleast_2d(steps.T).T):
         if number == forget_at:
             motions.forget(0)
         if motions.take(row / 10, np.full(len(row), 0.1)).any():
             found.append((number, Motion(motions.of(0))))
+        in_flash = motions.recall(0, in_flash)
     return found
 
 
@@ -34,7 +34,7 @@ def test_a_gauge_is_stuck_after_thirty_readings_and_again_after_it_has_moved():
 def test_a_reboot_does_not_make_a_stuck_gauge_pass_for_a_moving_one():
     steps = noisy(900)
     steps[300:] = 4000
-    assert [motion for _, motion in changes(steps, forget_at=400)] == [Motion.MOVING, Motion.STUCK]
+    assert [motion for _, motion in changes(steps, forget_at=400)] == [Motion.MOVING, *[Motion.STUCK] * 2]
 
 
 def test_no_sound_gauge_is_stuck_however_quiet_coarse_or_loaded():
@@ -55,10 +55,13 @@ def test_a_gauge_that_sticks_twenty_lively_readings_after_its_start_is_stuck(for
     assert changes(steps, forget_at)[-1] == (sticks + 30, Motion.STUCK)
 
 
-@known_issue("a reboot forgets that a gauge was lively")
 def test_a_gauge_that_sticks_just_before_a_reboot_is_stuck():
     steps = noisy(900)
     steps[390:] = 4000
     found = changes(steps, forget_at=400)
-    with symptom():
-        assert found[-1][1] == Motion.STUCK
+    assert found[-1][1] == Motion.STUCK
+
+
+def test_a_quiet_gauge_that_stands_still_after_a_reboot_is_not_stuck():
+    steps = 5000.0 + np.minimum(np.arange(900), 390) // 5
+    assert Motion.STUCK not in [motion for _, motion in changes(steps, forget_at=400)]

@@ -12,6 +12,7 @@ gateways.
     (TAKE_TIME,)                                   -> None; sensors only: copy the clock that was just heard
     (CHARGE,)                                      -> the whole µC spent from this battery; sensors only
     (MOTION,)                                      -> its converter's `site.motion.Motion`; sensors only
+    (LIVELY, was_lively)                           -> whether its gauge is, given its flash; sensors only
     (RAW,)                                         -> this round's raw value and °C, or NaN; sensors only
     (TELL, slot, message)                          -> None; gateways only: by wire, to every station
     (WAIT, slot, until)                            -> (slot, message), or (until, None); gateways only
@@ -53,6 +54,7 @@ CHARGE: Final = 7
 LISTEN_ALL: Final = 8
 MOTION: Final = 9
 RAW: Final = 10
+LIVELY: Final = 11
 
 SLOTS_PER_SECOND: Final = settings.SLOTS_PER_SECOND
 FREQUENCIES: Final = settings.FREQUENCIES
@@ -100,7 +102,7 @@ Listen = tuple[Literal[2, 8], int, Sequence[int]] | tuple[Literal[2], int, Seque
 Scan = tuple[Literal[3], int, int, int]
 Tell = tuple[Literal[4], int, object]
 Wait = tuple[Literal[5], int, int]
-Step = Sample | Send | Listen | Scan | Tell | Wait | tuple[Literal[6, 7, 9, 10]]
+Step = Sample | Send | Listen | Scan | Tell | Wait | tuple[Literal[6, 7, 9, 10]] | tuple[Literal[11], bool]
 """Plain tuples, as making an object for each step would slow the simulator."""
 Steps = Generator[Step, Any, T]
 

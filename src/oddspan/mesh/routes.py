@@ -246,3 +246,5 @@ class Flash(Struct, array_like=True):
     learner: Learner | None = None
     meter: Meter = Meter()
     archive: Archive = Archive()
+    is_lively: bool = False
+    """Its gauge. Without that, one that sticks around a reboot would pass for a quiet one."""

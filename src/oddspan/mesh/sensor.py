@@ -24,7 +24,7 @@ from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.memory import Memory
 from oddspan.mesh.notes import ClusterRoster, SeatTrouble, encode_neighbours, receipt_for
-from oddspan.mesh.radio import CHARGE, MOTION, RAW, SAMPLE, Steps
+from oddspan.mesh.radio import CHARGE, LIVELY, MOTION, RAW, SAMPLE, Steps
 from oddspan.mesh.recorder import Recorder
 from oddspan.mesh.rollcall import RollCall
 from oddspan.mesh.routes import (
@@ -221,6 +221,7 @@ class Sensor:
             revised_uc = calibration.capacity_uc if calibration else 0
             heard = standing.state is not SensorState.LOST  # A whole mesh's notes would jam its return.
             if heard and self._battery.has_turn(link.round):
+                held.is_lively = yield LIVELY, held.is_lively
                 motion = yield (MOTION,)
                 if (code := (yield from self._battery.report(revised_uc, motion))) is not None:
                     self._notes[Topic.CHARGE, link.node] = code.to_bytes(2)

@@ -24,6 +24,7 @@ from oddspan.mesh.radio import (
     GUARD_SLOTS,
     LISTEN,
     LISTEN_ALL,
+    LIVELY,
     MAX_PAYLOAD,
     MOTION,
     RAW,
@@ -191,7 +192,7 @@ class Radios:
 
     def _at_once(self, node: Node, kind: int, earliest: int, heard_error: float | None) -> object:
         """Take a step that needs no slot."""
-        if kind not in (TAKE_TIME, CHARGE, MOTION, RAW):
+        if kind not in (TAKE_TIME, CHARGE, MOTION, RAW, LIVELY):
             raise node.refuse("takes an unknown step")
         if node.inbox is not None:
             raise node.refuse("is a gateway, with an exact clock and no battery")
@@ -199,6 +200,8 @@ class Radios:
             return self._meters.spent_uc(node.row, node.charge)
         if kind == RAW:
             return self.raw(node.row)
+        if kind == LIVELY:
+            return self.motions.recall(node.row, node.step[1])
         if kind == MOTION:
             return self.motions.of(node.row)
         if heard_error is None:

@@ -44,6 +44,15 @@ class Motions:
     def of(self, row: int) -> int:
         return int(self._table[0, row]) if row < self._table.shape[1] else Motion.UNKNOWN
 
+    def recall(self, row: int, was_lively: bool) -> bool:
+        """Whether it is lively. What it was before a boot stands for the readings that it still lacks."""
+        if row >= self._table.shape[1]:
+            return was_lively
+        mean = self._table[-2:, row : row + 1]
+        lacking = max(_LEAST_WEIGHT - mean[1].item(), 0) * was_lively
+        mean += [[LIVELY_STEPS * lacking], [lacking]]
+        return bool(_is_lively(*mean).item())
+
     def take(self, values: NDArray[np.float64], resolutions: NDArray[np.float64]) -> NDArray[np.bool_]:
         """Takes a round's raw values. Returns whose motion has changed."""
         if more := len(values) - self._table.shape[1]:
@@ -64,10 +73,14 @@ class Motions:
         moves[:] = (moves + moved) * ~stopped
         before = motion.copy()
         motion[moves >= _MOVES] = Motion.MOVING
-        motion[stopped & (lively >= LIVELY_STEPS * np.maximum(weight, _LEAST_WEIGHT))] = Motion.STUCK
+        motion[stopped & _is_lively(lively, weight)] = Motion.STUCK
         return np.asarray(motion != before)
 
     def reports(self, rows: NDArray[np.bool_]) -> list[tuple[int, bool]]:
         """Those of them whose motion is known, each with whether it is stuck."""
         known = np.flatnonzero(rows & (self._table[0] != Motion.UNKNOWN))
         return list(zip(known.tolist(), (self._table[0, known] == Motion.STUCK).tolist(), strict=True))
+
+
+def _is_lively(lively: NDArray[np.float64], weight: NDArray[np.float64]) -> NDArray[np.bool_]:
+    return np.asarray(lively >= LIVELY_STEPS * np.maximum(weight, _LEAST_WEIGHT))
