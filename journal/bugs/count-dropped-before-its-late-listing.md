@@ -8,5 +8,6 @@
 
 **Fix.** A track with a gap is kept until enough sound rounds part it from whatever follows. That costs such a track up to ten more rounds in memory.
 This holds for outliers and limits. Tried for lacking readings too, it made a station's index grow on a patchy site. So a late verdict can still delay a `no_reading` alarm of a gauge that flickers.
+`test_a_late_verdict_keeps_a_count_of_lacking_readings_going` is expected to fail.
 
 **Test.** `test_a_late_listing_keeps_a_count_going_that_sound_rounds_seemed_to_have_ended`.

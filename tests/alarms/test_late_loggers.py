@@ -1,16 +1,19 @@
 """A logger that is late, dead or set back hides no damage of the others, also across a revision."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all, new_zeros, reset
+from harness.known import known_issue, symptom
 from harness.sites import random_site
 from harness.web.fake import Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
 from oddspan.alarms.events import Shelf
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.alarms.panel import Panel
-from oddspan.log.decision import LACKS_RECORDS, Decision
+from oddspan.log.decision import LACKS_RECORDS, Decision, ranges
 from oddspan.log.values import Value
 
 
@@ -127,6 +130,32 @@ def test_a_backlog_raises_no_reset_alarm_though_many_gauges_are_dead_and_one_fli
         panel.take_round(made_up(tick, unreached=[(10, 20)] * (tick >= 25)), site)
     reset(panel, site, "outlier-4-32")
     assert not any(panel.take_late(made_up(tick), site, panel.alarms.get) for tick in range(25, 40))
+
+
+@known_issue("coverage that differs widely from round to round is soon forgotten")
+def test_a_backlog_raises_no_reset_alarm_though_hundreds_of_gauges_flicker(tmp_path):
+    site, panel = small_site(tmp_path, 1000), Panel()
+
+    def made_up(tick, **more):
+        blank = ranges(random.Random(tick).sample(range(100, 1000), 150))
+        return decide(site, tick, [4] * (30 <= tick < 33), no_reading=blank, **more)
+
+    for tick in range(150):
+        panel.take_round(made_up(tick, unreached=[(10, 20)] * (tick >= 25)), site)
+    reset(panel, site, "outlier-4-32")
+    events = [each for tick in range(25, 40) for each in panel.take_late(made_up(tick), site, {}.get)]
+    with symptom():
+        assert not any(each.rise.reading for each in events)
+
+
+@known_issue("a count of lacking readings is dropped at zero, though a late verdict may yet add to it")
+def test_a_late_verdict_keeps_a_count_of_lacking_readings_going(tmp_path):
+    fed, gauge = Fed(tmp_path), [(4, 5)]
+    for tick in range(53):
+        fed.round(tick, no_reading=gauge * (tick == 40 or tick >= 44), unreached=gauge * (tick == 41))
+    fed.late(41, no_reading=gauge)
+    with symptom():
+        assert [*fed.panel.alarms] == ["no_reading-52"]
 
 
 def with_limits(folder, **more):
