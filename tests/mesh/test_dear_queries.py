@@ -31,6 +31,16 @@ def test_forty_channels_stay_under_a_fifth_of_raw(tmp_path, rounds):
     assert share_of_raw(played(site).radio[2:]) < 0.2
 
 
+@known_issue("a summary that lists thousands of sensors outgrows a relay's memory, and is lost whole")
+def test_a_query_that_lists_most_of_a_large_mesh_costs_no_reading(tmp_path):
+    readings = np.random.default_rng(0).integers(0, 10**9, (1, 6000))
+    channels = {f"c{row}": {"k": 1, "threshold": 5} for row in range(40)}
+    site = random_site(tmp_path, "disc", 6000, degree=20, readings=readings, channels=channels)
+    (decision,) = played(site).decisions
+    with symptom():
+        assert decision.status == "complete"
+
+
 @known_issue("the gateway's neighbours carry summaries that grow with k")
 def test_batteries_last_three_years_with_a_k_of_1000(tmp_path):
     meters = played(
