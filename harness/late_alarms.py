@@ -168,7 +168,7 @@ class LateAlarms:
                     first, last = self._window(sensor, ticks, due)
                     rises = (e for step, e in self.watch.rises(kind, sensor) if first <= step <= last)
                     is_paged = any(kind == "outlier" or not each.alarm.shelf for each in rises)
-                    is_ended = kind == "outlier" and self._was_reset(sensor, said[:, sensor], ticks)
+                    is_ended = kind == "outlier" and self._was_reset(sensor, said[:, sensor], ticks, last)
                     if not (is_paged or is_ended or self._is_open(kind, sensor, first, last)):
                         yield f"S{sensor} was {words} from tick {ticks[0]} to {ticks[-1]}, unpaged"
 
@@ -186,13 +186,15 @@ class LateAlarms:
                     is_told = any(
                         came <= step <= last or _is_as_bad(e.rise.reading, worse) for step, e in shown
                     )
-                    if not (is_told or self._was_reset(sensor, said, [t for t in ticks if t <= tick])):
+                    so_far = [each for each in ticks if each <= tick]
+                    whole = max(self.came[each, sensor][-1] for each in range(ticks[0], tick + 1))
+                    if not (is_told or self._was_reset(sensor, said, so_far, whole)):
                         yield f"S{sensor} grew to {worse.value} by tick {tick}, and no rise showed as much"
 
-    def _was_reset(self, sensor, said, ticks):
-        """By an operator who had seen some of these listings, if those that came later make no spell."""
+    def _was_reset(self, sensor, said, ticks, last):
+        """Before step `last`, by an operator who had seen some listings, if the later ones make no spell."""
         own = (each for each in self.watch.deeds if each.alarm.startswith(f"outlier-{sensor}-"))
-        for deed in (each for each in own if each.change == "reset"):
+        for deed in (each for each in own if each.change == "reset" and each.step < last):
             unseen = np.where(said == 0, 0, np.nan)
             unseen[[t for t in ticks if self.came[t, sensor][0] > deed.seen_step]] = 1
             if np.nansum(unseen) < len(ticks) and not any(
