@@ -36,7 +36,8 @@ def _site(folder, zeros, round_s):
 
 
 class Trial:
-    def __init__(self, seed, folder):
+    def __init__(self, seed, folder, dated=True):
+        self._dated = dated
         self._draw, self._folder = (draw := random.Random(seed)), folder
         self._is_autumn = draw.random() < 0.25
         self._loses_folder = not self._is_autumn and draw.random() < 0.3
@@ -68,7 +69,7 @@ class Trial:
         return _site(self._folder / f"site-{self._sites}", zeros, self._round_s)
 
     def _revise(self):
-        self.bench.revise(self._next_site(), dated=True)
+        self.bench.revise(self._next_site(), dated=self._dated)
 
     def _values(self, logger, record):
         """No two are alike. The first shows its logger's decimal mark, and all do if it may be forgotten."""

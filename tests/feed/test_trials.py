@@ -28,8 +28,9 @@ from harness.feed_trials import Trial
         400099,
     ],
 )
-def test_each_record_of_unlike_loggers_is_judged_once_or_held(tmp_path, seed):
-    Trial(seed, tmp_path).play()
+@pytest.mark.parametrize("dated", [True, False], ids=["dated revisions", "revisions of 0.4.0"])
+def test_each_record_of_unlike_loggers_is_judged_once_or_held(tmp_path, seed, dated):
+    Trial(seed, tmp_path, dated).play()
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -129,4 +129,4 @@ def test_a_logger_that_begins_late_does_not_make_the_mesh_look_dear(tmp_path):
 
 def test_check_predicts_the_share_of_raw_where_links_fade(tmp_path):
     site = random_site(tmp_path, "strip", 400, rounds=150, degree=14, loss=0.07, burst_slots=500)
-    assert trial_of(site).share == pytest.approx(share_of_raw(play(site).radio[60:]), rel=0.05)
+    assert trial_of(site).share == pytest.approx(share_of_raw(played(site).radio[60:]), rel=0.05)
