@@ -14,3 +14,6 @@
 **Cost.** Up to eight times `on_rounds` listings for each suspect sensor, in memory and in checkpoints. A reordered backlog can page more often than its records would have in time.
 
 **Test.** `test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time` and `test_a_brief_overload_after_slight_damage_is_paged_in_whatever_order_its_backlog_comes`.
+
+**What stays open.** In 1 of 2,000 seeds the alarm had last risen at a distance of 1,394 behind a late logger, and of 1,392 in time. One listing of a later row had grown by just 1,392, so only in time was that row complete.
+No fix was tried. `test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logger` is expected to fail.

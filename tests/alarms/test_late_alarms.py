@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all
+from harness.known import known_issue, symptom
 from harness.late_alarms import LateAlarms
 from harness.web.alarms import post
 from harness.web.fake import START, decide, served
@@ -191,7 +192,8 @@ def test_an_overload_that_flickers_across_the_end_of_an_outage_raises_its_alarm(
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537, 31756, 40093, 70102, 71747]
+    "seed",
+    [*range(36), 56, 80, 86, 125, 217, 376, 382, 10293, 11933, 21537, 31756, 40093, 70102, 71747, 91241],
 )
 def test_records_that_are_late_repeated_and_reordered_hide_no_damage_from_racing_operators(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
@@ -297,7 +299,7 @@ def test_behind_a_late_logger_only_enough_certain_listings_raise_an_alarm(tmp_pa
     assert bool(panel.alarms) == alarmed
 
 
-@pytest.mark.parametrize("seed", [40694, 41150, 41597, 41869, 50905])
+@pytest.mark.parametrize("seed", [40694, 41150, 41597, 41869, 50905, 90626])
 def test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
@@ -338,3 +340,11 @@ def test_damage_alarms_after_its_loggers_clock_was_set_back(tmp_path, back, blan
         panel.take_round(decide(site, tick, unreached=[(0, 10)]), site)
         panel.take_late(decide(site, tick - back, [4], no_reading=blank), site, panel.alarms.get)
     assert [*panel.alarms] == ["outlier-4-62"]
+
+
+@known_issue("growth counts from the listing that paged, and noise can make that larger than the one in time")
+def test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logger(tmp_path):
+    breaches = LateAlarms(tmp_path, 91763).breaches()
+    assert all(each.endswith("no rise showed as much") for each in breaches)
+    with symptom():
+        assert breaches == []

@@ -36,7 +36,7 @@ _MOST_RUNS: Final = 64
 _KEPT_RUNS: Final = 16
 """A longer track has its beginning summed up, but never so near the last verdict's instant, or its end."""
 _MOST_DOUBTFUL_RUNS: Final = 256
-"""For one whose alarm may yet be disproved, which what is summed up cannot be."""
+"""For one that may yet be split or disproved, which what is summed up cannot be."""
 _RESTING_INSTANTS: Final = 100_000
 """Five weeks of usual rounds."""
 _SWEEP_INSTANTS: Final = 1024
@@ -73,6 +73,9 @@ class SensorTrack(NamedTuple):
 
     def doubts(self, instant: int) -> bool:
         return (value_at(instant, self.runs) or 0) & ~_TOLD == DOUBTFUL
+
+    def untold(self) -> "SensorTrack":
+        return SensorTrack(tuple(joined((a, b, level & ~_TOLD) for a, b, level in self.runs)), self.pace)
 
     def with_run(self, first: int, stop: int, level: int, over: tuple[int, ...]) -> "SensorTrack":
         """It fills what is unknown, and replaces the levels in `over`."""
@@ -196,6 +199,11 @@ class Tracks(Struct, omit_defaults=True):
     def spells(self, sensor: int) -> tuple[Spell, ...]:
         return _tally(value_at(sensor, self.awake) or SensorTrack(), self.on, self.off).spells
 
+    def dues(self, sensor: int) -> list[int]:
+        """The instants at which it would have been due in time. A told presence is due at once."""
+        track = (value_at(sensor, self.awake) or SensorTrack()).untold()
+        return [spell.due for spell in _tally(track, self.on, self.off).spells]
+
     def doubts(self, sensor: int, instant: int) -> bool:
         track = value_at(sensor, self.awake) or value_at(sensor, self.resting)
         return track is not None and track.doubts(instant)
@@ -239,8 +247,7 @@ class Tracks(Struct, omit_defaults=True):
     def retract(self, sensor: int) -> None:
         """What was told of it was false. Its presences stay, as later verdicts may yet prove some."""
         for start, stop, track in take_out(self.awake, [(sensor, sensor + 1)]):
-            runs = joined((a, b, level & ~_TOLD) for a, b, level in track.runs)
-            put_in(self.awake, [(start, stop, SensorTrack(tuple(runs), track.pace))])
+            put_in(self.awake, [(start, stop, track.untold())])
 
     def unsay(self, sensor: int, instant: int) -> None:
         ((start, stop, track),) = take_out(self.awake, [(sensor, sensor + 1)])
@@ -267,7 +274,7 @@ class Tracks(Struct, omit_defaults=True):
                 or runs[-1][2] != ABSENT
                 or not all(spell.told for spell in tally.spells)
             ):
-                awake.append((start, stop, _shortened(track, at.instant, rule)))
+                awake.append((start, stop, _shortened(track, (start, stop), at, rule)))
             elif _may_change(runs[(last := _last_part(runs, rule.reach)) :], (start, stop), at, rule):
                 (awake if tally.quiet < rule.reach else resting).append((start, stop, track))
             elif last:
@@ -341,12 +348,15 @@ def _summed_up(stop: int, score: int, quiet: int | None, pace: int = 1) -> tuple
     return tuple(run for run in runs if run[0] < run[1])
 
 
-def _shortened(track: SensorTrack, instant: int, rule: Delays) -> SensorTrack:
+def _shortened(track: SensorTrack, sensors: tuple[int, int], at: Placement, rule: Delays) -> SensorTrack:
     runs = track.runs
-    cut = min(bisect(runs, (instant + 1,)), len(runs) - _KEPT_RUNS) - _KEPT_RUNS
+    cut = min(bisect(runs, (at.instant + 1,)), len(runs) - _KEPT_RUNS) - _KEPT_RUNS
     if len(runs) <= _MOST_RUNS or cut < _KEPT_RUNS:
         return track
-    if len(runs) <= _MOST_DOUBTFUL_RUNS and any(level == DOUBTFUL | _TOLD for _, _, level in runs[:cut]):
+    if len(runs) <= _MOST_DOUBTFUL_RUNS and (
+        any(level == DOUBTFUL | _TOLD for _, _, level in runs[:cut])
+        or _may_change(runs[:cut], sensors, at, rule)
+    ):
         return track
     tally = _tally(SensorTrack(runs[:cut], track.pace), *rule[:2])
     if not all(spell.told for spell in tally.spells):
