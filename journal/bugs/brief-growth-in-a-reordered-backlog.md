@@ -8,7 +8,7 @@
 |---|---|
 | Listings that came before the alarm rose were not in its trail | A sensor without an alarm keeps its last listings, and its first rise judges them |
 | A spell rose by the listing that came last, which could be another spell's | It rises by one of its own |
-| Growth counted from the listing that happened to complete the spell | After each late verdict it counts from the listing at which the spell was due, if that is less |
+| Growth counted from the listing that happened to complete the spell | After each late verdict it counts from the listing at which the spell was due, if that is less. A start that no page has shown is given up when that listing moves |
 | A full trail forgot any listing, and cut the next one off from all before it | It forgets one among equals, and cuts only where that would change the next |
 
 **Cost.** Up to eight times `on_rounds` listings for each suspect sensor, in memory and in checkpoints. A reordered backlog can page more often than its records would have in time.

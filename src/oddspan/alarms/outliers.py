@@ -232,9 +232,9 @@ class OutlierAlarms(Struct, omit_defaults=True):
     def _as_in_time(self, sensor: int, site: Site, at: Placement) -> Stride | None:
         """A late verdict can move the listing at which a spell was due, and from which growth counts."""
         course, worst = self.cases[sensor].course, None
-        for due in self.tracks.dues(sensor) if at.late else ():
-            course.begin_at(due)
-            worst = _worst(worst, course.grow(due, site.alarms.on_rounds))
+        for spell in self.tracks.spells_in_time(sensor) if at.late else ():
+            course.move_start(spell.due, spell.has)
+            worst = _worst(worst, course.grow(spell.due, site.alarms.on_rounds))
         return worst
 
     def _last_listing(self, sensor: int, spell: Spell, site: Site) -> Suspicion:

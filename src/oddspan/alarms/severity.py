@@ -89,6 +89,8 @@ class Stride(Struct, array_like=True):
     revision: int = 0
     """That of its `listing`. All else is in the course's terms."""
     after: Unlisting | None = None
+    is_start: bool = False
+    """It is fixed only as its spell was due there, and no page has shown it."""
 
     def follow(self, earlier: "Stride", threshold: int) -> None:
         creep = threshold * (self.instant - earlier.instant) / CREEP_ROUNDS
@@ -96,7 +98,7 @@ class Stride(Struct, array_like=True):
         self.size = earlier.size
 
     def fix(self, size: int) -> None:
-        self.size, self.baseline, self.is_fixed = size, self.value, True
+        self.size, self.baseline, self.is_fixed, self.is_start = size, self.value, True, False
 
     @property
     def growth(self) -> int:
@@ -164,10 +166,20 @@ class Course(Struct, array_like=True):
         self._follow()
         own = self.last_listed(instant.__eq__)
         if own and (is_told or (own.distance < own.size and not self._is_worse(own))):
+            is_start = not is_told and (own.is_start or not own.is_fixed)
             own.fix(int(own.distance))
+            own.is_start = is_start
             for later in (each for each in self.trail if each.instant > instant):  # They came before it.
                 later.size = min(later.size, max(int(later.distance), own.size))
             self._follow()
+
+    def move_start(self, instant: int, in_spell: Callable[[int], bool]) -> None:
+        """Its spell is now due at that instant. Where it was due before, a listing may then be growth."""
+        if self.last_listed(instant.__eq__):
+            for each in self.trail:
+                if each.is_start and each.instant > instant and in_spell(each.instant):
+                    each.is_fixed = each.is_start = False
+        self.begin_at(instant)
 
     def rise_anew(self, outlier: StepOutlier, revision: int) -> None:
         """The alarm is as certain as the listing that last raised it."""
@@ -237,6 +249,7 @@ class Course(Struct, array_like=True):
         """Unless the next then follows as it did, it is fixed. So a late listing can still reach it."""
         gone, own = self.trail.pop(index), self.trail[index]
         (anew := copy(own)).follow(self.trail[max(index - 1, 0)], self.terms.threshold)
+        own.is_start |= gone.is_start and not own.is_fixed
         own.is_fixed |= gone.is_fixed or anew != own
 
     def _doubted(self, outlier: StepOutlier) -> float:

@@ -199,10 +199,10 @@ class Tracks(Struct, omit_defaults=True):
     def spells(self, sensor: int) -> tuple[Spell, ...]:
         return _tally(value_at(sensor, self.awake) or SensorTrack(), self.on, self.off).spells
 
-    def dues(self, sensor: int) -> list[int]:
-        """The instants at which it would have been due in time. A told presence is due at once."""
+    def spells_in_time(self, sensor: int) -> tuple[Spell, ...]:
+        """Each is due where it would have been in time. Otherwise a told presence is due at once."""
         track = (value_at(sensor, self.awake) or SensorTrack()).untold()
-        return [spell.due for spell in _tally(track, self.on, self.off).spells]
+        return _tally(track, self.on, self.off).spells
 
     def doubts(self, sensor: int, instant: int) -> bool:
         track = value_at(sensor, self.awake) or value_at(sensor, self.resting)
