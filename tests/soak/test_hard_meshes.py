@@ -2,8 +2,6 @@
 
 import pytest
 
-from harness.known import known_issue, symptom
-from harness.log.stations import BrokenPromise
 from harness.soak.simulation import simulate
 
 STORM = {"protocol": "detector", "gateways": 1, "degree": 8, "scale": 20, "loss": 0.05, "burst_slots": None}
@@ -39,13 +37,11 @@ def test_a_thin_mesh_and_one_in_long_rounds_are_whole_again_after_a_storm_of_fau
     assert simulate(seed, scaled=scaled).statuses["complete"]
 
 
-@known_issue("about one storm of faults in 100 leaves a sensor out, or often out, for over half an hour")
 @pytest.mark.parametrize(
     ("seed", "fixed"), [(3022, {"revisions": 3}), (3101, {"scaled": True, "lasting": True, "mesh_faults": 2})]
 )
 def test_every_sensor_is_steadily_back_after_revisions_or_lasting_faults(seed, fixed):
-    with symptom(BrokenPromise, "rounds are not complete"):
-        assert simulate(seed, protocol="detector", process_faults=0, hosts=1, speed=30, **fixed)
+    assert simulate(seed, protocol="detector", process_faults=0, hosts=1, speed=30, **fixed)
 
 
 def test_a_rebooted_sensor_with_one_working_link_rejoins():

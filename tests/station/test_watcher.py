@@ -186,7 +186,7 @@ def test_a_pin_keeps_its_value_if_that_came_by_name_among_more_than_a_round_save
     assert 1500 in saved
 
 
-@known_issue("a further pass could reopen the verdict, so a late round fetches no value")
+@known_issue("a pass for the value would end after the verdict is due")
 def test_a_pin_that_the_mesh_has_forgotten_has_its_value_though_the_answers_come_late(mesh):
     mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
     old = mesh.gateways[0].plan
@@ -198,7 +198,25 @@ def test_a_pin_that_the_mesh_has_forgotten_has_its_value_though_the_answers_come
         assert decision.status != "complete" or 5 in values_of(decision)
 
 
-@known_issue("a gateway takes no new plan while it announces a schedule, and a fetch needs two passes' time")
+@pytest.mark.parametrize("lost", [range(0), range(200, 500)])
+def test_a_pin_is_fetched_in_the_last_pass_and_that_costs_no_reading(mesh, lost):
+    mesh.conductor.watcher.told = Wanted((5,), frozenset([5]), frozenset([5]))
+    old, asked = mesh.gateways[0].plan, []
+    paced(mesh)
+    for gateway in mesh.gateways:
+        gateway.plan = old
+
+    def losing(gateway, ask):
+        if ask:
+            asked.append(gateway.row)
+            gateway.heard -= set(lost)
+        return True
+
+    decision = paced(mesh, losing, lambda: [setattr(each, "slot", 2200) for each in mesh.gateways])[0]
+    assert (asked, decision.status) == ([0], "complete")
+    assert lost or 5 in values_of(decision)
+
+
 def test_a_sensor_that_is_pinned_while_a_schedule_is_announced_has_its_values(tmp_path, monkeypatch):
     readings = np.random.default_rng(0).integers(1000, 1200, (32, SENSORS))
     readings[:, 5] = 1100
@@ -212,8 +230,8 @@ def test_a_sensor_that_is_pinned_while_a_schedule_is_announced_has_its_values(tm
 
     monkeypatch.setattr(Watcher, "review", pin_from_round_18)
     whole = [each for each in played(site).decisions[20:] if each.status == "complete"]
-    with symptom():
-        assert [each.round for each in whole if 5 not in values_of(each)] == []
+    assert len(whole) == 12
+    assert [each.round for each in whole if 5 not in values_of(each)] == []
 
 
 @known_issue("nothing holds the watch list to what a deep trunk carries in a round")

@@ -102,8 +102,8 @@ class _Round:
         self.news = False
         """One that is held, or that was asked, has answered since."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
-        self.fetched = False
-        """It has asked for watched values that the plan lacked."""
+        self.unfetched: Evaluation | None = None
+        """The verdict that it had when it asked for watched values that the plan lacked."""
 
 
 class Conductor:
@@ -394,6 +394,8 @@ class Conductor:
         is_overdue = self._overdue()
         alive = self._up - {gateway for gateway in this.late if is_overdue(gateway)}
         evaluation = this.evaluator.best(this.queries, reports, alive)
+        if kept := this.unfetched:
+            evaluation = max(evaluation or kept, kept, key=lambda each: each.rank(alive))
         slot = min(this.slot, self._end) - start if self._heard or not passed else self._round_slots
         if evaluation and not evaluation.reached:
             outdated = any(answer.outdated for answer in evaluation.answers.values())
@@ -530,15 +532,13 @@ class Conductor:
     def _fetch_values(self, evaluation: Evaluation, audience: Audience) -> set[int]:
         """The gateways that have a watched value which no query asked for.
 
-        A pass can lose readings and so reopen the verdict. There must be time left to settle that.
+        A pass can lose readings and so reopen the verdict. The present one then stands.
         """
         this, coverage = self._round, evaluation.coverage
-        if not self.watcher or this.fetched:
+        if not self.watcher or this.unfetched or not audience.has_slack:
             return set()
         absent = [*coverage.unreached, *coverage.no_reading]
         lacking = self.watcher.lacking(evaluation.scenes, absent, self._inherit)
-        if audience.passes_left < 2:
-            return set()
         homes = set(self._roster.home[lacking].tolist())
         holders = {
             gateway
@@ -546,7 +546,8 @@ class Conductor:
             if gateway in homes or any(each in answer.guests for each in lacking)
         } & audience.able
         if holders:
-            this.queries, this.fetched = [*this.queries, self.watcher.query_for(lacking).encode()], True
+            this.queries = [*this.queries, self.watcher.query_for(lacking).encode()]
+            this.unfetched = evaluation
         return holders
 
     def _opening(self, held: list[list[bytes]]) -> list[bytes]:

@@ -7,7 +7,7 @@ import pytest
 from harness.known import known_issue, symptom
 from harness.mesh.revisions import grid
 from harness.mesh.trunks import no_new_schedule
-from harness.scenes import played
+from harness.scenes import event, played, routes_of
 from oddspan.mesh.downlink import Forwarder, Heading, Parcel
 from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.sensor import Sensor
@@ -46,3 +46,27 @@ def test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through(tmp
         played(deck(tmp_path, 12), seed=seed)
     with symptom():
         assert sum(node in receivers for _, node in taken) >= 0.9 * 3 * len(receivers)
+
+
+def leaf(site, place):
+    return [node for node, each in sorted(routes_of(site).items()) if not each.children and node > 60][place]
+
+
+@pytest.mark.parametrize("place", [0, 20, 40])
+def test_a_sensor_that_hears_neither_its_parent_nor_a_notice_changes_shift_in_time(tmp_path, firmware, place):
+    site, held, heed = deck(tmp_path, 40), {}, Sensor._heed
+    node = leaf(site, place)
+
+    def deaf(sensor, notice):
+        heed(sensor, None if sensor.link.node == node else notice)
+
+    def note(decision):
+        held[decision.round] = (
+            firmware[node].held.route.schedule,
+            firmware[SENSORS].shifts.ledger.current.name,
+        )
+
+    with patch.object(Sensor, "_heed", deaf):
+        played(site, event(site, 0, 0, "link_loss", node, routes_of(site)[node].parent, 1), on_decision=note)
+    assert held[0] != held[39]
+    assert [number for number, (own, current) in held.items() if own != current] == []

@@ -5,7 +5,8 @@ import pytest
 
 from harness.fetching import Scene, reasons
 from harness.known import known_issue, symptom
-from harness.scenes import event, power, unreached, wrong_survey
+from harness.mesh.trunks import no_new_schedule
+from harness.scenes import event, power, routes_of, subtree, unreached, wrong_survey
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.alarms.fetches import BUDGETS
 from oddspan.log.fetches import HISTORY
@@ -73,7 +74,19 @@ def test_a_snapshot_delays_no_verdict(tmp_path):
         assert max(b.decided_slot - a.decided_slot for a, b in zip(usual, fetching, strict=True)) <= 0
 
 
-@known_issue("a summons goes only by way of the parents, and the orders that follow it are slow")
+def test_a_branch_that_does_not_hear_its_parent_answers_a_snapshot_while_the_summons_lasts(tmp_path):
+    site = site_of(tmp_path, calm(300, 21))
+    tree = routes_of(site)
+    tops = [node for node in range(100, 300) if tree[node].children and not tree[node].spine]
+    top = min(tops, key=lambda node: len(subtree(tree, node)))
+    with no_new_schedule():
+        scene = Scene(site).play(
+            {7: snapshot_of(6)}, event(site, 0, 0, "link_loss", top, tree[top].parent, 1)
+        )
+    assert scene.snapshots()[0].values == 300
+
+
+@known_issue("replies wait for rounds at a relay whose follow-up a call cuts short, and some are lost")
 def test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes(tmp_path):
     site = site_of(tmp_path, calm(1200, 32))
     scene = Scene(site).play({11: snapshot_of(10)}, *wrong_survey(site))

@@ -107,7 +107,7 @@ def test_a_branch_that_is_lost_for_a_round_keeps_its_part_of_the_next_trunk(tmp_
     missing = dict.fromkeys(range(SENSORS // 3), 100) | {7: 50}
     routes = schedule.finish(shifts._plan(100, missing, Traffic())).routes
     assert sum(bool(routes[node].cluster) for node in missing) > 5
-    assert not (routes[7].seat or routes[7].role)
+    assert routes[7].seat and not (routes[7].role or routes[7].families)
 
 
 def test_a_shift_ends_early_for_a_dead_aggregator_but_not_for_one_that_is_cut_off(tmp_path):

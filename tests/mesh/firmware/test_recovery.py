@@ -133,10 +133,10 @@ def test_deaths_that_nearly_cut_a_mesh_in_two_cost_the_far_side_under_twelve_rou
         assert lost(site, *power(site, dead, 40, 0, "off"))[-1] == dead
 
 
-def planning(folder, rounds, missing, **ledger):
+def planning(folder, rounds, missing, sensors=20, **ledger):
     """The gateway of a star whose shift is over, and that gets no receipts."""
-    graph = graph_of(random_site(folder, "star", 20))
-    shifts = Shifts(graph, GatewayFlash(Schedule.none(20), {}, measured=True))
+    graph = graph_of(random_site(folder, "star", sensors))
+    shifts = Shifts(graph, GatewayFlash(Schedule.none(sensors), {}, measured=True))
     shifts.ledger.current.graph = graph.fingerprint()
     for number in range(400, 400 + rounds):
         shifts.work(number, missing if number == 400 else {}, 0, Traffic(), Mock())
@@ -145,8 +145,13 @@ def planning(folder, rounds, missing, **ledger):
 
 
 def test_a_schedule_is_made_again_if_many_that_it_left_out_are_back(tmp_path):
-    coming = planning(tmp_path, 3, dict.fromkeys(range(5), 0))
-    assert coming.name[1] == 401 and all(coming.routes[node].seat for node in range(20))
+    coming = planning(tmp_path, 3, dict.fromkeys(range(32 + 5), 0), sensors=80)
+    assert coming.name[1] == 401 and all(coming.routes[node].seat for node in range(80))
+
+
+def test_of_the_sensors_that_have_long_been_missing_those_last_heard_keep_their_seats(tmp_path):
+    routes = planning(tmp_path, 1, {node: 300 + node for node in range(37)}, sensors=80).routes
+    assert [node for node in range(80) if not routes[node].seat] == [0, 1, 2, 3, 4]
 
 
 def test_a_schedule_that_is_still_being_sent_is_made_again_after_a_census(tmp_path):

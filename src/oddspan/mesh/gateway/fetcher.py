@@ -48,6 +48,8 @@ class Fetcher:
         self._summoned = self._last = -1
         """Its span, and its last round."""
         self._summonses = Counter[int]()
+        self.adrift: Container[int] = ()
+        """The sensors to which no parent will pass the summons. They get orders meanwhile."""
 
     @property
     def wanted(self) -> Set[int]:
@@ -104,7 +106,9 @@ class Fetcher:
         return [sensor for sensor in self._wanted if sensor in own and sensor not in missing]
 
     def order(self, sensor: int) -> tuple[int, ...]:
-        return tuple(code for code in self._lacking(sensor) if code != self._summoned)
+        return tuple(
+            code for code in self._lacking(sensor) if code != self._summoned or sensor in self.adrift
+        )
 
     def due(self, number: int, own: Set[int], missing: Container[int]) -> set[int]:
         """The sensors that should get an order now. One that is missing gets it when it is back."""

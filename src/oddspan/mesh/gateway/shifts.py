@@ -60,6 +60,9 @@ AWAY_ROUNDS: Final = 8
 """No schedule waits for a sensor that has been missing for so long."""
 _DEAD_ROUNDS: Final = 12
 """A sensor that has been missing for so long gets no seat, unless it may only be cut off."""
+_SPARE_SEATS: Final = 32
+"""So many of those keep theirs all the same, the latest heard first, as they may only have poor links.
+Every report names each empty seat, so seats for all the dead would drain the trunk."""
 _DYING_PART: Final = 100
 """If one sensor in so many has lately gone, more are likely to."""
 _FLAKY_LAPSES: Final = 6
@@ -189,7 +192,7 @@ def _may_be_cut_off(graph: Graph, missing: NDArray[np.bool_], tries: Floats) -> 
     """By position: whether it lies in a missing region, or on its rim.
 
     Nothing shows whether those are dead, and a schedule that took them to be would keep them missing. Any
-    other has sound links to sensors that are heard, so it can come back through those, and nobody needs it.
+    other has links to sensors that are heard, so it can come back through those, and nobody needs it.
     """
     lost, sound = (np.bincount(graph.tails, each / tries, graph.size) for each in (missing[graph.heads], 1))
     region = missing & (2 * lost > sound)
@@ -251,6 +254,19 @@ class Shifts:
         ledger = self.ledger
         return {node for node in missing.keys() & ledger.owed if missing[node] <= ledger.current.name[1]}
 
+    def adrift(self) -> set[int]:
+        """Those that have reported seats which mostly fail, and all below them in their clusters."""
+        graph, routes = self.graph, self.ledger.current.routes
+        failing = self.estimates.failing()
+        links = {
+            *zip(*(graph.nodes[ends[failing]].tolist() for ends in (graph.tails, graph.heads)), strict=True)
+        }
+        seats = {node: route.seat.parent for node, route in routes.items() if route.seat}
+        found = {node for node, _ in seats.items() & links}
+        while below := {node for node, parent in seats.items() if parent in found} - found:
+            found |= below
+        return found
+
     def has_lost(self, schedule: ScheduleId) -> bool:
         """Whether this gateway made that schedule after the flash from which it has booted."""
         later = schedule[0] == self.graph.row and schedule[1] > self.latest.name[1]
@@ -297,10 +313,11 @@ class Shifts:
             return  # It was a stray, and its parent has yet to begin.
         if self.has_lost(trouble.schedule):
             return  # An older route would only cut it off from its neighbours.
-        if trouble.schedule != (route := current.routes.get(sensor, Route())).schedule:
-            if self.latest.start != UNDECIDED:  # Until then it is owed anyway, or has all that there is.
-                self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
-        elif route.seat and {sensor, route.seat.parent} <= positions.keys():
+        is_current = trouble.schedule == (route := current.routes.get(sensor, Route())).schedule
+        # A parent that it does not hear cannot tell it of a start. Until there is one, it is owed no more.
+        if (self.ledger.coming or not is_current) and self.latest.start != UNDECIDED:
+            self.ledger.owed.update({sensor} & self.latest.routes.keys() & positions.keys())
+        if is_current and route.seat and {sensor, route.seat.parent} <= positions.keys():
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
 
@@ -504,6 +521,8 @@ class Shifts:
             | self.resurveyed
             | _may_be_cut_off(graph, doubtful & ~lately, self.tries)
         )
+        seatless = np.flatnonzero(~alive)
+        alive[seatless[np.argsort(-since[seatless], kind="stable")[:_SPARE_SEATS]]] = True
         # A region that has only just gone has most likely lost one report.
         doubtful &= ~(lately & graph.in_region(doubtful))
         self._given_up, self._avoided = set(graph.nodes[doubtful].tolist()), set(self.estimates.dead)

@@ -225,6 +225,7 @@ class Upkeep:
         plans = self._due(Topic.PLANNED, ledger.unplanned & absences.own if plan else set())
         orders = self._due(Topic.ORDERED, ledger.unordered if link.round < ledger.census else set())
         letters = post.due() & absences.own
+        post.fetcher.adrift = shifts.adrift() if post.fetcher.summons else ()
         fetches = post.fetcher.due(link.round, absences.own, absences.since)
         owed = routes | mends | plans | orders
         if not (owed or hails or letters or fetches):

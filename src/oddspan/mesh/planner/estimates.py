@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.census import GRADES
-from oddspan.mesh.planner.graph import Floats, Graph
+from oddspan.mesh.planner.graph import Floats, Graph, Ints
 
 COUNTS: Final = 5
 """For each edge. The last is for engineers alone: its grade in the latest report, counted from 1."""
@@ -66,6 +66,10 @@ class Estimates:
         for edge, node in enumerate(graph.neighbours(graph.root), graph.starts[graph.root]):
             if node in senders:
                 self.counts[2:4, [edge, graph.reverse[edge]]] *= _HEARD_MEMORY
+
+    def failing(self) -> Ints:
+        """The edges that, by the complaints about seats, lose most frames."""
+        return np.flatnonzero(2 * self.counts[3] > self.counts[2])
 
     def uncounted(self) -> set[int]:
         """The sensors, by address, from which no census has come."""
