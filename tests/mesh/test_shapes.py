@@ -57,8 +57,12 @@ def test_a_gateway_carries_on_when_an_exchange_takes_the_last_slot_of_a_round(tm
     assert {3, 12} in map(unreached, decisions[20:])
 
 
-@known_issue("a round of a few seconds is too short for a trunk")
-@pytest.mark.parametrize(("shape", "sensors", "degree"), [("chain", 10, 2), ("disc", 100, 8)])
+CRAMPED = known_issue("a round of a second has too few cells for a hundred sensors")
+
+
+@pytest.mark.parametrize(
+    ("shape", "sensors", "degree"), [("chain", 10, 2), pytest.param("disc", 100, 8, marks=CRAMPED)]
+)
 def test_a_mesh_of_several_hops_is_covered_in_rounds_of_a_second(tmp_path, shape, sensors, degree):
     site = random_site(tmp_path, shape, sensors, rounds=40, degree=degree, round_seconds=1)
     with symptom():

@@ -15,6 +15,7 @@ from oddspan.mesh.collect.carrier import Carrier
 from oddspan.mesh.collect.cells import CellReceipt, Child, Parent
 from oddspan.mesh.collect.fallback import Sweeper
 from oddspan.mesh.collect.reports import FIRST_PLAN, UNASKED, Question
+from oddspan.mesh.collect.trunk import call_due
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.config.letters import Letter
 from oddspan.mesh.downlink import Forwarder, Heading, Parcel
@@ -320,12 +321,19 @@ class Sensor:
         if self._bypassing in _LIFELINE_ROUNDS:
             self._notes[Topic.LIFELINES, self.link.node] = encode_neighbours(carrier.takers, self.link.node)
         if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
-            return outcome
+            excused = outcome is Outcome.NO_CALL and delivered and self._is_beyond_calls()
+            return Outcome.REACHED if excused else outcome
         if not cargo.values:
             return Outcome.REACHED
         if self._misses_its_gateway(cargo):
             return Outcome.TOLD_TO_REST
         return Outcome.STUCK if taken or receipt is CellReceipt.CONFIRMED else Outcome.MISSED
+
+    def _is_beyond_calls(self) -> bool:
+        """Whether the round is over before one could get this far down the trunk."""
+        route, timetable = self.held.route, self.link.timetable
+        lead = route.role.lead if route.role else 0
+        return call_due(timetable.fallback_end(route.sweeps), lead) >= timetable.busy_slots
 
     def _is_cut_off(self, cargo: Cargo) -> bool:
         """A branch with no way out would go on confirming itself, and so never look for a hail.

@@ -253,11 +253,10 @@ def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tm
         assert not any(counts[start:])
 
 
-@known_issue("a trunk through two deep meshes does not fit the round")
-def test_a_distant_deputy_serves_all_of_its_ward_within_eight_rounds(tmp_path):
-    site = random_site(tmp_path, "strip", 1900, gateways=2, rounds=19, degree=14)
-    with symptom():
-        assert max(missing(site, *power(site, [1901], 8, 8, "off"))[16:]) <= 1900 // 100
+@pytest.mark.parametrize("seed", [0, 5])
+def test_a_distant_deputy_serves_all_of_its_ward_within_eight_rounds(tmp_path, seed):
+    site = random_site(tmp_path, "strip", 1900, gateways=2, rounds=19, degree=14, seed=seed)
+    assert max(missing(site, *power(site, [1901], 8, 8, "off"))[16:]) <= 1900 // 100
 
 
 @known_issue("a ward has one deputy, and another neighbour takes the rest in only as lodgers")

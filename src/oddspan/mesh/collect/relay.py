@@ -163,9 +163,12 @@ class Relay:
             return
         if not call.question and self._taker not in (None, sender):
             return
+        plan = call.plan or (call.question if call.question and call.question.is_standing else None)
         if call.final:
             until = link.now + timetable.busy_slots // _FINAL_PATIENCE_PART
             self.stretch, self.eager = call.times.stretch, call.eager
+        elif plan:  # It may be too late for an answer, but the next round needs it at the trunk's end too.
+            until = link.end
         else:  # One that a fade has held up is still passed on, as late replies are carried.
             until = max(call.times.limit(call.lead), trunk.late_end(link, call.times) - call.lead)
         times = call.times.delayed(link.now - trunk.call_due(self._next_due(), call.lead))
@@ -175,8 +178,7 @@ class Relay:
         branches = [each for each in self.feeders.branches(call.reach) if each.node not in (sender, *resting)]
         self._offers.make(link, call, branches, self._next_due(), until, self._doubtful - self.feeders.all)
         self._last, self._due, self._lead = call, call.times.top, call.lead
-        if plan := call.plan or (call.question and call.question.is_standing and call.question):
-            self.plan = plan
+        self.plan = plan or self.plan
         if call.question or call.final:
             self._call, self._asked = _Turn(sender, call.lead, call.gap, times), call.number
             self._late, self._promised, self._passed = self._call.dues(branches), set(), set()
@@ -272,7 +274,7 @@ class Relay:
         link, timetable = self._link, self._link.timetable
         soon = SLOW_BEAT * timetable.beat * _LEAST_BEATS
         self._due = start = self._due or timetable.fallback_end(self._route.sweeps)
-        until = max(free, max(link.now, trunk.call_due(start, lead)) + soon)
+        until = max(free, max(link.now, start + lead) + soon)  # A call with a plan is as slow as a report.
         if not self._route.role:
             until = min(until, max(start, link.now) + timetable.busy_slots // _CARRIER_PATIENCE_PART)
         if self._offers not in link.tasks:
