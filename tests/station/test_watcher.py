@@ -234,7 +234,6 @@ def test_a_sensor_that_is_pinned_while_a_schedule_is_announced_has_its_values(tm
     assert [each.round for each in whole if 5 not in values_of(each)] == []
 
 
-@known_issue("nothing holds the watch list to what a deep trunk carries in a round")
 def test_hundreds_of_pins_cost_a_mesh_of_100_hops_no_reading(tmp_path, monkeypatch):
     grid(tmp_path, [(n // 2 * 10, n % 2 * 10, 0) for n in range(400)], 24, (-8, 5, 0))
     edit_site(tmp_path, tmp_path, toml={"[radio]": "[alarms]\nwatched_sensors = 400\n[radio]"})
@@ -247,8 +246,7 @@ def test_hundreds_of_pins_cost_a_mesh_of_100_hops_no_reading(tmp_path, monkeypat
 
     monkeypatch.setattr(Watcher, "review", pin_from_round_8)
     decisions = played(load_site(tmp_path)).decisions
-    with symptom():
-        assert {each.status for each in decisions[6:]} == {"complete"}
+    assert {each.status for each in decisions[6:]} == {"complete"}
 
 
 def test_a_station_that_has_not_been_told_yet_keeps_watching_those_whom_the_mesh_watches(mesh, tmp_path):
