@@ -52,3 +52,8 @@ def test_a_rebooted_sensor_with_one_working_link_rejoins():
 @pytest.mark.parametrize("protocol", ["detector", "packed"])
 def test_a_long_round_whose_repairs_always_run_out_of_time(protocol):
     assert simulate(35, protocol=protocol, degree=3, shape="disc", mesh_faults=1).statuses["complete"]
+
+
+@pytest.mark.parametrize("seed", [770074, 770094])
+def test_no_round_is_played_again_under_the_revision_of_a_later_one(seed):
+    assert simulate(seed, revisions=3).statuses["complete"]

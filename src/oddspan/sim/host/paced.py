@@ -382,10 +382,11 @@ class PacedHost(Host):
 
     @property
     def _earliest(self) -> int:
-        """The first slot that it could play again. No round before its file's first record is worth that."""
+        """The first slot that it could play again: none before its file's or its revision's first round."""
         round_slots, placing = self._world.round_slots, self._download.placing
         first = max(self._saved_slot // round_slots - REPLAYED_ROUNDS, placing.first_round if placing else 0)
-        return max(first * round_slots, self._lived)
+        scripted = [each.scripted or 0 for each in self._history.revisions[: self._share.site.revision + 1]]
+        return max(max([first, *scripted]) * round_slots, self._lived)
 
     async def _start(self, slot: int) -> None:
         started_s, world = time.monotonic(), self._world
