@@ -318,3 +318,27 @@ def test_a_lone_station_dates_a_restarted_gateway_s_rounds_truly_though_one_cloc
         cluster.stations.heal()
         cluster.run(8)
         assert len(misdated_s := cluster.misdated_s()) > 12 and max(map(abs, misdated_s)) < 3
+
+
+@pytest.mark.parametrize("wrong", ["a", 0])
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    ("error_s", "paused_s"), [(-8, 15), (-15, 15), (-5, 40), (-3600, 15), (8, 15), (8, 3)]
+)
+def test_a_lone_station_that_was_paused_dates_rounds_truly_though_one_clock_is_wrong(
+    tmp_path, wrong, restarts, error_s, paused_s
+):
+    with wired(tmp_path, 1, 2) as cluster:
+        cluster.run(9)
+        cluster.errors_s[wrong] = error_s
+        cluster.stations.kill("b", "c")
+        cluster.run(6)
+        cluster.stations.machines["a"].paused = True
+        if restarts:
+            cluster.start(0)
+        cluster.run(paused_s)
+        cluster.stations.machines["a"].paused = False
+        cluster.run(8)
+        cluster.stations.heal()
+        cluster.run(8)
+        assert len(misdated_s := cluster.misdated_s()) > 12 and max(map(abs, misdated_s)) < 3

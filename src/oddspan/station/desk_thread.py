@@ -82,13 +82,15 @@ class DeskThread(Worker):
         self._sighted = report.clock_id, reached
         age_ms, peer_ms = report.began
         age_ms += round(1000 * self.desk.peers.delay_s(peer, arrived_s))
+        left_s = self.desk.peers.left_s(report)
+        is_new = left_s is not None and arrived_s - left_s < FRESH_S
         sightings = Sightings(
             RoundName(report.clock_id, reached[0]),
             own_ms=round(1000 * arrived_wall_s) - age_ms,
             peer_ms=peer_ms,
             steady_ms=round(1000 * arrived_s) - age_ms,
             told=Sighting(*report.saved) if report.saved else None,
-            prompt=arrived_s - self._resumed_s > FRESH_S,
+            prompt=is_new or arrived_s - self._resumed_s > FRESH_S,
         )
         self._pair.replica_node.sight(sightings)
         self._pair.wake()
