@@ -148,6 +148,14 @@ def test_a_station_that_lacks_a_revision_does_not_tell_that_the_site_is_unreache
         assert [each["kind"] for each in told] == kinds
 
 
+def test_every_unsaved_alarm_of_a_flood_is_listed(tmp_path):
+    with served(site := small_site(tmp_path, 3100), tmp_path) as cluster:
+        cluster.pending += [decide(site, number, range(3001)) for number in range(3)]
+        cluster.saving = False
+        told = eventually(lambda: answered(f"{cluster.urls[0]}/api/pending/alarms"))
+        assert sorted(each["alarm"] for each in told) == sorted(f"outlier-{n}-2" for n in range(3001))
+
+
 def test_withheld_verdicts_raise_alarms_and_so_do_those_after_their_revision_is_taken_back(tmp_path):
     with served(site := small_site(tmp_path), tmp_path) as cluster:
         cluster.backends[0].lent[b"seal"] = history_to_lend(cluster, tmp_path)

@@ -2,19 +2,23 @@
 
 import asyncio
 import math
+from collections.abc import Iterator
 from typing import Annotated, Final, Literal
 
+import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
 from pydantic import Field
 
 from oddspan.alarms.episodes import TimeWindow
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act
+from oddspan.api.long import GAP, Long
 from oddspan.api.models import MOST_RESET, AlarmList, AlarmState, Change, Event, SensorHistory
 from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
+from oddspan.web.pages import streamed
 from oddspan.web.routes_rounds import MAX_PAGE
 from oddspan.web.service import Stale, Station, WebService, answer
 
@@ -121,9 +125,15 @@ async def events(
 
 @router.get("/pending/alarms", response_model=list[Change])
 async def pending_alarms(station: Station) -> Response:
-    """While rounds cannot be saved, the last 1,000 alarms that this station's pending rounds raise."""
+    """While rounds cannot be saved, all the alarms that this station's pending rounds raise."""
     station.watch.refresh()
-    return answer([each.change for each in await station.alerting.unsaved.raised()][-MAX_PAGE:])
+    rises = await station.alerting.unsaved.raised()
+
+    def batches() -> Iterator[bytes]:
+        for start in range(0, len(rises), LISTED):
+            yield msgspec.json.encode([each.change for each in rises[start : start + LISTED]])[1:-1]
+
+    return streamed(Long(bytes(GAP), [batches]))
 
 
 @router.get("/sensor", response_model=SensorHistory, responses=UNKNOWN)
