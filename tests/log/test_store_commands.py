@@ -21,7 +21,7 @@ from oddspan.log.messages import Heartbeat, Message
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import ReplicaReport, Role, State
-from oddspan.log.tools import backup, prepare_replacement, unproved, verify
+from oddspan.log.tools import backup, next_steps, prepare_replacement, unproved, verify
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
@@ -159,6 +159,49 @@ def test_a_cluster_comes_back_from_one_backup_only_once_the_loss_is_accepted(run
     stations.heal()
     assert all_sound(stations, rounds, tmp_path)
     assert len(stations.rounds) > saved
+
+
+def spoil_header(folder):
+    with (folder / FILE).open("r+b") as file:
+        file.write(b"\xff" * 512)
+
+
+@pytest.mark.parametrize(("spoilt", "emptied", "needed"), [("a", "bc", 2), ("bc", "", 1), ("abc", "", 2)])
+@pytest.mark.parametrize("order", ["abc", "cba"])
+def test_replacing_those_that_have_lost_data_until_one_is_left_saves_again(
+    running, tmp_path, spoilt, emptied, needed, order
+):
+    stations, rounds = running
+    assert all_sound(stations, rounds, tmp_path)
+    stations.kill(*"abc")
+    for name in spoilt:
+        spoil_header(tmp_path / name)
+    for name in emptied:
+        shutil.rmtree(tmp_path / name)
+    for name in [each for each in order if each in spoilt + emptied][:needed]:
+        stations.heal()
+        stations.run(5)
+        assert not any(stations.status(each).saving for each in "abc")
+        stations.kill(name)
+        assert replace(stations, tmp_path, name, accept_loss=True)
+    stations.heal()
+    rounds.limit += 5
+    assert all_sound(stations, rounds, tmp_path)
+
+
+def test_a_damaged_store_is_not_replaced_before_its_station_has_kept_what_is_sound(tmp_path):
+    fill(tmp_path, 10)
+    spoil_header(tmp_path)
+    with pytest.raises(UserError, match="Start its station once, which keeps"):
+        prepare_replacement(tmp_path, "abc", {}, accept_loss=True)
+
+
+@pytest.mark.parametrize(("lost", "told"), [("", False), ("b", False), ("bc", True)])
+def test_replace_station_says_if_another_must_be_replaced_before_saving_resumes(lost, told):
+    beats = {
+        n: Heartbeat(IDENTITY, ReplicaReport(State(lost=n in lost), Role.RECOVERING, 1, None)) for n in "bc"
+    }
+    assert ("stop b or c, and replace it too" in next_steps("a", beats)) == told
 
 
 @pytest.mark.parametrize(

@@ -58,7 +58,7 @@ def replace_station(
     import asyncio
 
     from oddspan.cli.survivors import Survivors
-    from oddspan.log.tools import prepare_replacement, unproved
+    from oddspan.log.tools import next_steps, prepare_replacement, unproved
     from oddspan.net.config import load_cluster
     from oddspan.runtime.files import exclusive
     from oddspan.site.load import load_settings
@@ -83,7 +83,7 @@ def replace_station(
         )
     else:
         print("No saved round is lost.")
-    print(f"{folder} is ready. Start station {name}, and it will copy the rest from the others.")
+    print(f"{folder} is ready. {next_steps(name, survivors)}")
 
 
 def _contents(saved: "LogHead") -> str:

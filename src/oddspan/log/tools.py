@@ -177,6 +177,18 @@ def unproved(survivors: Mapping[str, Heartbeat]) -> list[str]:
     return sorted(name for name, beat in survivors.items() if beat.report.role is Role.RECOVERING)
 
 
+def next_steps(name: str, survivors: Mapping[str, Heartbeat]) -> str:
+    """After that station's folder is prepared. Two that have lost data would both go on waiting."""
+    steps = f"Start station {name}, and it will copy the rest from the others."
+    if len(lost := sorted(_lost(survivors))) > 1:
+        steps += f" Nothing is saved until you then stop {' or '.join(lost)}, and replace it too."
+    return steps
+
+
+def _lost(survivors: Mapping[str, Heartbeat]) -> list[str]:
+    return [name for name, beat in survivors.items() if beat.report.state.lost]
+
+
 def prepare_replacement(
     folder: Path,
     stations: Sequence[str],
@@ -189,7 +201,13 @@ def prepare_replacement(
     Given `ask`, it copies the log, unless two survivors hold it and know of no damage.
     """
     with _refusing(f"cannot prepare {folder}"), closing(Store(folder)) as store:
-        own, state = store.open()
+        try:
+            own, state = store.open()
+        except BrokenStoreError as error:
+            raise UserError(
+                f"{folder} holds a damaged store: {error}. Start its station once, which keeps what is"
+                " sound in it. If saving does not resume then, stop it, and repeat this"
+            ) from None
         if not state.lost:
             raise UserError(f"{folder} holds a station's own log: start that station, or use an empty folder")
         for name, beat in survivors.items():
@@ -204,7 +222,7 @@ def prepare_replacement(
         for name, held in ({str(folder): (store.disks(), state)} | states).items():
             if disks.gave_up(*held):
                 raise UserError(f"{name} holds rounds whose loss was accepted earlier: empty its folder")
-        lost = [name for name, beat in survivors.items() if beat.report.state.lost]
+        lost = _lost(survivors)
         found = [f"{name} has lost data too" for name in lost]
         if found and not accept_loss:
             most = max(state.saved.rounds, *(beat.report.state.saved.rounds for beat in survivors.values()))
