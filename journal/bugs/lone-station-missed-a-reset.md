@@ -9,8 +9,8 @@
 **Fix.** A station that judges ahead of the log takes each saved alarm that could be reset for reset. It does so for a shelved one only after missing rounds, or a shelved loose wire would page throughout an outage. The rounds that it has missed count towards that.
 
 **Attempts that failed.** Doubting the alarms that it had raised itself paged a loose wire at every flap. Counting missed rounds by their times paged every alarm of a file with a record every ten minutes.
-So an absence across a change of clock, which skips no number, counts for nothing.
+So times count only across a change of clock, which skips no number, and there by the readings' interval.
 
-**Cost.** While no rounds are saved, a gauge that flickers pages once more. Those ids are `merged` later.
+**Cost.** While no rounds are saved, a gauge that flickers pages once more. So does each standing alarm, if the gateways were away for `off_rounds` and come back to a lone station. Those ids are `merged` later.
 
-**Test.** `test_a_lone_station_pages_a_second_failure_though_it_has_missed_the_reset`.
+**Test.** `test_a_lone_station_pages_a_second_failure_though_it_has_missed_the_reset` and `test_a_lone_station_counts_the_rounds_that_it_missed_across_a_change_of_clock`.

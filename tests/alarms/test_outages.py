@@ -276,6 +276,24 @@ def test_a_lone_station_pages_a_second_failure_though_it_has_missed_the_reset(
         assert f"outlier-4-{first + 2}" in pager.open()
 
 
+@pytest.mark.parametrize(("missed", "is_paged"), [(10, True), (9, False)])
+def test_a_lone_station_counts_the_rounds_that_it_missed_across_a_change_of_clock(
+    tmp_path, pager, missed, is_paged
+):
+    def dated(number, outliers, clock=0):
+        time_ms = 1000 * (int(START.timestamp()) + 30 * (number + missed * bool(clock)))
+        return replace(decide(site, number, outliers), clock=clock, time_ms=time_ms)
+
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        for number in range(3):
+            cluster.save(dated(number, [4]))
+        eventually(pager.open)
+        restart_alone(cluster)
+        cluster.pending = [dated(number, [4, 6], 7) for number in range(3, 6)]
+        eventually(lambda: "outlier-6-5" in pager.open())
+        assert ("outlier-4-5" in pager.open()) == is_paged
+
+
 def test_a_lone_station_that_has_missed_no_round_keeps_to_a_shelf(tmp_path, pager):
     with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         cluster.save(outliers=[4], times=3)

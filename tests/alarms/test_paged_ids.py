@@ -2,13 +2,13 @@
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
-from harness.hangers import acknowledge_all, reset
-from harness.known import known_issue, symptom
+from harness.hangers import acknowledge_all, new_zeros, reset
 from harness.sites import random_site
 from harness.web.alarms import history_to_lend
-from harness.web.fake import Log, decide_exactly, save_findings
-from harness.web.helpers import small_site
+from harness.web.fake import Log, decide_exactly, save_findings, served
+from harness.web.helpers import answered, small_site, with_sensor
 from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredReading
 from oddspan.alarms.findings import Paged
 from oddspan.alarms.notes import Act, encode_note
@@ -56,12 +56,32 @@ def test_an_old_page_of_damage_whose_alarm_has_been_reset_raises_none(tmp_path, 
     assert save_findings(log).events(0, 9)[-1].event.change == change
 
 
-@known_issue("nothing can name the sensors of a revision that the log has lost")
 def test_an_id_that_was_paged_under_a_lost_revision_is_told_to_the_log(tmp_path):
     log, pages = Log(small_site(tmp_path)), EarlyPages(tmp_path)
     lost = history_to_lend(log, tmp_path)
     rise = Rise(AlarmId("outlier", 4, 2), [(4, 5)], StoredReading(4, 4026, 1632, True), 6, revision=1)
     pages.keep([EarlyPage(rise, lost.digests[1])])
     assert pages.notes([*pages.kept], lost)
-    with symptom():
-        assert pages.notes([*pages.kept], log.history)
+    assert pages.notes([*pages.kept], log.history)
+
+
+def test_what_was_paged_under_a_lost_revision_stands_for_the_sensors_that_the_log_still_has(tmp_path):
+    channel = {"k": 3, "threshold": 50, "high": 100}
+    site = random_site(tmp_path / "site", sensors=SENSORS, channels={"cables": channel})
+    lost, panel, pages = Log(site), Panel(), EarlyPages(tmp_path)
+    lost.edit(**new_zeros(40, [5]))
+    lost.edit(**with_sensor("new", channel="cables"))
+    for round in range(3):
+        steps = [200 * (each in (5, 21)) for each in range(lost.site.sensors)]
+        events = panel.take_round(replace(decide_exactly(lost.site, round, steps), revision=2), lost.site)
+    with served(site, tmp_path) as cluster:
+        pages.write(pages.keep(EarlyPage.of(each.rise, lost.history, cluster.history) for each in events))
+        cluster.save(decide_exactly(site, 0, [0] * SENSORS))
+        (note,) = EarlyPages(tmp_path).notes([*pages.kept], cluster.history)
+        cluster.save_note(note)
+        told = {each["alarm"]: each for each in answered(f"{cluster.urls[0]}/api/events")}
+        standing = answered(f"{cluster.urls[0]}/api/alarms")["alarms"]
+    assert {each["id"]: (each["sensors"]["names"], each["value"]) for each in standing} == dict.fromkeys(
+        ("outlier-5-2", "limit-2"), (["S5"], 240)
+    )
+    assert told["outlier-21-2"]["change"] == "cleared" and "restore" in told["outlier-21-2"]["reason"]

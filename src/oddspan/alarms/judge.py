@@ -28,6 +28,7 @@ from oddspan.site.history import History
 from oddspan.site.model import Site
 
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {PlanWorks: "works_planned", EndWorks: "works_ended"}
+_LOST: Final = "a restore has lost the revision that named its sensors; they may still be damaged"
 _NOTE: Final[msgspec.msgpack.Decoder[Action | Paged]] = msgspec.msgpack.Decoder(Action | Paged)
 
 
@@ -198,9 +199,8 @@ class AlarmJudge:
         round, other = max(self._memory.mark.rounds - 1, 0), self._panel.covering(rise)
         alarm = StoredAlarm(rise, rise.severity, cleared=round, replaced=True)
         if other is None:
-            return StoredEvent(
-                "cleared", round, self._site.revision, replace(alarm, reason="its sensors are retired")
-            )
+            reason = "its sensors are retired" if rise.sensors else _LOST
+            return StoredEvent("cleared", round, self._site.revision, replace(alarm, reason=reason))
         alarm = replace(alarm, same_as=str(other), reason=f"it is another name of the alarm {other}")
         return StoredEvent("merged", round, self._site.revision, alarm)
 

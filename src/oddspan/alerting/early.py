@@ -8,14 +8,16 @@ import hashlib
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, Self
 
 import msgspec
 
-from oddspan.alarms.events import Rise
+from oddspan.alarms.events import Rise, StoredExcursion
 from oddspan.alarms.findings import PART_BYTES, Paged
+from oddspan.alarms.stretches import common, is_among
 from oddspan.runtime.files import write_whole
 from oddspan.site.history import History
+from oddspan.site.model import Site
 
 _PREFIX: Final = "paged-"
 
@@ -24,6 +26,24 @@ class EarlyPage(NamedTuple):
     rise: Rise
     revision_digest: bytes
     """Its numbers mean nothing without that revision, which a restore can lose."""
+    fallback: tuple[Rise, bytes] | None = None
+    """The same two under the last revision of its station's log, if its own was only borrowed."""
+
+    @classmethod
+    def of(cls, rise: Rise, history: History, logged: History) -> Self:
+        own = rise, history.digests[rise.revision]
+        kept = next((n for n in range(rise.revision, 0, -1) if logged.has(n, history.digests[n])), 0)
+        if kept == rise.revision:
+            return cls(*own)
+        restated = _restated(rise, history.sites[rise.revision], history.sites[kept])
+        return cls(*own, (restated, history.digests[kept]))
+
+    def under(self, history: History) -> Rise:
+        """If nothing else of it can be read there, the log still hears of its id."""
+        for rise, digest in filter(None, [(self.rise, self.revision_digest), self.fallback]):
+            if rise.sensors and history.has(rise.revision, digest):
+                return rise
+        return self.rise._replace(sensors=[], reading=None, revision=0, excursion=None)
 
 
 class EarlyPages:
@@ -52,7 +72,7 @@ class EarlyPages:
 
     def notes(self, paths: list[Path], history: History) -> list[bytes]:
         pages = (page for path in paths for page in self.kept[path])
-        rises = {rise.alarm: rise for rise, digest in pages if history.has(rise.revision, digest)}
+        rises = {page.rise.alarm: page.under(history) for page in pages}
         ordered = sorted(rises.values(), key=lambda rise: (rise.alarm.raised, rise.alarm))
         return _in_notes(ordered) if ordered else []
 
@@ -64,6 +84,30 @@ class EarlyPages:
 
     def _path(self, body: bytes) -> Path:
         return self._folder / f"{_PREFIX}{hashlib.sha256(body).hexdigest()}"
+
+
+def _restated(rise: Rise, own: Site, earlier: Site) -> Rise:
+    """For those of its sensors that an earlier revision has. They have the same numbers there."""
+
+    def steps(sensor: int, value: int) -> int:
+        raw = value * own.resolutions([sensor]) + own.zeros([sensor])
+        return round(float(((raw - earlier.zeros([sensor])) / earlier.resolutions([sensor])).item()))
+
+    sensors, reading, excursion = common(rise.sensors, [(0, earlier.sensors)]), rise.reading, rise.excursion
+    if sensors and reading:
+        sensor, value, distance, _ = reading
+        distance = distance and steps(sensor, distance) - steps(sensor, 0)
+        reading = reading._replace(value=steps(sensor, value), distance=distance)
+    if sensors and excursion:
+        _, beyond, shown, sample = excursion
+        known = {limit: kept for limit, each in beyond.items() if (kept := common(each, sensors))}
+        excursion = StoredExcursion(
+            earlier.channels[earlier.channel_of[sensors[0][0]]].name, known, None, None
+        )
+        if sample and shown is not None and is_among(shown, sensors):
+            sample = sample._replace(value=steps(shown, sample.value), revision=earlier.revision)
+            excursion = excursion._replace(shown=shown, sample=sample)
+    return rise._replace(sensors=sensors, reading=reading, revision=earlier.revision, excursion=excursion)
 
 
 def _in_notes(rises: list[Rise]) -> list[bytes]:

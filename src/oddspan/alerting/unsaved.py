@@ -121,7 +121,7 @@ class _Forecast:
             self._doubt_latches(0, site := history.sites[verdict.revision])
             latest = (self._loan.history if self._loan else history).sites[self._panel.tracker.revision]
             events = self._panel.take_late(verdict, site, self._panel.alarms.get, latest=latest)
-            self.raised += _ahead(events, history, views, verdict)
+            self.raised += _ahead(events, history, self._backend.history(), views, verdict)
 
     def _opened(self, decision: Decision, logged: History) -> tuple[Decision, History, AlarmViews]:
         """A withheld verdict counts, as it is true under the revision that the gateways go by."""
@@ -149,10 +149,18 @@ class _Forecast:
                 self._panel.tracker.rounds = decision.round + 1
             else:
                 site = history.sites[decision.revision]
-                self._doubt_latches(decision.round - self._judged_rounds, site)
+                self._doubt_latches(self._missed_before(decision, site), site)
                 self._judged_rounds = decision.round + 1
                 events = self._panel.take_round(decision, site)
-                self.raised += _ahead(events, history, views, decision)
+                self.raised += _ahead(events, history, logged, views, decision)
+
+    def _missed_before(self, decision: Decision, site: Site) -> int:
+        """The rounds that others may have judged. A change of clock skips no number, so there time counts."""
+        chronology, skipped = self._panel.tracker.chronology, decision.round - self._judged_rounds
+        spans, last_ms = chronology.spans, chronology.newest_ms
+        if not spans or spans[-1][2].clock == decision.clock or last_ms is None or decision.time_ms is None:
+            return skipped
+        return max(skipped, int((decision.time_ms - last_ms) / 1000 / site.interval_s) - 1)
 
     def _doubt_latches(self, missed_rounds: int, site: Site) -> None:
         """It hears of no action, so a saved alarm that could be reset counts as reset.
@@ -217,7 +225,8 @@ class UnsavedAlarms:
     def _state(self, index: AlarmIndex) -> tuple[Panel, list[Ahead]]:
         """Saving may have stopped between a round and its findings."""
         events = [event for each in index.progress.unsaved for event in each.finding.events]
-        return deepcopy(index.memory.panel), _ahead(events, self._backend.history(), self._views)
+        history = self._backend.history()
+        return deepcopy(index.memory.panel), _ahead(events, history, history, self._views)
 
 
 class RecentAlarms:
@@ -294,13 +303,17 @@ class RecentAlarms:
 
 
 def _ahead(
-    events: list[StoredEvent], history: History, views: AlarmViews, pending: Decision | None = None
+    events: list[StoredEvent],
+    history: History,
+    logged: History,
+    views: AlarmViews,
+    pending: Decision | None = None,
 ) -> list[Ahead]:
     found = []
     for event in events:
         if event.change == "raised":
             change, rise = views.change(NumberedEvent(0, event, None)), event.alarm.origin
             when = views.pending_time(pending) if pending else change.time
-            page = EarlyPage(rise, history.digests[rise.revision])
+            page = EarlyPage.of(rise, history, logged)
             found.append(Ahead(replace(change, change="unsaved_raised", time=when), page))
     return found

@@ -82,7 +82,7 @@ export function logList({ chosen, roster, events, works, act, changed }) {
   const line = (event) =>
     row([
       roundLink(event.round, clock(event.time), event.number),
-      event.kind === "outlier" ? sensorLink(alarmTitle(event), event.number) : alarmTitle(event),
+      event.reading ? sensorLink(alarmTitle(event), event.number) : alarmTitle(event),
       happened(event),
     ]);
   const headings = [

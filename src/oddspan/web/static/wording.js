@@ -10,7 +10,8 @@ export const ABSENCES = {
   stuck: "stuck at one value",
 };
 
-export function alarmTitle({ kind, channel, sensors, works, raised_for: raisedFor, beyond_now: now }) {
+export function alarmTitle({ id, alarm, kind, channel, sensors, works, raised_for: raisedFor, beyond_now: now }) {
+  if (!works && !sensors.count && !raisedFor) return alarm ?? id; // A restore has lost its sensors' names.
   if (kind === "outlier") return sensors.names[0];
   if (kind === "limit") {
     const { count, names } = now?.sensors.count > 0 ? now.sensors : sensors;
