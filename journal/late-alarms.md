@@ -41,8 +41,8 @@ Where the new rules would have found other events, the saved ones overrule them,
 
 ## Bounds
 
-Coverage is remembered for 16,384 ranges, a track for 64 runs, or 256 while its alarm can be disproved, or five weeks, and a trail for eight times `on_rounds`. Beyond that a repeated listing counts
-as new, and a spell that straddles the forgotten part is counted apart on each side.
+Coverage is remembered for 16,384 ranges, a track for 64 runs, or 256 while its alarm can be disproved, or five weeks, and a trail for eight times `on_rounds`. Beyond that a
+spell that straddles the forgotten part is counted apart on each side.
 
 ## Cost
 

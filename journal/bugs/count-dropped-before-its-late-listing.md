@@ -6,8 +6,9 @@
 
 **Cause.** The track was dropped when its count reached zero, as its listings and gaps were too few for a spell. That left out the listings still to come.
 
-**Fix.** A track with a gap is kept until enough sound rounds part it from whatever follows. That costs such a track up to ten more rounds in memory.
-This holds for outliers and limits. Tried for lacking readings too, it made a station's index grow on a patchy site. So a late verdict can still delay a `no_reading` alarm of a gauge that flickers.
-`test_a_late_verdict_keeps_a_count_of_lacking_readings_going` is expected to fail.
+**Fix.** A track is kept for as long as it could matter at worst, which is if the condition was present in all its gaps. That costs such a track some more rounds in memory.
 
-**Test.** `test_a_late_listing_keeps_a_count_going_that_sound_rounds_seemed_to_have_ended`.
+**Attempts that failed.** Keeping every track that has a gap, until enough sound rounds had parted it from whatever follows. For lacking readings that made a station's index grow on a patchy site.
+Leaving those out delayed the alarm of a gauge that flickers.
+
+**Test.** `test_a_late_listing_keeps_a_count_going_that_sound_rounds_seemed_to_have_ended` and `test_a_late_verdict_keeps_a_count_of_lacking_readings_going`.

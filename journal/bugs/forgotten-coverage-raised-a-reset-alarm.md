@@ -6,9 +6,11 @@
 
 **Cause.** Each change of coverage stored all the dead gauges anew, so 20 rounds filled the chronology. It forgot the oldest, whose listings then counted as new.
 
-**Fix.** It first joins two spans into what both cover, choosing those that are shortest for their age. That never claims a reading that no verdict had.
+**Fix.** Each sensor keeps the instants of the listings that have made its spells, so no other sensor's gaps can push them out. A late listing at one of those is a repeat.
+The chronology still knows which instants have had verdicts. Before it forgets a span, it tries to join two into what both cover.
 
-**Cost.** One such attempt for each verdict while the chronology is full. Where other sensors are missing in each round, joining saves nothing, and the oldest is forgotten as before. That can repeat a page, but loses none.
-`test_a_backlog_raises_no_reset_alarm_though_hundreds_of_gauges_flicker` is expected to fail.
+**Cost.** Up to 64 ranges for each sensor and condition that has had a spell in the last five weeks.
 
-**Test.** `test_a_backlog_raises_no_reset_alarm_though_many_gauges_are_dead_and_one_flickers`.
+**Attempts that failed.** Joining spans was at first the whole fix. It saves nothing where other sensors are missing in each round.
+
+**Test.** `test_a_backlog_raises_no_reset_alarm_though_many_gauges_are_dead_and_one_flickers` and `test_a_backlog_raises_no_reset_alarm_though_hundreds_of_gauges_flicker`.

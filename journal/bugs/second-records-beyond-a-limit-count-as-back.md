@@ -1,4 +1,4 @@
-# Open: after a logger's clock goes back, a sensor beyond its limit is shown as back
+# After a logger's clock went back, a sensor beyond its limit was shown as back
 
 **Found by.** A model testing the alarms.
 
@@ -8,11 +8,11 @@ and the report said “They are all back”.
 **Cause.** A sensor's present state is that of its reading with the latest time. The records from before the step bear later times than
 those after it.
 
-**Fix.** Open. A late verdict names the sensors whose readings are second records. The limits' rule and the report would have to rank
-those by their place in the log, and the served verdicts would have to name them too.
+**Fix.** A sensor is beyond a limit if its reading with the latest time is, or the last second record that has come since. An outlier's `latest` value follows
+the second records that list it. A report that reaches the present takes `beyond_now` from the alarm.
 
-**Cost.** None.
+**Cost.** A sensor that was beyond its limit before the step, and is mended after it, is shown as beyond until the clock has caught up.
 
-**Test.** `test_a_sensor_that_is_beyond_a_limit_since_its_clock_went_back_is_not_called_back`, as a known issue.
+**Attempts that failed.** None. Letting every second record have the last word was weighed. A corrected old file looks the same, and would show a failed sensor as back.
 
-**Attempts that failed.** None was made.
+**Test.** `test_a_sensor_that_is_beyond_a_limit_since_its_clock_went_back_is_not_called_back` and `test_a_sensor_is_beyond_its_limit_if_its_last_second_record_is`.

@@ -382,6 +382,16 @@ def test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_p
         assert rises[2:]
 
 
+@known_issue("sound members that heat brings to an alarmed one give the verdicts of members that creep there")
+def test_heat_that_brings_sound_members_to_an_acknowledged_one_pages_nobody(tmp_path):
+    rows = bridge(300) + np.arange(300)[:, None]
+    rows[:, SLACK] = 6500
+    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
+    assert rises[0] == (2, SLACK)
+    with symptom():
+        assert rises[1:] == []
+
+
 @pytest.mark.parametrize("how", ["slowly", "before a load", "before a revision"])
 def test_members_that_fail_alike_page_however_they_come(tmp_path, how):
     rows, edits = slack(), {23: new_zeros(1, [40])} if how == "before a revision" else {}

@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all, new_zeros, reset
-from harness.known import known_issue, symptom
 from harness.sites import random_site
 from harness.web.fake import Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
@@ -132,30 +131,31 @@ def test_a_backlog_raises_no_reset_alarm_though_many_gauges_are_dead_and_one_fli
     assert not any(panel.take_late(made_up(tick), site, panel.alarms.get) for tick in range(25, 40))
 
 
-@known_issue("coverage that differs widely from round to round is soon forgotten")
-def test_a_backlog_raises_no_reset_alarm_though_hundreds_of_gauges_flicker(tmp_path):
+@pytest.mark.parametrize("flickers", [False, True], ids=["steady", "flickering too"])
+def test_a_backlog_raises_no_reset_alarm_though_hundreds_of_gauges_flicker(tmp_path, flickers):
     site, panel = small_site(tmp_path, 1000), Panel()
 
-    def made_up(tick, **more):
-        blank = ranges(random.Random(tick).sample(range(100, 1000), 150))
-        return decide(site, tick, [4] * (30 <= tick < 33), no_reading=blank, **more)
+    def made_up(tick, *unreached):
+        own = [4] * (flickers and tick % 5 == 4) + [6] * (26 <= tick < 38)
+        blank = ranges(own + random.Random(tick).sample(range(100, 1000), 150))
+        listed = [4] * (30 <= tick < 33) + [12] * (tick >= 37 and not unreached)
+        return decide(
+            site, tick, listed, no_reading=blank, unreached=[*unreached, *[(30, 40)] * (26 <= tick < 38)]
+        )
 
     for tick in range(150):
-        panel.take_round(made_up(tick, unreached=[(10, 20)] * (tick >= 25)), site)
+        panel.take_round(made_up(tick, *[(10, 20)] * (tick >= 25)), site)
     reset(panel, site, "outlier-4-32")
     events = [each for tick in range(25, 40) for each in panel.take_late(made_up(tick), site, {}.get)]
-    with symptom():
-        assert not any(each.rise.reading for each in events)
+    assert [each.alarm.id for each in events] == ["outlier-12-149"]
 
 
-@known_issue("a count of lacking readings is dropped at zero, though a late verdict may yet add to it")
 def test_a_late_verdict_keeps_a_count_of_lacking_readings_going(tmp_path):
     fed, gauge = Fed(tmp_path), [(4, 5)]
     for tick in range(53):
         fed.round(tick, no_reading=gauge * (tick == 40 or tick >= 44), unreached=gauge * (tick == 41))
     fed.late(41, no_reading=gauge)
-    with symptom():
-        assert [*fed.panel.alarms] == ["no_reading-52"]
+    assert [*fed.panel.alarms] == ["no_reading-52"]
 
 
 def with_limits(folder, **more):
@@ -165,6 +165,36 @@ def with_limits(folder, **more):
 
 def verdict(site, tick, value, unreached=()):
     return replace(decide_exactly(site, tick, [value, *[600] * 19], unreached), revision=site.revision)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "after", "is_beyond"),
+    [
+        (600, [900, 900, 950], [], True),
+        (600, [900, 900, 950, 600], [], False),
+        (600, [900, 900, 950], [600], False),
+        (950, [950, 600], [], True),
+    ],
+    ids=["beyond", "back", "back by a later round", "only an old record is corrected"],
+)
+def test_a_sensor_is_beyond_its_limit_if_its_last_second_record_is(tmp_path, first, second, after, is_beyond):
+    site, panel = with_limits(tmp_path).site, Panel()
+    for tick in range(20):
+        panel.take_round(verdict(site, tick, first), site)
+    for tick, value in enumerate(second, 5):
+        panel.take_late(replace(verdict(site, tick, value), rivals=[(0, 1)]), site, {}.get)
+    for tick, value in enumerate(after, 20):
+        panel.take_round(verdict(site, tick, value), site)
+    (incident,) = panel.tracker.limits.incidents.values()
+    assert (incident.now, incident.latest.value) == (({"high": [(0, 1)]}, 950) if is_beyond else ({}, 600))
+
+
+def test_an_outliers_latest_value_follows_the_second_records_that_list_it(tmp_path):
+    fed = Fed(tmp_path)
+    for tick in range(30):
+        fed.round(tick, *[[4]] * (tick < 3), values=[Value(4, 600, 1)] * (tick >= 3))
+    fed.late(20, {4: (9000, 5000)}, rivals=[(0, 40)])
+    assert fed.panel.now(fed.panel.alarms["outlier-4-2"]).latest.value == 9000
 
 
 def rises(log, kind):

@@ -11,7 +11,6 @@ import pytest
 from msgspec import structs
 
 import oddspan
-from harness.known import known_issue, symptom
 from harness.sites import with_cells, write_site
 from harness.web import dashboard
 from harness.web.fake import START, as_watched, decide_exactly, served
@@ -486,7 +485,6 @@ def test_a_period_s_report_tells_of_the_alarm_that_its_readings_raised_later(clu
     assert "after its end" not in until(1) + until(60) and "There was no alarm" in until(1)
 
 
-@known_issue("a second record is ranked by its time, though it is newer than that")
 def test_a_sensor_that_is_beyond_a_limit_since_its_clock_went_back_is_not_called_back(cluster):
     cluster.edit(toml={"threshold = 4.0": "threshold = 4.0\nhigh_high = 100"})
     for number in range(8):
@@ -495,5 +493,4 @@ def test_a_sensor_that_is_beyond_a_limit_since_its_clock_went_back_is_not_called
         cluster.save_late(read(cluster, tick, 5000))
     text = words(cluster)
     assert "A late verdict raised it" in text
-    with symptom():
-        assert "all back" not in text
+    assert "all back" not in text

@@ -59,7 +59,7 @@ def count(
         listed = decision.no_reading
         new = without(listed, union(excused, at.earlier.heard if at.earlier and at.earlier.read else []))
         usual = Presence(DOUBTFUL, instants=weight) if weight else None
-        cut = overlay(marked(new, True), slow_stretches(site))
+        cut = overlay(marked(tracks.unseen(new, at), True), slow_stretches(site))
         present = joined(
             (a, b, Presence(DOUBTFUL, pace) if pace else usual) for a, b, lacks, pace in cut if lacks
         )

@@ -12,13 +12,13 @@ from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct, field
 
-from oddspan.alarms.stretches import common, joined, put_in, union, value_at, without
+from oddspan.alarms.stretches import common, is_among, joined, put_in, union, value_at, without
 from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site, ranges_of
 
 _MOST_RANGES: Final = 16_384
 _LEAST_SPANS: Final = 8
-"""Beyond so many ranges, old coverage is coarsened or forgotten. A repeated listing may then count as new."""
+"""Beyond so many ranges, old coverage is coarsened or forgotten. Tracks still know what they have told."""
 _CLOCKS: Final = 64
 _RIVALLED_RANGES: Final = 256
 _LONG_AGO: Final = 2**41
@@ -73,10 +73,13 @@ class Chronology(Struct, omit_defaults=True):
     size: int = 0
     rivalled: Ranges = field(default_factory=list)
     """The instants that have had a rival. Their neighbours may get one too, as a clock was set back."""
+    forgotten: Ranges = field(default_factory=list)
 
     def take(self, decision: Decision, site: Site, late: bool) -> "Placement":
         own, instant = Covered.by(decision, site), self._place(decision, site, late)
         earlier = value_at(instant, self.spans)
+        if earlier is None and is_among(instant, self.forgotten):
+            earlier = Covered(own.clock, [], [], [])
         both = earlier and Covered(earlier.clock, *map(union, earlier[1:], own[1:]))
         first, last = (max(self._index(instant + side), 0) for side in (-2, 2))
         around = self.spans[first : last + 1]
@@ -85,7 +88,7 @@ class Chronology(Struct, omit_defaults=True):
         self.spans[first : last + 1] = around = joined(around)
         self.size += sum(each[2].size for each in around)
         while self.size > _MOST_RANGES and len(self.spans) > _LEAST_SPANS:
-            self.size -= self._coarsen() or self.spans.pop(0)[2].size
+            self.size -= self._coarsen() or self._forget()
         near = [(instant - site.alarms.off_rounds, instant + site.alarms.off_rounds)]
         set_back = [] if common(near, self.rivalled) else decision.rivals
         if is_rival := earlier is not None and (bool(decision.rivals) or own.rivals(earlier)):
@@ -109,15 +112,21 @@ class Chronology(Struct, omit_defaults=True):
         for first, stop, covered in self.spans[self._index(instant + 1) :]:
             yield max(first, instant + 1), stop, covered
 
-    def gaps(self, sensors: tuple[int, int], first: int, stop: int, aspect: Aspect) -> int:
-        """At how many of these instants it does not know that they were all covered."""
-        known = 0
+    def gaps(self, sensors: tuple[int, int], first: int, stop: int, aspect: Aspect) -> Ranges:
+        """Those of these instants at which it does not know that they were all covered."""
+        known = []
         for start, end, covered in self.spans[self._index(first) : self._index(stop - 1) + 1]:
             own = covered.of(aspect)
             before = bisect(own, sensors[0], key=lambda each: each[0])
             if before and own[before - 1][1] >= sensors[1]:
-                known += max(min(end, stop) - max(start, first), 0)
-        return stop - first - known
+                known.append((start, end))
+        return without([(first, stop)], union(known))
+
+    def _forget(self) -> int:
+        """Of the oldest span, keeps only that it has had verdicts. Returns the saving."""
+        first, stop, covered = self.spans.pop(0)
+        self.forgotten = union(self.forgotten[-_CLOCKS:], [(first, stop)])
+        return covered.size
 
     def _coarsen(self) -> int:
         """Of the two spans that are shortest for their age, keeps what both cover. Returns the saving."""

@@ -125,6 +125,8 @@ class LimitAlarms(Struct, omit_defaults=True):
     now: ByLimit = field(default_factory=dict)
     """The sensors that were beyond each limit when last covered."""
     overshoots: Overshoots = field(default_factory=Overshoots)
+    second: ByLimit = field(default_factory=dict)
+    """As `now`, by the second records that have come since. Those may be newer, whatever their times say."""
 
     def take(
         self,
@@ -140,13 +142,17 @@ class LimitAlarms(Struct, omit_defaults=True):
         listed, news = _listed(decision), LimitNews([], [], {})
         if not (listed or self.tracks or self.incidents):
             return news
-        new = _merged({limit: at.news(sensors, "read") for limit, sensors in listed.items()})
+        new = _merged(
+            {
+                limit: self.tracks.get(limit, Tracks()).unseen(at.news(own, "read"), at)
+                for limit, own in listed.items()
+            }
+        )
         beyond, time_ms = union(*listed.values()), decision.time_ms if at.late else None
         fresh = at.fresh(union(beyond, common(at.own.read, self._sensors)))
-        self.now = _merged(
-            {limit: without(own, fresh) for limit, own in self.now.items()},
-            {limit: common(own, fresh) for limit, own in listed.items()},
-        )
+        second = without(common(common(at.rivals, at.own.read), union(beyond, *self.second.values())), fresh)
+        self.now = _renewed(self.now, listed, fresh)
+        self.second = _renewed(_renewed(self.second, {}, fresh), listed, second)
         wanted = union(
             beyond,
             [(each.shown, each.shown + 1) for each in self.incidents.values() if each.shown is not None],
@@ -171,9 +177,9 @@ class LimitAlarms(Struct, omit_defaults=True):
             channel = Due(site.channels[index].name, own, worse, shown, site.revision)
             told = self._admit(channel, AlarmId("limit", GROUP, round, index), site, heed, news)
             self.overshoots.rebase(sensors, common(told, fresh), decision, values, site, latest)
-        stirred = union(*new.values(), *due.values())
+        stirred, stale = union(*new.values(), *due.values()), without(union(*self.now.values()), beyond)
         for incident in self.incidents.values():
-            self._follow(incident, values, fresh, site)
+            self._follow(incident, values, union(fresh, without(second, stale)), site)
             if incident.must_rise(round, site.alarms.off_rounds):
                 news.rises.append(incident.rise(round, site))
             is_current = not at.late and site.revision >= max(revision, incident.revision)
@@ -186,7 +192,7 @@ class LimitAlarms(Struct, omit_defaults=True):
         gone = without([(0, new.sensors)], new.measuring)
         for tracks in self.tracks.values():
             tracks.drop(gone)
-        self.now = _less(self.now, dict.fromkeys(LIMIT_NAMES, gone))
+        self.now, self.second = _renewed(self.now, {}, gone), _renewed(self.second, {}, gone)
         self.overshoots.revise(old, new)
 
     def unalarmed(self, rise: Rise) -> Ranges:
@@ -248,7 +254,9 @@ class LimitAlarms(Struct, omit_defaults=True):
 
     @property
     def _sensors(self) -> Ranges:
-        return union(*self.now.values(), *(each.sensors for each in self.incidents.values()))
+        return union(
+            *self.now.values(), *self.second.values(), *(each.sensors for each in self.incidents.values())
+        )
 
     def _due(self, new: ByLimit, listed: ByLimit, site: Site, at: Placement) -> ByLimit:
         """What is due at a wider limit is told for the narrower one too."""
@@ -262,7 +270,7 @@ class LimitAlarms(Struct, omit_defaults=True):
             tracks.tell(due[limit])
             tracks.tell_of(common(due.get(wider, []), new.get(limit, [])) if wider else [], at.instant)
             tracks.rest(at, rule)
-            if not (tracks.awake or tracks.resting):
+            if not (tracks.awake or tracks.resting or tracks.spent):
                 del self.tracks[limit]
         return due
 
@@ -288,7 +296,7 @@ class LimitAlarms(Struct, omit_defaults=True):
         return union(*told, *left.values())
 
     def _follow(self, incident: Incident, values: dict[int, StoredSample], fresh: Ranges, site: Site) -> None:
-        now = _merged({limit: common(own, incident.sensors) for limit, own in self.now.items()})
+        now = _renewed({}, _merged(self.now, self.second), incident.sensors)
         incident.beyond = union(*now.values())
         incident.held = {limit: marked(own, 0) for limit, own in now.items()}
         if incident.shown in values and is_among(incident.shown, fresh):
@@ -346,6 +354,14 @@ def _merged(*parts: ByLimit) -> ByLimit:
     """Without the limits that have no sensors."""
     merged = {limit: union(*(part.get(limit, []) for part in parts)) for limit in LIMIT_NAMES}
     return {limit: sensors for limit, sensors in merged.items() if sensors}
+
+
+def _renewed(old: ByLimit, new: ByLimit, sensors: Ranges) -> ByLimit:
+    """As `new` for these sensors, and as `old` for the others."""
+    return _merged(
+        {limit: without(own, sensors) for limit, own in old.items()},
+        {limit: common(own, sensors) for limit, own in new.items()},
+    )
 
 
 def _less(these: ByLimit, those: ByLimit) -> ByLimit:

@@ -93,7 +93,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         """`round` is the last, and `revision` the latest. A verdict under an earlier one releases none."""
         listed, rule, news = _listed(decision), delays(site), OutlierNews([], [], [], [], {})
         unsettled = set() if at.late or decision.status == "refused" else self.letters.take(decision, site)
-        new = {*members(at.news(ranges(listed), "judged"))}
+        new = {*members(self.tracks.unseen(at.news(ranges(listed), "judged"), at))}
         new |= {s for s in listed.keys() - new if listed[s].certain and self.tracks.doubts(s, at.instant)}
         present = [(s, s + 1, Presence(PRESENT if listed[s].certain else DOUBTFUL)) for s in sorted(new)]
         overruled = {*members(self.tracks.take(present, ranges(listed), at, rule))}
@@ -372,6 +372,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
         if not values:
             return
         suspects = {*listed, *members(self.tracks.counting())} - overruled
+        for sensor in members(common(ranges(listed.keys() & self.cases.keys() & values.keys()), at.rivals)):
+            self.cases[sensor].latest = StoredSample(values[sensor].value, round, site.revision, time_ms)
         for sensor in [*members(at.fresh(ranges(values))), *overruled & values.keys()] if at.late else values:
             sample = StoredSample(values[sensor].value, round, site.revision, time_ms)
             if case := self.cases.get(sensor):

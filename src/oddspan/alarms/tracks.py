@@ -11,19 +11,30 @@ was absent. It is read in the order of the instants:
 4. An absence overrules a presence that was `DOUBTFUL`.
 
 Sensors with equal tracks share a stretch, and a sound one has none. A track that no verdict can change any
-more is dropped. Any other rests until one does.
+more is dropped, but for the instants of its spells. Any other rests until one does.
 """
 
 from bisect import bisect, bisect_left
 from collections.abc import Iterator
 from functools import lru_cache
-from itertools import pairwise
 from typing import Final, NamedTuple
 
 from msgspec import Struct, field
 
 from oddspan.alarms.chronology import Aspect, Placement
-from oddspan.alarms.stretches import common, joined, marked, overlay, put_in, sensors_of, take_out, value_at
+from oddspan.alarms.stretches import (
+    common,
+    is_among,
+    joined,
+    marked,
+    overlay,
+    put_in,
+    sensors_of,
+    take_out,
+    union,
+    value_at,
+    without,
+)
 from oddspan.log.decision import Ranges
 
 ABSENCES_TO_FORGET: Final = 2
@@ -148,6 +159,16 @@ class Tracks(Struct, omit_defaults=True):
     on: int = 1
     off: int = 1
     """The delays at the last verdict."""
+    spent: list[tuple[int, int, Ranges]] = field(default_factory=list)
+    """The instants of the presences that have made spells, where those may have left their tracks."""
+
+    def unseen(self, sensors: Ranges, at: Placement) -> Ranges:
+        """Without those whose presence it has had already, which the chronology may have forgotten."""
+        if not (at.late and sensors):
+            return sensors
+        had = [(a, b) for a, b, track in (*self.awake, *self.resting) if value_at(at.instant, track.runs)]
+        had += [(a, b) for a, b, instants in self.spent if is_among(at.instant, instants)]
+        return without(sensors, without(union(had), at.rivals))
 
     def take(
         self, present: list[tuple[int, int, Presence]], listed: Ranges, at: Placement, rule: Delays
@@ -236,6 +257,7 @@ class Tracks(Struct, omit_defaults=True):
         """Forgets their told spells, so that only further presences count. With `lasting`, only the last."""
         self._wake([] if lasting else sensors)
         for start, stop, track in take_out(self.awake, sensors):
+            self._spend(start, stop, track)
             told = [
                 s
                 for s in _tally(track, self.on, self.off).spells
@@ -274,17 +296,26 @@ class Tracks(Struct, omit_defaults=True):
                 or runs[-1][2] != ABSENT
                 or not all(spell.told for spell in tally.spells)
             ):
-                awake.append((start, stop, _shortened(track, (start, stop), at, rule)))
+                awake.append((start, stop, shorter := _shortened(track, (start, stop), at, rule)))
+                if shorter is not track:
+                    self._spend(start, stop, track)
             elif _may_change(runs[(last := _last_part(runs, rule.reach)) :], (start, stop), at, rule):
                 (awake if tally.quiet < rule.reach else resting).append((start, stop, track))
-            elif last:
-                resting.append((start, stop, SensorTrack(runs[:last], track.pace)))
+            else:
+                self._spend(start, stop, track)
+                resting += [(start, stop, SensorTrack(runs[:last], track.pace))] * bool(last)
         self.awake = joined(awake)
         put_in(self.resting, resting)
         if not at.late and not at.instant % _SWEEP_INSTANTS:
-            self.resting = [
-                each for each in self.resting if each[2].runs[-1][1] > at.instant - _RESTING_INSTANTS
-            ]
+            oldest = at.instant - _RESTING_INSTANTS
+            self.resting = [each for each in self.resting if each[2].runs[-1][1] > oldest]
+            self.spent = [each for each in self.spent if each[2][-1][1] > oldest]
+
+    def _spend(self, start: int, stop: int, track: SensorTrack) -> None:
+        spells = _tally(track, self.on, self.off).spells
+        if own := [(a, b) for a, b, level in track.runs if level and any(each.has(a) for each in spells)]:
+            cut = overlay([(start, stop, True)], take_out(self.spent, [(start, stop)]))
+            put_in(self.spent, [(a, b, union(old or [], own)[-_MOST_RUNS:]) for a, b, _, old in cut])
 
     def _tallies(self) -> Iterator[tuple[int, int, TrackCount]]:
         return ((start, stop, _tally(track, self.on, self.off)) for start, stop, track in self.awake)
@@ -316,22 +347,26 @@ def _last_part(runs: tuple[_Run, ...], reach: int) -> int:
 
 def _may_change(runs: tuple[_Run, ...], sensors: tuple[int, int], at: Placement, rule: Delays) -> bool:
     """Whether a late verdict could still complete, split or disprove a spell."""
-    present = [run for run in runs if run[2] != ABSENT]
-    is_told = any(level & _TOLD for _, _, level in present)
+    if not (present := [run for run in runs if run[2] != ABSENT]):
+        return False
+    is_told, first, stop = any(level & _TOLD for _, _, level in present), runs[0][0], runs[-1][1]
     if is_told and rule.aspect == "judged" and any(level & ~_TOLD == DOUBTFUL for _, _, level in present):
         return True
-    if present and rule.awaited and common([(runs[0][0], runs[-1][1])], at.chronology.rivalled):
+    if rule.awaited and common([(first, stop)], at.chronology.rivalled):
         return True
-    if rule.awaited is None:
-        gaps = sum(later[0] - earlier[1] for earlier, later in pairwise(runs))
+    if rule.awaited:
+        first -= rule.reach + rule.on
+        gaps = at.chronology.gaps(sensors, first, stop, rule.awaited)
     else:
-        gaps = at.chronology.gaps(sensors, runs[0][0] - rule.reach, runs[-1][1], rule.awaited)
-    if not (present and gaps):
-        return False
-    # Single lacking readings are too common to keep for the sake of later ones.
-    quiet = sum(b - a for a, b, _ in runs if a >= present[-1][1])
-    may_go_on = rule.awaited == rule.aspect and quiet < rule.reach
-    return is_told or may_go_on or gaps + sum(b - a for a, b, _ in present) >= rule.on
+        gaps = without([(first, stop)], sensors_of(runs))
+    if is_told or not gaps:
+        return bool(gaps)
+    # At worst, the condition was present wherever it is unknown.
+    cut = overlay([(first, stop, ABSENT)], marked(union(gaps, sensors_of(present)), PRESENT))
+    worst = _tally(SensorTrack(tuple((a, b, level or ABSENT) for a, b, _, level in cut)), *rule[:2])
+    return bool(
+        worst.score or any(spell.stop is None or spell.stop > present[0][0] for spell in worst.spells)
+    )
 
 
 def _told(old: int | None, new: int) -> int:

@@ -184,6 +184,9 @@ def at_the_end(
             case.listing = listings.latest.get(reading.sensor)
             case.still_listed = reading.sensor in listings.lasting
         elif case.worst.kind == "limit":
+            # Only the alarm knows whether a second record came after those that bear later times.
+            for place in roster.within(alarm.beyond_now.sensors.ranges) if alarm and alarm.beyond_now else ():
+                beyond.setdefault(place.name, Overshoot(case.latest.channel or "", inf))
             _take_beyond(case, active, beyond, listings, roster)
         else:
             case.wanting = _wanting(case.since, alarm, last_heard, roster)
