@@ -39,6 +39,31 @@ def test_hosts_that_are_far_behind_or_above_real_time_keep_the_whole_round(tmp_p
     assert decided_at_s(tmp_path, lag_s, speed) == pytest.approx(29.4 + lag_s)
 
 
+def saved_at_s(folder, saving_s):
+    """How far into it each round is saved, if all stay in doubt and their verdicts take so long to save."""
+    stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
+    desk = Desk(Cluster("", stations, Hosts(("sim:3",)), speed=1), random_site(folder, "star", 8, rounds=20))
+    desk.lead(3, 0)
+    saved_s = []
+    for slot in range(300, 3000 * len(saving_s), 10):
+        told = [Answer(0, slot // 3000, 300, [], [], [], [], [], 1, 200)] * (slot % 3000 == 300)
+        desk.receive(0, HostToStation(slot, told=told, pace=slot), now_s := slot / 100)
+        desk.era = desk.era._replace(saved=sum(each <= now_s for each in saved_s))
+        saved_s += [now_s + saving_s[each.round] for each in desk.drain(now_s)[1]]
+    assert len(saved_s) == len(saving_s)
+    return [each - 30 * number for number, each in enumerate(saved_s)]
+
+
+@pytest.mark.parametrize("saving_s", [0.7, 1.2, 1.9])
+def test_a_station_that_is_slow_to_save_ends_its_rounds_with_a_second_to_spare(tmp_path, saving_s):
+    assert all(27 < each < 29 for each in saved_at_s(tmp_path, [saving_s] * 6)[2:])
+
+
+def test_one_slow_save_cuts_no_repair_short_and_two_do_so_only_for_a_while(tmp_path):
+    assert saved_at_s(tmp_path / "one", [0.1, 9, 0.1, 0.1])[2:] == pytest.approx([29.5] * 2)
+    assert saved_at_s(tmp_path / "two", [9, 9] + [0.1] * 10)[2:] == pytest.approx([27.1] * 9 + [29.5])
+
+
 @known_issue("the meshes' repairs may take 98% of a round, and the last call waits for them")
 def test_a_round_in_doubt_leaves_a_busy_station_over_a_second_to_serve_it(tmp_path):
     left_s = 30 - decided_at_s(tmp_path, 0)

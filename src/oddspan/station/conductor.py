@@ -43,7 +43,7 @@ FIRST_ANSWER: Final = 0.6
 GRACE: Final = 0.05
 """The part of a round by which a gateway may be later than expected."""
 LAST_CALL: Final = 0.98
-"""Once there are Answers in hand, the rest of the round is left for saving the verdict."""
+"""Once there are Answers in hand, at least the rest of the round is left for saving the verdict."""
 REFUSAL_CALL: Final = 0.9
 """With no gateway up, a round is refused this early, so that even a failover leaves the refusal on time.
 
@@ -129,6 +129,8 @@ class Conductor:
         self._capacity_uc = settings.capacity_uc
         judging_slots = min(JUDGING_SLOTS * (gateways - 1), MOST_JUDGING * settings.round_slots)
         self._judging_slots = 0 if lockstep else int(judging_slots)
+        self.slack_slots = 0
+        """What this station has lately needed after a last call."""
         self._roster = GatewayRosters(channel_of, home, gateways, len(channels))
         self._neighbours = neighbours or (lambda gateway: [gateway - 1, gateway + 1])
         self._strategy = CLASSIC if settings.protocol == "classic" else DETECTOR
@@ -308,7 +310,8 @@ class Conductor:
     @property
     def last_call(self) -> int:
         """The slot after which a paced round waits only for a first Answer from a gateway that is up."""
-        return self._due - round((1 - LAST_CALL) * self._round_slots)
+        usual = self._due - round((1 - LAST_CALL) * self._round_slots)
+        return max(min(usual, self._end - self.slack_slots), self.refusal_call)
 
     def _ready(self) -> bool:
         """Whether the wait is over. Gateways past their cut-offs are given up here."""

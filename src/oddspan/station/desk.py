@@ -27,6 +27,7 @@ from oddspan.station.intake import Intake
 from oddspan.station.pacing import Pacer
 from oddspan.station.peers import Era, Peers
 from oddspan.station.setup import settings_for
+from oddspan.station.slack import Slack
 from oddspan.station.succession import Succession
 from oddspan.station.turns import Turns
 
@@ -63,6 +64,9 @@ class Desk:
         self._turns = (
             Turns(conductor, history.site.gateways, settings.round_slots) if cluster.lockstep else None
         )
+        self._slack = Slack()
+        self._slack_slots_per_s = 0 if cluster.speed > 1 else slots_per_s
+        """Above real time the hosts wait for the station, so no wall clock sets a deadline."""
         self._replied_s: dict[int, float] = {}
         self._due_on: int | None = None
         """The running clock in whose ticks revisions are due."""
@@ -249,6 +253,8 @@ class Desk:
         self.config.heed(self.era)
         self._pacer.mind_deadline(now_s)
         words, decisions = self.clock.drain(self.era, now_s)
+        self._slack.follow(self.era.saved, bool(decisions), now_s)
+        self._conductor.leave_slack(round(self._slack.needed_s * self._slack_slots_per_s))
         if decisions and self.first_new == ENDLESS_ROUNDS:
             first = self.clock.expected if self._cluster.gateways else decisions[0].round
             self.first_new = max(self._missed, first)

@@ -130,6 +130,9 @@ class Succession:
     def last_call(self) -> int:
         return self._conductor.last_call
 
+    def leave_slack(self, slots: int) -> None:
+        self._conductor.slack_slots = slots
+
     def instruct(self, words: list[Word]) -> list[Word]:
         """Adds to each Finish whose meshes to serve, and which histories to fetch. It can take seconds."""
         return self.courier.instruct(self.deputies.instruct(words, self._site, self._up))
@@ -169,8 +172,9 @@ class Succession:
 
     def _hand_over(self, revision: int, number: int) -> None:
         before = self._conductor.watcher if revision > self._site.revision else None
-        self._site = self._history.sites[revision]
+        self._site, slack_slots = self._history.sites[revision], self._conductor.slack_slots
         self._conductor = conductor_for(self._site, self._settings, self._lockstep)
+        self.leave_slack(slack_slots)
         if before and self._conductor.watcher:
             self._conductor.watcher.succeed(before)
         self._conductor.lead(self._lead, number)
