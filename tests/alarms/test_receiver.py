@@ -11,6 +11,7 @@ from threading import Thread
 import httpx
 import pytest
 
+from harness.web import pagers
 from harness.web.fake import served
 from harness.web.helpers import eventually, get, self_signed, small_site
 from harness.web.receiver import changes, receiving
@@ -18,6 +19,8 @@ from oddspan.alerting import webhook
 from oddspan.alerting.receiver import LONGEST_WAIT_S, Receiver, Undelivered
 from oddspan.net.outbound import route_to
 from oddspan.results import Results
+
+pager, impatient = pagers.pager, pagers.impatient
 
 
 @pytest.fixture
@@ -85,6 +88,18 @@ def test_a_receiver_and_a_station_on_loopback_are_reached_whatever_the_environme
             eventually(lambda: hook.accepted or proxy.accepted)
             assert len(list(Results(cluster.urls[0]).rounds())) == 3
     assert (changes(hook.accepted), proxy.accepted) == ([("raised", "outlier-4-2", 2, False)], [])
+
+
+def test_a_leader_that_cannot_tell_that_rounds_have_stopped_gives_way(
+    tmp_path, pager, impatient, monkeypatch
+):
+    monkeypatch.setattr("oddspan.alerting.stalls.FAILING_S", 0)
+    pager.line.cut = True
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.backends[0].stalls = {"rounds": "no running host"}
+        eventually(lambda: not cluster.backends[0].fit)
+        pager.line.cut = False
+        eventually(lambda: cluster.backends[0].fit and pager.calling() == {"a"})
 
 
 def test_missing_certificates_are_logged_and_cost_the_lead_but_not_the_alarms(

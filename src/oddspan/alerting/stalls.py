@@ -55,8 +55,14 @@ class Stalls:
             # Another leader would fare no better with a receiver that asks for a pause, or that chooses.
             if self._webhook and (self._webhook.paused or self._webhook.bypassing):
                 stalls.pop("webhook", None)
-            self._backend.set_fit(not stalls)
+            self._backend.set_fit(not (stalls or self._hides_standstill))
             await asyncio.sleep(StatusWatch.TICK_S)
+
+    @property
+    def _hides_standstill(self) -> bool:
+        """Only a leader tells that rounds have stopped, so it should be one that reaches an Alertmanager."""
+        is_mute = bool(self._alertmanagers) and all(each.stall for each in self._alertmanagers)
+        return is_mute and "rounds" in self._watch.status.stalls
 
     def _follow(self, webhook: Webhook, now_s: float) -> None:
         (deliveries, failures), self._counts = self._counts, (webhook.deliveries, webhook.failures)
