@@ -4,7 +4,14 @@
 
 **Cause.** A gateway that repairs its mesh may answer until 98% of the round, and the station waits for that. So 0.6 s remain to judge, save and serve the verdict.
 
-**Attempts that failed.** Each broke a fault test. The first two gave the station 1.5 s. The others moved the meshes' deadline.
+**Fixed for a station that stays slow.** Each station times its saves. It leaves three times the second longest of its last ten, up to a tenth of the round, if that is more than 2%. A station that saves within 0.2 s changes nothing.
+Three real stations whose syncs each took 0.25 s had a gateway that was always mending. Version 0.4.0 served every round after 30.2 to 30.4 s. Now the first two are that late, and the others come after 28.5 to 28.7 s.
+
+**Cost.** At such a station, a repair has up to 2.4 s less.
+
+**What stays open.** The first two rounds after a station turns slow have only 0.6 s.
+
+**Attempts that failed** to give every round more. Each broke a fault test. The first two gave the station 1.5 s. The others moved the meshes' deadline.
 
 | attempt | what broke |
 |---|---|
@@ -15,4 +22,5 @@
 
 **Left to try.** The deadline also decides which passes fit and how the trunk is planned. The timetable would have to find the time elsewhere, and the cost in coverage and battery life must be measured.
 
-**Test.** `test_a_round_in_doubt_leaves_a_busy_station_over_a_second_to_serve_it` is expected to fail.
+**Tests.** `test_a_station_that_is_slow_to_save_ends_its_rounds_with_a_second_to_spare` passes.
+`test_a_round_in_doubt_leaves_a_busy_station_over_a_second_to_serve_it` is expected to fail.
