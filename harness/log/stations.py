@@ -125,8 +125,8 @@ class Stations:
         """It may be saved from now on. Of a refusal that withholds a verdict, only that verdict may."""
         self._decided.add(_unlabelled(decision.opened() if decision.withheld else decision))
 
-    def submit(self, name, note_id, body=b"note"):
-        return self.machines[name].replica_node.submit(note_id, body)
+    def submit(self, name, note_id, body=b"note", bar=None):
+        return self.machines[name].replica_node.submit(note_id, body, bar)
 
     def decisions(self):
         return [Decision.decode(entry.body) for entry in self.rounds]

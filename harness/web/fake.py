@@ -43,6 +43,7 @@ from oddspan.log.decision import (
     time_of,
 )
 from oddspan.log.late import is_late, late_body, late_id, verdict_digest
+from oddspan.log.notes import Barred
 from oddspan.log.record import LogHead
 from oddspan.log.revisions import notes_of
 from oddspan.log.values import Value, encode_values
@@ -225,10 +226,10 @@ class FakeBackend:
     def history(self):
         return self.log.history
 
-    async def revise(self, files, base, comment, operator=""):
-        while not self.status().saving:
-            await asyncio.sleep(0.01)
+    async def revise(self, files, base, comment, operator="", bar=None):
+        await self.await_pair()
         with self.log._lock:
+            self._heed(bar)
             if base != self.site.revision:
                 raise Conflict(f"someone else has saved revision {base + 1}")
             if not self.log.history.draft(files).changes:
@@ -299,14 +300,16 @@ class FakeBackend:
     def was_replaced(self):
         return self.replaced
 
-    async def submit(self, note):
+    async def submit(self, note, bar=None):
+        await self.await_pair()
+        self._heed(bar)
         await (self.submit_action if decoded(_ACTION, note) else self._save)(note)
 
-    async def submit_as(self, note_id, note):
-        while not self.status().saving:
-            await asyncio.sleep(0.01)
+    async def submit_as(self, note_id, note, bar=None):
+        await self.await_pair()
         with self.log._lock:
             if self.note(note_id) is None:
+                self._heed(bar)
                 self.log.save_note(note, note_id)
 
     async def submit_action(self, note):
@@ -314,9 +317,17 @@ class FakeBackend:
         await self._save(note)
 
     async def _save(self, note):
+        await self.await_pair()
+        self.log.save_note(note)
+
+    async def await_pair(self):
+        """A test may replace this, to hold up all that the station submits."""
         while not self.status().saving:
             await asyncio.sleep(0.01)
-        self.log.save_note(note)
+
+    def _heed(self, bar):
+        if bar and self.note(bar):
+            raise Barred
 
     async def most_saved(self):
         while self.frozen:

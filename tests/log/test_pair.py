@@ -15,6 +15,7 @@ from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision, refused
 from oddspan.log.late import is_late
 from oddspan.log.messages import CHUNK_RECORDS, MESSAGE_BYTES, Chunk, Message
+from oddspan.log.notes import Barred
 from oddspan.log.numbering import NOBODY_DECIDED
 from oddspan.log.record import MAX_NOTE_BYTES, Identity, LogHead
 from oddspan.net.transport import SILENT_BEATS
@@ -604,6 +605,36 @@ def test_a_note_is_saved_once_from_any_station_and_knows_its_place():
     assert settles(stations, rounds)
     assert all(future.done() for future in futures)
     assert [(note.id, note.body, note.rounds_before) for note in stations.notes] == [("same", b"body", 4)]
+
+
+@pytest.mark.parametrize("name", "abc")
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_a_note_that_waits_at_a_paused_station_is_not_saved_after_its_bar(name, cancelled):
+    stations, rounds = saving()
+    late = stations.submit(name, "action", bar="revocation")
+    stations.submit(name, "other", bar="never saved")
+    stations.cuts = set(permutations("abc", 2))
+    stations.step()
+    stations.cuts, stations.machines[name].paused = set(), True
+    if cancelled:
+        late.cancel()
+    assert stations.run_until(stations.submit(stations.running()[0], "revocation").done, 10, rounds)
+    stations.heal()
+    stations.run(5, rounds)
+    assert [note.id for note in stations.notes] == ["revocation", "other"]
+    assert cancelled or isinstance(late.exception(0), Barred)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_of_a_note_and_its_bar_that_race_the_note_comes_first_or_is_refused(seed):
+    (stations, rounds), rng, futures = saving(), random.Random(seed), {}
+    for note_id, bar in rng.sample([("action", "revocation"), ("revocation", None)], 2):
+        futures[note_id] = stations.submit(rng.choice("abc"), note_id, bar=bar)
+        for _ in range(rng.randrange(3)):
+            stations.step()
+    stations.run(3, rounds)
+    expected = ["revocation"] if futures["action"].exception(0) else ["action", "revocation"]
+    assert [note.id for note in stations.notes] == expected
 
 
 def test_a_note_is_not_confirmed_without_a_pair_and_too_long_a_note_is_refused():

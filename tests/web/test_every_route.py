@@ -1,5 +1,6 @@
 """What holds of every route. The routes come from the station's description, so no new one can escape."""
 
+import asyncio
 import ctypes
 import gc
 import json
@@ -8,6 +9,7 @@ from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
+from functools import partial
 from http.client import HTTPConnection
 
 import pytest
@@ -18,7 +20,7 @@ from harness.web.helpers import bridge, eventually, http, small_site
 from oddspan import Remote
 from oddspan.alarms.findings import Findings
 from oddspan.site.load import load_site
-from oddspan.web import clients, pages, service
+from oddspan.web import access, clients, pages, service
 
 TOKEN = "the-cluster-own-token"
 OF_THIS_STATION = {"/api/status", "/metrics"}
@@ -85,6 +87,17 @@ class Walk:
         """How many notes requests have saved. The stations add their findings by themselves."""
         return sum(note.body[1] != Findings.__struct_config__.tag for note in list(self.cluster.notes))
 
+    def overtake(self, meanwhile):
+        """What station b submits next waits until that has happened, as when b is cut off."""
+        backend = self.cluster.backends[1]
+
+        async def await_pair():
+            if access.admitted.get(None):
+                del backend.await_pair
+                await asyncio.to_thread(meanwhile)
+
+        backend.await_pair = await_pair
+
     def lag(self):
         """Station b gets no more records until it asks the others, and does not know that."""
         backend = self.cluster.backends[1]
@@ -145,6 +158,26 @@ def test_a_lagging_station_saves_nothing_for_a_token_that_another_has_revoked(wa
         walk.revoke("Leaver")
         before = walk.saved()
         assert (walk.ask(path, body, token, 1).status_code, walk.saved()) == (401, before), path
+
+
+def test_a_request_that_its_user_s_revocation_overtakes_saves_nothing(walk):
+    walk.user("Guest")
+    posts = walk.posts | {"/api/users": {"name": "Friend", "role": "administrator"}}
+    for path in posts.keys() - {SAVES_NOTHING}:
+        token, before = walk.user("Leaver"), walk.saved()
+        walk.overtake(lambda: walk.revoke("Leaver"))
+        assert (walk.ask(path, posts[path], token, 1).status_code, walk.saved()) == (401, before + 1), path
+
+
+def test_a_request_that_another_user_s_change_overtakes_is_saved_once(walk):
+    token = walk.user("Stayer")
+    for path, body in walk.posts.items():
+        if path != SAVES_NOTHING:
+            walk.overtake(partial(walk.user, path))
+            before = walk.saved()
+            assert walk.ask(path, body, token, 1).is_success, path
+            assert walk.saved() == before + 2 or path == "/api/revisions", path
+    assert walk.cluster.site.revision == 1
 
 
 @pytest.mark.parametrize("walk", [True], indirect=True)

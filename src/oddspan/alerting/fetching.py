@@ -97,11 +97,11 @@ class Fetching:
         (entry,) = first_rounds(self._backend, range(round, round + 1))
         return Decision.decode(entry.body, explained=False)
 
-    async def save(self, *notes: Request | Pieces) -> None:
+    async def save(self, *notes: Request | Pieces, bar: str | None = None) -> None:
         backend = self._backend
         async with asyncio.timeout(SAVE_TIMEOUT_S):
             await asyncio.gather(
-                *(backend.submit_as(each.id, msgspec.msgpack.encode(each)) for each in notes)
+                *(backend.submit_as(each.id, msgspec.msgpack.encode(each), bar) for each in notes)
             )
         for each in notes:
             if (saved := await asyncio.to_thread(backend.note, each.id)) and (fetch := fetch_in(saved)):

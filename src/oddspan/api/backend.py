@@ -58,10 +58,13 @@ class Backend(Protocol):
     def history(self) -> History:
         """The saved revisions, with that of every round that has been saved or is pending here."""
 
-    async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> SiteRevision:
+    async def revise(
+        self, files: SiteFiles, base: int, comment: str, operator: str = "", bar: str | None = None
+    ) -> SiteRevision:
         """Saves the files as the revision after `base`. The caller cancels this when it has waited enough.
 
         Raises Conflict if there is one already, and UserError if the files are unfit or change nothing.
+        `bar` is as in `submit`.
         """
 
     def status(self) -> Status:
@@ -109,13 +112,13 @@ class Backend(Protocol):
     def was_replaced(self) -> bool:
         """Whether it began on an empty disk or a backup, though it has started before. For any thread."""
 
-    async def submit(self, note: bytes) -> None:
+    async def submit(self, note: bytes, bar: str | None = None) -> None:
         """Appends a note, and returns once it is saved. The caller cancels this when it has waited enough.
 
-        A note that is saved twice does no harm.
+        A note that is saved twice does no harm. Raises Barred if the note with the id `bar` is saved first.
         """
 
-    async def submit_as(self, note_id: str, note: bytes) -> None:
+    async def submit_as(self, note_id: str, note: bytes, bar: str | None = None) -> None:
         """As `submit`, but the log saves an id only once. So the note that it has then may be another's."""
 
     async def most_saved(self) -> int:

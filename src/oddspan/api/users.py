@@ -83,6 +83,11 @@ class Accounts(Struct, frozen=True, array_like=True, tag="users"):
     """The one that made the last change. Version 0.4.0 saved neither field."""
 
     @property
+    def next_id(self) -> str:
+        """Of the note that replaces this list."""
+        return f"{_LIST}{self.changes + 1}"
+
+    @property
     def valid(self) -> list[Account]:
         return [each for each in self.accounts if not (each.user.revoked or each.user.lapsed)]
 
@@ -170,7 +175,7 @@ class Users:
             if (edited := edit(known)) is None:
                 return known, known
             made = Accounts(known.changes + 1, edited, known.last_loss, request)
-            await self._backend.submit_as(f"{_LIST}{made.changes}", msgspec.msgpack.encode(made))
+            await self._backend.submit_as(known.next_id, msgspec.msgpack.encode(made))
             await self._read()
 
     def _in_force(self) -> Accounts:
@@ -198,7 +203,7 @@ class Users:
         if (found := self._list_in(last)).request is None:
             found = self._marked(found, numbers)
         # A backup can bring back lists that were given up, and whose ids are then taken.
-        while min(self._backend.notes_named(f"{_LIST}{found.changes + 1}"), default=last) < last:
+        while min(self._backend.notes_named(found.next_id), default=last) < last:
             found = structs.replace(found, changes=found.changes + 1)
         return found.lapsed() if max(self._backend.notes_named(LOST_NOTE), default=0) > last else found
 

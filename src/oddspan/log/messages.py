@@ -105,6 +105,8 @@ class Heartbeat(Struct, frozen=True, array_like=True, tag="beat"):
     """Of the last rounds in its log and its queue."""
     wanted: Count = 0
     """Its log needs nothing from before this position in the receiver's queue."""
+    bars: dict[str, str] = {}
+    """By the id of one of its `notes`, that of a note after which it must not be saved."""
 
     @property
     def leads(self) -> bool:

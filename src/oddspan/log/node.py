@@ -152,9 +152,12 @@ class ReplicaNode:
         """Whether the station's other parts could do their share of a leader's job."""
         self._fitness.append(fit)
 
-    def submit(self, note_id: str, body: bytes) -> Future[None]:
-        """The future ends once this station has saved a note with this id. A cancelled one may still be."""
-        return self._notes.submit(note_id, body)
+    def submit(self, note_id: str, body: bytes, bar: str | None = None) -> Future[None]:
+        """The future ends once this station has saved a note with this id. A cancelled one may still be.
+
+        It raises Barred if the note with the id `bar` is saved first.
+        """
+        return self._notes.submit(note_id, body, bar)
 
     def most_saved(self) -> Future[int]:
         """No more rounds than this were saved anywhere before the call.
@@ -412,7 +415,7 @@ class ReplicaNode:
         if beat.sighting:
             self._calendar.sight(self._names[peer], beat.sighting)
         for note_id, body in beat.notes:
-            self._notes.add(note_id, body)
+            self._notes.add(note_id, body, beat.bars.get(note_id))
 
     def _write(self, write: Write, now_s: float) -> bool:
         write = self._queue.with_changes(write)
@@ -493,6 +496,7 @@ class ReplicaNode:
             reach=election.reach,
             lag_s=self._lag_s,
             notes=self._notes.first,
+            bars=self._notes.bars,
             fit=election.fit,
             sound=self._repair.transfer.fault is None,
             sighting=self._calendar.own,

@@ -95,8 +95,10 @@ class StationBackend:
     def history(self) -> History:
         return self._pair.revisions.history()
 
-    async def revise(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> SiteRevision:
-        saved = await asyncio.to_thread(self._pair.revisions.propose, files, base, comment, operator)
+    async def revise(
+        self, files: SiteFiles, base: int, comment: str, operator: str = "", bar: str | None = None
+    ) -> SiteRevision:
+        saved = await asyncio.to_thread(self._pair.revisions.propose, files, base, comment, operator, bar)
         self._pair.wake()
         return await asyncio.wrap_future(saved)
 
@@ -199,11 +201,11 @@ class StationBackend:
         status = self._replica_node.status
         return status.renewed and len(self.notes_named(f"{OPENING}{status.name}-")) > 1
 
-    async def submit(self, note: bytes) -> None:
-        await self.submit_as(hashlib.sha256(note).hexdigest(), note)
+    async def submit(self, note: bytes, bar: str | None = None) -> None:
+        await self.submit_as(hashlib.sha256(note).hexdigest(), note, bar)
 
-    async def submit_as(self, note_id: str, note: bytes) -> None:
-        saved = self._replica_node.submit(note_id, note)
+    async def submit_as(self, note_id: str, note: bytes, bar: str | None = None) -> None:
+        saved = self._replica_node.submit(note_id, note, bar)
         self._pair.wake()
         await asyncio.wrap_future(saved)
 

@@ -56,10 +56,13 @@ class Revisions:
                 self._notes = notes
             return self.known
 
-    def propose(self, files: SiteFiles, base: int, comment: str, operator: str = "") -> Future[SiteRevision]:
+    def propose(
+        self, files: SiteFiles, base: int, comment: str, operator: str = "", bar: str | None = None
+    ) -> Future[SiteRevision]:
         """Save these files as the revision after `base`. One whose future is cancelled may still be saved.
 
         Raises UserError if they are unfit or change nothing. Conflict comes at once or from the future.
+        The future raises Barred if the note with the id `bar` is saved first.
         """
         history = self.history()
         if base >= self.saved:
@@ -70,7 +73,7 @@ class Revisions:
         revision = structs.replace(history.draft(files, comment), operator=operator)
         if not revision.changes:
             raise UserError(f"nothing differs from revision {base}")
-        return self._save(_dated(revision))
+        return self._save(_dated(revision), bar)
 
     def tend(self, horizon: int, folder_as: int | None = None) -> History | None:
         """Propose what is due, and return the history if rounds may be judged under it.
@@ -121,19 +124,23 @@ class Revisions:
         if (cluster := self._cluster) and not (cluster.gateways or follows_revisions(cluster.protocol)):
             raise UserError(f"this cluster plays the protocol {cluster.protocol}, which follows no revisions")
 
-    def _save(self, revision: SiteRevision) -> Future[SiteRevision]:
+    def _save(self, revision: SiteRevision, bar: str | None = None) -> Future[SiteRevision]:
         outcome: Future[SiteRevision] = Future()
         notes = notes_of(revision)
 
         def submit(index: int) -> None:
-            step = self._node.submit(*notes[index])
+            step = self._node.submit(*notes[index], bar)
             outcome.add_done_callback(lambda _: step.cancel())
-            step.add_done_callback(lambda _: None if step.cancelled() else proceed(index + 1))
+            step.add_done_callback(
+                lambda _: None if step.cancelled() else proceed(index + 1, step.exception())
+            )
 
-        def proceed(index: int) -> None:
-            if index < len(notes):
+        def proceed(index: int, error: BaseException | None) -> None:
+            if index < len(notes) and not error:
                 return submit(index)
             with suppress(InvalidStateError):
+                if error:
+                    return outcome.set_exception(error)
                 try:
                     saved = next(read_revisions(self._node.reader, revision.number))
                 except (StoreError, StopIteration):

@@ -29,6 +29,8 @@ class Admitted(NamedTuple):
     token: str
     needed: Role
     has_users: bool
+    bar: str
+    """The id of the next change of users. What it saves must come before that in the log."""
 
     def signature(self, claimed: str) -> str:
         """Once there are users, the holder of the cluster's token cannot pass for one of them."""
@@ -93,7 +95,7 @@ def _judged(station: WebService, token: str, needed: Role, known: Accounts) -> A
     else:
         caller = Caller(None, "viewer" if has_users or needed == "viewer" else "administrator")
     if ROLES.index(caller.role) >= ROLES.index(needed):
-        return Admitted(caller, token, needed, has_users)
+        return Admitted(caller, token, needed, has_users, known.next_id)
     if caller.name is None:
         raise HTTPException(401, "this cluster has users, so this needs a token", _CHALLENGE)
     raise HTTPException(403, f"this needs an {needed}, and {caller.name} is only {_a(caller.role)}")

@@ -4,9 +4,9 @@ import asyncio
 import hashlib
 import math
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
-from typing import Annotated, Any, Final
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Annotated, Any, Final, TypeVar
 
 from fastapi import Header, HTTPException
 from msgspec import structs
@@ -15,8 +15,11 @@ from pydantic import BaseModel, ConfigDict, Field, field_validator
 from oddspan.alarms.notes import Act, Action, ActionStamp, Pin, as_asked, decode_note, encode_note
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Problem
+from oddspan.log.notes import Barred
 from oddspan.web.access import Admitted, admitted, confirm
 from oddspan.web.service import WebService, catch_up_or_mark
+
+T = TypeVar("T")
 
 SAVE_TIMEOUT_S: Final = 10.0
 UNKNOWN: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "No such name"}}
@@ -49,16 +52,23 @@ def nonce_for(key: str | None) -> bytes:
     return hashlib.sha256(key.encode()).digest()[:_NONCE_BYTES] if key else secrets.token_bytes(_NONCE_BYTES)
 
 
-@asynccontextmanager
-async def saving(station: WebService, within_s: float | None = None) -> AsyncIterator[Admitted]:
-    """Every route saves inside this, at once, and signs with the caller that it gives."""
+async def saving(
+    station: WebService, save: Callable[[Admitted], Awaitable[T]], within_s: float | None = None
+) -> T:
+    """Every route saves through this. `save` signs with the caller that it gets, and passes on its `bar`.
+
+    If the users change before that is saved, the caller is checked again.
+    """
     # No station can know what became of an earlier try, which a paused one may still hold.
     if not station.watch.timed_status().saving:
         raise Unavailable("the cluster is not saving; if this was sent before, it may still be saved")
     caller = await confirm(station)
     try:
         async with asyncio.timeout(within_s or SAVE_TIMEOUT_S):
-            yield caller
+            while True:
+                with suppress(Barred):
+                    return await save(caller)
+                caller = await confirm(station)
     except TimeoutError:
         raise Unavailable("this was not saved in time; it may still be") from None
 
@@ -121,13 +131,16 @@ def _stamp(station: WebService, last_round: int | None) -> ActionStamp:
 
 async def _save(station: WebService, note: Action) -> tuple[bytes, str | None]:
     """Returns what the index has of the first note that was saved with its nonce."""
-    async with saving(station) as caller:
+
+    async def save(caller: Admitted) -> tuple[bytes, str | None]:
         signed = structs.replace(note, operator=caller.signature(note.operator))
-        await station.backend.submit(encode_note(signed))
+        await station.backend.submit(encode_note(signed), caller.bar)
         # The station's status may trail its answer, and the operator must see the action in the list.
         while not (saved := await _outcome(station, note)):
             await station.watch.next_round_or_tick()
-    return saved
+        return saved
+
+    return await saving(station, save)
 
 
 async def _outcome(station: WebService, note: Action) -> tuple[bytes, str | None] | None:

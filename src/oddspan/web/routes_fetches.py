@@ -17,6 +17,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Request, histories_of, snapshot_id
 from oddspan.mesh.recorded import recent_rounds
 from oddspan.site.model import Site
+from oddspan.web.access import Admitted
 from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, saving, sensor_number
 from oddspan.web.service import Station, WebService, answer, catch_up_or_mark
 from oddspan.web.turns import in_turn
@@ -74,6 +75,10 @@ async def _ask(
         decision = fetching.decision(round)
         return make(decision, backend.history().sites[decision.revision], newest)
 
+    async def save(caller: Admitted) -> None:
+        signed = structs.replace(request, operator=caller.signature(wish.operator), comment=wish.comment)
+        await fetching.save(signed, bar=caller.bar)
+
     await catch_up_or_mark(station)  # For a repeat, whose answer has what was fetched since.
     async with fetching.turn:
         await fetching.catch_up()
@@ -86,9 +91,7 @@ async def _ask(
             )
         if backend.recorded and (spent := fetching.fetches.spent(kind, OPERATOR, newest, backend.site)):
             raise HTTPException(409, f"to spare the batteries, operators may ask for only {spent}")
-        async with saving(station) as caller:
-            operator = caller.signature(wish.operator)
-            await fetching.save(structs.replace(request, operator=operator, comment=wish.comment))
+        await saving(station, save)
     return request
 
 

@@ -10,7 +10,7 @@ from oddspan.api.backend import Conflict
 from oddspan.api.models import Preview, Problem, Revision
 from oddspan.site.files import FileName, SiteFiles
 from oddspan.site.history import History
-from oddspan.web.access import admitted, confirm
+from oddspan.web.access import Admitted, admitted, confirm
 from oddspan.web.actions import UNKNOWN, Signed, saving
 from oddspan.web.service import Station, WebService, answer
 
@@ -78,13 +78,14 @@ async def revise(station: Station, request: Proposal) -> Response:
             for each in after[:1]
         )
 
+    async def save(caller: Admitted) -> None:
+        operator = caller.signature(request.operator)
+        await station.backend.revise(request.site_files, request.base, request.comment, operator, caller.bar)
+
     if not await repeated():
         await station.previews.check(await _history(station), request.site_files)
         try:
-            async with saving(station, SAVE_TIMEOUT_S) as caller:
-                await station.backend.revise(
-                    request.site_files, request.base, request.comment, caller.signature(request.operator)
-                )
+            await saving(station, save, SAVE_TIMEOUT_S)
         except Conflict as error:
             if not await repeated():
                 raise HTTPException(409, f"nothing was saved, because {error}") from None

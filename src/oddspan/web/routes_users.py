@@ -130,8 +130,8 @@ async def _change(
     station: WebService, request: UsersRequest, edit: Callable[[Accounts], tuple[Account, ...] | None]
 ) -> tuple[Accounts, Accounts]:
     """The caller must have the right in the very list that is changed."""
-    async with saving(station):
-        then, now = await station.users.change(request, partial(confirmed_by, station), edit)
+    allow = partial(confirmed_by, station)
+    then, now = await saving(station, lambda _: station.users.change(request, allow, edit))
     if then.request and then.request.nonce == request.nonce and then.request != request:
         raise HTTPException(422, KEY_IS_TAKEN)
     return then, now
