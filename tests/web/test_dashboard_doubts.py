@@ -125,3 +125,15 @@ def test_an_alarm_for_absent_sensors_says_how_many_still_are(cluster, visit):
     expect(alarms(page, "new").locator(".name")).to_have_text(["S5", "S22", "S23"])
     cluster.save()
     expect(title).to_have_text("15 sensors back after being unreached")
+
+
+def test_sensors_that_record_less_often_are_no_warning_until_they_are_overdue(cluster, visit):
+    slow = ", ".join(f"S{each} = 60" for each in range(2, SENSORS))
+    cluster.edit(toml={"[channels": f"[readings]\ndue_seconds = {{{slow}}}\n[channels"})
+    cluster.save()
+    cluster.save(no_reading=[(2, SENSORS)], too_few=[0])
+    page = visit(cluster.urls[0])
+    expect(page.locator("#banners")).to_contain_text("38 sensors are not due in every round")
+    expect(page.locator("#banners .warning, #summary .warning")).to_have_count(0)
+    cluster.save(no_reading=[(2, SENSORS)], too_few=[0], times=30)
+    expect(page.locator("#banners .warning")).to_contain_text("Too few readings to judge strain")

@@ -11,6 +11,7 @@ from harness.web.dashboard import alarms, send_note, served
 from harness.web.fake import decide_exactly
 from harness.web.helpers import small_site
 from oddspan.log.values import Value
+from oddspan.site.load import load_site
 
 cluster = pytest.fixture(dashboard.one_station, name="cluster")
 
@@ -127,3 +128,31 @@ def test_a_limit_alarm_names_its_limit_and_furthest_sensor_and_can_be_reset(tmp_
         expect(page.locator("#history")).to_contain_text("Limit alarm raised in round 2")
         send_note(page, "Reset 2 sensors that had been beyond a limit of cables", "A convoy")
         expect(alarms(page, "new")).to_have_count(0)
+
+
+def test_a_marked_alarm_is_not_ticked_though_it_is_the_only_one(cluster, visit):
+    cluster.save(outliers={4: (4000, 100)}, times=3)
+    cluster.save(values=[Value(4, 4001, 1)], times=10)
+    row = review(visit(cluster.urls[0]))
+    expect(row).to_contain_text("Its value has not come back")
+    expect(row.get_by_role("checkbox")).not_to_be_checked()
+
+
+@pytest.mark.parametrize(
+    ("edit", "latest", "mark"),
+    [
+        ({"sensors": with_cells("per_kelvin", S4="0.01")}, 4001, "Its value has not come back"),
+        ({"sensors": with_cells("per_kelvin", S4="10")}, 3000, "Its baseline or unit has changed"),
+        ({"sensors": with_cells("zero", S4="300")}, 3000, "Its baseline or unit has changed"),
+        ({"toml": {"microstrain": "ppm"}}, 4001, "Its baseline or unit has changed"),
+    ],
+)
+def test_a_revision_takes_no_mark_away_and_makes_none_untrue(tmp_path, visit, edit, latest, mark):
+    folder = dashboard.small_site(tmp_path).folder
+    (folder / "temperatures.csv").write_text("round,S4\n0,10\n")
+    with served(load_site(folder), tmp_path) as cluster:
+        cluster.save(values=[Value(4, 3000, 1)])
+        cluster.save(outliers={4: (4000, 100)}, times=3)
+        cluster.edit(**edit)
+        cluster.save(values=[Value(4, latest, 1)], times=10)
+        expect(review(visit(cluster.urls[0])).locator(".not-back")).to_contain_text(mark)

@@ -7,7 +7,9 @@ import pytest
 
 from harness.sites import write_site
 from harness.web.reports import words
+from oddspan import Results
 from oddspan.launch.backtest import backtest
+from oddspan.report.sensitivity import sensitivities
 from oddspan.site.load import load_site
 
 QUERY = {"k": 2, "threshold": 10}
@@ -96,3 +98,46 @@ def test_a_short_period_knows_when_a_slow_sensor_was_last_read(tmp_path, last_re
     channels, toml = {"strain": QUERY, "tilt": QUERY}, "[readings]\ndue_seconds = {tilt = 1500}\n"
     out = backtested(tmp_path, readings, channels, toml, channel_of=np.arange(20) // 10)
     assert f"Availability {available}" in words(out, start=time_of(out, 110))
+
+
+def slow_ones(sensors, pace):
+    return "[readings]\ndue_seconds = {" + ", ".join(f"S{each} = {30 * pace}" for each in sensors) + "}\n"
+
+
+@pytest.mark.parametrize("together", [True, False])
+def test_a_channel_rests_while_too_few_are_due_if_the_others_were_compared(tmp_path, together):
+    readings = np.zeros((100, 21))
+    turns = np.arange(100)[:, None] + np.arange(20) * (not together)
+    readings[:, 1:] = np.where(turns % 20, np.nan, 0)
+    text = words(backtested(tmp_path, readings, toml=slow_ones(range(1, 21), 20)))
+    assert f"Availability {'100%' if together else '0.00%'}" in text
+
+
+def test_a_slow_record_that_falls_into_the_next_round_is_not_missed(tmp_path):
+    readings = np.zeros((60, 20))
+    readings[~np.isin(np.arange(60), [0, 11, 20, 31, 41, 50]), 10:] = np.nan
+    text = words(backtested(tmp_path, readings, toml=slow_ones(range(10, 20), 10)))
+    assert "Availability 100%" in text and "missing at times" not in text
+
+
+def test_no_catch_is_promised_of_an_outlier_outside_the_range(tmp_path):
+    channels = {"strain": {"k": 2, "threshold": 200, "range": [-1000, 1000]}}
+    results = Results(backtested(tmp_path, np.full((5, 20), 900.0), channels))
+    (found,) = sensitivities(results.revisions()[0], results.histograms(range(5)))
+    assert found.rise is None and 200 <= found.fall <= 400
+
+
+@pytest.mark.parametrize(
+    ("high", "last", "said"), [(500, 90, "within the revised limits"), (50, 0, "all back")]
+)
+def test_a_wider_limit_brings_no_sensor_back(tmp_path, high, last, said):
+    readings = np.zeros((30, 8))
+    readings[5:25, 3], readings[25:, 3] = 90, last
+    site = write_site(
+        tmp_path / "site", readings, [(n, 8) for n in range(8)], channels={"strain": {"high": 50}}
+    )
+    (revision := site.folder / "revisions/25").mkdir(parents=True)
+    settings = (site.folder / "site.toml").read_text()
+    (revision / "site.toml").write_text(settings.replace("high = 50", f"range = [-900, 900]\nhigh = {high}"))
+    backtest(load_site(site.folder), tmp_path / "out", 30, lambda _: None)
+    assert said in words(tmp_path / "out")

@@ -211,7 +211,7 @@ class SiteInfo:
     """The site under one `revision`. `stations` gives each station's URL by name.
 
     `interval_seconds` is the site's time from one round to the next. Records that were logged by the hour are
-    played one a round, so it may exceed `round_seconds`.
+    played one a round, so it may exceed `round_seconds`. `slow` is as in its `Revision`.
     """
 
     name: str
@@ -222,6 +222,7 @@ class SiteInfo:
     stations: dict[str, str]
     revision: int = 0
     interval_seconds: float | None = None
+    slow: list[tuple[int, int, int]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -235,6 +236,7 @@ class Revision:
     `channel_sensors` counts the sensors of each channel. It closed the period of learning of those that have
     `learned`, which are given by number. Each of `slow` is a range of sensors and the rounds between their
     due readings. `dead_limits` has the limits that lie outside their channel's range.
+    `value_ranges` has each channel's range less the median of its sensors' zeros.
     """
 
     revision: int
@@ -252,6 +254,7 @@ class Revision:
     learned: list[tuple[int, int]] = field(default_factory=list)
     slow: list[tuple[int, int, int]] = field(default_factory=list)
     dead_limits: dict[str, list[LimitName]] = field(default_factory=dict)
+    value_ranges: dict[str, tuple[float, float]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -39,6 +39,7 @@ class RevisionViews:
             learned=site.learned,
             slow=site.slow,
             dead_limits=site.dead_limits,
+            value_ranges=site.value_ranges,
             operator=revision.operator,
             ended_alarms=None if ended is None else shown,
             ended_count=None if ended is None else len(ended),

@@ -174,6 +174,7 @@ class Views:
             dict(stations),
             site.revision,
             site.interval_s,
+            self.slow,
         )
 
     @cached_property
@@ -213,6 +214,10 @@ class Views:
         return {
             each.channel: [*each.dead_limits] for each in alarming.criteria_of(self._site) if each.dead_limits
         }
+
+    @cached_property
+    def value_ranges(self) -> dict[str, tuple[float, float]]:
+        return alarming.value_ranges(self._site)
 
     @cached_property
     def cannot_alarm(self) -> tuple[str, ...]:

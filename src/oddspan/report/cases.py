@@ -41,6 +41,8 @@ class Case:
     """Of a limit's active alarm, by how many thresholds it is passed at the period's end."""
     unread: Sequence[str] = ()
     """Of a limit's active alarm, the sensors that raised it and gave no reading in the period."""
+    limits_revised: bool = False
+    """Of a limit's active alarm, whether its channel has other limits than when it last rose."""
     resettable: bool | None = None
     """Known only if the period reaches the present."""
 
@@ -212,6 +214,8 @@ def _take_beyond(
     names.sort(key=lambda name: -beyond[name].thresholds)
     case.overshoot = max([beyond.pop(name).thresholds for name in names], default=0)
     case.unread = sorted(name for name in own if not listings.was_read(name))
+    then = case.rises[-1].settings
+    case.limits_revised = bool(then and roster.limits.get(then.name, then.limits) != then.limits)
     case.still_listed, shown = bool(names), names[:_NAMED]
     case.wanting = Group(len(names), shown, [roster.places[name] for name in shown if name in roster.places])
 

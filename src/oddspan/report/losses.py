@@ -45,7 +45,7 @@ class RoundLoss(NamedTuple):
     """The sensors whose reading is due and has not come."""
     covered_share: float
     resting: frozenset[str]
-    """The channels that have no reading, and owe none."""
+    """The channels that owe no reading, or too few to compare while the rest were compared when last due."""
 
 
 class ReportRoster:
@@ -67,6 +67,7 @@ class ReportRoster:
         self.whole = not self.sizes[_UNKNOWN]
         counts = revision.channel_sensors or (Counter(self.channels.values()) if self.whole else None)
         self.criteria = criteria_in(revision, counts)
+        self.limits = {each.name: each.limits for each in revision.channels}
         self.paces = {
             place.name: pace for start, stop, pace in revision.slow for place in self.within([(start, stop)])
         }
@@ -139,6 +140,8 @@ class Losses:
         self._exact = 0
         self._last_read: dict[str, int] = {}
         """By slow sensor, the round of its last reading. Without one, it is the round before its first."""
+        self._compared: set[str] = set()
+        """The slow sensors whose last readings came with enough others."""
         self._due = Counter[str]()
         self._revision = self._credited = 0
         self._blind: dict[int, int] = {}
@@ -151,9 +154,9 @@ class Losses:
     def recall(self, earlier: Round, revision: int) -> None:
         """Before the period, it takes as many rounds as the slowest sensor of its first revision needs."""
         if earlier.status in ("complete", "partial"):
-            self._overdue(earlier, self.roster(revision))
+            self._overdue(earlier, None, self.roster(revision))
 
-    def take(self, round: Round, time_s: float) -> RoundLoss:
+    def take(self, round: Round, following: Round | None, time_s: float) -> RoundLoss:
         if round.revision != self._revision:
             self._credit()
             self._revision = round.revision
@@ -162,7 +165,7 @@ class Losses:
         self.last_heard = self.last_heard if round.status == "refused" else round
         if round.status not in ("complete", "partial"):
             return RoundLoss(0, 0, frozenset())
-        missing, loss = self._overdue(round, roster)
+        missing, loss = self._overdue(round, following, roster)
         self.missing_since_s = {name: self.missing_since_s.get(name, time_s) for name in missing}
         self.missed.update(missing)
         self._exact += 1
@@ -174,20 +177,35 @@ class Losses:
         }
         return loss
 
-    def _overdue(self, round: Round, roster: ReportRoster) -> tuple[tuple[str, ...], RoundLoss]:
-        """A slow sensor's reading is spread over the rounds up to its next, so that all weigh alike."""
+    def _overdue(
+        self, round: Round, following: Round | None, roster: ReportRoster
+    ) -> tuple[tuple[str, ...], RoundLoss]:
+        """A slow sensor's reading is spread over the rounds up to its next, so that all weigh alike.
+
+        It is in time if it falls into the `following` round, as a second of jitter can put it there.
+        """
         lacking, paces = (*round.unreached, *round.no_reading), roster.paces
         unread = paces.keys() & lacking if paces else set()
         self._last_read = {
             name: self._last_read.get(name, round.round - 1) if name in unread else round.round
             for name in paces
         }
-        resting = {name for name in unread if round.round - self._last_read[name] < paces[name]}
+        few = {name for name, verdict in round.channels.items() if verdict.too_few}
+        self._compared &= unread
+        self._compared.update(name for name in paces.keys() - unread if roster.channels[name] not in few)
+        coming = unread.difference(following.unreached, following.no_reading) if following and unread else ()
+        resting = {
+            name for name in unread if round.round - self._last_read[name] < paces[name] + (name in coming)
+        }
         missing = tuple(name for name in lacking if name not in resting)
         due = round.covered + len(lacking) - sum(1 - 1 / pace for pace in paces.values())
         missed = sum(1 / paces.get(name, 1) for name in missing)
         counts = Counter(roster.channels[name] for name in resting)
         idle = frozenset(channel for channel, count in counts.items() if count == roster.sizes[channel])
+        compared = Counter(roster.channels[name] for name in resting & self._compared)
+        idle |= {
+            each for each, count in compared.items() if roster.sizes[each] - count <= roster.criteria[each].k
+        }
         return missing, RoundLoss(len(missing), max(0, 1 - missed / due) if due else 0, idle)
 
     def close(self) -> None:

@@ -1,7 +1,7 @@
 """The smallest changes that each channel would catch, from the histograms of some of the period's rounds."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -34,19 +34,17 @@ def sensitivities(revision: Revision, rounds: Iterable[Histograms]) -> list[Sens
     return [
         _of(
             channel,
-            revision.dead_limits.get(channel.name, ()),
+            revision.value_ranges.get(channel.name, (-np.inf, np.inf)),
             [buckets for each in exact if (buckets := each[channel.name].buckets)],
         )
         for channel in revision.channels
     ]
 
 
-def _of(channel: ChannelInfo, dead: Sequence[str], histograms: list[list[Bucket]]) -> Sensitivity:
+def _of(channel: ChannelInfo, valid: tuple[float, float], histograms: list[list[Bucket]]) -> Sensitivity:
     if not histograms:
         return Sensitivity(channel, False)
-    limits = [
-        (name, value / channel.resolution) for name, value in channel.limits.items() if name not in dead
-    ]
+    limits = [(name, value / channel.resolution) for name, value in channel.limits.items()]
     low = max((steps for name, steps in limits if name.startswith("low")), default=-np.inf)
     high = min((steps for name, steps in limits if name.startswith("high")), default=np.inf)
     changes = []
@@ -58,7 +56,11 @@ def _of(channel: ChannelInfo, dead: Sequence[str], histograms: list[list[Bucket]
             if channel.threshold is not None and len(ordered) > channel.k:
                 threshold = round(channel.threshold / channel.resolution)
                 by_query = least_changes(value, ordered, channel.k, threshold)
-            changes.append([*np.minimum(by_limit, by_query), *by_limit])
+            room = valid[1] / channel.resolution - value, value - valid[0] / channel.resolution
+            by_limit, by_both = (
+                np.where(each > room, np.inf, each) for each in (by_limit, np.minimum(by_limit, by_query))
+            )
+            changes.append([*by_both, *by_limit])
     rise, fall, common_rise, common_fall = (
         None if steps == np.inf else float(f"{steps * channel.resolution:.2g}")
         for steps in np.quantile(changes, 0.5, axis=0, method="higher")

@@ -9,7 +9,7 @@ Starts and ends are places on an `Axis`, as a log's times can go back.
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import chain, groupby, pairwise
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -104,9 +104,9 @@ class Availability:
         period: Margins,
     ) -> "Availability":
         """`losses` is filled on the way."""
-        tallies = []
-        for each in rounds:
-            tallies.append(_tally(each, losses))
+        tallies = [
+            _tally(each, following, losses) for each, following in pairwise(chain(rounds, [None])) if each
+        ]
         times_s = [each.time_s for each in tallies]
         round_times = [RoundTime(each.round, each.time_s) for each in tallies]
         own_s, before, next_s, stated = intervals(round_times or [period.before])
@@ -181,8 +181,8 @@ class Availability:
         return list(map(Slice, *(each.tolist() for each in columns)))
 
 
-def _tally(round: Round, losses: Losses) -> _Tally:
-    missing, share, resting = losses.take(round, time_s := seconds(round.time))
+def _tally(round: Round, following: Round | None, losses: Losses) -> _Tally:
+    missing, share, resting = losses.take(round, following, time_s := seconds(round.time))
     too_few = tuple(
         name for name, verdict in round.channels.items() if verdict.too_few and name not in resting
     )

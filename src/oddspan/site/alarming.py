@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from oddspan.detect.exact import Ints
 from oddspan.detect.limits import LimitName, Limits
 from oddspan.site.model import Site
 from oddspan.site.temperatures import RANGE_C
@@ -61,12 +62,26 @@ def passable(site: Site, index: int, limits: Limits) -> Limits:
     channel = site.channels[index]
     if not (limits and channel.range and site.channel_sizes[channel.name]):
         return limits
-    sensors = np.flatnonzero((site.channel_of == index) & site.measures(np.arange(site.sensors)))
+    sensors = _sensors_of(site, index)
     subtracted = np.array(
         [baselines(site.zeros(sensors), site.per_kelvin(sensors), each) for each in RANGE_C]
     )
     ends = np.rint(np.subtract(channel.range, [subtracted.max(), subtracted.min()]) / channel.resolution)
     return tuple(limit for limit in limits if any(limit.overshoot(end) > 0 for end in ends))
+
+
+def value_ranges(site: Site) -> dict[str, tuple[float, float]]:
+    """The values that a typical sensor can give, for each channel that has a `range`."""
+    found = {}
+    for index, each in enumerate(site.channels):
+        if each.range and site.channel_sizes[each.name]:
+            zero = float(np.median(site.zeros(_sensors_of(site, index))))
+            found[each.name] = each.range[0] - zero, each.range[1] - zero
+    return found
+
+
+def _sensors_of(site: Site, index: int) -> Ints:
+    return np.flatnonzero((site.channel_of == index) & site.measures(np.arange(site.sensors)))
 
 
 def cannot_alarm(criteria: Iterable[Criteria]) -> list[str]:

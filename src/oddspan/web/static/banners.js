@@ -36,11 +36,12 @@ function aboutVerdict({ scene: { view } = {} }) {
 }
 
 function aboutCoverage({ scene, site }) {
-  if (!scene?.thin) return null;
+  if (!scene?.thin && !scene?.resting.length) return null;
   const { round, covered } = scene.view;
   return banner(
-    "warning",
+    scene.thin ? "warning" : "plain",
     `Round ${round} covers ${count(covered)} of ${plural(site.sensors, "sensor")}.`,
+    scene.resting.length > 0 && `${plural(scene.resting.length, "sensor")} ${scene.resting.length > 1 ? "are" : "is"} not due in every round. `,
     scene.unjudged.length > 0 && `Too few readings to judge ${names(scene.unjudged)}. `,
     scene.sparse.length > 0 &&
       `Many readings of ${names(scene.sparse)} are missing: outliers may be among them, and others may only lack their twins.`,

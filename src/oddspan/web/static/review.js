@@ -19,13 +19,23 @@ function moved({ values }, since = "raised") {
   return latest.value + latest.zero - (then.value + then.zero);
 }
 
-/** It lies a threshold or more from its value before the alarm or, without that, still reads as it did then. */
-function isNotBack(alarm) {
-  const d = alarm.values?.latest.settings.threshold ?? alarm.settings?.threshold;
-  const [sinceBefore, sinceRaised] = [moved(alarm, "before"), moved(alarm)];
-  if (!d || alarm.disproved || alarm.kind === "limit") return false;
-  return sinceBefore === null ? sinceRaised !== null && Math.abs(sinceRaised) < d : Math.abs(sinceBefore) >= d;
+/**
+ * Why it is not known to be back, if so. Back is within a threshold of its reading before the alarm or, without that,
+ * a threshold or more from the one that raised it.
+ */
+function markOf(alarm) {
+  const { before, raised, latest } = alarm.values ?? {};
+  const d = latest?.settings.threshold ?? alarm.settings?.threshold;
+  const then = before ?? raised;
+  if (!d || !then || latest.time === then.time || alarm.disproved || alarm.kind === "limit") return null;
+  const isBack = (by) => by !== null && Math.abs(by) < d === Boolean(before);
+  if (isBack(moved(alarm, before ? "before" : "raised"))) return null;
+  return latest.settings.unit !== then.settings.unit || isBack(latest.value - then.value)
+    ? "Its baseline or unit has changed, which can hide damage"
+    : "Its value has not come back";
 }
+
+const unmarked = (alarms) => alarms.filter((alarm) => !markOf(alarm));
 
 function movedWords(alarm) {
   const by = moved(alarm);
@@ -95,10 +105,10 @@ export class Review {
 
   #take({ alarms, seen }) {
     const size = (alarm) => Math.abs(moved(alarm) ?? 0) / (alarm.values?.latest.settings.threshold || 1);
-    this.#alarms = alarms.toSorted((a, b) => isNotBack(b) - isNotBack(a) || size(b) - size(a));
+    this.#alarms = alarms.toSorted((a, b) => !markOf(a) - !markOf(b) || size(b) - size(a));
     this.#seen = seen;
     this.#trouble = alarms.length === 0 && "No alarm can be reset now.";
-    this.#choose(alarms, alarms.length === 1);
+    this.#choose(unmarked(alarms), alarms.length === 1);
   }
 
   #fail({ message }) {
@@ -121,7 +131,7 @@ export class Review {
     });
     const shown = alarm.beyond?.furthest && `; the values are those of ${alarm.beyond.furthest.sensor}`;
     const samples = ["before", "raised", "latest"].map((which) => sampleCell(alarm, which, this.#seen.round));
-    const mark = isNotBack(alarm) && h("strong", { class: "not-back" }, "Its value has not come back");
+    const mark = markOf(alarm) && h("strong", { class: "not-back" }, markOf(alarm));
     const line = row([[h("label", null, box, alarmTitle(alarm), shown), mark], ...samples, movedWords(alarm)]);
     VALUES.forEach((label, at) => (line.cells[at + 1].dataset.label = label));
     return line;
@@ -134,7 +144,6 @@ export class Review {
     const [shown, turner] = pages("review", all, () => this.#show());
     const button = (words, alarms, chosen) =>
       h("button", { type: "button", "data-key": words, onclick: () => this.#choose(alarms, chosen) }, words);
-    const unmarked = (alarms) => alarms.filter((alarm) => !isNotBack(alarm));
     const marked = all.length - unmarked(all).length;
     const headings = [["Alarm"], ...VALUES.map((each) => [each, "number"])];
     fill(

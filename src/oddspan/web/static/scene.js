@@ -83,7 +83,12 @@ export class Scene {
     this.marks.silent = roster.within(view.no_reading);
 
     const judged = site.channels.filter((each) => !(view.channels[each.name]?.too_few && needsDistances(each)));
-    const missing = Map.groupBy([...this.marks.unreached, ...this.marks.silent], ({ channel }) => channel);
+    const overdue = alarms?.alarms.filter(({ kind, cleared }) => ["unreached", "no_reading"].includes(kind) && cleared === null);
+    const rests = ({ number }) => holds({ ranges: site.slow ?? [] }, number) && !overdue?.some(({ sensors }) => holds(sensors, number));
+    const lacking = [...this.marks.unreached, ...this.marks.silent];
+    /** Those without a reading that are not due in every round, and that no alarm says are overdue. */
+    this.resting = lacking.filter(rests);
+    const missing = Map.groupBy(lacking.filter((place) => !rests(place)), ({ channel }) => channel);
     const lacksMany = (channel) =>
       missing.get(channel)?.length > MOST_MISSING_SHARE * roster.byChannel.get(channel)?.length;
     // Ranges that are only a sample cannot tell the channels apart.
@@ -93,7 +98,8 @@ export class Scene {
     /** The channels with too few readings for a verdict, and those of the rest that lack many. */
     this.unjudged = site.channels.filter((channel) => !judged.includes(channel));
     this.sparse = judged.filter((channel) => allLackMany || lacksMany(channel));
-    this.thin = this.unjudged.length + this.sparse.length > 0;
+    const onlyRests = (channel) => !missing.has(channel) && this.resting.some((place) => place.channel === channel);
+    this.thin = this.sparse.length > 0 || !this.unjudged.every(onlyRests);
   }
 
   /** Its kind of mark, if this round has no reading of the sensor. */

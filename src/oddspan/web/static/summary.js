@@ -26,7 +26,7 @@ function outliers(site, { view, before, flags, unjudged, thin }) {
   const asked = site.channels.filter(({ threshold }) => threshold !== null);
   if (view.status === "refused") return ["–", "", false];
   if (asked.length === 0) return ["–", "No channel has a threshold", false];
-  if (asked.every((channel) => unjudged.includes(channel))) return ["–", "Too few readings", true];
+  if (asked.every((channel) => unjudged.includes(channel))) return ["–", "Too few readings", thin];
   const fresh = [...flags.values()].filter((flag) => flag.fresh).length;
   const detail = [
     before && isExact(before) && `${count(fresh)} new since the round before`,
@@ -47,7 +47,7 @@ function verdict(site, { view, unjudged, thin }) {
   if (view.status === "refused") return ["Refused", "No verdict", true];
   if (view.status === "incomplete") return ["Incomplete", "There may be more outliers", true];
   const status = view.status === "complete" ? "Complete" : "Partial";
-  if (unjudged.length > 0) return [status, `${plural(unjudged.length, "channel")} not judged`, true];
+  if (unjudged.length > 0) return [status, `${plural(unjudged.length, "channel")} not judged`, thin];
   if (view.covered === site.sensors) return [status, "Exact, over every sensor", false];
   if (view.status === "complete") return [status, `All were heard; ${count(view.no_reading.count)} had no reading`, thin];
   return [status, `Exact, but without ${plural(site.sensors - view.covered, "sensor")}`, thin];
