@@ -7,7 +7,7 @@ past that round, so nothing was saved again.
 
 **Cause.** The command never read a record, and catching up cannot pass a damaged one.
 
-**Fix.** Unless two sound survivors hold the log, the command copies it, and refuses at a record that none can read.
+**Fix.** The command copies the log, and refuses at a record that none can read.
 `--accept-loss` puts a placeholder there, under the old digest. Cutting the log at the damage was rejected: one bit
 could cost years. The command now takes as long as catching up did, and an earlier release takes a placeholder for
 damage.

@@ -652,6 +652,25 @@ def test_a_moment_without_a_pair_cuts_no_pause_short(tmp_path, hook, monkeypatch
     assert not told(hook, "raised")
 
 
+@known_issue("the number of an open not_saving is lost with the folder and the end of the log")
+def test_a_call_for_help_is_taken_back_though_a_restore_has_lost_the_one_before(tmp_path, hook, impatient):
+    site = small_site(tmp_path)
+    with served(site, tmp_path, webhook=hook.url) as lost:
+        lost.saving = False
+        eventually(lambda: told(hook, "not_saving"))
+        lost.saving = True
+        eventually(lambda: lost.save() or told(hook, "saving_again"))
+        lost.saving = False
+        eventually(lambda: len({*told(hook, "not_saving")}) == 2)
+    shutil.rmtree(lost.options[0].folder)
+    with closing(Cluster(site, tmp_path, 1, webhook=hook.url)) as restored:
+        restored.backends[0].replaced = True
+        restored.start(0)
+        eventually(lambda: restored.save() or len(told(hook, "saving_again")) == 2)
+    with symptom():
+        assert told(hook, "saving_again") == told(hook, "not_saving")
+
+
 @known_issue("a folder that is rolled back unawares forgets its open not_saving")
 def test_a_folder_that_is_rolled_back_to_before_a_call_for_help_takes_that_back(tmp_path, hook, impatient):
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -17,7 +18,7 @@ from oddspan.cli import store as commands
 from oddspan.errors import UserError
 from oddspan.launch.ports import Ports
 from oddspan.log.database import FILE
-from oddspan.log.messages import Heartbeat, Message
+from oddspan.log.messages import Chunk, Heartbeat, Message
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import ReplicaReport, Role, State
@@ -229,13 +230,19 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
     site = random_site(tmp_path / "site", sensors=10)
     (site.folder / "sensors.csv").write_text("half edited")  # It needs only the length of a round.
     identity = Identity("log", 0, site.fingerprint, ("a", "b", "c"))
-    beat = Heartbeat(identity, ReplicaReport(State(3, LogHead(7)), Role.FOLLOWER, 1, None), hears=hears)
+    origin = LogHead.origin(identity)
+    tip = origin.after(records := (origin.next_note("id", b"note"),))
+    beat = Heartbeat(identity, ReplicaReport(State(3, tip), Role.FOLLOWER, 1, None), hears=hears)
 
     async def replace_beside_survivors(cluster):
         endpoints = {}
+
+        def give(name, peer, fetch):
+            endpoints[name].send(peer, Chunk(identity.log, fetch.after, records))
+
         for name in answering:
             handler = Handler(
-                Message, lambda *_: None, lambda peer, name=name: endpoints[name].send(peer, beat)
+                Message, partial(give, name), lambda peer, name=name: endpoints[name].send(peer, beat)
             )
             endpoints[name] = Endpoint(cluster, name, site.round_slots, {"station": handler})
             await endpoints[name].listen()
@@ -262,7 +269,8 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
         else:
             asyncio.run(replace_beside_survivors(cluster))
             assert "No saved round is lost" in capsys.readouterr().out
-            assert StoreReader(tmp_path / "data" / "a").head()[0] == identity
+            held, state = StoreReader(tmp_path / "data" / "a").head()
+            assert (held, state.saved) == (identity, tip)
 
 
 def test_no_station_is_replaced_while_another_cannot_read_its_store(tmp_path):

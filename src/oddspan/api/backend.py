@@ -110,7 +110,7 @@ class Backend(Protocol):
         """
 
     def was_replaced(self) -> bool:
-        """Whether it began on an empty disk or a backup, though it has started before. For any thread."""
+        """Whether it began on an empty or an old disk, though it has started before. For any thread."""
 
     async def submit(self, note: bytes, bar: str | None = None) -> None:
         """Appends a note, and returns once it is saved. The caller cancels this when it has waited enough.

@@ -565,7 +565,7 @@ class ReplicaNode:
             names=queue.names,
             recounts=queue.recounts,
             lost=state.lost,
-            renewed=disks.renewed == self._replica.start,
+            renewed=disks.renewed == self._replica.start or self._members.was_outbid,
             last_loss=disks.last_loss,
             earlier_losses=disks.earlier_losses,
         )

@@ -198,7 +198,7 @@ def prepare_replacement(
 ) -> list[str]:
     """Readies `folder` to take a lost station's place. Returns the doubts that the operator has accepted.
 
-    Given `ask`, it copies the log, unless two survivors hold it and know of no damage.
+    Given `ask`, it copies the log. That shows any damage, and lets the station page even if it starts alone.
     """
     with _refusing(f"cannot prepare {folder}"), closing(Store(folder)) as store:
         try:
@@ -232,8 +232,7 @@ def prepare_replacement(
             )
         state = state if own else State(saved=LogHead.origin(identity), lost=True)
         tips = {name: beat.report.state.saved for name, beat in survivors.items() if beat.identity}
-        sound = sum(beat.sound for beat in survivors.values() if not beat.report.state.lost)
-        if ask and tips and (sound < 2 or store.unfinished()):
+        if ask and tips:
             store.write(Write(identity, state, disks=disks))  # Or half a copy could look like an old backup.
             salvage = Salvage(store, identity, state, tips, ask)
             found += _salvaged(salvage, store, accept_loss)

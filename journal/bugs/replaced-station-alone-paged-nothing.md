@@ -1,0 +1,17 @@
+# A replaced station that started alone paged no damage
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A station was replaced, and the other two went down before it started. It sent `not_saving`, but a hanger that failed then paged nobody. On a backup, it paged.
+
+**Cause.** A lone station judges only if it has some part of the log, which tells it the site. `replace-station` copied nothing if two survivors were sound.
+
+**Fix.** The command always copies the log.
+
+**Cost.** The wait for that copy moves from the station's first start to the command.
+
+**What stays open.** A station that starts alone on an empty folder has no log at all. It sends `not_saving`, and judges nothing until it meets another.
+Gateways tell only a log's id, not its identity, and a station that took a log from them could take the wrong one. A fix was not tried.
+
+**Tests.** `test_a_replaced_station_judges_rounds_though_the_others_go_down_before_its_start`.
+`test_a_station_on_an_empty_folder_judges_rounds_while_the_others_are_down` is expected to fail.
