@@ -3,6 +3,9 @@
 It knows each true value. Every sound record must end up in the log once, in the round of its own time and
 under that round's revision. Nothing else may be there, and each unfit line must be held with a cause. So one
 logger's faults change nothing for another's records. The stations and the broker are stand-ins.
+
+With `works`, revisions also retire sensors, move the `range`, give all sensors new zeros, and give a channel
+of their own to sensors in another unit.
 """
 
 import random
@@ -11,7 +14,7 @@ from collections import defaultdict
 from contextlib import closing
 from datetime import UTC, datetime
 
-from harness.feeds import Bench
+from harness.feeds import Bench, append
 from harness.made_loggers import ZONE, FileLogger, TopicLogger
 from oddspan.log.values import values_of
 from oddspan.site.load import load_site
@@ -20,24 +23,32 @@ RECORDS = 36
 SPRING_S = datetime(2027, 3, 25, 8, tzinfo=UTC).timestamp()
 AUTUMN_S = datetime(2027, 10, 30, 22, tzinfo=UTC).timestamp()
 PER_UNIT = 1000
+UNITS = {"U1": "mV", "U2": "mV", "U3": "V", "U4": "V"}
+LOWS = 0, 602, 604, 606
+"""Of the `range`. The values rise through these."""
 
 
-def _site(folder, zeros, round_s):
+def _site(folder, zeros, round_s, low, channels):
     """Each verdict lists every sensor, so that two verdicts differ if any of their values do."""
     folder.mkdir()
     channel = f"[channels.strain]\nresolution = {1 / PER_UNIT}\nk = 1\nthreshold = 50\ntop = 30\n"
+    channel += f"range = [{low}, 1999]\n" * bool(low) + "low = 2000\n" * bool(channels)
+    for unit in sorted({*channels.values()}):
+        channel += f'[channels.{unit}]\nunit = "{unit}"\nresolution = {1 / PER_UNIT}\nlow = 2000\n'
     (folder / "site.toml").write_text(
         f'round_seconds = {round_s}\n[readings]\ntime_zone = "{ZONE}"\n{channel}'
     )
-    rows = "".join(f"{name},strain,{name[1:]},0,0,{zero}\n" for name, zero in sorted(zeros.items()))
+    rows = "".join(f"{x},{channels.get(x, 'strain')},{x[1:]},0,0,{zeros[x]}\n" for x in sorted(zeros))
     (folder / "sensors.csv").write_text(f"sensor,channel,x,y,z,zero\n{rows}")
     (folder / "gateways.csv").write_text("gateway,x,y,z\nlogger,0,0,0\n")
     return load_site(folder, live=True)
 
 
 class Trial:
-    def __init__(self, seed, folder, dated=True):
-        self._dated = dated
+    def __init__(self, seed, folder, dated=True, works=False):
+        self._dated, self._works = dated, works and random.Random(f"works {seed}")
+        self._low = self._highest_low = 0
+        self._channels = dict.fromkeys(UNITS, "mV") if works else {}
         self._draw, self._folder = (draw := random.Random(seed)), folder
         self._is_autumn = draw.random() < 0.25
         self._loses_folder = not self._is_autumn and draw.random() < 0.3
@@ -57,8 +68,7 @@ class Trial:
         self._unlisted = [
             x for x in self._unlisted if not any(x in y.sensors and "toa5" in repr(y) for y in self.loggers)
         ]
-        self._adds_sensors = bool(self._unlisted)
-        """Their rounds are judged under a later roster, so those only have to keep each reading's zero."""
+        self._zeros |= dict.fromkeys(self._channels, 0)
         self._listed = self._zeros.keys() - self._unlisted
         self.truth, self._unfit = {}, 0
         """By sensor and raw value in steps, the record's time."""
@@ -66,7 +76,7 @@ class Trial:
     def _next_site(self):
         self._sites += 1
         zeros = {name: self._zeros[name] for name in self._listed}
-        return _site(self._folder / f"site-{self._sites}", zeros, self._round_s)
+        return _site(self._folder / f"site-{self._sites}", zeros, self._round_s, self._low, self._channels)
 
     def _revise(self):
         self.bench.revise(self._next_site(), dated=self._dated)
@@ -98,6 +108,9 @@ class Trial:
 
     def play(self):
         draw, sources = self._draw, dict.fromkeys(each.source for each in self.loggers if each.source)
+        if self._works:
+            (self._folder / "meters").mkdir()
+            sources[self._folder / "meters"] = None
         bench = self.bench = Bench(self._folder / "feed", self._next_site(), *sources, now_s=self._start_s)
         with closing(bench):
             waiting, back_at = defaultdict(list), defaultdict(int)
@@ -120,6 +133,8 @@ class Trial:
                         logger.deliver(waiting.pop(logger), bench, is_last)
                         if draw.random() < 0.12:
                             logger.rotate(bench)
+                if self._works:
+                    self._work(record, waiting, is_last)
                 if record and draw.random() < 0.08:
                     down_until = record + draw.randint(1, 8)
                 if record < down_until and not is_last:
@@ -136,11 +151,36 @@ class Trial:
                     bench.save()
                 backup = self._upset(backup)
             self._listed |= {*self._unlisted}
+            self._channels = self._channels and UNITS
             self._revise()
             for _ in range(3):
                 bench.run(4 * self._round_s)
                 bench.save()
             self._check()
+
+    def _work(self, record, waiting, is_last):
+        """Two further loggers write their units, and the site may be revised, even while the feed is down."""
+        draw, at = self._works, self._start_s + record * self._round_s
+        for unit in "mV", "V":
+            steps = {x: 600_000 + 200 * record + draw.randrange(200) for x in UNITS if UNITS[x] == unit}
+            self.truth |= dict.fromkeys(steps.items(), at)
+            waiting[unit].append(",".join(map(str, [round(at), *(x / PER_UNIT for x in steps.values())])))
+            if is_last or not record or draw.random() < 0.4:
+                lines = ",".join(["time", *(f"{name} ({unit})" for name in steps)]), *waiting.pop(unit), ""
+                append(self._folder / "meters" / f"{record:02}-{unit}.csv", "\n".join(lines))
+        kind = draw.randrange(40)
+        if kind == 0 and len(hangers := sorted(self._listed - UNITS.keys())) > 3:
+            self._listed -= {*hangers[draw.randrange(3, len(hangers)) :][: draw.choice([1, 4])]}
+        elif kind == 1:
+            self._low = draw.choice(LOWS)
+            self._highest_low = max(self._highest_low, self._low)
+        elif kind == 2:
+            self._zeros = {name: zero + 2000 for name, zero in self._zeros.items()}
+            self._listed |= {self._unlisted.pop()} if self._unlisted else set()
+        elif kind == 3:
+            self._channels = UNITS
+        if kind < 4:
+            self._revise()
 
     def _upset(self, backup):
         """Returns the backup that there is then."""
@@ -168,6 +208,25 @@ class Trial:
             return bench.backup()
         return backup
 
+    def _taker(self, name, revision):
+        """The site under the first revision from that one on that has the sensor, and its unit."""
+        for site in self.bench.history.sites[revision:]:
+            if name in site.gauges.names and site.channel_names([site.number(name)]) == UNITS.get(
+                name, "strain"
+            ):
+                return site
+        return None
+
+    def _is_due(self, name, raw, revisions):
+        """Whether a verdict must have that reading, and whether one may."""
+        at, answers = self.truth[name, raw], []
+        for time_ms in [x for x in revisions if abs(at - x / 1000) <= self._round_s / 2] or [min(revisions)]:
+            site = self._taker(name, revisions[time_ms])
+            answers.append(site and (name in UNITS or raw >= (site.channels[0].range or [0])[0] * PER_UNIT))
+        # The log may have lost the revision whose range it was outside of.
+        is_sure = name in UNITS or not self.bench.losses or raw >= self._highest_low * PER_UNIT
+        return all(answers) and is_sure, any(answers)
+
     def _check(self):
         bench, judged, zeros_used = self.bench, set(), {}
         sites = bench.history.sites
@@ -181,19 +240,19 @@ class Trial:
                 assert abs(at - verdict.time_ms / 1000) <= self._round_s / 2, (
                     f"{name}'s {raw} is in another round"
                 )
-                zero, site = (
-                    (raw - steps) // PER_UNIT,
-                    sites[revisions.get(verdict.time_ms, verdict.revision)],
-                )
-                if verdict.time_ms in revisions and not self._adds_sensors:
-                    assert zero == site.zeros([sensor])[0], f"{name}'s {raw} is under another round's zero"
+                zero, named = (raw - steps) // PER_UNIT, sites[verdict.revision]
+                assert self._is_due(name, raw, revisions)[1], f"{name}'s {raw} is no reading in its round"
+                assert self._taker(name, named.revision) is named, f"{name}'s {raw} is in a wrong channel"
+                assert zero == named.zeros([sensor])[0], f"{name}'s {raw} is not under its verdict's zero"
+                site = self._taker(name, revisions.get(verdict.time_ms, verdict.revision))
+                assert zero == site.zeros([sensor])[0], f"{name}'s {raw} is under another round's zero"
                 assert zeros_used.setdefault((name, raw), zero) == zero or bench.losses
                 found.add((name, raw))
             blank = (sites[-1].names[n] for each in verdict.no_reading for n in range(*each))
             found |= {(name, ("no reading", verdict.time_ms)) for name in blank}
             assert not verdict.covered or found - judged, f"a verdict only repeats {sorted(found, key=str)}"
             judged |= found
-        lost = sorted(self.truth.keys() - judged)
+        lost = sorted(each for each in self.truth.keys() - judged if self._is_due(*each, revisions)[0])
         assert not lost, f"{len(lost)} records were not judged, such as {lost[:4]}; {bench.warning}"
         held = re.search(r"site is revised: (\d+)", bench.warning)
         assert int(held[1] if held else 0) >= self._unfit, f"of {self._unfit} unfit lines: {bench.warning}"

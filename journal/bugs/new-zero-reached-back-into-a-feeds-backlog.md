@@ -7,11 +7,6 @@
 **Cause.** A revision's era began with the feed's next round, which is as far behind as the backlog is long. Nothing recorded when a revision was saved.
 
 **Fix.** A station dates each revision, and its era begins with the first round after that time. The time counts as no later than when the feed first heard of it, so a station's fast clock puts nothing off.
-An earlier round with a reading of an added sensor still takes the new roster with the old baselines. The rounds after it then do so too, as saved rounds never go back to an earlier revision.
-
-**Still open.** Lines are read by the latest roster, so a retired sensor's earlier readings are passed over if they come after the revision. Reading by a roster that keeps retired sensors
-was not built: such a name would take the column of its new spelling, and retiring a sensor would no longer free the lines that its unit holds.
-`test_a_retired_sensor_s_earlier_readings_are_judged_though_they_come_after_that` is expected to fail.
 
 **Cost.** A field in the revision's note and on the wire, which 0.4.0 passes over. For a logger whose clock is slow, new baselines and queries take effect that much later.
 

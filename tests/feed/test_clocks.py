@@ -183,6 +183,7 @@ def test_held_lines_keep_the_hour_of_autumn_that_their_neighbours_showed(begin, 
         bench.run(600 * live)
     bench.restart()
     bench.run()
+    bench.save()
     bench.revise(wired_site(tmp_path / "revised", 9, 600, BERLIN))
     bench.run(100)
     assert records_of(bench, logger, 777) == [7, 15]
@@ -215,6 +216,17 @@ def test_lines_that_were_held_for_two_causes_are_read_again_in_their_order(begin
     bench.revise(wired_site(tmp_path / "revised", 8, 600, f'{BERLIN}\nignore_units = ["mm", "kN"]'))
     bench.run(100)
     assert (records_of(bench, logger, 777), records_of(bench, logger, 888)) == ([7, 9], [8])
+
+
+def test_a_toa5_logger_keeps_its_hour_of_autumn_through_a_change_of_the_roster(begin, path, tmp_path):
+    bench, logger = begin(at=24, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    append(path, f"TOA5,Pier\nTIMESTAMP,{','.join(logger.names)}\nTS{',ue' * 8}\n{',Smp' * 8}\n")
+    append(path, "".join(local(logger, n, long=False) for n in range(15)))
+    bench.run()
+    bench.revise(wired_site(tmp_path / "revised", 7, 600, BERLIN))
+    append(path, f"{local(logger, 15, long=False)[:19]}{',777' * 8}\n")
+    bench.run(100)
+    assert records_of(bench, logger, 777) == [15]
 
 
 def test_two_unknown_sensors_of_one_topic_do_not_decide_each_other_s_hour(begin, path, tmp_path):

@@ -83,6 +83,7 @@ def test_an_unknown_sensor_s_records_wait_for_the_revision_that_adds_it(begin, p
     else:
         append(path, f"time,{','.join(names)}\n{TIME}{',600' * 8}\n")
     assert [each.covered for each in bench.run(15)] == [7] and "'H9' is not in sensors.csv" in bench.warning
+    bench.save()
     bench.revise(wired_site(tmp_path / "revised", sensors=9))
     assert [(each.tick, each.covered) for each in bench.run(15)] == [(0, 8)] and "H9" not in bench.warning
 

@@ -87,18 +87,16 @@ def test_no_round_names_an_earlier_revision_than_the_one_before(begin, path, tmp
     bench.revise(edited(site, r"(H[19],.*,)0", r"\g<1>200"), dated=True)
     append(path, logger.lines([1, 2, 4]))
     append(path.with_name("new.csv"), f"time,H9\n{logger.stamp(2)},800\n")
-    verdicts = saved(bench)
-    assert [each.revision for each in verdicts] == [0, 1, 1, 1]
-    assert [*map(readings, verdicts)] == [logger.values(1), [*logger.values(2), 600], [], logger.values(4)]
-
-    backup = bench.saved[:3], bench.history
-    bench.now_s += 200
-    bench.revise(wired_site(tmp_path / "revised again", 10, columns={"zero": 200}), dated=True)
-    append(path, logger.lines([8]))
-    append(path.with_name("newer.csv"), f"time,H10\n{logger.stamp(9)},800\n")
-    assert saved(bench)[-1].revision == 2
-    bench.restore(backup)
-    assert {each.revision for each in saved(bench)} == {1}
+    assert [*map(readings, bench.run(15))] == [logger.values(1), logger.values(2), [], logger.values(4)]
+    bench.restart()
+    assert saved(bench) == []  # Of two verdicts for an unsaved round, the log would take the fuller.
+    (late,) = saved(bench)
+    assert [each.revision for each in bench.rounds] == [0] * 5
+    assert (late.tick, late.revision, readings(late)) == (2, 1, [*logger.values(2)[1:], 600])
+    assert late.unreached == [(0, 1)]
+    before = [*bench.saved]
+    bench.restore((before[:2], bench.history))
+    assert saved(bench) and saved(bench) and bench.saved == before
 
 
 def test_a_spool_that_never_knew_its_rounds_revisions_learns_them_from_the_log(begin, path, tmp_path):
@@ -332,7 +330,6 @@ def test_a_late_record_without_any_reading_gives_one_verdict_that_says_so(begin,
     assert len(bench.late) == 1
 
 
-@known_issue("lines are read by the latest roster, whatever their time")
 def test_a_retired_sensor_s_earlier_readings_are_judged_though_they_come_after_that(begin, path, tmp_path):
     bench, logger = begin(more=BATCHES)
     append(path, logger.header + logger.lines([0]))
@@ -342,9 +339,7 @@ def test_a_retired_sensor_s_earlier_readings_are_judged_though_they_come_after_t
     )
     append(path, logger.lines([1]))
     (verdict,) = saved(bench, 4000)[:1]
-    assert readings(verdict)[:7] == logger.values(1)[:7]
-    with symptom():
-        assert verdict.covered == 8
+    assert readings(verdict) == logger.values(1)
 
 
 def test_a_retired_sensor_s_later_readings_wait_for_nothing(begin, path, tmp_path):
@@ -397,7 +392,51 @@ def test_an_added_sensor_is_not_compared_across_its_channel_s_new_zeros(between_
     bench.revise(site := wired_site(tmp_path / "revised", 9, columns={"zero": 600}), dated=True)
     logger = Logger(site, logger.start_s)
     append(path, logger.header + logger.lines([1]))
-    assert [readings(each) for each in saved(bench)] == [less(logger, 1, 600)]
+    assert [readings(each) for each in saved(bench)] == [logger.values(1)[:8]]
+    assert [(each.revision, readings(each)) for each in saved(bench)] == [(1, less(logger, 1, 600)[8:])]
+
+
+def test_an_added_sensor_brings_no_new_limit_on_earlier_readings(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(wired_site(tmp_path / "revised", 9, more="high = 100"), dated=True)
+    append(path, f"{logger.header.strip()},H9\n{logger.lines([1]).strip()},5\n")
+    verdicts = saved(bench) + saved(bench)
+    assert [(each.covered, each.channels[0].beyond) for each in verdicts] == [(8, ()), (1, ())]
+
+
+@pytest.mark.parametrize("form", ["long", "message", "a logger of its own"])
+def test_a_retired_sensor_s_backlog_is_read_in_any_form(between_batches, path, tmp_path, form):
+    bench, logger = between_batches
+    bench.revise(wired_site(tmp_path / "revised", 7), dated=True)
+    if form == "message":
+        bench.hear(("pier", f"H8,{logger.values(1)[7]},{logger.stamp(1)}"))
+    else:
+        own = f"time,H8\n{logger.stamp(1)},{logger.values(1)[7]}\n"
+        path.write_text(long(logger, [1], [7]) if form == "long" else own)
+    assert [readings(each) for each in saved(bench)] == [logger.values(1)[7:]] and "kept" not in bench.warning
+
+
+def test_a_retired_sensor_s_column_costs_no_later_line(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(wired_site(tmp_path / "revised", 7), dated=True)
+    append(path, f'{logger.lines([1])}{logger.stamp(2)}{",600" * 7},"1,234"\n')
+    assert [readings(each) for each in saved(bench, 40)] == [logger.values(1), [600] * 7]
+
+
+def test_a_name_that_is_spelt_anew_leaves_a_backlog_to_its_own_sensor(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(edited(wired_site(tmp_path / "revised"), "H8", "h8"), dated=True)
+    append(path, logger.header.replace("H8", "h8") + logger.lines([1, 2]))
+    assert [(each.revision, each.covered) for each in saved(bench, 40) + saved(bench)] == [(0, 8), (1, 8)]
+
+
+def test_a_backlog_keeps_its_temperatures_though_the_site_needs_none_by_now(begin, path, tmp_path):
+    bench, logger = begin(more=BATCHES, columns={"per_kelvin": 5})
+    append(path, f"{logger.header.strip()},temperature\n{logger.lines([0]).strip()},20\n")
+    saved(bench, 40)
+    bench.revise(wired_site(tmp_path / "revised"), dated=True)
+    append(path, f"{logger.lines([1]).strip()},20\n")
+    assert [readings(each) for each in saved(bench)] == [less(logger, 1, 100)]
 
 
 def test_a_backlog_does_not_call_a_retired_sensor_unreached(between_batches, path, tmp_path):
@@ -405,7 +444,7 @@ def test_a_backlog_does_not_call_a_retired_sensor_unreached(between_batches, pat
     bench.revise(wired_site(tmp_path / "revised", 7, columns={"zero": 600}), dated=True)
     append(path, logger.lines([1]))
     (verdict,) = saved(bench)
-    assert not verdict.unreached and readings(verdict)[:7] == logger.values(1)[:7]
+    assert not verdict.unreached and readings(verdict) == logger.values(1)
 
 
 def test_a_revision_does_not_reach_back_in_a_spool_that_never_knew_any(between_batches, path, tmp_path):
@@ -429,17 +468,14 @@ def test_a_new_zero_counts_at_once_for_a_logger_whose_clock_is_slow(between_batc
         assert readings(verdict) == less(logger, 3, 200)
 
 
-@known_issue("lines are read by the latest range, whatever their time")
 def test_a_new_range_blanks_no_reading_from_before_its_revision(between_batches, path, tmp_path):
     bench, logger = between_batches
     bench.revise(wired_site(tmp_path / "revised", more="range = [-300, 300]"), dated=True)
     append(path, logger.lines([1]))
     (verdict,) = saved(bench)
-    with symptom():
-        assert readings(verdict) == logger.values(1)
+    assert readings(verdict) == logger.values(1)
 
 
-@known_issue("units are checked by the latest channels, and the round is judged by its own")
 def test_held_readings_that_get_their_own_channel_are_not_compared_in_the_old_one(begin, path, tmp_path):
     bench, logger = begin(path.parent)
     append(path, f"time,H1 (mV),H2 (mV),H3 (mV)\n{logger.stamp(0)},601,602,603\n")
@@ -450,5 +486,24 @@ def test_held_readings_that_get_their_own_channel_are_not_compared_in_the_old_on
     append(site.folder / "site.toml", "[channels.coarse]\nresolution = 1\nhigh = 5\n")
     bench.revise(edited(site, "H8,strain", "H8,coarse"), dated=True)
     (late,) = saved(bench)
-    with symptom():
-        assert not any(channel.threshold for channel in late.channels)
+    assert not any(channel.threshold for channel in late.channels)
+    assert (late.revision, readings(late)) == (1, [601, 602, 603, 1])
+    site = bench.history.site
+    bench.restore((bench.saved[:1], bench.history.first(1)))
+    assert saved(bench) == [] and "a channel of their unit" in bench.warning
+    bench.revise(site, dated=True)
+    assert saved(bench) == [late] and "their unit" not in bench.warning
+
+
+def test_a_backlog_in_two_units_goes_by_the_revision_that_has_each(begin, path, tmp_path):
+    def deliver(record, unit):
+        header = ",".join(f"{name} ({unit})" for name in logger.names)
+        append(path.with_name(f"{record}.csv"), f"time,{header}\n{logger.lines([record])}")
+        return [(each.revision, readings(each)) for each in saved(bench, 70) if each.covered]
+
+    bench, logger = begin(path.parent, at=3, more=BATCHES)
+    deliver(0, "um/m")
+    bench.revise(wired_site(tmp_path / "revised", more='unit = "mm/m"'), dated=True)
+    for record, unit, revision in (7, "mm/m", 1), (1, "um/m", 0), (2, "mm/m", 1):
+        assert deliver(record, unit) == [(revision, logger.values(record))]
+    assert deliver(8, "um/m") == [] and "compares different units" in bench.warning

@@ -33,6 +33,11 @@ def test_each_record_of_unlike_loggers_is_judged_once_or_held(tmp_path, seed, da
     Trial(seed, tmp_path, dated).play()
 
 
+@pytest.mark.parametrize("seed", range(41, 81, 2))
+def test_each_reading_goes_by_one_revision_amid_new_rosters_ranges_and_channels(tmp_path, seed):
+    Trial(seed, tmp_path, works=True).play()
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_path, seed):
     damage(seed, tmp_path)

@@ -32,7 +32,10 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
         # A spool that has judged rounds knows their eras, and those of the rounds that the log has lost.
         state.eras = _with_eras(state.eras if page.asked[0] else [], cells, history, page)
     for entry in page.rounds[-1:]:
-        state.widened = _place(cells, entry.time_ms or 0), _digest(history, entry)
+        # No round may follow it under an earlier revision.
+        place, digests = _place(cells, entry.time_ms or 0), [digest for _, digest in state.eras]
+        begun = digests.index(own) + 1 if (own := _digest(history, entry)) in digests else 0
+        state.eras = [(min(first, place), x) for first, x in state.eras[:begun]] + state.eras[begun:]
     db.executemany("INSERT OR IGNORE INTO logged_late VALUES (?)", [(each.digest,) for each in page.late])
     state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
     if not (page.rounds or page.late):

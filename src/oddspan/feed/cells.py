@@ -1,33 +1,44 @@
 """The records of each round, as the spool keeps them.
 
 A sensor has a *column* there, by its name. Its number would not do, as a restore can give that to another.
-Values are raw, so they mean the same under any revision.
+Values are raw, and keep the label of their unit, so they mean the same under any revision.
 """
 
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.feed import rivals
-from oddspan.feed.live import Taken
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool, Layer
 from oddspan.site.formats.timeline import Timeline
-from oddspan.site.formats.times import SECOND_US, as_datetime
+from oddspan.site.formats.times import SECOND_US, Times, as_datetime
 from oddspan.site.model import Site
 from oddspan.site.settings import SLOTS_PER_SECOND
 
 KEPT_BYTES: Final = 256 << 20
 """Of judged rounds' records, among which late ones are judged."""
 STEP_CELLS: Final = 1 << 17
-FIELDS: Final = "place, opened_s, touched_s, covered, doubted, unheard, cells"
-_CELL: Final = np.dtype([("offset_s", "<f4"), ("value", "<f8")])
+FIELDS: Final = "place, opened_s, touched_s, covered, doubted, unheard, labels, cells"
+_STORED: Final = np.dtype([("offset_s", "<f4"), ("value", "<f8")])
 """A sensor's record, and how long after the round's time it was taken. Both are NaN without one."""
+_CELL: Final = np.dtype([*_STORED.descr, ("label", "<u2")])
+_NO_RECORD: Final = np.array((np.nan, np.nan, 0), _CELL)
 
 _Each = TypeVar("_Each", bound=np.generic)
+
+
+class Taken(NamedTuple):
+    """Records, one for each cell. A value is NaN where the sensor was heard and had none."""
+
+    times: Times
+    sensors: NDArray[np.int64]
+    values: NDArray[np.float64]
+    labels: NDArray[np.uint16]
+    """Of their units, as `Units` codes them."""
 
 
 @dataclass
@@ -45,7 +56,13 @@ class OpenRound:
     """By column and layer."""
     recalled: NDArray[np.float64] | None = None
     """Readings that only the log has, less their baselines. They are never stored."""
-    recalled_revision: int = 0
+
+    def only(self, columns: NDArray[np.bool_]) -> "OpenRound":
+        """As if no other sensor had a record."""
+        if columns.all():
+            return self
+        recalled = None if self.recalled is None else np.where(columns, self.recalled, np.nan)
+        return replace(self, cells=np.where(columns[:, None], self.cells, _NO_RECORD), recalled=recalled)
 
 
 class _Arrivals(NamedTuple):
@@ -115,6 +132,7 @@ class RoundRecords:
             np.maximum.at(self.latest_us, sensors, times)
         places, new = self.timeline.rounds(times), np.zeros(len(times), _CELL)
         new["offset_s"], new["value"] = self.timeline.offsets(times) / SECOND_US, values
+        new["label"] = taken.labels[wanted]
         own, rows = np.unique(places, return_inverse=True)
         size, gaps_us = STEP_CELLS // self.width + 1, rivals.gaps_us(times, sensors, self._last_us[layer])
         # A fast logger's record comes soon after the one before, or with the very same time.
@@ -154,8 +172,7 @@ class RoundRecords:
             is_rival = (behind[lost] != behind[won]) | apart[np.maximum(lost, won)]
             found = np.flatnonzero(is_rival & ~spares.has(whose, offsets))
             found = found[np.unique(whose[found], return_index=True)[1]]
-            values = zip(whose[found].tolist(), records["value"][lost[found]].tolist(), strict=True)
-            rivals.keep(db, layer, ((place, *each) for each in values), now_s)
+            rivals.keep(db, layer, place, whose[found], records[lost[found]], now_s)
             spares.add(np.delete(whose, found), np.delete(records[lost], found), now_s)
 
     def _merge(self, rounds: list[OpenRound], layer: int, came: _Arrivals, now_s: float) -> None:
@@ -171,9 +188,9 @@ class RoundRecords:
         behind[rows[best], sensors[best]] = came.behind[best] & (layer == Layer.READINGS)
         kept = table[rows, sensors]
         gaps = np.abs(kept["value"] - new["value"]) * (kept["offset_s"] == new["offset_s"])
-        found = np.flatnonzero((gaps > 0) & returns)
-        records = ((rounds[rows[n]].place, int(sensors[n]), float(new["value"][n])) for n in found)
-        rivals.keep(self._spool.db, layer, records, now_s)
+        for row in np.unique(rows[(rival := (gaps > 0) & returns)]).tolist():
+            own = rival & (rows == row)
+            rivals.keep(self._spool.db, layer, rounds[row].place, sensors[own], new[own], now_s)
         for row in np.unique(rows[(spare := (gaps > 0) & ~returns)]).tolist():
             own = spare & (rows == row)
             rivals.Spares(self._spool.db, rounds[row].place, layer).add(sensors[own], new[own], now_s)
@@ -195,13 +212,14 @@ class RoundRecords:
                 this.opened_s,
                 now_s,
                 *map(packed, (this.covered, this.doubted, this.unheard)),
+                zlib.compress(labels.tobytes(), 1) if (labels := this.cells["label"][:, 0]).any() else b"",
+                this.cells[["offset_s", "value"]].astype(_STORED).tobytes(),
             )
-            sql = f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?, ?, ?)"
-            self._spool.db.execute(sql, (*stored, this.cells.tobytes()))
+            self._spool.db.execute(f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?)", stored)
 
     def load(self, place: int) -> OpenRound:
         found = self._spool.db.execute(f"SELECT {FIELDS} FROM rounds WHERE place = ?", (place,)).fetchone()
-        this = self.opened(*found or (place, None, 0.0, b"", b"", b"", None))
+        this = self.opened(*found or (place, None, 0.0, b"", b"", b"", b"", None))
         this.unheard |= not found
         return this
 
@@ -213,12 +231,14 @@ class RoundRecords:
         covered: bytes,
         doubted: bytes,
         unheard: bytes,
+        labels: bytes,
         body: bytes | None,
     ) -> OpenRound:
         """A revision may have added columns since it was stored."""
-        cells = np.full((self.width, len(Layer)), np.nan, _CELL)
-        stored = np.frombuffer(body or b"", _CELL).reshape(-1, len(Layer))[: self.width]
-        cells[: len(stored)] = stored
+        cells = np.full((self.width, len(Layer)), _NO_RECORD)
+        stored = np.frombuffer(body or b"", _STORED).reshape(-1, len(Layer))[: self.width]
+        codes = np.frombuffer(labels and zlib.decompress(labels), "<u2")
+        cells[["offset_s", "value"]][: len(stored)], cells["label"][: len(codes), 0] = stored, codes
         return OpenRound(
             place,
             opened_s,
@@ -235,10 +255,11 @@ class RoundRecords:
 
     def prune(self) -> None:
         """Which readings were covered is kept for good."""
-        kept = KEPT_BYTES // (self.width * len(Layer) * _CELL.itemsize)
-        sql = "UPDATE rounds INDEXED BY kept SET cells = NULL WHERE cells IS NOT NULL AND opened_s IS NULL"
+        kept = KEPT_BYTES // (self.width * len(Layer) * _STORED.itemsize)
+        sql = "UPDATE rounds INDEXED BY kept SET cells = NULL, labels = x'' WHERE cells IS NOT NULL"
+        sql += " AND opened_s IS NULL AND place NOT IN (SELECT place FROM unlisted)"
         sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
-        tables = "rivals WHERE came_s IS NULL AND", "spares WHERE", "unlisted WHERE"
+        tables = "rivals WHERE came_s IS NULL AND", "spares WHERE"
         for each in f"{sql} AND", *(f"DELETE FROM {table}" for table in tables):
             self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
 

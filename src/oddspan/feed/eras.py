@@ -1,58 +1,74 @@
-"""Under which revision a round's records are judged: the one that was in force at that round.
+"""Under which revision a reading is judged. No verdict mixes two.
 
-So a gauge's old readings are never taken against the zero of the gauge that has replaced it. A
-revision's *era* begins with the first round after it was saved, however far behind the records are.
+1. A revision's *era* begins with the first round after it was saved, however far behind the records are.
+   A round goes by the revision of its era. So a gauge's old readings never get its successor's zero.
+2. A reading goes by the first revision from that one on which *takes* it: one that has its sensor, in a
+   channel of its unit. If that is a later one, the reading gives a late verdict under it.
+3. Such a verdict has the round's other readings too, but for those that it would measure otherwise.
 """
 
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
-from itertools import pairwise
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import OpenRound, RoundRecords
+from oddspan.feed.cells import OpenRound, RoundRecords, Taken
 from oddspan.feed.judge import CentralJudge
-from oddspan.feed.spool import FeedState
+from oddspan.feed.spool import FeedSpool
+from oddspan.feed.units import KEPT_REVISIONS, Units
 from oddspan.log.decision import Decision
 from oddspan.site.due import slow_stretches
+from oddspan.site.formats.times import Times
+from oddspan.site.formats.units import unit_of
 from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.site.values import baselines, to_steps
+from oddspan.site.values import baselines, in_range, to_steps
 
-KEPT_REVISIONS: Final = 16
+UNTAKEN: Final = -1
+
+Ints = NDArray[np.int64]
+Chosen = NDArray[np.bool_]
 
 
 class Gauging:
-    """A revision's terms, by column. Each sensor has the baseline of the first `earlier` one that has it."""
+    """A revision's terms, by column."""
 
-    def __init__(self, site: Site, cells: RoundRecords, earlier: Sequence[Site] = ()) -> None:
+    def __init__(self, site: Site, cells: RoundRecords) -> None:
         sensors, pace = np.arange(site.sensors), np.ones(site.sensors, np.int64)
         for start, stop, rounds in slow_stretches(site):
             pace[start:stop] = rounds
         self.site, self._judge, self._columns = site, CentralJudge(site), cells.columns[: site.sensors]
-        terms, left = site.gauging(sensors), site.measures(sensors).copy()
-        for each, later in pairwise([*earlier, site]):
-            own = np.flatnonzero(left[: each.sensors] & each.measures(sensors[: each.sensors]))
-            if len(own):
-                terms[1:3, own], left[own] = each.gauging(own)[1:3], False
-            anew = np.flatnonzero(_rebased(later, each) & site.measures(sensors[: later.sensors]))
-            if len(anew):
-                terms[1:3, anew], left[anew] = later.gauging(anew)[1:3], False
         self.in_use, self.pace = cells.spread(site.measures(sensors)), cells.spread(pace)
-        _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, terms)
+        self._channels = cells.spread(site.channel_of)
+        _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, site.gauging(sensors))
+        self._scales = [
+            (lane, each.resolution, unit_of(each.unit), each.range, each.limits)
+            for lane, each in zip(site.lanes, site.channels, strict=True)
+        ]
+
+    def measures_as(self, other: "Gauging") -> Chosen:
+        """The sensors whose values mean the same under both."""
+        twins = [other._scales.index(each) if each in other._scales else UNTAKEN for each in self._scales]
+        alike = np.array([*twins, UNTAKEN])[self._channels] == other._channels
+        alike &= (self._zeros == other._zeros) & (self.per_kelvin == other.per_kelvin)
+        return np.asarray(alike & self.in_use & other.in_use)
 
     def steps(self, this: OpenRound) -> NDArray[np.float64]:
         values, celsius = this.cells["value"].T
+        values = in_range(values, self.site.channels, self._channels)
         steps = to_steps(values, baselines(self._zeros, self.per_kelvin, celsius), self._resolutions)
         if this.recalled is not None:
             steps = np.where(np.isnan(steps), to_steps(this.recalled, 0, self._resolutions), steps)
         return np.where(self.in_use, steps, np.nan)
 
-    def unsaved(self, this: OpenRound, recalled: NDArray[np.float64]) -> NDArray[np.bool_]:
-        return np.asarray(np.abs(self.steps(this) - to_steps(recalled, 0, self._resolutions)) > 0)
+    def differing(self, this: OpenRound) -> Chosen:
+        """The round's doubted readings that are not the saved ones."""
+        if this.recalled is None:
+            return np.zeros_like(this.doubted)
+        return this.doubted & (np.abs(self.steps(this) - to_steps(this.recalled, 0, self._resolutions)) > 0)
 
     def verdicts(self, rounds: list[OpenRound], watched: Sequence[int] | None) -> Iterator[Decision]:
         table = np.array([self.steps(each)[self._columns] for each in rounds])
@@ -63,34 +79,30 @@ class Gauging:
             )
 
 
-def _rebased(site: Site, before: Site) -> NDArray[np.bool_]:
-    """The sensors of each channel whose new sensors or limits were made for new baselines of most of it."""
-    shared = np.arange(before.sensors)
-    shared = shared[before.measures(shared) & site.measures(shared)]
-    moved = (site.gauging(shared)[1:3] != before.gauging(shared)[1:3]).any(axis=0)
-    limits, rebased = {each.name: each.limits for each in before.channels}, np.zeros(site.sensors, bool)
-    for number, channel in enumerate(site.channels):
-        members = (site.channel_of == number) & site.measures(np.arange(site.sensors))
-        own = moved[members[shared]]
-        if 2 * own.sum() > len(own) and (
-            members.sum() > len(own) or channel.limits != limits.get(channel.name)
-        ):
-            rebased |= members
-    return rebased
+class Hearing(NamedTuple):
+    """What one verdict has of a round."""
+
+    gauging: Gauging
+    records: OpenRound
+    own: Chosen
+    """The sensors that go by its revision. Others are there only to be compared with."""
+
+    @property
+    def judged(self) -> Chosen:
+        return np.asarray(self.own & ~np.isnan(self.gauging.steps(self.records)))
 
 
 class Eras:
     """Under one history. A revision that it lacks was lost in a restore, and the latest stands in for it."""
 
-    def __init__(self, state: FeedState, history: History, cells: RoundRecords, now_s: float) -> None:
-        self._state, self.digests, self._cells = state, history.digests, cells
+    def __init__(self, spool: FeedSpool, history: History, cells: RoundRecords, now_s: float) -> None:
+        self._state, self._cells, self.units = spool.state, cells, Units(spool, history)
+        self.sites, self.digests = history.sites, history.digests
         self._saved_ms = [each.saved_ms or 0 for each in history.revisions]
         self._numbers = {digest: number for number, digest in enumerate(history.digests)}
-        self.latest = Gauging(history.site, cells)
-        self._earlier = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
-        self._widened = lru_cache(KEPT_REVISIONS)(
-            lambda first: Gauging(history.site, cells, history.sites[first:-1])
-        )
+        self._gauging = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
+        self.latest = self._gauging(history.site.revision)
+        self._taking: dict[int, tuple[int, Chosen]] = {}
         self.begin(now_s)
 
     def begin(self, now_s: float) -> None:
@@ -113,31 +125,54 @@ class Eras:
         return self._numbers.get(digest, len(self.digests) - 1)
 
     def at(self, place: int) -> Gauging:
-        number, (first, digest) = self._number(place), self._state.widened
-        if number == self.latest.site.revision:
-            return self.latest
-        is_widened = place >= first and number < self._numbers.get(digest, 0)
-        return self._widened(number) if is_widened else self._earlier(number)
+        return self._gauging(self._number(place))
 
-    def reach(self, this: OpenRound) -> None:
-        """This is the next round, and none after it may name an earlier revision."""
-        if (own := self.of(this)).site.revision > self._number(this.place):
-            first = self._state.widened[0] if own is self.at(this.place) else this.place
-            self._state.widened = first, self.digests[-1]
+    def revisions(self, times: Times) -> Ints:
+        """Of the rounds to which records of these times belong."""
+        places, rows = np.unique(self._cells.timeline.rounds(times), return_inverse=True)
+        return np.array([*map(self._number, places.tolist())], np.int64)[rows]
 
-    def differing(self, this: OpenRound) -> NDArray[np.bool_]:
-        """Its doubted readings that are not the saved ones, whichever baselines that verdict has used."""
-        if this.recalled is None:
-            return np.zeros_like(this.doubted)
-        own, named = self.of(this), self._earlier(this.recalled_revision)
-        return this.doubted & own.unsaved(this, this.recalled) & named.unsaved(this, this.recalled)
+    def _takes(self, revision: int) -> Chosen:
+        """By column and label."""
+        units, site = self.units, self.sites[revision]
+        if self._taking.get(revision, (None,))[0] != units.changes:
+            fits = np.ones((len(site.channels) + 1, len(units.labels)), bool)
+            for channel, (_, label) in units.chosen(revision).items():
+                fits[channel] = [units.unit(each) in (None, units.unit(label)) for each in units.labels]
+            own = fits[site.channel_of].T & site.measures(np.arange(site.sensors))
+            self._taking[revision] = units.changes, np.column_stack([*map(self._cells.spread, own)])
+        return self._taking[revision][1]
 
-    def of(self, this: OpenRound) -> Gauging:
-        """A round with a reading of a sensor that was added later needs a roster that has it."""
-        if (own := self.at(this.place)) is self.latest:
-            return own
-        added = self.latest.in_use & ~own.in_use & ~np.isnan(this.cells["value"][:, 0])
-        # A retired sensor's records are not read, which must not make it unreached.
-        retired = own.in_use & ~self.latest.in_use & np.isnan(this.cells["offset_s"][:, 0])
-        is_widened = added.any() or (retired.any() and this.place >= (self._state.head or 0))
-        return self._widened(own.site.revision) if is_widened else own
+    def _takers(self, firsts: Ints, columns: Ints, labels: NDArray[np.uint16]) -> Ints:
+        """The revision that each reading goes by, given that of its round."""
+        takers = np.full(len(columns), UNTAKEN)
+        for revision in range(firsts.min(initial=len(self.sites)), len(self.sites)):
+            if not (left := takers == UNTAKEN).any():
+                break
+            takers[left & (firsts <= revision) & self._takes(revision)[columns, labels]] = revision
+        return takers
+
+    def in_range(self, taken: Taken) -> NDArray[np.float64]:
+        """Its values, with NaN for each that is outside the `range` of the revision that it goes by."""
+        times, sensors, values, labels = taken
+        takers, values = (
+            self._takers(self.revisions(times), self._cells.columns[sensors], labels),
+            values.copy(),
+        )
+        for revision in np.unique(takers[takers != UNTAKEN]).tolist():
+            site, own = self.sites[revision], takers == revision
+            values[own] = in_range(values[own], site.channels, site.channels_of(sensors[own]))
+        return values
+
+    def hearings(self, this: OpenRound) -> list[Hearing]:
+        """That of the round's own revision, and one for each later one that any of its readings goes by."""
+        first, records = self.at(this.place), this.cells[:, 0]
+        number, read = first.site.revision, np.flatnonzero(~np.isnan(records["value"]))
+        takers = np.where(first.in_use, number, UNTAKEN)
+        takers[read] = self._takers(np.full(len(read), number), read, records["label"][read])
+        found = [Hearing(first, this.only(takers == number), takers == number)]
+        for revision in sorted({*takers[takers > number].tolist()}):
+            gauging, own = self._gauging(revision), takers == revision
+            peers = [each.own & gauging.measures_as(each.gauging) for each in found]
+            found.append(Hearing(gauging, this.only(own | np.any(peers, axis=0)), own))
+        return found

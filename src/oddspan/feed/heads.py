@@ -46,10 +46,10 @@ class HeadedLines(NamedTuple):
 
 
 class Heads:
-    """Under one revision."""
+    """Under one roster."""
 
     def __init__(self, spool: FeedSpool, layouts: Sequence[LiveLayout]) -> None:
-        self._db, self._layouts = spool.db, layouts
+        self._db, self.layouts = spool.db, layouts
         self._least_lines = 10 + max(max(x.stated.first_row or 0, x.stated.header_row or 0) for x in layouts)
         self._sources: dict[object, tuple[tuple[str, ...], LiveSource]] = {}
 
@@ -111,7 +111,7 @@ class Heads:
     def _has_head(self, piece: Piece, before: HeadedLines, opening: list[str]) -> bool:
         """It has none if a record of the table before comes first, or after nothing but remarks."""
         source = self.source(piece, before)
-        if isinstance(source, str) or logger_format(self._layouts[piece.layer].held(opening[:1])):
+        if isinstance(source, str) or logger_format(self.layouts[piece.layer].held(opening[:1])):
             return True
         width = max(source.columns.read) + 1
         for line in opening:
@@ -135,7 +135,7 @@ class Heads:
         return len(cells) >= max(2, min(widths, default=0)) and 2 * sum(map(of_a_record, cells)) < len(cells)
 
     def _names_sensors(self, piece: Piece, cells: list[str]) -> bool:
-        return header_rank(cells, self._layouts[piece.layer].sensors, ReadingsSettings())[:1] == (True,)
+        return header_rank(cells, self.layouts[piece.layer].sensors, ReadingsSettings())[:1] == (True,)
 
     def _next_head(self, piece: Piece, table: HeadedLines, start: int) -> int | None:
         """Where another head may begin, as when a logger got a new program and wrote on in the same file."""
@@ -147,7 +147,7 @@ class Heads:
             height = max(source.head_lines, 1) if table.start else 1
             own = (source.own_header[n] for n in (source.columns.clock[0], *source.columns.values[:3]))
             words = [each for each in own if each and not of_a_record(each)]
-        first, layout = max(start + height - table.row, 0), self._layouts[piece.layer]
+        first, layout = max(start + height - table.row, 0), self.layouts[piece.layer]
         for index, line in enumerate(table.lines[first:], first):
             if _OF_A_HEADER.search(line, 0, 200) or any(each in line for each in words):
                 uncut = self._uncut(piece, table, line)
@@ -167,7 +167,7 @@ class Heads:
         thermometer: LiveSource | None = None,
     ) -> LiveSource | str:
         """Or else why there is none. A source's like tables share one, as thousands of columns take long."""
-        layout = self._layouts[piece.layer if layer is None else layer]
+        layout = self.layouts[piece.layer if layer is None else layer]
         key = layout, table.made, piece.source, "".join(table.opening[:1]), bool(thermometer)
         head, source = self._sources.pop(key, ((), None))
         if not (source and self._is_like(table.opening, head, source)):

@@ -18,9 +18,11 @@ from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.feed.ahead import AheadRecords, DatedLines
-from oddspan.feed.loggers import Units
+from oddspan.feed.cells import Taken
+from oddspan.feed.eras import Eras
 from oddspan.feed.repeated_hour import NO_BEARINGS, Bearings, bearings_of
-from oddspan.feed.spool import FeedSpool, Habits
+from oddspan.feed.rosters import LiveRoster
+from oddspan.feed.spool import Habits
 from oddspan.site.formats.clock import read_stamps
 from oddspan.site.formats.columns import is_temperature, temperature_unit
 from oddspan.site.formats.dates import proved_order
@@ -33,7 +35,6 @@ from oddspan.site.formats.sources import Batch, CsvSource, Written
 from oddspan.site.formats.text import heading, logger_format, shown, split_row
 from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime, zone_of
 from oddspan.site.held import HeldFile
-from oddspan.site.recording import Gauges
 from oddspan.site.settings import SLOTS_PER_SECOND, TIME_UNITS_US, ReadingsSettings, how_to_add, how_to_set
 from oddspan.site.temperatures import as_thermometers, require_celsius, reworded
 from oddspan.site.values import in_range
@@ -55,13 +56,15 @@ _BRACKETED: Final = re.compile(r"[(\[]\s*(.*?)\s*[)\]]")
 _OF_AN_IMPORT: Final = re.compile(r", or import with --[\w-]+")
 
 
-class Taken(NamedTuple):
-    """Records, one for each cell. A value is NaN where the sensor was heard and had none."""
+class Dated(NamedTuple):
+    """Lines whose times have been read, and their records."""
 
-    times: Times
-    sensors: NDArray[np.int64]
-    """By their rows in the roster."""
-    values: NDArray[np.float64]
+    rows: NDArray[np.int64]
+    revisions: NDArray[np.int64]
+    """Of each line's round."""
+    taken: Taken
+    lines: NDArray[np.int64]
+    """The row of each record."""
 
 
 class Refused(NamedTuple):
@@ -119,23 +122,23 @@ class _Lenient(Numerals):
 
 
 class LiveLayout:
-    """How the sensors of one revision are read: their readings, or their `temperatures`."""
+    """How the sensors of one roster are read: their readings, or their `temperatures`."""
 
     def __init__(
         self,
-        gauges: Gauges,
+        roster: LiveRoster,
         temperatures: bool,
-        spool: FeedSpool,
+        eras: Eras,
         warn: Callable[[str], None],
         shares_warmth: Callable[[], bool],
     ) -> None:
+        (gauges, self.numbers, self.needs_warmth), self.eras = roster, eras
         self.gauges = as_thermometers(gauges) if temperatures else gauges
         self.temperatures, self.warn, self.stated = temperatures, warn, self.gauges.settings.readings
         self.shares_warmth = shares_warmth
         """Whether a wide record's `temperature` is that of all its sensors."""
         self.name = "temperatures.csv" if temperatures else "readings.csv"
         self.markers = Markers(self.stated, self.gauges.roster.channel_of)
-        self.units = None if temperatures else Units(spool, gauges)
         self.others = gauges.retired.union(self.stated.ignore or ())
         self.sensors = self.index()
 
@@ -167,11 +170,12 @@ class LiveSource(CsvSource):
         self._layout, self._made, sensors, stated = layout, made, layout.index(), layout.stated
         self._kind = logger_format(layout.held(opening[:4]))
         self._sharers = np.array([*thermometer.columns.of_sensors]) if thermometer else None
+        logger: Sequence[str] = ()
         if made:
             own = {"time_format": stated.time_format, "uneven_rows": None}
             stated = structs.replace(stated, **dict.fromkeys(LAYOUT) | own)
         elif self._kind:
-            opening, stated = _as_a_table(self._kind, opening, sensors, stated)
+            opening, stated, logger = _as_a_table(self._kind, opening, sensors, stated)
         if thermometer:
             stated = thermometer._of_its_thermometer(stated)
         super().__init__(layout.held(opening), sensors, stated)
@@ -185,6 +189,8 @@ class LiveSource(CsvSource):
             self._table.separator,
             self._table.own_header,
         )
+        self.form = [*logger, *self.own_header] if logger else self.header
+        """What its logger is known by, whichever sensors the site has."""
         self.has_records = bool(self._table.sample)
         """Until it has, further lines may belong to its head."""
         self.has_temperatures = self.columns.long and any(map(is_temperature, self.header))
@@ -196,6 +202,7 @@ class LiveSource(CsvSource):
         """The columns of a wide file that are headed as its sensors' temperature."""
         self._unread = dict(self._unread_columns())
         self._checked: object = None
+        self._labels = np.zeros(len(layout.numbers), np.uint16)
         value, is_shared = self.columns.values[0], self.columns.long and not self.columns.units
         self._unit = (self.under[value] or "".join(_BRACKETED.findall(self.header[value])[:1])) * is_shared
         """That of a long table's whole column of values."""
@@ -264,7 +271,7 @@ class LiveSource(CsvSource):
             return str(error)
         return str(self.error(last, "the last line has no line end, and has been cut"))
 
-    def read(self, lines: Sequence[str], row: int, task: Task) -> Iterator[Taken | Refused]:
+    def read(self, lines: Sequence[str], row: int, task: Task) -> Iterator[Dated | Refused]:
         """`row` is the number of the first line."""
         parts = [range(len(lines))]
         while parts:
@@ -295,7 +302,7 @@ class LiveSource(CsvSource):
                     each = each._replace(cause=cause, bearings=bearings)
                 yield each
 
-    def _with_or_without_habits(self, lines: Sequence[str], row: int, task: Task) -> list[Taken | Refused]:
+    def _with_or_without_habits(self, lines: Sequence[str], row: int, task: Task) -> list[Dated | Refused]:
         try:
             return self._read(lines, row, task)
         except UserError:
@@ -306,7 +313,7 @@ class LiveSource(CsvSource):
                     return found
             raise
 
-    def _read(self, lines: Sequence[str], row: int, task: Task) -> list[Taken | Refused]:
+    def _read(self, lines: Sequence[str], row: int, task: Task) -> list[Dated | Refused]:
         table, stated, habits = self._table, self.stated, task.habits or Habits()
         numerals = _Lenient(table.separator, stated.decimal_mark, stated.missing or ())
         if habits.decimal_mark and not stated.decimal_mark:
@@ -318,12 +325,11 @@ class LiveSource(CsvSource):
         self.stamps, self.notices, self.strangers = Written(), [], {}
         self._row_units.clear()
         self.sensors.passed = {}
-        batches, found = list(self.batches()), list[Taken | Refused]()
+        batches, found = list(self.batches()), list[Dated | Refused]()
         if doubt := numerals.unproved():
             raise self.error(row, f"{doubt}; {SET_MARK}")
         rows = np.concatenate([np.zeros(0, np.int64), *(batch.rows for batch in batches)])
         if len(rows):
-            self._check_units(batches)
             stamps, order = self._stamps(batches, habits, task.now_us)
             own = np.concatenate([batch.stamps for batch in batches])
             first_us, second_us = stamps.first[own], stamps.second[own]
@@ -344,7 +350,7 @@ class LiveSource(CsvSource):
                     return [refused, *self._read(_without(lines, row, left), row, task)]
             if task.habits is None and stamps.local and _nears_autumn(second_us, zone_of(self.label, stated)):
                 raise NeedsHabits
-            times, habits.trail = habits.trail.continued(
+            times, trail = habits.trail.continued(
                 batches,
                 (first_us, second_us),
                 task.now_us,
@@ -353,7 +359,10 @@ class LiveSource(CsvSource):
                 row <= self.head_lines + 1,
                 task.bearings,
             )
-            if habits.trail.firsts:
+            revisions = self._layout.eras.revisions(times)
+            self._check_units(batches, np.unique(revisions).tolist())
+            habits.trail = trail
+            if trail.firsts:
                 self._times = dict(zip(rows.tolist(), times.tolist(), strict=True))
             habits.decimal_mark, habits.date_order = numerals.decimal_mark, order
             if not stamps.zoned and task.now_us - times[-1] > BEHIND_US:
@@ -361,9 +370,8 @@ class LiveSource(CsvSource):
                     f"its times name no zone, and are old if they are UTC; {how_to_set('time_zone')}"
                 )
             ends = np.cumsum([len(batch.rows) for batch in batches])
-            found += (
-                self._taken(*each, task.columns) for each in zip(batches, np.split(times, ends), strict=False)
-            )
+            parts = zip(batches, np.split(times, ends), np.split(revisions, ends), strict=False)
+            found += (self._taken(*each, task.columns) for each in parts)
             found += self._of_strangers(batches, rows.tolist(), task.columns)
         if left := {n for n, line in enumerate(lines, row) if line.strip()}.difference(rows.tolist()):
             cause = f"this short row may have been cut; if it is whole, {how_to_set(uneven_rows='whole')}"
@@ -376,17 +384,24 @@ class LiveSource(CsvSource):
             self._layout.warn(self._layout.worded(notice, task.origin))
         return found
 
-    def _check_units(self, batches: list[Batch]) -> None:
-        units, headed = self._layout.units, []
+    def _check_units(self, batches: list[Batch], revisions: list[int]) -> None:
+        units, headed = self._layout.eras.units, []
         if self._unit:
             headed = [(n, self._unit) for each in batches for n in np.unique(each.sensors).tolist() if n >= 0]
-        if not (self.columns.units or headed) and self._checked is (units.chosen if units else self):
+        if not (self.columns.units or headed) and self._checked == (revisions, units.changes):
             return
-        if units:
-            self.notices += units.require(self.path, [*self.units(), *headed])
-        else:
+        if self._layout.temperatures:
             require_celsius(self)
-        self._checked = units.chosen if units else self
+        else:
+            names, labels = self._layout.gauges.names, [each for each in (*self.units(), *headed) if each[1]]
+            codes = {label: units.code(label) for label in dict.fromkeys(label for _, label in labels)}
+            coded = {(row, codes[label]) for row, label in labels if codes[label]}
+            if coded and (len(revisions) > 1 or len(coded) > len(dict(coded))):
+                raise UserError("a reading has two units")  # Only if it is so in a single line too.
+            self.notices += units.require(self.path, [(names[n], x) for n, x in labels], revisions[0])
+            self._labels[:] = 0
+            self._labels[[*dict(coded)]] = [*dict(coded).values()]
+        self._checked = revisions, units.changes
 
     def _of_strangers(
         self, batches: list[Batch], rows: list[int], columns: tuple[int, ...]
@@ -426,7 +441,9 @@ class LiveSource(CsvSource):
             cells, stated
         ) if not self.stated.date_order else None
 
-    def _taken(self, batch: Batch, times: Times, columns: tuple[int, ...]) -> Taken:
+    def _taken(
+        self, batch: Batch, times: Times, revisions: NDArray[np.int64], columns: tuple[int, ...]
+    ) -> Dated:
         (settings, roster, _), markers = self._layout.gauges, self._layout.markers
         own = batch.sensors if self._sharers is None else self._sharers[None]
         if columns:
@@ -435,8 +452,12 @@ class LiveSource(CsvSource):
         rows, known = np.nonzero(sensors >= 0)[0], sensors >= 0
         sensors, values = sensors[known], markers.blanked(values[known])
         values = np.where(np.isfinite(values) & ~((values == LONG_NAN) & bool(self._kind)), values, np.nan)
-        values = in_range(values, settings.channels, roster.channel_of[sensors])
-        markers.see(values, sensors, np.asarray(batch.rows)[rows])
+        taken = Taken(times[rows], self._layout.numbers[sensors], values, self._labels[sensors])
+        if self._layout.temperatures:
+            values = in_range(values, settings.channels, roster.channel_of[sensors])
+        else:
+            values = self._layout.eras.in_range(taken)
+        markers.see(values, sensors, lines := np.asarray(batch.rows)[rows])
         for marker, channel in (
             markers.in_doubt() if np.isin(values.round(3), self.stated.doubted).any() else ()
         ):
@@ -444,7 +465,7 @@ class LiveSource(CsvSource):
             values[doubted] = np.nan
             if doubted.any() and not (self._kind and abs(marker) == FP2_LIMIT):
                 self.notices.append(f"taken as no reading: {markers.doubt(marker, [marker])}")
-        return Taken(times[rows], sensors, values)
+        return Dated(np.asarray(batch.rows), revisions, taken._replace(values=values), lines)
 
 
 def _without(lines: Sequence[str], row: int, left: set[int]) -> list[str]:
@@ -476,8 +497,8 @@ def _recent_unit(cells: list[str], now_us: int) -> str | None:
 
 def _as_a_table(
     kind: str, opening: list[str], sensors: Index, stated: ReadingsSettings
-) -> tuple[list[str], ReadingsSettings]:
-    """A Campbell file without its title, and the settings that read it. A logger writes every field."""
+) -> tuple[list[str], ReadingsSettings, Sequence[str]]:
+    """A Campbell file without its title, the settings that read it, and its logger, which cuts no row."""
     if kind.startswith("TOB"):
         raise UserError(f"this is a binary {kind} file; have the logger's software write TOA5")
     separator = max(SEPARATORS, key="".join(opening[:4]).count)
@@ -490,4 +511,4 @@ def _as_a_table(
         names = (each for each in field_names(*logger, cell.strip()) if sensors.get(each) is not None)
         headings[column] = "time" if heading(cell) in CLOCKS else next(names, "")
     own = {"header_row": top + 1, "headings": headings | (stated.headings or {}), "uneven_rows": "cut"}
-    return ["\n"] * top + opening[top:], structs.replace(stated, **dict.fromkeys(LAYOUT) | own)
+    return ["\n"] * top + opening[top:], structs.replace(stated, **dict.fromkeys(LAYOUT) | own), logger

@@ -1,9 +1,10 @@
-"""Reading the spool's pieces into records. Two rules hold.
+"""Reading the spool's pieces into records. Three rules hold.
 
 1. What a line means depends only on its own logger and the site. Lines are read together only where each
    means what it would alone.
 2. Every line is accounted for. It gives its records, or is part of a head, or is passed over by a rule of
    the manual, or else is held with its cause. Its fault holds no other line.
+3. A line is read by the latest `[readings]`, and by the roster of its own time, as `rosters.py` gives it.
 """
 
 import codecs
@@ -13,6 +14,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import cache, lru_cache
 from itertools import count, groupby
 from operator import itemgetter
 from typing import Final, NamedTuple
@@ -21,16 +23,19 @@ import numpy as np
 from msgspec import msgpack, structs
 
 from oddspan.feed.ahead import AheadRecords
+from oddspan.feed.cells import Taken
+from oddspan.feed.eras import Eras
 from oddspan.feed.heads import LIKE_A_RECORD, HeadedLines, Heads
 from oddspan.feed.held import Held, Stage
-from oddspan.feed.live import LiveLayout, LiveSource, NeedsHabits, Refused, Taken, Task, cause_of, lines_of
+from oddspan.feed.live import Dated, LiveLayout, LiveSource, NeedsHabits, Refused, Task, cause_of, lines_of
 from oddspan.feed.loggers import Loggers
 from oddspan.feed.messages import MadeLine, parts_of
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.repeated_hour import Bearing, Bearings, Trail
-from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Layer, Piece
+from oddspan.feed.rosters import Rosters
+from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Habits, Layer, Piece
+from oddspan.feed.units import KEPT_REVISIONS
 from oddspan.site.formats.text import as_text
-from oddspan.site.model import Site
 
 STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
 TIDY_S: Final = 600.0
@@ -50,21 +55,32 @@ class _Left(NamedTuple):
     refused: Refused
 
 
+class _Perusal(NamedTuple):
+    """What one roster makes of a table."""
+
+    heads: Heads
+    dated: list[tuple[int, Dated]]
+    """Each with its layer."""
+    left: list[_Left]
+
+
 class PieceReader:
-    """Under one revision. `shares_warmth` says whether the feed lacks a source of temperatures."""
+    """Under one history. `shares_warmth` says whether the feed lacks a source of temperatures."""
 
     def __init__(
-        self, spool: FeedSpool, site: Site, notices: Notices, held: Held, shares_warmth: Callable[[], bool]
+        self, spool: FeedSpool, eras: Eras, notices: Notices, held: Held, shares_warmth: Callable[[], bool]
     ) -> None:
-        assert site.gauges
         self._db, self._held, self._loggers = spool.db, held, Loggers(spool)
-        self._layouts = [
-            LiveLayout(site.gauges, layer is Layer.TEMPERATURES, spool, notices.warn, shares_warmth)
-            for layer in Layer
-        ]
-        self._heads = Heads(spool, self._layouts)
-        self._numbers = np.array([site.number(name) for name in site.gauges.names])
-        self._needs_warmth = bool(site.gauges.roster.per_kelvin.any() or site.settings.learning)
+        self._rosters = Rosters(eras.sites)
+
+        def heads(index: int) -> Heads:
+            roster, rest = self._rosters.roster(index), (eras, notices.warn, shares_warmth)
+            return Heads(spool, [LiveLayout(roster, layer is Layer.TEMPERATURES, *rest) for layer in Layer])
+
+        self._heads, self._earlier_heads = heads(0), lru_cache(KEPT_REVISIONS)(heads)
+        self._layouts = self._heads.layouts
+        self._habits: dict[int, Habits] = {}
+        """By layer, those with which the table at hand began."""
         self._trails: dict[int, Trail] = {}
         """By logger, for lines that are read again. They must not pass for its latest."""
         self._taken: list[tuple[int, Taken]] = []
@@ -139,7 +155,35 @@ class PieceReader:
 
     def _read(self, piece: Piece, table: HeadedLines, alone: bool = True) -> list[_Left]:
         """Unless it is read `alone`, its lines are several loggers'. Raises NeedsHabits."""
-        source, taken = self._heads.source(piece, table), list[tuple[int, Taken]]()
+        self._habits, rosters, finder = {}, dict[int, int](), 0
+
+        @cache
+        def perusal(index: int) -> _Perusal:
+            own = _Perusal(self._earlier_heads(index) if index else self._heads, [], [])
+            own.left.extend(self._peruse(own, piece, table, alone))
+            return own
+
+        # The latest roster that finds a table here tells each line's time, and so the line's own roster.
+        for index in range(self._rosters.count):
+            if not perusal(index).left or self._habits:
+                finder = index
+                break
+        for _, dated in perusal(finder).dated:
+            rosters.update(zip(dated.rows.tolist(), self._rosters.of(dated.revisions).tolist(), strict=True))
+        left, taken = [], []
+        for index in sorted({finder, *rosters.values()}, reverse=True):
+            rows = [row for row, own in rosters.items() if own == index]
+            for layer, dated in perusal(index).dated:
+                own = np.isin(dated.lines, rows)
+                taken.append((layer, Taken._make(each[own] for each in dated.taken)))
+            for layer, refused in perusal(index).left:
+                if rows := [row for row in refused.rows if rosters.get(row % FILE_ROWS, finder) == index]:
+                    left.append(_Left(layer, refused._replace(rows=rows)))
+        self._taken += taken
+        return left
+
+    def _peruse(self, perusal: _Perusal, piece: Piece, table: HeadedLines, alone: bool) -> list[_Left]:
+        source = perusal.heads.source(piece, table)
         if isinstance(source, str):
             # A file's head may be half written.
             if piece.stream not in (MESSAGE, RECORDS) and not any(map(LIKE_A_RECORD.search, table.lines)):
@@ -147,30 +191,31 @@ class PieceReader:
             return self._refusal(piece, piece.layer, table, source)
         row = max(table.row, table.start + source.head_lines if table.start else 0)
         table = table._replace(lines=table.lines[row - table.row :], row=row)
-        left = self._under(source, piece, piece.layer, table, alone, taken)
-        if piece.layer == Layer.READINGS and (warmth := self._warmth(piece, table, source)):
+        left = self._under(source, piece, piece.layer, table, alone, perusal)
+        if piece.layer == Layer.READINGS and (warmth := self._warmth(perusal.heads, piece, table, source)):
             piece = piece._replace(columns=b"")
             whole = {row for each in left if not each.refused.columns for row in each.refused.rows}
             rest = table._replace(lines=["\n" if n in whole else x for n, x in enumerate(table.lines, row)])
             if isinstance(warmth, str):
                 cold = self._refusal(piece, Layer.TEMPERATURES, rest, warmth)
             else:
-                cold = self._under(warmth, piece, Layer.TEMPERATURES, rest, alone, taken)
+                cold = self._under(warmth, piece, Layer.TEMPERATURES, rest, alone, perusal)
             # A wide table's are found again only through its readings.
             cold = cold if source.columns.long else [_Left(piece.layer, each.refused) for each in cold]
-            left += cold if self._needs_warmth else []
-        self._taken += taken
+            left += cold if perusal.heads.layouts[0].needs_warmth else []
         return left
 
-    def _warmth(self, piece: Piece, table: HeadedLines, source: LiveSource) -> LiveSource | str | None:
+    def _warmth(
+        self, heads: Heads, piece: Piece, table: HeadedLines, source: LiveSource
+    ) -> LiveSource | str | None:
         """The source of the temperatures that the table has beside its readings."""
         if source.has_temperatures:
-            return self._heads.source(piece, table, Layer.TEMPERATURES)
-        if not (source.thermometers and self._needs_warmth and self._layouts[0].shares_warmth()):
+            return heads.source(piece, table, Layer.TEMPERATURES)
+        if not (source.thermometers and heads.layouts[0].needs_warmth and self._layouts[0].shares_warmth()):
             return None
         if len(source.thermometers) > 1:
             return "several columns could each be the temperature; give the feed --temperatures"
-        return self._heads.source(piece, table, Layer.TEMPERATURES, source)
+        return heads.source(piece, table, Layer.TEMPERATURES, source)
 
     def _refusal(self, piece: Piece, layer: int, table: HeadedLines, cause: str) -> list[_Left]:
         rows = [row for row, line in enumerate(table.lines, table.row) if line.strip()]
@@ -186,7 +231,7 @@ class PieceReader:
         layer: int,
         table: HeadedLines,
         alone: bool,
-        taken: list[tuple[int, Taken]],
+        perusal: _Perusal,
     ) -> list[_Left]:
         task, left = Task(piece.origin, None, self._now_us, _columns(piece), _bearings(piece)), []
         if self._stage == Stage.NEW and piece.stream not in (MESSAGE, RECORDS):
@@ -197,22 +242,25 @@ class PieceReader:
                 rows = [table.row - table.row % FILE_ROWS + each for each in found.rows]
                 left.append(_Left(layer, Refused(rows, cause, found.columns or task.columns, found.bearings)))
             else:
-                taken.append((layer, found._replace(sensors=self._numbers[found.sensors])))
+                perusal.dated.append((layer, found))
         return left
 
     def _found(
         self, source: LiveSource, piece: Piece, layer: int, table: HeadedLines, task: Task, alone: bool
-    ) -> list[Taken | Refused]:
-        if not alone:
+    ) -> list[Dated | Refused]:
+        is_first, began = layer not in self._habits, self._habits.setdefault(layer, Habits())
+        if not (alone and is_first):
+            task = task._replace(habits=structs.replace(began) if alone else None)
             return list(source.read(table.lines, table.row % FILE_ROWS, task))
         first = table.lines if table.made else table.opening[source.head_lines :]
         where = piece.source or piece.origin
         names = source.names_in(first[:KNOWN_BY_LINES]) or source.all_names_in(first[:1])
-        logger = self._loggers.identify(layer, where, source.separator, source.header, names, self._now_us)
+        logger = self._loggers.identify(layer, where, source, names, self._now_us)
         with self._loggers.habits(logger) as habits:
             before = structs.replace(habits)
             if self._stage == Stage.AGAIN:
                 habits.trail = self._trails.get(logger, Trail())
+            self._habits[layer] = structs.replace(habits)
             found = list(source.read(table.lines, table.row % FILE_ROWS, task._replace(habits=habits)))
             if self._stage == Stage.AGAIN:
                 self._trails[logger] = habits.trail

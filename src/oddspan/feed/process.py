@@ -149,13 +149,17 @@ class Feed:
             self._rounds = Rounds(self._spool, self.notices, now_s, self._ways_to_miss)
         self.notices.forget()
         self._digest = history.digests[-1]
-        self._pieces = PieceReader(self._spool, history.site, self.notices, self._held, self._lacks_warmth)
         state, saved_ms = self._spool.state, history.revisions[-1].saved_ms or 0
         knew_eras = bool(state.eras)
-        self._rounds.revise(history, now_s)
+        self._chart(history, now_s)
         if state.head and not knew_eras and 1000 * saved_ms >= self._rounds.cells.time_us(state.head):
             audit.begin(self._spool, state.last_loss)  # Only the log knows which revision 0.4.0 had.
         self._held.again()
+
+    def _chart(self, history: History, now_s: float) -> None:
+        self._rounds.revise(history, now_s)
+        eras = self._rounds.eras
+        self._pieces = PieceReader(self._spool, eras, self.notices, self._held, self._lacks_warmth)
 
     def _ways_to_miss(self) -> list[str]:
         """How records may have got lost while it was away."""
@@ -181,7 +185,7 @@ class Feed:
             return audit.chart(spool.state, self._rounds.cells, history, page)
         audit.take(spool, self._rounds.cells, history, page, voice.saved)
         if not spool.state.asks:
-            self._rounds.revise(history, now_s)
+            self._chart(history, now_s)
 
     def read(self, now_s: float) -> bool:
         """Returns whether more records wait. New ones go before those that have been held."""

@@ -8,7 +8,7 @@ from oddspan.feed.cells import OpenRound, RoundRecords
 from oddspan.log.decision import Decision
 from oddspan.log.values import values_of
 from oddspan.port.fed import Recalled
-from oddspan.site.history import History
+from oddspan.site.model import Site
 
 PATIENCE_S: Final = 60.0
 """A station of 0.4.0 gives no answer."""
@@ -31,8 +31,8 @@ class Recall:
             last_ms = max(filter(None, [answer.asked_ms, *self._rounds]))
             self._span_ms, self.wanted_ms = range(answer.asked_ms, last_ms + 1), None
 
-    def fill(self, this: OpenRound, history: History, now_s: float) -> bool:
-        """Gives the round what it has forgotten. Returns False while that is awaited."""
+    def fill(self, this: OpenRound, site: Site, now_s: float) -> bool:
+        """Gives the round its forgotten readings under `site`. Returns False while that is awaited."""
         forgotten, time_ms = (
             this.covered & np.isnan(this.cells["value"][:, 0]),
             self._cells.time_us(this.place) // 1000,
@@ -44,9 +44,9 @@ class Recall:
                 self._asked_s = now_s
             self.wanted_ms, self._tried_s = time_ms, now_s
             return not 0 <= now_s - self._asked_s < PATIENCE_S
-        if (decision := self._rounds.get(time_ms)) and decision.revision <= history.site.revision:
-            site, steps = history.sites[decision.revision], values_of(decision)
+        if (decision := self._rounds.get(time_ms)) and decision.revision == site.revision:
+            steps = values_of(decision)
             sensors, this.recalled = np.array([*steps], np.int64), np.full(self._cells.width, np.nan)
             values = np.array([each.value for each in steps.values()]) * site.resolutions(sensors)
-            this.recalled[self._cells.columns[sensors]], this.recalled_revision = values, decision.revision
+            this.recalled[self._cells.columns[sensors]] = values
         return True

@@ -7,7 +7,7 @@ rival unless that has one too.
 """
 
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -58,8 +58,7 @@ class Spares:
         if layer == Layer.READINGS:
             fast = Spares(self._db, place - 1, layer).sensors
             lone = ~self.has(sensors, records["offset_s"]) & ~np.isin(sensors, fast)
-            values = zip(sensors[lone].tolist(), records["value"][lone].tolist(), strict=True)
-            keep(self._db, layer, ((place, *each) for each in values), now_s, lone=True)
+            keep(self._db, layer, place, sensors[lone], records[lone], now_s, lone=True)
         self.sensors = np.union1d(self.sensors, sensors).astype("<i4")
         self._offsets = np.union1d(self._offsets, records["offset_s"])
         row = *self._key, self.sensors.tobytes(), self._offsets.tobytes()
@@ -69,13 +68,15 @@ class Spares:
 def keep(
     db: sqlite3.Connection,
     layer: int,
-    records: Iterable[tuple[int, int, float]],
+    place: int,
+    sensors: Ints,
+    records: NDArray[np.void],
     now_s: float,
     lone: bool = False,
 ) -> None:
-    """Each record is its place, its sensor and its value."""
-    rows = ((*each, layer, now_s, lone) for each in records)
-    db.executemany("INSERT OR IGNORE INTO rivals VALUES (?, ?, ?, ?, ?, ?, NULL)", rows)
+    own = zip(sensors.tolist(), records["value"].tolist(), records["label"].tolist(), strict=True)
+    rows = ((place, sensor, value, layer, now_s, lone, label) for sensor, value, label in own)
+    db.executemany("INSERT OR IGNORE INTO rivals VALUES (?, ?, ?, ?, ?, ?, NULL, ?)", rows)
 
 
 def settle_lone(db: sqlite3.Connection, place: int, came_s: float) -> None:
@@ -92,8 +93,8 @@ class Rivals(NamedTuple):
     """For one verdict."""
 
     place: int
-    values: dict[tuple[int, int], float]
-    """By sensor and layer."""
+    values: dict[tuple[int, int], tuple[float, int]]
+    """By sensor and layer, each with its label."""
     keys: list[int]
 
     def judged(self, db: sqlite3.Connection, digest: bytes) -> None:
@@ -108,6 +109,6 @@ def due(db: sqlite3.Connection, places: range, came_s: float, most: int) -> Iter
     ripe = f"HAVING min(came_s) <= ? AND {closed}"
     sql = f"SELECT place {unjudged} >= ? AND place < ? GROUP BY place {ripe} ORDER BY place LIMIT ?"
     for (place,) in db.execute(sql, (places.start, places.stop, came_s, most)).fetchall():
-        sql = f"SELECT min(rowid), sensor, layer, value {unjudged} = ? GROUP BY sensor, layer"
+        sql = f"SELECT min(rowid), sensor, layer, value, label {unjudged} = ? GROUP BY sensor, layer"
         rows = db.execute(sql, (place,)).fetchall()
-        yield Rivals(place, {(sensor, layer): x for _, sensor, layer, x in rows}, [row[0] for row in rows])
+        yield Rivals(place, {row[1:3]: row[3:] for row in rows}, [row[0] for row in rows])

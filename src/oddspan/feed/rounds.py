@@ -4,15 +4,15 @@
 2. Rounds are judged in order. Each is judged once it has all its records, or has waited `late_seconds`.
 3. A round without records is refused once a later one is judged. If no new record comes at all, they are
    refused when the `unreached` alarm is due. So records that come in batches still make rounds.
-4. Records for a round that is past give a late verdict, among all of that round's records and under that
-   round's revision. A reading that a verdict has covered never changes, and gives no further verdict.
+4. Records for a round that is past give a late verdict, among all of that round's records. A reading that a
+   verdict has covered never changes, and gives no further verdict. `eras.py` gives each its revision.
 5. A further record for a round is a *rival*, unless its logger is faster than the rounds. It gives a late
    verdict in the first one's place. If the spool has forgotten the first, it asks the log.
 """
 
 import sys
-from collections.abc import Callable, Iterator
-from itertools import groupby, takewhile
+from collections.abc import Callable, Iterator, Sequence
+from itertools import compress, groupby, takewhile
 from typing import Final
 
 import numpy as np
@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from oddspan.feed import rivals
 from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, packed
-from oddspan.feed.eras import Eras
+from oddspan.feed.eras import Eras, Hearing
 from oddspan.feed.live import AHEAD_US
 from oddspan.feed.notices import Notices
 from oddspan.feed.recall import Recall
@@ -64,11 +64,10 @@ class Rounds:
     def revise(self, history: History, now_s: float) -> None:
         """Call this before anything else too."""
         self._site = site = history.site
-        self._history = history
         self._reports.save()
         self.cells.revise(site)
-        self._eras = Eras(self._state, history, self.cells, now_s)
-        self._unlisted.revise(site, self._eras.latest.in_use)
+        self.eras = Eras(self._spool, history, self.cells, now_s)
+        self._unlisted.revise(site, self.eras.latest.in_use)
         self._reports.revise(site)
         valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
         self._valued = np.pad(valued, (0, self.cells.width - len(valued)))
@@ -94,69 +93,90 @@ class Rounds:
             # The clock has been set back, and all records would be late until it caught up.
             state.head, state.newest, state.reached = None, 0, late[0].place
             state.newest_us = 0
-            self._eras.begin(0)  # Nor do the revisions' times count.
+            self.eras.begin(0)  # Nor do the revisions' times count.
             return True
         if timely and not db.execute("SELECT 1 FROM outbox").fetchone():
             cells.prune()
-        for this in late:
-            if not self._has_news(this, this.doubted):
-                self._mind_cold(this)
-                self._close(this)
-        had_late = any(this.opened_s is None for this in late)
-        late = [this for this in late if this.opened_s is not None]
-        if not late:
-            self.recall.wanted_ms = None
-        late = list(takewhile(lambda this: self.recall.fill(this, self._history, now_s), late))
-        had_late |= bool(late)
-        for this in late:
-            if not self._has_news(this, self._eras.differing(this)):
-                self._mind_doubt(this)
-                self._close(this)
-        late = [this for this in late if this.opened_s is not None]
-        for this, decision in zip(late, self._verdicts(late), strict=True):
-            decision = self._with_rivals(decision, this.doubted & self._eras.differing(this).any())
-            self._send(this.place, self._reports.added(this, decision))
-            age_s = this.touched_s - cells.time_us(this.place) / SECOND_US
-            self._notices.warn(
-                f"records came {age_s:.0f} s after their time, and gave a late verdict;"
-                " if that is usual, set the logger's clock, or raise late_seconds in site.toml's [feed]"
-            )
-            self._close(this)
-        for this in timely:
-            self._eras.reach(this)
-        for this, decision in zip(timely, self._verdicts(timely), strict=True):
+        had_late = self._judge_late(late, now_s)
+        hearings = [self.eras.hearings(this) for this in timely]
+        decisions = self._verdicts([own[0] for own in hearings])
+        for this, (own, *later), decision in zip(timely, hearings, decisions, strict=True):
             self._mind_pace(this.place)
             self._mind_absence(this)
             self._refuse_until(this.place)
-            self._send(this.place, self._reports.added(this, decision))
-            self._close(this)
+            self._send(this.place, self._reports.added(own.records, decision))
+            self._close(this, [own], later)
             self._advance(this.place + 1)
         rivalled = self._judge_rivals(now_s, past.start, size)
         self._mind_silence(now_s)
-        if late or timely:
+        if had_late or timely:
             self._reports.tend()
             self._spool.remember("valued", self._valued.tobytes())
         return bool(had_late or timely or rivalled)
 
-    def _has_news(self, this: OpenRound, changed: NDArray[np.bool_]) -> bool:
-        """A record without a reading is news too, if its sensor was thought to be unreached."""
-        gauging, own = self._eras.of(this), this.cells[:, 0]
-        blank = ~np.isnan(own["offset_s"]) & np.isnan(own["value"]) & gauging.in_use & (gauging.pace == 1)
-        read = ~np.isnan(gauging.steps(this)) & (~this.covered | changed)
-        return bool((read | (blank & this.unheard & ~this.covered)).any())
+    def _judge_late(self, rounds: list[OpenRound], now_s: float) -> bool:
+        """Returns whether it has dealt with any."""
+        late, due = [], list[tuple[Hearing, NDArray[np.bool_]]]()
+        for this in rounds:
+            hearings = self.eras.hearings(this)
+            if any(_has_news(each, this.doubted) for each in hearings):
+                late.append(this)
+            else:
+                self._close(this, hearings)
+        had_any, closing = len(late) < len(rounds), []
+        if not late:
+            self.recall.wanted_ms = None
+        for this in takewhile(lambda x: self.recall.fill(x, self.eras.at(x.place).site, now_s), late):
+            hearings = self.eras.hearings(this)
+            count = 1 if hearings[1:] and self._is_unsaved(this.place) else len(hearings)
+            changed = hearings[0].gauging.differing(hearings[0].records)
+            if not any(news := [_has_news(each, changed) for each in hearings]):
+                self._mind_doubt(this)
+            due += [(each, this.doubted & changed.any()) for each in compress(hearings[:count], news)]
+            closing.append((this, hearings[:count], hearings[count:]))
+        for (own, seconds), decision in zip(due, self._verdicts([each for each, _ in due]), strict=True):
+            this, decision = own.records, self._with_rivals(decision, seconds & own.own)
+            self._send(this.place, self._reports.added(this, decision))
+            if decision.revision == self.eras.at(this.place).site.revision:
+                age_s = this.touched_s - self.cells.time_us(this.place) / SECOND_US
+                self._notices.warn(
+                    f"records came {age_s:.0f} s after their time, and gave a late verdict;"
+                    " if that is usual, set the logger's clock, or raise late_seconds in site.toml's [feed]"
+                )
+        for each in closing:
+            self._close(*each)
+        return had_any or bool(closing)
+
+    def _is_unsaved(self, place: int) -> bool:
+        """Until a round is saved, the log could take a verdict under a later revision in its stead.
+
+        It would then admit no further round under that round's own revision.
+        """
+        key = place, self.eras.digests[self.eras.at(place).site.revision]
+        return bool(
+            self._spool.db.execute("SELECT 1 FROM outbox WHERE (place, digest) = (?, ?)", key).fetchone()
+        )
 
     def _judge_rivals(self, now_s: float, first: int, size: int) -> bool:
         db, head, wait_s = self._spool.db, self._state.head or 0, min(self._late_s, USUAL_LATE_S[1])
         rivals.settle_lone(db, head - 2, now_s - 2 * self._site.round_seconds - wait_s)
-        due = list(rivals.due(db, range(first, head), now_s - wait_s, size))
-        rounds = [self.cells.load(each.place) for each in due]
-        for each, this in zip(due, rounds, strict=True):
-            for cell, value in each.values.items():
-                this.cells["value"][cell] = value
-        for each, decision in zip(due, self._verdicts(rounds), strict=True):
-            own = np.isin(np.arange(self.cells.width), [column for column, _ in each.values])
-            each.judged(db, verdict_digest(self._send(each.place, self._with_rivals(decision, own))))
-        return bool(due)
+        had_any = False
+        for due in list(rivals.due(db, range(first, head), now_s - wait_s, size)):
+            this, whose = self.cells.load(due.place), np.zeros(self.cells.width, bool)
+            for cell, (value, label) in due.values.items():
+                this.cells["value"][cell], this.cells["label"][cell], whose[cell[0]] = value, label, True
+            hearings, digest = self.eras.hearings(this), b""
+            if any((each.own & whose).any() for each in hearings[1:]) and self._is_unsaved(due.place):
+                continue
+            hearings = [each for each in hearings if (each.own & whose).any()]
+            for each, decision in zip(hearings, self._verdicts(hearings), strict=True):
+                self._mind_cold(each)
+                digest = verdict_digest(self._send(due.place, self._with_rivals(decision, each.own & whose)))
+                whose &= ~each.own
+            self._unlisted.keep(due.place, whose)
+            due.judged(db, digest)
+            had_any = True
+        return had_any
 
     def _with_rivals(self, decision: Decision, by_column: NDArray[np.bool_]) -> Decision:
         return structs.replace(decision, rivals=ranges_of(by_column[self.cells.columns]))
@@ -164,6 +184,7 @@ class Rounds:
     def _ready(self, now_s: float, places: range, size: int) -> Iterator[OpenRound]:
         """The first rounds of these places that wait for nothing more."""
         sql = f"SELECT {FIELDS} FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL"
+        sql += " AND NOT EXISTS (SELECT 1 FROM outbox WHERE serial = awaits)"
         place = self._state.head
         for row in self._spool.db.execute(
             f"{sql} AND place >= ? AND place < ? ORDER BY place LIMIT ?", (places.start, places.stop, size)
@@ -180,7 +201,7 @@ class Rounds:
 
     def _is_whole(self, this: OpenRound, now_s: float) -> bool:
         """An empty cell may be another logger's column, so it counts only from a gauge that has failed."""
-        offsets_s, values, gauging = this.cells["offset_s"], this.cells["value"], self._eras.of(this)
+        offsets_s, values, gauging = this.cells["offset_s"], this.cells["value"], self.eras.at(this.place)
         rested = np.where(self._valued > 0, np.abs(this.place - self._valued), gauging.pace)
         unheard = np.isnan(offsets_s[:, 0]) & (rested >= np.where(gauging.pace > 1, gauging.pace, 0))
         unread = np.isnan(values[:, 0]) & (rested == gauging.pace)
@@ -193,31 +214,34 @@ class Rounds:
         ]
         return not 0 <= now_s - this.touched_s < 2 * early_s.max(initial=0)
 
-    def _verdicts(self, rounds: list[OpenRound]) -> Iterator[Decision]:
-        for gauging, run in groupby(rounds, self._eras.of):
-            for this, decision in zip(own := list(run), gauging.verdicts(own, self._kept), strict=True):
-                self._mind_cold(this)
-                yield decision
+    def _verdicts(self, hearings: list[Hearing]) -> Iterator[Decision]:
+        for gauging, run in groupby(hearings, lambda each: each.gauging):
+            yield from gauging.verdicts([each.records for each in run], self._kept)
 
-    def _close(self, this: OpenRound) -> None:
-        this.opened_s = None
-        this.covered |= (judged := ~np.isnan(self._eras.of(this).steps(this)))
-        this.doubted &= ~judged
+    def _close(self, this: OpenRound, hearings: Sequence[Hearing], put_off: Sequence[Hearing] = ()) -> None:
+        """If any hearings are `put_off`, it opens again once all verdicts so far are saved."""
+        untaken = ~np.isnan(this.cells["value"][:, 0])
+        for each in hearings:
+            self._mind_cold(each)
+            this.covered |= (judged := each.judged)
+            this.doubted &= ~judged
+        for each in *hearings, *put_off:
+            untaken &= ~each.own
+        self._unlisted.keep(this.place, untaken & ~this.covered)
         this.unheard &= (unheard := np.isnan(this.cells["offset_s"][:, 0]))
-        np.putmask(self._valued, (self._valued == 0) & ~unheard, this.place - self._eras.latest.pace)
-        self._unlisted.keep(
-            this.place, ~(np.isnan(this.cells["value"][:, 0]) | this.covered | self._eras.of(this).in_use)
-        )
+        np.putmask(self._valued, (self._valued == 0) & ~unheard, this.place - self.eras.latest.pace)
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
-        sql = "UPDATE rounds SET opened_s = NULL, covered = ?, doubted = ?, unheard = ? WHERE place = ?"
-        self._spool.db.execute(sql, (*map(packed, (this.covered, this.doubted, this.unheard)), this.place))
+        waits = (this.opened_s, self._state.serial - 1) if put_off else (None, None)
+        row = *waits, *map(packed, (this.covered, this.doubted, this.unheard)), this.place
+        changes = "opened_s = ?, awaits = ?, covered = ?, doubted = ?, unheard = ?"
+        self._spool.db.execute(f"UPDATE rounds SET {changes} WHERE place = ?", row)
 
     def _advance(self, head: int) -> None:
         self._state.head, self._state.reached = head, max(head, self._state.reached)
 
-    def _mind_cold(self, this: OpenRound) -> None:
-        values, celsius = this.cells["value"].T
-        if (cold := (self._eras.of(this).per_kelvin != 0) & np.isnan(celsius) & ~np.isnan(values)).any():
+    def _mind_cold(self, hearing: Hearing) -> None:
+        values, celsius = hearing.records.cells["value"].T
+        if (cold := (hearing.gauging.per_kelvin != 0) & np.isnan(celsius) & ~np.isnan(values)).any():
             self._notices.warn(
                 "readings have no temperature in their round, and so are no reading; give the feed"
                 f" --temperatures; sensors: {some(self.cells.names, cold)}"
@@ -237,7 +261,7 @@ class Rounds:
         silent = self.cells.load(self._left_at - 1).covered & np.isnan(this.cells["offset_s"][:, 0])
         left_us, is_back = self.cells.time_us(self._left_at), self._started_s * SECOND_US
         if left_us < is_back and (
-            this.place > (self._state.head or 0) or (silent & (self._eras.latest.pace == 1)).any()
+            this.place > (self._state.head or 0) or (silent & (self.eras.latest.pace == 1)).any()
         ):
             if ways := self._ways_to_miss():
                 self._notices.report(
@@ -277,7 +301,7 @@ class Rounds:
         if state.head is None or stop - state.head > LONGEST_GAP + self._site.alarms.unreached_rounds:
             state.clock, state.origin, state.head = draw_id(), stop, stop
         for place in range(state.head, stop):
-            site = self._eras.at(place).site
+            site = self.eras.at(place).site
             refusal = refused(0, NO_RECORD, 0, len(site.channels))
             self._send(place, structs.replace(refusal, unreached=site.roster, revision=site.revision))
         self._advance(stop)
@@ -293,7 +317,15 @@ class Rounds:
             after = tuple(sorted(each for each in state.known if each.clock not in (name.clock, state.name)))
         time_ms = self.cells.time_us(place) // 1000
         named = structs.replace(decision, round=name.tick, clock=name.clock, after=after, time_ms=time_ms)
-        row = state.serial, place, self._eras.digests[named.revision], named.encode()
+        row = state.serial, place, self.eras.digests[named.revision], named.encode()
         self._spool.db.execute("INSERT INTO outbox VALUES (?, ?, ?, ?)", row)
         state.serial += 1
         return named
+
+
+def _has_news(hearing: Hearing, changed: NDArray[np.bool_]) -> bool:
+    """A record without a reading is news too, if its sensor was thought to be unreached."""
+    gauging, this, own = hearing
+    blank = ~np.isnan(this.cells["offset_s"][:, 0]) & np.isnan(this.cells["value"][:, 0])
+    blank &= own & (gauging.pace == 1) & this.unheard
+    return bool(((hearing.judged & (~this.covered | changed)) | (blank & ~this.covered)).any())

@@ -95,6 +95,14 @@ _SCHEMAS: Final = (
     """
     ALTER TABLE rounds ADD unheard BLOB DEFAULT x'';
     """,
+    """
+    ALTER TABLE rounds ADD labels BLOB DEFAULT x'';
+    ALTER TABLE rounds ADD awaits INTEGER;
+    ALTER TABLE rivals ADD label INTEGER DEFAULT 0;
+    CREATE TABLE labels (sensor TEXT, label TEXT, digest BLOB, UNIQUE (sensor, digest));
+    INSERT INTO labels SELECT sensor, label, x'' FROM units ORDER BY rowid;
+    DROP TABLE units;
+    """,
 )
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
@@ -181,8 +189,6 @@ class FeedState(Struct):
     eras: list[Era] = []
     uncharted: tuple[int, int] | None = None
     """0.4.0 kept no eras. Until the log has told them: how many rounds are read, and where its own begin."""
-    widened: tuple[int, bytes] = (0, b"")
-    """From this place on, rounds name that revision or a later one, even before its era."""
     newest: int = 0
     """The last place that has a reading."""
     newest_us: int = 0

@@ -1,4 +1,4 @@
-"""Readings whose sensors a restore has taken out of the site. They are judged once a revision adds those."""
+"""Readings that no revision takes, as after a restore that has lost their sensors. They wait for one."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,30 +12,41 @@ from oddspan.site.model import Site
 
 class Unlisted:
     def __init__(self, spool: FeedSpool, cells: RoundRecords, notices: Notices) -> None:
-        self._db, self._cells, self._notices = spool.db, cells, notices
+        self._db, self._since_us, self._cells, self._notices = spool.db, spool.since_us, cells, notices
 
     def revise(self, site: Site, in_use: NDArray[np.bool_]) -> None:
         """Reopens the rounds that have any of these columns. Call this before anything else too."""
-        db, self._waiting = self._db, np.zeros_like(in_use)
-        self._lost = ~np.isin(self._cells.names, site.settings.readings.ignore or [""])
-        """Neither retired nor passed over."""
+        db, self._waiting, self._in_use = self._db, np.zeros_like(in_use), in_use
+        self._lost = np.ones_like(in_use)
+        """No revision has had them, so they have not been retired."""
         self._lost[self._cells.columns] = False
+        self._ignored = np.isin(self._cells.names, site.settings.readings.ignore or [""])
         for place, bits in db.execute("SELECT place, sensors FROM unlisted").fetchall():
-            own = self._cells.unpacked(bits)
-            self._waiting |= own & ~in_use
+            own = self._cells.unpacked(bits) & (self._cells.time_us(place) >= self._since_us)
+            db.execute("DELETE FROM unlisted WHERE place = ?", (place,))
+            self._add(place, own & ~in_use)
             if back := [(place, column) for column in np.flatnonzero(own & in_use).tolist()]:
-                db.execute("DELETE FROM unlisted WHERE place = ?", (place,))
                 db.execute("UPDATE rounds SET opened_s = touched_s WHERE place = ?", (place,))
                 db.executemany("UPDATE rivals SET came_s = 0 WHERE place = ? AND sensor = ?", back)
         self._tell()
 
     def keep(self, place: int, columns: NDArray[np.bool_]) -> None:
         if columns.any():
-            self._db.execute("REPLACE INTO unlisted VALUES (?, ?)", (place, packed(columns)))
-            self._waiting |= columns
+            self._add(place, columns)
             self._tell()
 
+    def _add(self, place: int, columns: NDArray[np.bool_]) -> None:
+        if (columns := columns & (self._lost | self._in_use)).any():
+            for (bits,) in self._db.execute("SELECT sensors FROM unlisted WHERE place = ?", (place,)):
+                columns |= self._cells.unpacked(bits)
+            self._db.execute("REPLACE INTO unlisted VALUES (?, ?)", (place, packed(columns)))
+            self._waiting |= columns
+
     def _tell(self) -> None:
-        text = "readings wait for a revision that adds their sensors again; sensors: "
-        names = (missed := self._waiting & self._lost).any() and some(self._cells.names, missed)
-        self._notices.state(self, f"{text}{names}" if names else None)
+        for cure, whose in (
+            ("adds their sensors again", self._lost & ~self._ignored),
+            ("gives them a channel of their unit, or lists its label in ignore_units", self._in_use),
+        ):
+            names = (own := self._waiting & whose).any() and some(self._cells.names, own)
+            text = f"readings wait for a revision that {cure}; sensors: {names}"
+            self._notices.state((self, cure), text if names else None)
