@@ -6,15 +6,16 @@ python -m benchmarks.late_alarms --seeds 2000
 import argparse
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from itertools import repeat
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from harness.late_alarms import LateAlarms
 
 
-def play(seed):
+def play(seed, swinging):
     with TemporaryDirectory() as folder:
-        played = LateAlarms(Path(folder), seed)
+        played = LateAlarms(Path(folder), seed, swinging)
         late = sum(verdict.late for verdict in played.watch.verdicts)
         rises = (sum(e.change == "raised" for _, e in each.events) for each in (played.timely, played.watch))
         return played.breaches(), late, *rises
@@ -25,10 +26,11 @@ def main():
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=2000)
     parser.add_argument("--jobs", type=int)
+    parser.add_argument("--swinging", action="store_true", help="damage may alternate between two values")
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.seeds)
     with ProcessPoolExecutor(options.jobs) as pool:
-        breaches, *counts = zip(*pool.map(play, seeds, chunksize=8), strict=True)
+        breaches, *counts = zip(*pool.map(play, seeds, repeat(options.swinging), chunksize=8), strict=True)
     for seed, found in zip(seeds, breaches, strict=True):
         for text in found:
             print(f"seed {seed}: {text}")

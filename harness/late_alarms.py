@@ -109,8 +109,8 @@ def spells(said, on_rounds, off_rounds):
 
 
 class LateAlarms:
-    def __init__(self, folder, seed):
-        self.records = records = Records(folder, seed)
+    def __init__(self, folder, seed, swinging=False):
+        self.records = records = Records(folder, seed, swinging)
         self.delays, whole = records.site.alarms, records.in_time()
         self.listed = np.zeros((TICKS, SENSORS))
         for tick, verdict in enumerate(whole):
@@ -139,13 +139,21 @@ class LateAlarms:
         yield "outlier", "an outlier", self.listed + unknown, on
         yield "limit", "beyond low", (rows < LOW) + unknown, on
         yield "limit", "beyond high", (rows > HIGH) + unknown, on
+        yield "limit", "beyond low or high", ((rows < LOW) | (rows > HIGH)) + unknown, on
         yield "limit", "beyond high_high", (rows > HIGH_HIGH) + unknown, 1
         yield "no_reading", "without a reading", np.isnan(rows) * 1, self.delays.unreached_rounds
 
-    def _window(self, sensor, ticks, due):
-        """The steps from the first of these records, until all up to `due` have come and waits are over."""
+    def _window(self, sensor, said, ticks, due):
+        """The steps from the first of these records, until all up to `due` have come and waits are over.
+
+        If the next spell's records came before that, those that part the two are needed too.
+        """
         first = min(self.came[tick, sensor][0] for tick in ticks)
         whole = max(self.came[tick, each][0] for tick in range(due + 1) for each in range(SENSORS))
+        later = (t for t in range(ticks[-1] + 1, TICKS) if said[t] == 1 and self.came[t, sensor][0] < first)
+        between = [t for t in range(ticks[-1] + 1, next(later, 0)) if said[t] == 0]
+        if sum(self.came[t, sensor][0] <= whole for t in between) < self.delays.off_rounds:
+            whole = max([whole, *(self.came[t, sensor][0] for t in between)])
         rounds, wait = self.watch.rounds, max(self.delays.off_rounds, self.delays.unreached_rounds)
         return first, int(np.searchsorted(rounds, rounds[whole] + wait, "right"))
 
@@ -165,7 +173,7 @@ class LateAlarms:
         for kind, words, said, on in self._conditions():
             for sensor in range(SENSORS):
                 for ticks, due in spells(said[:, sensor], on, self.delays.off_rounds):
-                    first, last = self._window(sensor, ticks, due)
+                    first, last = self._window(sensor, said[:, sensor], ticks, due)
                     rises = (e for step, e in self.watch.rises(kind, sensor) if first <= step <= last)
                     is_paged = any(kind == "outlier" or not each.alarm.shelf for each in rises)
                     is_ended = kind == "outlier" and self._was_reset(sensor, said[:, sensor], ticks, last)
@@ -173,19 +181,14 @@ class LateAlarms:
                         yield f"S{sensor} was {words} from tick {ticks[0]} to {ticks[-1]}, unpaged"
 
     def _missed_growth(self):
-        """Some rise must show as much, or else follow a record that does."""
+        """Some rise must show as much."""
         for sensor in range(SENSORS):
             values, rises = self.records.rows[:, sensor], self.timely.rises("outlier", sensor)
             said = np.where(np.isnan(values), np.nan, self.listed[:, sensor])
             for ticks, _ in spells(said, 1, self.delays.off_rounds):
                 for tick, event in [each for each in rises if each[0] in ticks][1:]:
-                    worse, row = event.rise.reading, [t for t in ticks if t <= tick][-self.delays.on_rounds :]
-                    came = min(self.came[each, sensor][0] for each in row)
-                    last = max(self.came[each, sensor][0] for each in row)
-                    shown = self.watch.rises("outlier", sensor)
-                    is_told = any(
-                        came <= step <= last or _is_as_bad(e.rise.reading, worse) for step, e in shown
-                    )
+                    worse, shown = event.rise.reading, self.watch.rises("outlier", sensor)
+                    is_told = any(_is_as_bad(each.rise.reading, worse) for _, each in shown)
                     so_far = [each for each in ticks if each <= tick]
                     whole = max(self.came[each, sensor][-1] for each in range(ticks[0], tick + 1))
                     if not (is_told or self._was_reset(sensor, said, so_far, whole)):

@@ -38,7 +38,10 @@ def site_with(folder, on_rounds, off_rounds):
 
 
 class Records:
-    def __init__(self, folder, seed):
+    """If it is `swinging`, damage may alternate between two values."""
+
+    def __init__(self, folder, seed, swinging=False):
+        self._swinging = swinging
         self.dice = dice = random.Random(seed)
         self.site = site_with(folder, *dice.choice([(3, 10), (3, 10), (2, 6), (5, 12)]))
         self._judge, self.is_fed = CentralJudge(self.site), dice.random() < 0.6
@@ -61,10 +64,12 @@ class Records:
         own = 150 * (sensor + 1)  # So that no two fail alike.
         while tick < TICKS - CALM:
             ticks = np.arange(tick, min(tick + dice.choice([1, 2, 3, 4, 8, 25, 70]), TICKS - CALM))
-            value = dice.choice(
-                [level + 130, level - 130, 800 + own, -800 - own, 4000 + own, 20_000 + own, np.nan]
-            )
+            values = [level + 130, level - 130, 800 + own, -800 - own, 4000 + own, 20_000 + own, np.nan]
+            value = dice.choice(values)
             self.rows[[each for each in ticks if dice.random() < dice.choice([1, 1, 0.7])], sensor] = value
+            if self._swinging and dice.random() < 0.6:
+                other, share = dice.choice(values), dice.choice([0.3, 0.5, 0.7])
+                self.rows[[each for each in ticks if dice.random() < share], sensor] = other
             tick = ticks[-1] + dice.choice([1, 1, 3, 9, 14, 40])
 
     def _delays(self):

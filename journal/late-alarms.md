@@ -19,7 +19,7 @@ Models that tested the paging found a dozen ways in which damage then raised no 
   verdict that covers less than its round adds nothing.
 - `tracks.py` keeps a sensor's presences and the absences around them, and reads them in order. It serves outliers, each limit, growth beyond a limit and both
   absences. A *spell* is told once. A late verdict can complete a spell, split a told one, or overrule an uncertain listing.
-- Growth is judged along a short trail of listings, each between its neighbours in time.
+- Growth is judged along a trail of listings, [in the order of their times](growth-in-order.md).
 - A limit alarm only groups its sensors. Their state is in their tracks.
 - A latch records the round or note of its last rise, relapse and listing. An action names the `round` and `notes` of the list that was seen.
 
@@ -41,7 +41,7 @@ Where the new rules would have found other events, the saved ones overrule them,
 
 ## Bounds
 
-Coverage is remembered for 16,384 ranges, a track for 64 runs, or 256 while its alarm can be disproved, or five weeks, and a trail for eight times `on_rounds`. Beyond that a
+Coverage is remembered for 16,384 ranges, a track for 64 runs, or 256 while its alarm can be disproved, or five weeks, and a trail for 24 times `on_rounds`. Beyond that a
 spell that straddles the forgotten part is counted apart on each side.
 
 ## Cost
@@ -69,7 +69,6 @@ The generator was then made stricter. A reset excuses a missing page only if the
 still awaits an operator, or the rise before it showed about as much. A page may wait for `off_rounds` or `unreached_rounds`, where it had ten rounds more.
 
 It still does not judge growth beyond a limit, and makes no revision and no second record. It excuses a missed spell while the alarm awaits an operator, and a false alarm that was reset while `uncertain`.
-Any rise that comes while a row of worse listings is arriving counts for that row, whatever it shows. Without that, 1 of 350 seeds fails.
 
 The promise check cannot see between which rounds a late verdict was saved. For a sensor that one touches, it demands an alarm of every kind for each spell, a run of listings for each rise,
 a limit's timing by the rounds alone, the first rise for a doubled distance, and `off_rounds` sound rounds before a shared alarm ends. It still takes from the events each later rise, growth by value or across a revision,

@@ -12,6 +12,8 @@ from harness.promises import late_alarms
 from harness.promises.outliers import Episode
 from harness.promises.truth import EXACT, LIMITS
 
+COUNTED = {limit: [limit] for limit in LIMITS} | {"any": LIMITS}
+
 
 def beyond(round, truth, limits=LIMITS):
     """The sensors that the round shows beyond these limits, and those that it shows within them."""
@@ -29,8 +31,8 @@ def _due(verdicts, truth, by_limit=None):
     counts = defaultdict(int)
     for verdict in verdicts:
         due = False
-        for limit in LIMITS:
-            present, absent = beyond(verdict, truth, [limit])
+        for limit, limits in COUNTED.items():
+            present, absent = beyond(verdict, truth, limits)
             if by_limit:
                 absent = by_limit[limit].known[verdict["clock"], verdict["tick"]][1]
                 present &= ~absent
@@ -42,10 +44,10 @@ def _due(verdicts, truth, by_limit=None):
 
 
 def ticks(history, truth):
-    """For each limit."""
-    for limit in LIMITS:
+    """For each limit, and for them all."""
+    for limit, own in COUNTED.items():
         delay = 1 if "_" in limit else truth.alarms["on_rounds"]
-        yield late_alarms.Ticks(history, truth, lambda *of, limit=limit: beyond(*of, [limit]), delay)
+        yield late_alarms.Ticks(history, truth, lambda *of, own=own: beyond(*of, own), delay)
 
 
 def _events(history):
@@ -97,7 +99,7 @@ def breaches(history, truth, found):
     last = max((stop["last"] for stop in history.events["stop"]), default=-1)
     rounds = [round for _, round in sorted(history.rounds.items())]
     # Late verdicts can only take back from a count what they show sound.
-    least = _due(rounds, truth, dict(zip(LIMITS, ticks(history, truth), strict=True)))
+    least = _due(rounds, truth, dict(zip(COUNTED, ticks(history, truth), strict=True)))
     for (round, due), (_, sure) in zip(_due(rounds, truth), least, strict=True):
         number, by = round["round"], round["round"] + truth.of(round).alarms["off_rounds"]
         active = [own for alarm, own in events.items() if found[alarm].cleared >= number]

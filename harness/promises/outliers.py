@@ -40,7 +40,7 @@ class Growth:
     def __init__(self, sensor, entry, number, truth):
         self.sensor, self.number, self.truth, self.streak, self.revised = sensor, number, truth, 0, False
         self.value, self.distance, self.certain = entry
-        self.size, self.baseline = self.distance, self.value
+        self.size, self.baseline, self.is_worse = self.distance, self.value, False
 
     def _revise(self, new, value):
         old, sensor = self.truth, self.sensor
@@ -56,7 +56,7 @@ class Growth:
         self.truth, self.revised = new, is_comparable
 
     def begin_anew(self, entry, has_risen):
-        if has_risen or (entry[1] < self.size and not self.streak):
+        if has_risen or (entry[1] < self.size and not self.is_worse):
             self.baseline, self.size, self.streak = *entry[:2], 0
         if has_risen:
             (self.value, self.distance, self.certain), self.revised = entry, False
@@ -75,7 +75,8 @@ class Growth:
         reach, self.number = d * max(number - self.number, 0) / 4, number
         self.baseline += np.clip(value - self.baseline, -reach, reach)
         grown = int(max(distance - self.size, abs(value - self.baseline)))
-        self.streak = (self.streak + 1) * (grown >= max(self.size, 4 * d))
+        self.is_worse = grown >= max(self.size, 4 * d)
+        self.streak = max(self.streak + (1 if self.is_worse else -1 / 2), 0)
         if self.streak < truth.alarms["on_rounds"]:
             return False
         self.size, self.baseline, self.streak = self.size + grown, value, 0

@@ -355,6 +355,16 @@ def test_growth_in_the_round_of_a_new_slope_or_unit_is_not_lost(tmp_path, monkey
     assert sum(map(bool, grown)) == rises
 
 
+@pytest.mark.parametrize(
+    ("cycle", "rises"), [("WW-", [24]), ("W-", [28]), ("W-W--", [37]), ("W--", []), ("WW" + "-" * 18, [])]
+)
+def test_growth_that_shows_in_over_a_third_of_the_rounds_raises_the_alarm_again_once(tmp_path, cycle, rises):
+    rows = bridge(140)
+    rows[5:, SLACK] = 6400
+    rows[20:, SLACK] = np.resize([18_000 if each == "W" else 6400 for each in cycle], 120)
+    assert Played(tmp_path, rows, seen=[10]).changes("raised") == [(each, SLACK) for each in (7, *rises)]
+
+
 def test_a_second_failure_that_is_far_worse_raises_an_unacknowledged_alarm_again(tmp_path):
     rows = bridge(60)
     rows[5:10, SLACK], rows[30, SLACK], rows[31:, SLACK] = 6400, 6400, 18_000

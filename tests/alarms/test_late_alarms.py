@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all
-from harness.known import known_issue, symptom
 from harness.late_alarms import LateAlarms
 from harness.web.alarms import post
 from harness.web.fake import START, decide, served
@@ -342,9 +341,10 @@ def test_damage_alarms_after_its_loggers_clock_was_set_back(tmp_path, back, blan
     assert [*panel.alarms] == ["outlier-4-62"]
 
 
-@known_issue("growth counts from the listing that paged, and noise can make that larger than the one in time")
 def test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logger(tmp_path):
-    breaches = LateAlarms(tmp_path, 91763).breaches()
-    assert all(each.endswith("no rise showed as much") for each in breaches)
-    with symptom():
-        assert breaches == []
+    assert LateAlarms(tmp_path, 91763).breaches() == []
+
+
+@pytest.mark.parametrize("seed", [200051, 200067, 200122, 200135, 200146, 200203, 200285, 200287, 200308])
+def test_damage_that_swings_between_two_values_rises_in_whatever_order_its_records_come(tmp_path, seed):
+    assert LateAlarms(tmp_path, seed, swinging=True).breaches() == []

@@ -79,6 +79,15 @@ def test_a_sensor_that_leaps_does_not_wait_for_its_twins_late_logger(tmp_path, v
     assert fed.rises == [(2, 4026), (72, 9000)]
 
 
+def test_a_lorry_does_not_raise_a_mended_sensors_alarm_while_its_twins_logger_is_late(tmp_path):
+    fed = Fed(tmp_path)
+    for tick in range(90):
+        fed.round(tick, {4: (9000, 5000)} if tick == 50 else [4], unreached=[(10, 40)], certain=False)
+        if tick >= 20:
+            fed.late(tick - 20, [4] * (tick < 25))
+    assert fed.rises == [(2, 4026)]
+
+
 @pytest.mark.parametrize(("dies", "paged"), [(40, 62), (50, 80)], ids=["before", "just then"])
 def test_a_disproved_alarm_does_not_wait_for_ever_for_a_dead_logger(tmp_path, dies, paged):
     fed, sound = Fed(tmp_path), [Value(4, 4026, 1)]

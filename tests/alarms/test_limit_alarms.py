@@ -64,6 +64,12 @@ def test_a_reading_beyond_a_limit_alarms_after_the_delay_and_one_at_the_limit_ne
     assert bridge.play({1: 100, 2: -100, 3: 101, 4: -101}, 50) == [("raised", "limit-2", [3, 4])]
 
 
+@pytest.mark.parametrize(("cycle", "round"), [([200, -200, 0], 4), ([200, 0, -200, 0], 8)])
+def test_a_reading_that_swings_beyond_both_limits_in_turn_alarms_once(bridge, cycle, round):
+    events = [event for value in cycle * 20 for event in bridge.play({3: value})]
+    assert events == [("raised", f"limit-{round}", [3])]
+
+
 def test_passing_lorries_raise_nothing(bridge):
     for _ in range(20):
         assert bridge.play({3: 900}) + bridge.play({4: 900}) + bridge.play({}) == []

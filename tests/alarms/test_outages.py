@@ -103,6 +103,22 @@ def test_a_page_under_another_id_than_the_logs_ends_with_its_alarm(tmp_path, pag
         eventually(lambda: not (pager.open() or pager.calling()))
 
 
+def test_the_pairs_own_rise_of_an_alarm_resolves_no_other_that_a_lone_station_has_sent(tmp_path, processes):
+    def severities():
+        return {each["labels"]["severity"] for each in pager.manager.firing()}
+
+    pager = pagers.ByAlertmanager(processes, tmp_path)
+    with served(site := small_site(tmp_path), tmp_path, stations=2, **pager.options()) as cluster:
+        cluster.save(outliers={4: (4026, 50)}, times=3)
+        cluster.backends[1].frozen = cluster.tip
+        cluster.pending += [decide(site, number, {4: (9000, 5000)}) for number in range(3, 6)]
+        eventually(lambda: severities() == {"1", "7"} and pager.calling())
+        cluster.save(outliers={4: (4026, 50)}, times=3)
+        cluster.save(outliers={4: (4500, 500)}, times=3)
+        eventually(lambda: "4" in severities() and "1" not in severities())
+        assert severities() == {"4", "7"}
+
+
 def test_an_alarm_that_rose_under_a_shelf_pages_when_that_ends(tmp_path, pager):
     with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         cluster.save(outliers={4: (4026, 50)}, times=3)

@@ -1,6 +1,6 @@
 """What raises the alarm of readings beyond a limit, and what each verdict says of it. It ends by `latch.py`.
 
-Each sensor has a track for each limit, and an alarm only groups them.
+Each sensor has a track for each limit and one for them all, and an alarm only groups them.
 
 1. A sensor is *due* after `on_rounds` beyond `low` or `high`, and at once beyond `low_low` or `high_high`. It
    is due again in each new spell, and when it has become much worse by `severity.py`.
@@ -23,7 +23,7 @@ from oddspan.alarms.events import GROUP, AlarmId, Rise, StoredAlarm, StoredExcur
 from oddspan.alarms.latch import Condition, Observation, OperatorState
 from oddspan.alarms.overshoots import WIDER, WIDER_THAN, ByLimit, Overshoots, Shown, by_gravity, gravest
 from oddspan.alarms.severity import absence_severity
-from oddspan.alarms.stretches import common, is_among, marked, union, without
+from oddspan.alarms.stretches import common, is_among, marked, sensors_of, union, without
 from oddspan.alarms.tracks import PRESENT, Delays, Presence, Tracks
 from oddspan.detect.limits import FURTHEST, LIMIT_NAMES, LimitName
 from oddspan.log.decision import Decision, Ranges, members
@@ -124,6 +124,8 @@ class LimitAlarms(Struct, omit_defaults=True):
     tracks: dict[LimitName, Tracks] = field(default_factory=dict)
     now: ByLimit = field(default_factory=dict)
     """The sensors that were beyond each limit when last covered."""
+    swings: Tracks = field(default_factory=Tracks)
+    """Of lying beyond any limit. To the track of `high`, a round beyond `low` is a good one."""
     overshoots: Overshoots = field(default_factory=Overshoots)
     second: ByLimit = field(default_factory=dict)
     """As `now`, by the second records that have come since. Those may be newer, whatever their times say."""
@@ -140,7 +142,7 @@ class LimitAlarms(Struct, omit_defaults=True):
     ) -> LimitNews:
         """`round` is the last, and `revision` the latest. A verdict under an earlier one releases none."""
         listed, news = _listed(decision), LimitNews([], [], {})
-        if not (listed or self.tracks or self.incidents):
+        if not (listed or self.tracks or self.swings.awake or self.incidents):
             return news
         new = _merged(
             {
@@ -190,7 +192,7 @@ class LimitAlarms(Struct, omit_defaults=True):
 
     def revise(self, old: Site, new: Site) -> None:
         gone = without([(0, new.sensors)], new.measuring)
-        for tracks in self.tracks.values():
+        for tracks in self.swings, *self.tracks.values():
             tracks.drop(gone)
         self.now, self.second = _renewed(self.now, {}, gone), _renewed(self.second, {}, gone)
         self.overshoots.revise(old, new)
@@ -239,16 +241,17 @@ class LimitAlarms(Struct, omit_defaults=True):
         for limit, held in incident.held.items():
             for start, stop, back in held:
                 self.tracks.setdefault(limit, Tracks()).begin([(start, stop)], instant + 1, quiet=back)
+                self.swings.begin([(start, stop)], instant + 1, quiet=back)
         self.now = _merged(self.now, incident.now)
 
     def rearm(self, alarm: AlarmId) -> None:
         """It can be reset, so its sensors' next listings are new spells."""
-        for tracks in self.tracks.values():
+        for tracks in self.swings, *self.tracks.values():
             tracks.untell(self.incidents[str(alarm)].sensors, lasting=True)
 
     def drop(self, alarm: AlarmId) -> None:
         sensors = self.incidents.pop(str(alarm)).sensors
-        for tracks in self.tracks.values():
+        for tracks in self.swings, *self.tracks.values():
             tracks.untell(sensors)
         self.overshoots.drop(without(sensors, union(*self.alarmed.values())))
 
@@ -265,14 +268,26 @@ class LimitAlarms(Struct, omit_defaults=True):
             tracks, rule = self.tracks.setdefault(limit, Tracks()), delays(limit, site)
             tracks.take(marked(new.get(limit, []), Presence(PRESENT)), listed.get(limit, []), at, rule)
             due[limit] = common(union([each[:2] for each in tracks.due()]), [(0, site.sensors)])
+        swinging = self._swinging(union(*due.values()), new, listed, site, at)
         for limit, tracks in [*self.tracks.items()]:
             rule, wider = delays(limit, site), WIDER_THAN.get(limit)
             tracks.tell(due[limit])
+            tracks.tell_of(common(swinging.get(limit, []), new.get(limit, [])), at.instant)
             tracks.tell_of(common(due.get(wider, []), new.get(limit, [])) if wider else [], at.instant)
             tracks.rest(at, rule)
             if not (tracks.awake or tracks.resting or tracks.spent):
                 del self.tracks[limit]
-        return due
+        return _merged(due, swinging)
+
+    def _swinging(self, due: Ranges, new: ByLimit, listed: ByLimit, site: Site, at: Placement) -> ByLimit:
+        """Those that are due only by both sides together."""
+        rule, beyond = delays("low", site), union(*new.values())
+        self.swings.take(marked(beyond, Presence(PRESENT)), union(*listed.values()), at, rule)
+        self.swings.tell(own := sensors_of(self.swings.due()))
+        self.swings.tell_of(common(due, beyond), at.instant)
+        self.swings.rest(at, rule)
+        own = without(common(own, [(0, site.sensors)]), due)
+        return _renewed({}, _renewed(self.alarmed, new, beyond), own) if own else {}
 
     def _admit(self, due: Due, new: AlarmId, site: Site, heed: OperatorState, news: LimitNews) -> Ranges:
         """A sensor stays with an alarm that has it, or joins the last. Returns those that will raise one."""

@@ -18,7 +18,7 @@ from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
 from oddspan.alarms.latch import Condition, Observation, OperatorState
 from oddspan.alarms.letters import AwaitedUpdates
-from oddspan.alarms.severity import LEAST_GROWTH, TRAIL_DELAYS, Course, Stride, Terms, Unlisting
+from oddspan.alarms.severity import LEAST_GROWTH, Course, Stride, Terms, Unlisting
 from oddspan.alarms.stretches import common, is_among, sensors_of, union, without
 from oddspan.alarms.tracks import DOUBTFUL, PRESENT, Delays, Presence, Spell, Tracks
 from oddspan.api.views import values_in_roster
@@ -31,6 +31,8 @@ DISPROVED: Final = "a fuller verdict has disproved the listings that raised it"
 JOINED: Final = "others have come to read like it, and may have failed alike"
 MOST_SAMPLES: Final = 20_000
 """Unless one verdict has more. More gives more alarms a value from before, but enlarges checkpoints."""
+_UNRAISED_DELAYS: Final = 8
+"""So many times `on_rounds` listings are kept of a sensor that they have not raised."""
 _LEAP_ROUNDS: Final = 120
 """After a leap, the value from before it is kept for so long. A load can hide damage for a while."""
 
@@ -112,8 +114,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
         ):
             others = [each for each in self.unraised.get(sensor, ()) if each.instant != at.instant]
             own = [self.suspicions[sensor]] if sensor in new else []
-            self.unraised[sensor] = (others + own)[-TRAIL_DELAYS * rule.on :]
-        grown = self._follow_cases(listed, new, overruled, decision.time_ms, site, at, news)
+            self.unraised[sensor] = (others + own)[-_UNRAISED_DELAYS * rule.on :]
+        self._follow_cases(listed, new, overruled, decision.time_ms, site, at, news)
         told = []
         for start, stop, spell in self.tracks.due():
             for sensor in range(start, stop):
@@ -122,8 +124,20 @@ class OutlierAlarms(Struct, omit_defaults=True):
                     self.tracks.unsay(sensor, at.instant)
                 elif sensor < site.sensors and not self._waits(sensor, spell, site, at):
                     told.append(sensor)
-                    self._raise(sensor, spell, site, at, round, heed, news, grown.pop(sensor, None))
-        news.rises.extend(_rise_again(self.cases[sensor], worse, at) for sensor, worse in grown.items())
+                    self._raise(sensor, spell, site, at, round, heed, news)
+        # A late verdict can move the listing at which a spell was due, even by showing its sensor sound.
+        moved = (
+            {*members(at.news(common(sensors_of(self.tracks.awake), at.own.judged), "judged"))}
+            if at.late
+            else set()
+        )
+        for sensor in sorted((listed.keys() | overruled | moved) & self.cases.keys()):
+            case, runs = self.cases[sensor], self.tracks.of(sensor).runs
+            if at.late and (sensor in moved or sensor in overruled):
+                self._start(sensor, site)
+            if sensor not in self.disproved and (worse := case.course.page(sensor in self.overruled)):
+                news.rises.append(_rise_again(case, worse, at))
+            case.course.shorten(at.instant, runs[0][0] if runs else at.instant, rule.on)
         self.tracks.tell(ranges(told))
         certain = {*told, *(sensor for sensor in new if listed[sensor].certain)} & self.unproved
         self.unproved -= {sensor for sensor in certain if self.tracks.is_founded(sensor, least=PRESENT)}
@@ -133,7 +147,12 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 self.tracks.retract(sensor)
                 news.disproved.append(self.cases[sensor].alarm)
         values = {} if decision.status == "refused" else values_in_roster(decision, site)
-        for sensor in sorted(self.cases.keys() - listed.keys() - self.disproved - {*told, *grown}):
+        for sensor in sorted(
+            self.cases.keys()
+            - listed.keys()
+            - self.disproved
+            - {*told, *(each.alarm.sensor for each in news.rises)}
+        ):
             self._follow_unlisted(sensor, values.get(sensor), site, at, heed, news)
         news.rises.sort(key=lambda rise: rise.alarm.sensor)
         news.findings.update(self._findings(listed, new, overruled, site, at, revision))
@@ -184,22 +203,17 @@ class OutlierAlarms(Struct, omit_defaults=True):
         site: Site,
         at: Placement,
         news: OutlierNews,
-    ) -> dict[int, Stride]:
-        """Returns those that have grown."""
-        grown = {}
-        for sensor in sorted((listed.keys() | overruled) & self.cases.keys() - self.disproved):
-            case = self.cases[sensor]
+    ) -> None:
+        for sensor in sorted((listed.keys() | overruled) & self.cases.keys()):
+            case, stands = self.cases[sensor], sensor not in self.disproved
             if outlier := listed.get(sensor):
-                if outlier.certain and not case.course.certain:
+                case.course.take(outlier, at.instant, time_ms, site, sensor in new)
+                if stands and outlier.certain and not case.course.certain:
+                    case.course.certain = True
                     news.confirmed.append(case.alarm)
-                worse = case.course.take(outlier, at.instant, time_ms, site, sensor in new)
             else:
-                case.lag = max(case.lag, (at.chronology.newest or 0) - at.instant)
-                case.course.overrule(at.instant)
-                worse = case.course.grow(at.instant, site.alarms.on_rounds)
-            if worse := _worst(worse, self._as_in_time(sensor, site, at)):
-                grown[sensor] = worse
-        return grown
+                case.lag = max(case.lag, ((at.chronology.newest or 0) - at.instant) * stands)
+                case.course.overrule(at.instant, site.alarms.on_rounds)
 
     def _follow_unlisted(
         self,
@@ -229,13 +243,9 @@ class OutlierAlarms(Struct, omit_defaults=True):
         elif case.is_joined:
             news.relapsed.append(case.alarm)
 
-    def _as_in_time(self, sensor: int, site: Site, at: Placement) -> Stride | None:
-        """A late verdict can move the listing at which a spell was due, and from which growth counts."""
-        course, worst = self.cases[sensor].course, None
-        for spell in self.tracks.spells_in_time(sensor) if at.late else ():
-            course.move_start(spell.due, spell.has)
-            worst = _worst(worst, course.grow(spell.due, site.alarms.on_rounds))
-        return worst
+    def _start(self, sensor: int, site: Site) -> None:
+        spells, track = self.tracks.spells_in_time(sensor), self.tracks.of(sensor)
+        self.cases[sensor].course.start(spells, track.knows, site.alarms.on_rounds)
 
     def _last_listing(self, sensor: int, spell: Spell, site: Site) -> Suspicion:
         """Of that spell, unless all of those are forgotten."""
@@ -292,45 +302,45 @@ class OutlierAlarms(Struct, omit_defaults=True):
         round: int,
         heed: OperatorState,
         news: OutlierNews,
-        grown: Stride | None,
     ) -> None:
         """For a spell that is due. It rises by its last listing, which may be an earlier verdict's."""
-        outlier, instant, revision, time_ms, _ = self._last_listing(sensor, spell, site)
-        site = _under(site, revision)
-        if not (case := self.cases.get(sensor)):
-            self.unproved.add(sensor)
-            before = self.samples.pop(sensor, None)
-            if before and (
-                _is_near(before, outlier.value, sensor, site) or not at.fresh([(sensor, sensor + 1)])
-            ):
-                before = None
-            case = self.cases[sensor] = OutlierCase(
-                AlarmId("outlier", sensor, round).unused(heed.is_taken),
-                Course.starting(outlier, instant, Terms.of(sensor, site)),
-                StoredSample(outlier.value, round, site.revision, time_ms),
-                before,
-            )
-            for each in self.unraised.pop(sensor, ()):
-                if each.revision <= site.revision:
-                    case.course.recall(each.outlier, each.instant, each.time_ms, _under(site, each.revision))
-            if (worse := self._as_in_time(sensor, site, at)) and worse.listing:
-                outlier, revision, time_ms = worse.listing, worse.revision, worse.time_ms
-            news.rises.append(_rise(case, outlier, revision, False)._replace(time_ms=time_ms))
-            return
-        is_told = grown is not None or sensor in self.disproved or heed.has_set_aside(case.alarm)
-        case.is_joined = False
-        case.course.relapse(outlier, instant, site, is_told)
-        later = case.course.grow(instant, site.alarms.on_rounds)  # Those may have come first.
-        if worse := _worst(grown, later, self._as_in_time(sensor, site, at)):
-            outlier, revision, time_ms = worse.listing or outlier, worse.revision, worse.time_ms
-        if is_told or worse:
+        outlier, instant, revision, time_ms, _ = last = self._last_listing(sensor, spell, site)
+        is_again = sensor in self.cases
+        case = self.cases[sensor] if is_again else self._open(last, site, at, round, heed)
+        course, case.is_joined = case.course, False
+        if not course.last_listed(instant.__eq__):
+            course.take(outlier, instant, time_ms, _under(site, revision))
+        own = course.last_listed(instant.__eq__)
+        assert own
+        is_told = not is_again or sensor in self.disproved or heed.has_set_aside(case.alarm)
+        own.has_paged |= is_told
+        self._start(sensor, site)
+        if (shown := course.page(sensor in self.overruled, own if is_told else None)) and shown.listing:
             self.disproved.discard(sensor)
-            case.course.rise_anew(outlier, revision)
-            shown = worse or case.course.last_listed(instant.__eq__)
-            rise = _rise(case, outlier, revision, True, int(shown.distance) if shown else 0)
-            news.rises.append(rise._replace(time_ms=time_ms if at.late or not worse else None))
+            course.certain = shown.certain
+            rise = _rise(case, shown.listing, shown.revision, is_again, int(shown.distance))
+            news.rises.append(rise._replace(time_ms=time_ms if shown is own else shown.time_ms))
         else:
             news.relapsed.append(case.alarm)
+
+    def _open(
+        self, last: Suspicion, site: Site, at: Placement, round: int, heed: OperatorState
+    ) -> OutlierCase:
+        outlier, instant, revision, time_ms, _ = last
+        sensor, then = outlier.sensor, _under(site, revision)
+        self.unproved.add(sensor)
+        before = self.samples.pop(sensor, None)
+        if before and (_is_near(before, outlier.value, sensor, then) or not at.fresh([(sensor, sensor + 1)])):
+            before = None
+        course = Course.starting(outlier, instant, Terms.of(sensor, then))
+        course.trail = [Stride(instant, outlier.value, outlier.distance)]
+        for each in (*self.unraised.pop(sensor, ()), last):
+            if each.revision <= site.revision:
+                course.take(each.outlier, each.instant, each.time_ms, _under(site, each.revision))
+        alarm = AlarmId("outlier", sensor, round).unused(heed.is_taken)
+        latest = StoredSample(outlier.value, round, then.revision, time_ms)
+        self.cases[sensor] = OutlierCase(alarm, course, latest, before)
+        return self.cases[sensor]
 
     def _findings(
         self,
@@ -421,7 +431,7 @@ def _is_joined(listings: list[Stride], after: Unlisting, terms: Terms, chronolog
     if without(chronology.read_at(after.instant), union(*(chronology.read_at(each.instant) for each in own))):
         return False  # It may only have lacked its twins.
     distance = terms.threshold if after.distance is None else after.distance
-    falls = ((each.distance - distance, abs(after.value - each.value)) for each in (own[0], own[-1]))
+    falls = ((each.trusted - distance, abs(after.value - each.value)) for each in (own[0], own[-1]))
     return any(fall - moved >= max(moved, terms.threshold / 2) for fall, moved in falls)
 
 
@@ -433,10 +443,6 @@ def _release(sensor: int, site: Site) -> str | None:
     if site.channels[site.channel_of[sensor]].threshold_steps is None:
         return "its channel has no threshold now"
     return None
-
-
-def _worst(*strides: Stride | None) -> Stride | None:
-    return max(filter(None, strides), key=lambda each: each.distance, default=None)
 
 
 def _rise_again(case: OutlierCase, by: Stride, at: Placement) -> Rise:

@@ -24,7 +24,7 @@ from oddspan.alarms.limits import Incident, LimitAlarms
 from oddspan.alarms.outliers import JOINED, OutlierAlarms
 from oddspan.alarms.runs import ListRun, RunKind, Runs
 from oddspan.alarms.severity import absence_severity
-from oddspan.alarms.stretches import common, joined, marked, overlay, put_in, sensors_of, without
+from oddspan.alarms.stretches import common, joined, marked, overlay, put_in, sensors_of, union, without
 from oddspan.alarms.tracks import Tracks
 from oddspan.alarms.works import WorksSchedule
 from oddspan.api.models import AlarmKind
@@ -189,6 +189,7 @@ class Tracker(Struct, omit_defaults=True):
         self.outliers.tracks.untell(without(everyone, ranges(self.outliers.cases)))
         for limit, tracks in self.limits.tracks.items():
             tracks.untell(without(everyone, self.limits.alarmed.get(limit, [])))
+        self.limits.swings.untell(without(everyone, union(*self.limits.alarmed.values())))
         for kind, tracks in self.tracks.items():
             tracks.untell(without(everyone, sensors_of(self.timers.get(kind, []))))
 

@@ -3,22 +3,26 @@
 1. An outlier's *size* is the distance that raised it. Its severity is 1 at d, and one more for each doubling.
 2. It has grown to its present distance or, if that is more, by its value's move that is too fast for heat.
    A distance that is not certain counts only as far as the sensor's own move explains it.
-3. Once it has doubled, and grown by 4 d, in `on_rounds` listings running, it is raised again at that size.
+3. Once it has doubled, and grown by 4 d, in `on_rounds` listings, it is raised again at that size. As in
+   `tracks.py`, a listing that shows less takes back half of one.
 4. What a revision adds to its value or its distance is no growth, and hides none.
 5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
 
 The value counts because a failing member can pass other members' readings, and its distance then shrinks.
+
+These rules always read a sensor's listings in the order of their instants. A late one is put in its place,
+and those after it are read again. That gives the rises that would have come in time. Each is paged, unless
+the page before or after it has shown as much.
 """
 
 import math
 from bisect import bisect_left
-from collections.abc import Callable
-from copy import copy
-from itertools import pairwise
+from collections.abc import Callable, Iterable
 from typing import Final, NamedTuple, Self
 
 from msgspec import Struct, field
 
+from oddspan.alarms.tracks import ABSENCES_TO_FORGET, Spell
 from oddspan.detect.exact import StepOutlier
 from oddspan.site.model import Site
 
@@ -27,8 +31,8 @@ CREEP_ROUNDS: Final = 4
 LEAST_GROWTH: Final = 4
 """In thresholds. With less, noise at the threshold raises alarms again and again."""
 _MOST_CELSIUS: Final = 80
-TRAIL_DELAYS: Final = 8
-"""A trail holds so many times `on_rounds` listings."""
+TRAIL_DELAYS: Final = 24
+"""A trail holds at most so many times `on_rounds` listings."""
 
 
 class Terms(NamedTuple):
@@ -70,39 +74,59 @@ class Unlisting(NamedTuple):
     revision: int
 
 
+class Footing(NamedTuple):
+    """The last certain listing or, until there is one, the one that began the spell."""
+
+    value: float
+    distance: float
+    certain: bool
+    revision: int
+
+
 class Stride(Struct, array_like=True):
-    """One listing of an outlier that is in alarm."""
+    """One listing of an outlier that is in alarm, and how that leaves its course."""
 
     instant: int
     value: float
     distance: float
-    """As far as it is trusted."""
-    baseline: float
+    baseline: float = 0
     """Where its value would be if only heat had moved it."""
-    size: int
-    is_fixed: bool = True
-    """These two do not follow from the stride before it: it raised the alarm, or that one is gone."""
-    place: int = 0
-    """How many listings came straight before it."""
+    size: int = 0
+    """It is 0 before any spell was due."""
+    is_fixed: bool = False
+    """What came before it is forgotten, so it is not read again."""
+    skipped: int = 0
+    """It also stands for so many like it, straight before it."""
     listing: StepOutlier | None = None
     time_ms: int | None = None
     revision: int = 0
     """That of its `listing`. All else is in the course's terms."""
     after: Unlisting | None = None
     is_start: bool = False
-    """It is fixed only as its spell was due there, and no page has shown it."""
-
-    def follow(self, earlier: "Stride", threshold: int) -> None:
-        creep = threshold * (self.instant - earlier.instant) / CREEP_ROUNDS
-        self.baseline = earlier.baseline + min(max(self.value - earlier.baseline, -creep), creep)
-        self.size = earlier.size
-
-    def fix(self, size: int) -> None:
-        self.size, self.baseline, self.is_fixed, self.is_start = size, self.value, True, False
+    """Its spell is due here."""
+    has_paged: bool = False
+    """Its spell has. The start of any other can only lower the size."""
+    footing: Footing | None = None
+    score: int = 0
+    """The count of rule 3."""
+    rises: bool = False
+    is_told: bool = False
+    """A page has shown it, or as much."""
+    is_shown: bool = False
 
     @property
-    def growth(self) -> int:
-        return int(max(self.distance - self.size, abs(self.value - self.baseline)))
+    def certain(self) -> bool:
+        return bool(self.listing and self.listing.certain)
+
+    @property
+    def trusted(self) -> float:
+        """Its distance, as far as its own move explains that."""
+        value, distance, *_ = self.footing or (self.value, self.distance)
+        return min(self.distance, distance + abs(self.value - value))
+
+    @property
+    def state(self) -> object:
+        return self.size, self.baseline, self.score, self.footing
 
 
 class Course(Struct, array_like=True):
@@ -118,11 +142,12 @@ class Course(Struct, array_like=True):
     """These two are of its last certain listing or, unless it is `certain`, of the one that raised it."""
     certain: bool
     worse_rounds: int = 0
-    """Only 0.4.0 counted them here."""
     revised: bool = False
-    """A revision has come since that listing."""
+    """Only 0.4.0 kept these two."""
     trail: list[Stride] = field(default_factory=list)
-    """By instant, the listings at each end of a row of them. A late one is judged between its neighbours."""
+    """By instant."""
+    unit_since: int = 0
+    """The last revision across which its values cannot be compared."""
 
     @classmethod
     def starting(cls, outlier: StepOutlier, instant: int, terms: Terms) -> Self:
@@ -134,139 +159,150 @@ class Course(Struct, array_like=True):
 
     def take(
         self, outlier: StepOutlier, instant: int, time_ms: int | None, site: Site, is_new: bool = True
-    ) -> Stride | None:
-        """Takes a listing. If that raises the alarm again, it returns the last of those that are worse."""
-        trail, on_rounds = self._trail(), site.alarms.on_rounds
-        own = self._in_terms(outlier, site)
-        size, distance = self.size, self._trusted_distance(own, site.revision == self.terms.revision)
-        for each in trail if self.size != size else ():
-            each.size = self.size if each.size == size else each.size
-        at = self._place(outlier, site, own.value, distance, instant, time_ms) if is_new else None
-        grown = self.grow(instant, on_rounds)
-        if at is not None and trail[at].place >= 2 * on_rounds and at > on_rounds:
-            self._forget(at - on_rounds)
-        elif at is not None and len(trail) > TRAIL_DELAYS * on_rounds:
-            far = range(at - on_rounds) if at > 3 * on_rounds else range(at + on_rounds + 1, len(trail) - 1)
-            self._forget(min(far, key=lambda index: self._worth(index, on_rounds)))
-        return grown
+    ) -> bool:
+        """Returns whether that listing rises. One that is not new can only come from a fuller verdict."""
+        trail, own = self._trail(), self._in_terms(outlier, site)
+        at = bisect_left(trail, instant, key=lambda each: each.instant)
+        is_known = at < len(trail) and trail[at].instant == instant
+        if not (is_new or (is_known and own.value == trail[at].value and own.distance < trail[at].distance)):
+            return False
+        if not is_known:
+            trail.insert(at, Stride(instant, own.value, own.distance))
+        if (stride := trail[at]).value != own.value:  # It is a second record.
+            stride.value, stride.is_told, stride.is_shown, stride.rises = own.value, False, False, False
+        stride.distance, stride.time_ms, stride.revision = (
+            own.distance,
+            time_ms or stride.time_ms,
+            site.revision,
+        )
+        stride.listing = outlier._replace(certain=outlier.certain or stride.certain)
+        self._read_from(at, site.alarms.on_rounds)
+        return stride.rises
 
-    def recall(self, outlier: StepOutlier, instant: int, time_ms: int | None, site: Site) -> None:
-        """Takes a listing that came before the alarm rose."""
-        own = self._in_terms(outlier, site)
-        distance = own.distance if own.certain else self._doubted(own)
-        self._place(outlier, site, own.value, distance, instant, time_ms)
+    def overrule(self, instant: int, on_rounds: int) -> None:
+        if own := self.last_listed(instant.__eq__):
+            own.listing, own.rises = None, False
+            self._read_from(self.trail.index(own), on_rounds)
 
-    def relapse(self, outlier: StepOutlier, instant: int, site: Site, is_told: bool) -> None:
-        own = self._in_terms(outlier, site)
-        self._place(outlier, site, own.value, own.distance, instant, None)
-        self.begin_at(instant, is_told)
+    def start(self, spells: Iterable[Spell], is_tracked: Callable[[int], bool], on_rounds: int) -> None:
+        """Of its listings that are tracked, these spells are now made."""
+        starts = {}
+        for spell in spells:
+            own = [each for each in self.trail if spell.has(each.instant)]
+            if due := next((each for each in own if each.listing and each.instant >= spell.due), None):
+                starts[due.instant] = any(each.has_paged for each in own)
+        for at, each in enumerate(self.trail):
+            new = each.instant in starts, starts.get(each.instant, each.has_paged)
+            if new != (each.is_start, each.has_paged) and is_tracked(each.instant):
+                each.is_start, each.has_paged = new
+                self._read_from(at, on_rounds)
 
-    def begin_at(self, instant: int, is_told: bool = False) -> None:
-        """Growth counts from the listing at that instant. One that is not told can only lower the start."""
-        self._follow()
-        own = self.last_listed(instant.__eq__)
-        if own and (is_told or (own.distance < own.size and not self._is_worse(own))):
-            is_start = not is_told and (own.is_start or not own.is_fixed)
-            own.fix(int(own.distance))
-            own.is_start = is_start
-            for later in (each for each in self.trail if each.instant > instant):  # They came before it.
-                later.size = min(later.size, max(int(later.distance), own.size))
-            self._follow()
+    def page(self, is_doubted: bool, anyway: Stride | None = None) -> Stride | None:
+        """The worst of the rises that no page has told of, and of that listing. All then count as told.
 
-    def move_start(self, instant: int, in_spell: Callable[[int], bool]) -> None:
-        """Its spell is now due at that instant. Where it was due before, a listing may then be growth."""
-        if self.last_listed(instant.__eq__):
-            for each in self.trail:
-                if each.is_start and each.instant > instant and in_spell(each.instant):
-                    each.is_fixed = each.is_start = False
-        self.begin_at(instant)
-
-    def rise_anew(self, outlier: StepOutlier, revision: int) -> None:
-        """The alarm is as certain as the listing that last raised it."""
-        self.certain = outlier.certain
-        if revision == self.terms.revision:
-            self.value, self.distance, self.revised = outlier.value, outlier.distance, False
-
-    def overrule(self, instant: int) -> None:
-        if rest := [each for each in self.trail if each.instant != instant or each.is_fixed]:
-            self.trail = rest
-        if fixed := self.last_listed(instant.__eq__):
-            fixed.listing = None
+        It `is_doubted` while its listings are being overruled. A spell's start then moves along them all.
+        """
+        due = [anyway] if anyway else []
+        for at, each in enumerate(self.trail):
+            if each.rises and not each.is_told and (each.certain or not (is_doubted and each.is_start)):
+                each.is_told = True
+                due += [each] * (not self._was_shown(at))
+        if worst := max(due, key=lambda each: each.trusted, default=None):
+            worst.is_shown = True
+        return worst
 
     def last_listed(self, among: Callable[[int], bool]) -> Stride | None:
         """Of those whose instants are `among`."""
         return next((each for each in reversed(self.trail) if each.listing and among(each.instant)), None)
 
-    def grow(self, instant: int, on_rounds: int) -> Stride | None:
-        """Rule 3, from that instant on. If that raises the alarm again, returns the last of its worst row."""
-        row, risen = list[Stride](), list[Stride]()
-        self._follow()
-        for each in self.trail:
-            row = [*row, each] if self._is_worse(each) else []
-            if len(row) >= on_rounds and each.instant >= instant:
-                size = each.size + each.growth
-                for worse in row:
-                    worse.fix(size)
-                self._follow()
-                row, risen = [], [*risen, each]
-        return max(risen, key=lambda each: each.distance, default=None)
+    def shorten(self, instant: int, tracked_from: int, on_rounds: int) -> None:
+        """Forgets what nothing can change, the middle of an even row, and else what is furthest."""
+        trail, reach = self.trail, ABSENCES_TO_FORGET * on_rounds
+        if (past := bisect_left(trail, tracked_from, key=lambda each: each.instant) - 1) > 0:
+            trail[past].is_fixed = True
+            del trail[:past]
+        at = bisect_left(trail, instant, key=lambda each: each.instant)
+        for index in at + reach + on_rounds, at - on_rounds:
+            if reach <= index < len(trail) - on_rounds and self._is_even(trail[index - reach : index + 2]):
+                trail[index + 1].skipped += trail[index].skipped + 1
+                del trail[index]
+        if len(trail) > TRAIL_DELAYS * on_rounds:
+            del trail[index := reach if 2 * at > len(trail) else len(trail) - reach]
+            trail[index].is_fixed = True
 
-    def _is_worse(self, stride: Stride) -> bool:
-        return bool(stride.listing) and stride.growth >= max(stride.size, LEAST_GROWTH * self.terms.threshold)
+    @property
+    def _least(self) -> int:
+        return LEAST_GROWTH * self.terms.threshold
 
-    def _worth(self, index: int, on_rounds: int) -> tuple[bool, float]:
-        """One among more than `on_rounds` that read alike is the least worth keeping."""
-        values = [each.value for each in self.trail[max(index - 1, 0) :][: on_rounds + 2]]
-        return self._is_worse(self.trail[index]), max(values) - min(values)
+    def _is_even(self, row: list[Stride]) -> bool:
+        """Whether its last but one adds nothing, whatever may come before the row."""
+        first, *_, own, last = row
+        if own.score or own.is_start or own.is_shown or own.rises or own.after:
+            return False
+        if last.instant - first.instant != sum(each.skipped + 1 for each in row[1:]):
+            return False
+        values, distances = [each.value for each in row], [each.trusted for each in row]
+        return max(max(values) - min(values), max(distances) - min(distances)) < self._least
 
-    def _follow(self) -> None:
-        for earlier, later in pairwise(trail := self._trail()):
-            if not later.is_fixed:
-                later.follow(earlier, self.terms.threshold)
-        self.size, self.baseline, self.seen = trail[-1].size, trail[-1].baseline, trail[-1].instant
+    def _was_shown(self, at: int) -> bool:
+        """By the next page, or by the one before if that was for a rise which has since moved."""
+        own = self.trail[at]
+        before = [each for each in self.trail[:at] if each.is_shown][-1:]
+        after = [each for each in self.trail[at:] if each.is_shown][:1]
+        return any(
+            max(abs(own.value - each.value), (own.distance - each.distance) * own.certain)
+            < max(each.distance * each.certain, self._least)
+            for each in (*(each for each in before if not each.rises), *after)
+        )
+
+    def _read_from(self, first: int, on_rounds: int) -> None:
+        trail = self.trail
+        for at in range(first, len(trail)):
+            if (own := trail[at]).is_fixed:
+                break
+            state = own.state
+            self._read(own, trail[at - 1] if at else Stride(own.instant, 0, 0), on_rounds)
+            if own.state == state and at > first:
+                break
+        if (last := trail[-1]).size and last.footing:
+            self.size, self.baseline, self.seen = last.size, last.baseline, last.instant
+            self.value, self.distance, *_ = last.footing
+
+    def _read(self, own: Stride, earlier: Stride, on_rounds: int) -> None:
+        """Rules 1 to 4. A certain listing corrects the size, for missing sensors and for revisions."""
+        creep = self.terms.threshold * (own.instant - earlier.instant) / CREEP_ROUNDS
+        own.baseline = earlier.baseline + min(max(own.value - earlier.baseline, -creep), creep)
+        own.size, own.score, own.footing, own.rises = earlier.size, earlier.score, earlier.footing, False
+        if not own.listing:
+            return
+        footing = Footing(own.value, own.distance, own.certain, own.revision)
+        if (old := own.footing) and own.certain and own.size:
+            if not old.certain:
+                own.size = min(own.size, int(own.distance + abs(own.value - old.value)))
+            if self.unit_since <= old.revision < own.revision:
+                own.size += int(own.distance - own.trusted)
+        own.footing = footing if own.certain else old
+        growth = int(max(own.trusted - own.size, abs(own.value - own.baseline)))
+        is_worse = bool(own.size) and growth >= max(own.size, self._least)
+        own.score = max(own.score + (ABSENCES_TO_FORGET if is_worse else -1), 0)
+        if is_worse and own.score >= ABSENCES_TO_FORGET * on_rounds:
+            own.size, own.baseline, own.score, own.rises = own.size + growth, own.value, 0, True
+        own.rises |= own.is_start and (own.has_paged or not own.size)
+        is_anew = own.rises if own.is_start else own.has_paged and not own.size
+        if is_anew or (own.is_start and own.distance < own.size and not is_worse):
+            own.size, own.baseline, own.score = max(int(own.distance), 1), own.value, 0
+            own.footing = footing if is_anew else own.footing
 
     def _trail(self) -> list[Stride]:
-        self.trail = self.trail or [Stride(self.seen, self.baseline, self.size, self.baseline, self.size)]
+        """Without one, it goes on from where it stands."""
+        if not self.trail:
+            footing = Footing(self.value, self.distance, self.certain, self.terms.revision - self.revised)
+            own = Stride(
+                self.seen, self.value, self.distance, self.baseline, self.size, True, footing=footing
+            )
+            own.score, self.worse_rounds, self.revised = ABSENCES_TO_FORGET * self.worse_rounds, 0, False
+            self.trail = [own]
         return self.trail
-
-    def _place(
-        self, outlier: StepOutlier, site: Site, value: int, distance: float, instant: int, time_ms: int | None
-    ) -> int:
-        """Returns its index. One that comes before all others is measured against what the first showed."""
-        trail = self._trail()
-        at = bisect_left(trail, instant, key=lambda each: each.instant)
-        if at == len(trail) or trail[at].instant != instant:
-            earlier = trail[max(at - 1, 0)]
-            place = earlier.place + 1 if earlier.instant == instant - 1 else 0
-            size = earlier.size if at else min(earlier.size, int(earlier.distance))
-            trail.insert(at, Stride(instant, value, distance, value, size, False, place))
-        own = trail[at]
-        own.value, own.distance, own.time_ms = value, distance, time_ms or own.time_ms
-        own.listing, own.revision = outlier, site.revision
-        return at
-
-    def _forget(self, index: int) -> None:
-        """Unless the next then follows as it did, it is fixed. So a late listing can still reach it."""
-        gone, own = self.trail.pop(index), self.trail[index]
-        (anew := copy(own)).follow(self.trail[max(index - 1, 0)], self.terms.threshold)
-        own.is_start |= gone.is_start and not own.is_fixed
-        own.is_fixed |= gone.is_fixed or anew != own
-
-    def _doubted(self, outlier: StepOutlier) -> float:
-        """Its distance, as far as its own move explains it."""
-        return min(outlier.distance, self.distance + abs(outlier.value - self.value))
-
-    def _trusted_distance(self, outlier: StepOutlier, is_current: bool) -> float:
-        """A certain listing also corrects the size, for missing sensors and for revisions."""
-        if not outlier.certain:
-            return self._doubted(outlier)
-        if not self.certain:
-            self.size = min(self.size, int(outlier.distance + abs(outlier.value - self.value)))
-        self.certain = True
-        if is_current:
-            self.size += int(outlier.distance - self._doubted(outlier)) * self.revised
-            self.value, self.distance, self.revised = outlier.value, outlier.distance, False
-        return outlier.distance
 
     def _in_terms(self, outlier: StepOutlier, site: Site) -> StepOutlier:
         """Its terms only go forward, as late verdicts under one revision alternate with newer rounds."""
@@ -283,8 +319,11 @@ class Course(Struct, array_like=True):
         parts: list[Course | Stride] = [self, *self._trail()]
         for each in parts:
             each.baseline, each.value = each.baseline * gain + jump, each.value * gain + jump
-            each.size, each.distance = round(each.size * scale), each.distance * scale
-        self.terms, self.revised = new, bool(gain)
+            each.size, each.distance = each.size and max(round(each.size * scale), 1), each.distance * scale
+        for stride in self.trail:
+            if old := stride.footing:
+                stride.footing = old._replace(value=old.value * gain + jump, distance=old.distance * scale)
+        self.terms, self.unit_since = new, self.unit_since if gain else new.revision
 
 
 def absence_severity(sensors: int) -> int:

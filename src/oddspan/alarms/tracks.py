@@ -82,6 +82,9 @@ class SensorTrack(NamedTuple):
     """Stretches of instants, with their levels."""
     pace: int = 1
 
+    def knows(self, instant: int) -> bool:
+        return value_at(instant, self.runs) is not None
+
     def doubts(self, instant: int) -> bool:
         return (value_at(instant, self.runs) or 0) & ~_TOLD == DOUBTFUL
 
@@ -220,14 +223,16 @@ class Tracks(Struct, omit_defaults=True):
     def spells(self, sensor: int) -> tuple[Spell, ...]:
         return _tally(value_at(sensor, self.awake) or SensorTrack(), self.on, self.off).spells
 
-    def spells_in_time(self, sensor: int) -> tuple[Spell, ...]:
-        """Each is due where it would have been in time. Otherwise a told presence is due at once."""
-        track = (value_at(sensor, self.awake) or SensorTrack()).untold()
-        return _tally(track, self.on, self.off).spells
+    def of(self, sensor: int) -> SensorTrack:
+        return value_at(sensor, self.awake) or value_at(sensor, self.resting) or SensorTrack()
+
+    def spells_in_time(self, sensor: int) -> list[Spell]:
+        """Each is due where it would have been in time. One whose beginning is summed up is left out."""
+        track = self.of(sensor).untold()
+        return [s for s in _tally(track, self.on, self.off).spells if value_at(s.due, track.runs) != GRAVE]
 
     def doubts(self, sensor: int, instant: int) -> bool:
-        track = value_at(sensor, self.awake) or value_at(sensor, self.resting)
-        return track is not None and track.doubts(instant)
+        return self.of(sensor).doubts(instant)
 
     def is_founded(self, sensor: int, spell: Spell | None = None, least: int = DOUBTFUL) -> bool:
         """Whether its presences of at least that level make it due: a spell's, or else the told ones."""

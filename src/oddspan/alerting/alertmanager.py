@@ -9,6 +9,7 @@ All times are by the Alertmanager's clock, as that decides whether an alert has 
 """
 
 import asyncio
+import sys
 import time
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime, timedelta
@@ -228,8 +229,10 @@ class Alertmanager:
                 latest = alert_of(alarm := views.alarm(episode), cluster, "")
                 if alert.identity == latest.identity and alarm.state == "new":
                     continue
-                is_known = alert.identity == latest.identity or alert.round < latest.round
-                outcome = outcome_of(alarm)
+                events = index.events(0, _AT_ONCE, sys.maxsize, alarm=alarm.id) if one_is_alone else []
+                rises = (each for each in map(views.change, events) if each.change == "raised")
+                is_known = any(alert.identity == alert_of(each, cluster, "").identity for each in rises)
+                is_known, outcome = is_known or alert.identity == latest.identity, outcome_of(alarm)
             if is_known or not (one_is_alone and "unsaved" in alert.annotations):
                 over.append((alert, outcome))
         return over
