@@ -191,7 +191,8 @@ class LateAlarms:
                     is_told = any(_is_as_bad(each.rise.reading, worse) for _, each in shown)
                     so_far = [each for each in ticks if each <= tick]
                     whole = max(self.came[each, sensor][-1] for each in range(ticks[0], tick + 1))
-                    if not (is_told or self._was_reset(sensor, said, so_far, whole)):
+                    rows = so_far, so_far[-self.delays.on_rounds :]
+                    if not (is_told or any(self._was_reset(sensor, said, each, whole) for each in rows)):
                         yield f"S{sensor} grew to {worse.value} by tick {tick}, and no rise showed as much"
 
     def _was_reset(self, sensor, said, ticks, last):

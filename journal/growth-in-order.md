@@ -28,5 +28,6 @@ Twelve hours of 6,000 sensors under lorries, with every page acknowledged at onc
 
 ## Evidence
 
-`python -m benchmarks.late_alarms --swinging` lets damage alternate between two values. For each rise that the records give in time, its check now demands a page that shows as much.
+`python -m benchmarks.late_alarms --swinging` lets damage alternate between two values. For each rise that the records give in time, its check now demands a page that shows as much,
+unless a reset has covered some of the listings that make that rise.
 The first version failed 8 of 320 such seeds.
