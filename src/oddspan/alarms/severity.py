@@ -168,7 +168,7 @@ class Course(Struct, array_like=True):
             return False
         if not is_known:
             trail.insert(at, Stride(instant, own.value, own.distance))
-        if (stride := trail[at]).value != own.value:  # It is a second record.
+        if abs((stride := trail[at]).value - own.value) >= 1:  # It is a second record.
             stride.value, stride.is_told, stride.is_shown, stride.rises = own.value, False, False, False
         stride.distance, stride.time_ms, stride.revision = (
             own.distance,
@@ -227,7 +227,10 @@ class Course(Struct, array_like=True):
                 trail[index + 1].skipped += trail[index].skipped + 1
                 del trail[index]
         if len(trail) > TRAIL_DELAYS * on_rounds:
-            del trail[index := reach if 2 * at > len(trail) else len(trail) - reach]
+            far = (
+                range(reach, at - reach) if 2 * at > len(trail) else range(len(trail) - reach, at + reach, -1)
+            )
+            del trail[index := min(far, key=lambda each: trail[each].is_start or trail[each].rises)]
             trail[index].is_fixed = True
 
     @property
@@ -245,10 +248,13 @@ class Course(Struct, array_like=True):
         return max(max(values) - min(values), max(distances) - min(distances)) < self._least
 
     def _was_shown(self, at: int) -> bool:
-        """By the next page, or by the one before if that was for a rise which has since moved."""
+        """By the next page, or by the one before if that was for a rise which has since moved.
+
+        A fixed listing that was no worse stands for the pages that are forgotten.
+        """
         own = self.trail[at]
         before = [each for each in self.trail[:at] if each.is_shown][-1:]
-        after = [each for each in self.trail[at:] if each.is_shown][:1]
+        after = [each for each in self.trail[at:] if each.is_shown or (each.is_fixed and not each.score)][:1]
         return any(
             max(abs(own.value - each.value), (own.distance - each.distance) * own.certain)
             < max(each.distance * each.certain, self._least)

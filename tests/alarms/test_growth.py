@@ -1,0 +1,51 @@
+"""A backlog's growth is judged from where the damage stood, however much has been forgotten or revised."""
+
+import pytest
+from msgspec.structs import replace
+
+from harness.web.fake import Log, decide
+from harness.web.helpers import small_site
+from oddspan.alarms.events import AlarmId, Rise, StoredReading
+from oddspan.alarms.panel import Panel
+
+
+def values(events):
+    return [each.rise.reading.value for each in events if each.change == "raised" and each.rise.reading]
+
+
+def at(site, tick, distance, **more):
+    made_up = decide(site, tick, {4: (4000 + distance, distance)} if distance else [], **more)
+    return replace(made_up, revision=site.revision)
+
+
+@pytest.mark.parametrize(("distance", "paged"), [(100, []), (3000, [7000])])
+def test_a_backlog_grows_from_its_own_spell_though_many_listings_have_come_since(tmp_path, distance, paged):
+    site, panel = small_site(tmp_path), Panel()
+    course = [20_000] * 10 + [0] * 10 + [100] * 10 + [None] * 10 + [100, 100, 100, 0] * 40
+    for tick, each in enumerate(course):
+        gone = [(4, 5)] * (each is None or tick == 5)
+        panel.take_round(at(site, tick, not gone and each, unreached=gone), site)
+    events = [e for tick in range(30, 40) for e in panel.take_late(at(site, tick, distance), site, {}.get)]
+    assert values(events) == paged
+
+
+@pytest.mark.parametrize(("distance", "paged"), [(100, []), (3000, [7000])])
+def test_a_backlog_from_before_an_alarm_was_taken_over_pages_only_if_it_is_worse(tmp_path, distance, paged):
+    site, panel = small_site(tmp_path), Panel()
+    for tick in range(8):
+        panel.take_round(at(site, tick, 0, unreached=[(4, 5)]), site)
+    panel.adopt(Rise(AlarmId("outlier", 4, 7), [(4, 5)], StoredReading(4, 4100, 100, True), 2), site)
+    events = [e for tick in range(7) for e in panel.take_late(at(site, tick, distance), site, {}.get)]
+    assert values(events) == paged
+
+
+def test_a_late_proof_of_the_listing_that_paged_is_no_news_after_a_new_resolution(tmp_path):
+    first, panel, events = (log := Log(small_site(tmp_path))).site, Panel(), []
+    for tick in range(3):
+        events += panel.take_round(at(first, tick, 1001, unreached=[(10, 40)], certain=False), first)
+    log.edit(toml={"resolution = 0.1": "resolution = 0.2"})
+    listed = replace(decide(log.site, 3, {4: (2500, 500)}), revision=1)
+    events += panel.take_round(listed, log.site)
+    for tick in range(3):
+        events += panel.take_late(at(first, tick, 1001), first, {}.get, latest=log.site)
+    assert values(events) == [5001]
