@@ -127,6 +127,7 @@ class LateAlarms:
         checks = (
             self._missed_spells,
             self._missed_growth,
+            self._missed_overshoots,
             self._blind_actions,
             self._muted,
             self._false_alarms,
@@ -185,8 +186,11 @@ class LateAlarms:
         for sensor in range(SENSORS):
             values, rises = self.records.rows[:, sensor], self.timely.rises("outlier", sensor)
             said = np.where(np.isnan(values), np.nan, self.listed[:, sensor])
+            dues = [due for _, due in spells(said, self.delays.on_rounds, self.delays.off_rounds)]
             for ticks, _ in spells(said, 1, self.delays.off_rounds):
-                for tick, event in [each for each in rises if each[0] in ticks][1:]:
+                # After a reset, listings that are not yet due have no alarm to raise again.
+                own = [each for each in rises if each[0] in ticks][bool(self._resets(sensor)) :]
+                for tick, event in (each for each in own if each[0] not in dues):
                     worse, shown = event.rise.reading, self.watch.rises("outlier", sensor)
                     is_told = any(_is_as_bad(each.rise.reading, worse) for _, each in shown)
                     so_far = [each for each in ticks if each <= tick]
@@ -195,10 +199,33 @@ class LateAlarms:
                     if not (is_told or any(self._was_reset(sensor, said, each, whole) for each in rows)):
                         yield f"S{sensor} grew to {worse.value} by tick {tick}, and no rise showed as much"
 
+    def _missed_overshoots(self):
+        """A shared alarm shows only its gravest sensor, so a rise need only follow a record as bad."""
+        rows, on, off = self.records.rows, self.delays.on_rounds, self.delays.off_rounds
+        for sensor, over in enumerate(np.maximum(LOW - rows, rows - HIGH).T):
+            said = np.where(np.isnan(over), np.nan, over > 0)
+            dues = [d for _, _, own, n in self._conditions() for _, d in spells(own[:, sensor], n, off)]
+            shown = (event.rise.excursion for _, event in self.timely.rises("limit", sensor))
+            grown = {each.sample.round for each in shown if each.shown == sensor}.difference(dues)
+            for ticks, _ in spells(said, on, off):
+                for tick in sorted(grown.intersection(ticks)):
+                    alike = [t for t in ticks if over[tick] - over[t] < max(over[t], (HIGH - LOW) / 2)]
+                    first, last = self._window(sensor, said, alike, tick)
+                    rises = self.watch.rises("limit", sensor)
+                    told = (
+                        e.rise.excursion.sample.value for _, e in rises if e.rise.excursion.shown == sensor
+                    )
+                    is_shown = any(2 * max(LOW - each, each - HIGH) > over[tick] for each in told)
+                    if not (is_shown or any(first <= step <= last for step, _ in rises)):
+                        yield f"S{sensor} went much further beyond a limit by tick {tick}, unpaged"
+
+    def _resets(self, sensor):
+        own = (each for each in self.watch.deeds if each.alarm.startswith(f"outlier-{sensor}-"))
+        return [each for each in own if each.change == "reset"]
+
     def _was_reset(self, sensor, said, ticks, last):
         """Before step `last`, by an operator who had seen some listings, if the later ones make no spell."""
-        own = (each for each in self.watch.deeds if each.alarm.startswith(f"outlier-{sensor}-"))
-        for deed in (each for each in own if each.change == "reset" and each.step < last):
+        for deed in (each for each in self._resets(sensor) if each.step < last):
             unseen = np.where(said == 0, 0, np.nan)
             unseen[[t for t in ticks if self.came[t, sensor][0] > deed.seen_step]] = 1
             if np.nansum(unseen) < len(ticks) and not any(

@@ -68,7 +68,7 @@ A model that had not written the rules then tested them on running clusters, and
 The generator was then made stricter. A reset excuses a missing page only if the listings that its operator had not seen make no spell. Growth must rise even if the alarm
 still awaits an operator, or the rise before it showed about as much. A page may wait for `off_rounds` or `unreached_rounds`, where it had ten rounds more.
 
-It still does not judge growth beyond a limit, and makes no revision and no second record. It excuses a missed spell while the alarm awaits an operator, and a false alarm that was reset while `uncertain`.
+It makes no revision and no second record. For growth beyond a limit it takes any rise of the shared alarm that follows the records. It excuses a missed spell while the alarm awaits an operator, and a false alarm that was reset while `uncertain`.
 
 The promise check cannot see between which rounds a late verdict was saved. For a sensor that one touches, it demands an alarm of every kind for each spell, a run of listings for each rise,
 a limit's timing by the rounds alone, the first rise for a doubled distance, and `off_rounds` sound rounds before a shared alarm ends. It still takes from the events each later rise, growth by value or across a revision,

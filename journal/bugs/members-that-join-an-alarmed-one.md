@@ -13,7 +13,7 @@ Unlike [the rule of 0.3.0](../latched-alarms.md), this one never ends an alarm.
 **Attempts that failed.** A model testing the first version broke it in five ways. It read the value only after `off_rounds`, so a load or a revision in between hid the members, or made a repair page.
 It missed members that came slowly. And it trusted a `certain` listing whose twins had had no reading.
 
-**Cost.** Heat or a load that brings other members to the sensor for `off_rounds` pages too. An alarm that still awaits an operator does not page again.
+**Cost.** [Heat or a load](heat-pages-as-failed-alike-open.md) that brings other members to the sensor for `off_rounds` pages too. An alarm that still awaits an operator does not page again.
 
 **Test.** `test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm`, and `test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing`.
 
