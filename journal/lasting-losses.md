@@ -30,3 +30,18 @@ These are short runs on seed 9101, one for each site, so a single spell of rain 
 | `outage`, two gateways | 0.9884, 11.6%, 3.58 | the same |
 
 `steel`, like the day of seed 7311, was played before the last changes to the order of mends and to the onward trunk. `steel-fades` lost its coverage in two `incomplete` rounds in a spell of rain, where it had none before.
+
+## What the fixes cost on a bridge with traffic
+
+One short run gave 2.90 years where 0.4.0 gave 3.38, with less coverage. So 0.4.0 and 9f9f331c played the same 30 further sites, each of
+6,000 sensors on steel with lorries, for 840 rounds of which the first 240 were not counted.
+
+| | 0.4.0 | 9f9f331c |
+|---|---|---|
+| Mean projected life, which a short run understates | 3.96 years | 3.88 years |
+| Sites on which it lasted longer | 18 | 12 |
+| Sites with a settled coverage under 0.9995 | 4 | 3 |
+| Rounds that were not exact | 1 | 2 |
+
+The difference in life is about one and a half standard errors. The bytes rose by about 0.1% of raw. A whole day on the first site's seed gave
+6.14 and 5.87 years, and a settled coverage of 0.99984 and 0.99993. So the fixes may cost a few percent of life, and no loss of coverage shows.

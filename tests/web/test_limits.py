@@ -5,6 +5,7 @@ import socket
 import threading
 import tracemalloc
 from contextlib import ExitStack
+from multiprocessing.connection import wait
 
 import pytest
 
@@ -50,9 +51,9 @@ def test_large_bodies_share_a_budget_that_an_acknowledgement_does_not_need(clust
         return http.post(f"{url}/api/works", content=" " * 100_000 + "{}", headers=JSON).status_code
 
     with ExitStack() as clients:
-        for _ in range(4):
-            clients.enter_context(begin(cluster, head))
-        eventually(lambda: large() == 503)
+        begun = [clients.enter_context(begin(cluster, head)) for _ in range(4)]
+        eventually(lambda: len(wait(begun, 0)) == 2)  # The other two fill the budget.
+        assert large() == 503
         assert http.post(f"{url}/api/alarms/acknowledge", json={"alarms": ["outlier-4-2"]}).is_success
     eventually(lambda: large() == 422)
 
