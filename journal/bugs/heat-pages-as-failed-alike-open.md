@@ -11,7 +11,12 @@ with every page acknowledged at once and a reset every eight hours:
 | 6,000 sensors under lorries, twelve hours | 1,061 | 26 |
 | The same with the readings of `drift` | 770 | 20 |
 
-**Cause.** The rule sees only that others have come to the sensor's value. Sound members that heat brings there give the same readings as members that creep there as they fail.
-So no rule on the verdicts can drop all of the first pages and keep the second. A page too many was preferred.
+**Cause.** The rule sees only that others have come to the sensor's value. It allowed for the sensor's own move between two listings, but not for its swings in between.
 
-**Test.** `test_heat_that_brings_sound_members_to_an_acknowledged_one_pages_nobody` is expected to fail.
+**Fix.** Others that have come by less than 4 d must have come further than the sensor has swung, in the `on_rounds` listings at each end. Of the 46 pages above, 2 remain.
+
+**Cost.** Six of the 240 hangers were made to follow a failed one, at once or over 100 rounds, in 120 trials. All paged before, and 119 do now. The other is among the 20 that crept to only 2 d.
+
+**What stays open.** If the sensor stands still, sound members that heat brings to it give the same readings as members that creep there as they fail. No rule on the verdicts can tell those apart, and a page too many was preferred.
+
+**Test.** `test_a_gauge_that_traffic_swings_does_not_page_as_failed_alike_when_a_load_lifts_the_others`. `test_heat_that_brings_sound_members_to_an_acknowledged_one_pages_nobody` is expected to fail.

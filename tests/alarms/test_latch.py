@@ -402,6 +402,20 @@ def test_heat_that_brings_sound_members_to_an_acknowledged_one_pages_nobody(tmp_
         assert rises[1:] == []
 
 
+def test_a_gauge_that_traffic_swings_does_not_page_as_failed_alike_when_a_load_lifts_the_others(tmp_path):
+    rows = bridge(50)
+    rows[:21, SLACK], rows[21:, SLACK] = np.resize([6450, 6700], 21), 6450
+    rows[21:, OTHERS] += 250
+    played = Played(tmp_path, rows, seen=[10])
+    assert (played.changes("raised"), played.resettable) == ([(2, SLACK)], {SLACK: True})
+
+
+def test_members_that_snap_just_after_an_alarmed_one_page_though_it_has_moved(tmp_path):
+    rows = bridge(50)
+    rows[5:, SLACK], rows[20:, SLACK], rows[22:, FIVE] = 5700, 3000, 3000
+    assert Played(tmp_path, rows, seen=[10]).changes("raised") == [(7, SLACK), (31, SLACK)]
+
+
 @pytest.mark.parametrize("how", ["slowly", "before a load", "before a revision"])
 def test_members_that_fail_alike_page_however_they_come(tmp_path, how):
     rows, edits = slack(), {23: new_zeros(1, [40])} if how == "before a revision" else {}

@@ -237,7 +237,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         if not (last := course.last_listed(final.__eq__)) or not last.after:
             return
         listings = [each for each in course.trail if each.listing and first <= each.instant <= final]
-        case.is_joined = _is_joined(listings, last.after, course.terms, at.chronology)
+        case.is_joined = _is_joined(listings, last.after, course.terms, at.chronology, site.alarms.on_rounds)
         if case.is_joined and heed.has_set_aside(case.alarm):
             news.rises.append(_rise_again(case, last, at))
         elif case.is_joined:
@@ -424,15 +424,25 @@ def _is_near(sample: StoredSample, value: int, sensor: int, site: Site) -> bool:
     return sample.revision == site.revision and 2 * abs(value - sample.value) < threshold
 
 
-def _is_joined(listings: list[Stride], after: Unlisting, terms: Terms, chronology: Chronology) -> bool:
-    """Whether others have come d/2 nearer, and more than it has moved, since the spell began or ended."""
+def _is_joined(
+    listings: list[Stride], after: Unlisting, terms: Terms, chronology: Chronology, on_rounds: int
+) -> bool:
+    """Whether others have come d/2 nearer, and more than it has moved, since the spell began or ended.
+
+    Traffic moves others as far as it. So less than 4 d must exceed its swings in `on_rounds` listings there.
+    """
     if not (own := [each for each in listings if each.revision == after.revision == terms.revision]):
         return False
     if without(chronology.read_at(after.instant), union(*(chronology.read_at(each.instant) for each in own))):
         return False  # It may only have lacked its twins.
     distance = terms.threshold if after.distance is None else after.distance
-    falls = ((each.trusted - distance, abs(after.value - each.value)) for each in (own[0], own[-1]))
-    return any(fall - moved >= max(moved, terms.threshold / 2) for fall, moved in falls)
+    for since, around in (own[0], own[:on_rounds] + own[-on_rounds:]), (own[-1], own[-on_rounds:]):
+        fall, moved = since.trusted - distance, abs(after.value - since.value)
+        if fall - moved < LEAST_GROWTH * terms.threshold:
+            moved = max(abs(after.value - each.value) for each in around)
+        if fall - moved >= max(moved, terms.threshold / 2):
+            return True
+    return False
 
 
 def _release(sensor: int, site: Site) -> str | None:
