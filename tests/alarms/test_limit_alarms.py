@@ -105,7 +105,7 @@ def test_the_alarm_stays_when_its_sensors_are_back_and_can_then_be_reset(bridge)
 def test_a_sensor_that_went_missing_beyond_a_limit_bars_the_reset_and_one_that_was_back_does_not(bridge):
     bridge.play({5: 2000, 6: 2000})
     assert bridge.play({}, 30, unreached=[(5, 6)]) == []
-    bridge.play({})
+    bridge.play({6: 2000}, 10)
     assert [each[0] for each in bridge.play({}, 30, unreached=[(5, 6)])] == ["hidden"]
 
 
@@ -372,3 +372,11 @@ def test_a_sensor_whose_value_eight_further_ones_push_out_is_watched_so_that_its
         decision = as_watched(bridge.site, decide_exactly(bridge.site, round, steps), steps, watched)
         rises += [each.round for each in bridge.panel.take_round(decision, bridge.site)]
     assert rises == [2, 22]
+
+
+def test_rounds_that_lack_one_of_an_alarms_sensors_do_not_count_for_its_recovery(bridge):
+    bridge.play({1: 5000, 12: 150}, 15)
+    bridge.play({}, 2)
+    assert bridge.play({}, 30, unreached=[(1, 2)]) + bridge.play({}, 7) == []
+    assert bridge.why_no_reset("limit-0")
+    assert bridge.play({}, unreached=[(12, 13)]) == [("hidden", "limit-0", [1])]

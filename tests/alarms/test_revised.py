@@ -168,3 +168,41 @@ def test_revised_delays_hold_from_their_first_round_and_leave_older_alarms_alone
     (cluster.options[0].folder / "derived.sqlite").unlink()
     cluster.start(0)
     assert alarms(cluster) == listed
+
+
+def with_delay(setting):
+    return {"toml": {"[alarms]": f"[alarms]\n{setting}"}}
+
+
+def rises(cluster, kind):
+    return [each for each in events(cluster) if (each["change"], each["kind"]) == ("raised", kind)]
+
+
+@pytest.mark.parametrize("sound", [0, 40])
+def test_a_longer_off_rounds_hides_no_second_failure_of_a_mended_sensor(cluster, sound):
+    cluster.save(outliers=MILD, certain=False, times=ON)
+    cluster.save(outliers=MILD, times=ON)
+    acknowledge(cluster)
+    cluster.save(times=OFF)
+    cluster.edit(**with_delay("off_rounds = 12"))
+    cluster.save(times=sound)
+    cluster.save(outliers=MILD, times=ON)
+    assert len(rises(cluster, "outlier")) == 2
+
+
+def test_a_longer_off_rounds_hides_no_second_absence_of_a_sensor_that_was_back(cluster):
+    cluster.save(unreached=[(4, 5)], times=GONE)
+    cluster.save(status="incomplete")
+    cluster.save(times=4 * OFF)
+    cluster.edit(**with_delay("off_rounds = 30"))
+    cluster.save(unreached=[(4, 5)], times=GONE)
+    assert len(rises(cluster, "unreached")) == 2
+
+
+def test_a_shorter_on_rounds_makes_no_alarm_of_listings_that_are_long_over(cluster):
+    cluster.save(outliers=MILD, times=ON - 1)
+    cluster.save(unreached=[(4, 5)])
+    cluster.save(times=2 * OFF)
+    cluster.edit(**with_delay("on_rounds = 2"))
+    cluster.save(outliers=MILD)
+    assert rises(cluster, "outlier") == []

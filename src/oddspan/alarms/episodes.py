@@ -19,7 +19,7 @@ from oddspan.alarms.limits import Incident
 from oddspan.alarms.rules import LATCHED, Tracker
 from oddspan.alarms.runs import ListRun, Runs, blocks_holding
 from oddspan.alarms.works import Booking
-from oddspan.api.models import AlarmState
+from oddspan.api.models import AlarmState, ChangeKind
 from oddspan.log.decision import Ranges
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -156,12 +156,18 @@ class Episodes:
         body = self._value(query, name, events)
         return _ALARM.decode(body) if body else None
 
-    def rose_shelved(self, name: str, events: int) -> bool:
-        """Whether it last rose under a shelf, within the first so many events."""
-        query = """SELECT body FROM events WHERE alarm = ? AND number <= ? AND change = 'raised'
-            ORDER BY number DESC LIMIT 1"""
-        body = self._value(query, name, events)
-        return bool(body and _EVENT.decode(body).alarm.shelf)
+    def last_event(self, name: str, events: int, *changes: ChangeKind) -> StoredEvent | None:
+        """Of that alarm, with one of these changes, within the first so many events."""
+        query = """SELECT body FROM events WHERE alarm = ? AND number <= ?
+            AND change IN (SELECT value FROM json_each(?)) ORDER BY number DESC LIMIT 1"""
+        body = self._value(query, name, events, msgspec.json.encode(changes).decode())
+        return _EVENT.decode(body) if body else None
+
+    def inherited_shelf(self, name: str) -> int | None:
+        """The act of the shelf under which it first rose."""
+        body = self._value("SELECT body FROM events WHERE alarm = ? ORDER BY number LIMIT 1", name)
+        first = _EVENT.decode(body) if body else None
+        return first.alarm.shelf.act if first and first.change == "raised" and first.alarm.shelf else None
 
     def episode(self, alarm: str) -> Episode | None:
         return next(self._episodes("id = :alarm", alarm=alarm), None)

@@ -5,6 +5,7 @@ begins at the last checkpoint. What it finds on its way to the end of the saved 
 delays up to date. If that differs from them, as when a round was given up, the saved alarms overrule its own.
 """
 
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final, Protocol
@@ -18,6 +19,7 @@ from oddspan.alarms.findings import Findings, LogPosition
 from oddspan.alarms.judge import AlarmJudge, JudgeState
 from oddspan.alarms.panel import ENDED_ALARMS, Panel
 from oddspan.alarms.reading import ReadableLog, first_notes, first_records, first_rounds
+from oddspan.alarms.rules import LATCHED
 from oddspan.alarms.snapshot import Untrusted
 from oddspan.alarms.watched import wanted
 from oddspan.api.backend import Wanted
@@ -28,7 +30,7 @@ from oddspan.site.history import History
 CHECKPOINT_ROUNDS: Final = 2880
 """A start without a snapshot judges up to so many rounds. Fewer make the log grow faster."""
 
-_VERSION: Final = 39
+_VERSION: Final = 40
 _NOTES_AT_ONCE: Final = 2048
 _FILED_AT_ONCE: Final = 64
 """Rounds of the histories. A question about alarms waits for one such batch."""
@@ -204,7 +206,7 @@ class AlarmIndex(Episodes):
             JudgeState.at(progress.filed.checkpoint[1]) if progress.filed.checkpoint else JudgeState()
         )
         progress.unsaved, progress.began = [], progress.memory.mark
-        self._find_muted()
+        self._recall_shelves()
 
     def _judge(self, log: ReadableLog, rounds: int, notes: int) -> None:
         mark = self.memory.mark
@@ -244,10 +246,11 @@ class AlarmIndex(Episodes):
             panel.ended = []
             for alarm in self.last_ended(ENDED_ALARMS):
                 panel.note_end(alarm, alarm.cleared or 0)
+        panel.unpaged = self._unpaged(own, panel)
         panel.resume(self.memory.mark.rounds, self.site, self.memory.mark.notes, own.alarms)
         self.memory.panel, self.memory.mark = panel, self.progress.filed.mark
         self.progress.overruled = True
-        self._find_muted()
+        self._recall_shelves()
         self._take_over_works()
 
     def _unraised(self, own: Panel) -> list[Rise]:
@@ -257,6 +260,20 @@ class AlarmIndex(Episodes):
         )
         rises = (*own.unraised, *(each.last_rise for each in latched))
         return [rise for rise in rises if not self.has_alarm(str(rise.alarm))]
+
+    def _unpaged(self, own: Panel, saved: Panel) -> dict[str, Rise]:
+        """The saved alarms that it has seen worsen since they last rose or were seen to, under any id."""
+        unpaged, latches = dict[str, Rise](), own.tracker.latches.items()
+        for found, place in ((own.alarms[name], each.worsened) for name, each in latches if each.worsened):
+            for alarm in saved.active_like(found):
+                last = self.last_event(alarm.id, sys.maxsize, "raised", "acknowledged", "shelved")
+                if last is None or not place.is_after(last):
+                    continue
+                if (again := found.escalation) and again[0] >= last.round and again != alarm.escalation:
+                    unpaged[alarm.id] = (found if found.id == alarm.id else alarm).last_rise
+                elif alarm.state != "new":
+                    unpaged[alarm.id] = alarm.last_rise
+        return unpaged
 
     def _take_over_works(self) -> None:
         """Saved works keep their ids and their ends. Its own judging knows how far they have run."""
@@ -277,11 +294,22 @@ class AlarmIndex(Episodes):
             elif not works.ended:
                 schedule.bookings[works_id] = live.get(found.id, works.booking) if found else works.booking
 
-    def _find_muted(self) -> None:
+    def _recall_shelves(self) -> None:
         """By the saved events, as the checkpoints of 0.4.0 do not say."""
         panel, events = self.memory.panel, self.memory.mark.events
-        shelved = (each for each in panel.alarms.values() if each.shelf and each.acknowledged is None)
-        panel.muted = {each.id for each in shelved if self.rose_shelved(each.id, events)}
+        panel.muted, panel.once_shelved, panel.outlived = set(), set(), set()
+        for name, alarm in panel.alarms.items():
+            last = self.last_event(name, events, "raised", "unshelved", "cleared")
+            if last and last.change == "unshelved" and alarm.cleared is None:
+                panel.once_shelved.add(name)
+            if alarm.shelf is None:
+                continue
+            rise = self.last_event(name, events, "raised")
+            if rise and rise.alarm.shelf and alarm.acknowledged is None:
+                panel.muted.add(name)
+            was_reset = alarm.cleared is not None and alarm.origin.alarm.kind in LATCHED
+            if was_reset or self.inherited_shelf(name) == alarm.shelf.act:
+                panel.outlived.add((alarm.tag, alarm.shelf.act))
 
     def _fill_gap(self, end: LogPosition) -> None:
         """Findings that were given up are found again. The next ones' checksum shows if they are the same."""

@@ -159,8 +159,9 @@ class AlarmJudge:
 
     def _go_past(self, finding: Finding, rounds: int = 0, notes: int = 0) -> None:
         before = self._memory.mark
-        if self._panel.unraised:
-            finding.events = [*finding.events, *self._panel.raise_unraised(self._latest_site)]
+        if self._panel.unraised or self._panel.unpaged:
+            note = before.notes if notes else None
+            finding.events = [*finding.events, *self._panel.raise_unraised(self._latest_site, note)]
         events, checksum = before.events, before.checksum
         if finding.events or finding.outcome:
             finding.restated, self._panel.quiet = self._panel.quiet, []

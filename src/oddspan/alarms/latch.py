@@ -20,7 +20,7 @@ from typing import Final, NamedTuple
 
 from msgspec import Struct
 
-from oddspan.alarms.events import AlarmId
+from oddspan.alarms.events import AlarmId, StoredEvent
 from oddspan.site.model import Site
 
 
@@ -36,6 +36,8 @@ class Observation(NamedTuple):
     condition: Condition
     release: str | None = None
     """Rule 2, in words."""
+    lasts: bool = False
+    """One of its sensors has yet to be seen without the condition for `off_rounds`."""
 
 
 class OperatorState(NamedTuple):
@@ -57,6 +59,12 @@ class LogPlace(NamedTuple):
 
     round: int
     note: int | None = None
+
+    def is_after(self, event: StoredEvent) -> bool:
+        """An event does not say which late verdict made it, so that may be this one."""
+        if self.note is not None and event.act is not None:
+            return self.note > event.act
+        return self.round > event.round
 
 
 class Seen(NamedTuple):
@@ -109,7 +117,7 @@ class Latch(Struct, array_like=True):
                 self.gone_with = site.revision
             if place.note is None or self.counted is None or instant > self.counted:
                 self.absent_rounds, self.counted = self.absent_rounds + 1, instant
-            self.settled = self.absent_rounds >= site.alarms.off_rounds
+            self.settled = self.absent_rounds >= site.alarms.off_rounds and not finding.lasts
         is_news = self.resettable and not self.announced
         self.announced |= is_news
         return is_news

@@ -10,6 +10,7 @@ Each sensor has a track for each limit and one for them all, and an alarm only g
    the first time. A channel that crosses a limit sensor by sensor thus does not page in every round.
 4. Nobody joins a shelved alarm, or waits in one. They get a new one, so a shelf covers only what it showed.
 5. Its condition is absent once each of its sensors, when last covered, was within all limits, and none waits.
+   But it cannot be reset while any sensor's spell lasts, as the rounds that count may have lacked that one.
 """
 
 from collections.abc import Iterator
@@ -180,14 +181,14 @@ class LimitAlarms(Struct, omit_defaults=True):
             told = self._admit(channel, AlarmId("limit", GROUP, round, index), site, heed, news)
             self.overshoots.rebase(sensors, common(told, fresh), decision, values, site, latest)
         stirred, stale = union(*new.values(), *due.values()), without(union(*self.now.values()), beyond)
+        lasting = sensors_of(self.swings.lasting())
         for incident in self.incidents.values():
             self._follow(incident, values, union(fresh, without(second, stale)), site)
             if incident.must_rise(round, site.alarms.off_rounds):
                 news.rises.append(incident.rise(round, site))
             is_current = not at.late and site.revision >= max(revision, incident.revision)
-            news.findings[incident.alarm] = _finding(
-                incident, stirred, common(fresh, at.own.read), site, is_current
-            )
+            finding = _finding(incident, stirred, common(fresh, at.own.read), site, is_current)
+            news.findings[incident.alarm] = finding._replace(lasts=bool(common(incident.sensors, lasting)))
         return news
 
     def revise(self, old: Site, new: Site) -> None:

@@ -54,6 +54,10 @@ class Panel(Struct, omit_defaults=True):
     """The tags that have been shelved since the last round."""
     once_shelved: set[str] = field(default_factory=set)
     """The active alarms whose shelf has ended since they last rose. An operator has seen them."""
+    outlived: set[tuple[str, int]] = field(default_factory=set)
+    """The tags and acts of shelves that an earlier release let outlast a reset. The next round ends them."""
+    unpaged: dict[str, Rise] = field(default_factory=dict)
+    """By id, further rises that it had found, and that the saved events lack. They go as `unraised` do."""
 
     def apply(self, event: StoredEvent) -> list[StoredAlarm]:
         """Returns the alarms that the event changes, its own first."""
@@ -106,9 +110,13 @@ class Panel(Struct, omit_defaults=True):
             found = (own or {}).get(alarm.id)
             return found is not None and found.escalation == alarm.escalation
 
+        def as_due(alarm: StoredAlarm) -> StoredAlarm:
+            found = (own or {}).get(alarm.id)
+            return found if found and found.last_rise == self.unpaged.get(alarm.id) else alarm
+
         self.tracker.rounds, self.tracker.revision = rounds, site.revision
         # A sensor that was back may have left one shared alarm, and have raised a later one.
-        alarms = sorted(self.alarms.values(), key=lambda each: -each.origin.alarm.raised)
+        alarms = sorted(map(as_due, self.alarms.values()), key=lambda each: -each.origin.alarm.raised)
         self.tracker.take_over([(each, is_own(each)) for each in alarms if each.cleared is None], site, notes)
         self.paged |= {each.id: each.origin.alarm.raised for each in alarms}
 
@@ -151,9 +159,13 @@ class Panel(Struct, omit_defaults=True):
         )
         return [self._raise(rise)]
 
-    def raise_unraised(self, site: Site) -> list[StoredEvent]:
-        rises, self.unraised = self.unraised, []
-        return [event for rise in rises for event in self.adopt(rise, site)]
+    def raise_unraised(self, site: Site, note: int | None) -> list[StoredEvent]:
+        rises, further, self.unraised, self.unpaged = self.unraised, self.unpaged, [], {}
+        events = [event for rise in rises for event in self.adopt(rise, site)]
+        for name in sorted(further.keys() & self.tracker.latches.keys()):
+            self.tracker.latches[name].announced = False
+            events.append(self._raise_again(further[name], note))
+        return events
 
     def covering(self, rise: Rise) -> AlarmId | None:
         """An alarm of the same kind that has any of its sensors, and is active or has ended since it rose."""
@@ -161,6 +173,17 @@ class Panel(Struct, omit_defaults=True):
         return next(
             (name for name, own in (*alike, *self._ended_since(rise)) if common(own, rise.sensors)), None
         )
+
+    def active_like(self, alarm: StoredAlarm) -> list[StoredAlarm]:
+        """The active alarm with its id, or else those of its kind that have any of its sensors."""
+        if (same := self.alarms.get(alarm.id)) and same.cleared is None:
+            return [same]
+        rise = alarm.last_rise
+        others = self._with_tag(alarm.tag) if rise.reading else self.alarms.values()
+        alike = (each for each in others if each.origin.alarm.kind == rise.alarm.kind)
+        return [
+            each for each in alike if each.cleared is None and common(each.last_rise.sensors, rise.sensors)
+        ]
 
     def refusal(self, act: Act, site: Site, find: Find) -> str | None:
         """Why the act can have no effect. `site` is the latest, and names the sensors."""
@@ -227,9 +250,11 @@ class Panel(Struct, omit_defaults=True):
         """What rose under a shelf that has ended rises again, so that it pages."""
         muted = [self.alarms[each.id] for each in alarms if each.id in self.muted]
         due = [each for each in muted if each.state == "new" and each.id in self.tracker.latches]
-        for each in due:
-            self.tracker.latches[each.id].worsened = LogPlace(self._round, note)
-        return [self._raise(each.last_rise._replace(escalated=True)) for each in due]
+        return [self._raise_again(each.last_rise, note) for each in due]
+
+    def _raise_again(self, rise: Rise, note: int | None) -> StoredEvent:
+        self.tracker.latches[str(rise.alarm)].worsened = LogPlace(self._round, note)
+        return self._raise(rise._replace(escalated=True))
 
     def _title(self, alarm: StoredAlarm, site: Site) -> str:
         """Of a shared alarm, as the dashboard has it."""
@@ -247,6 +272,7 @@ class Panel(Struct, omit_defaults=True):
         return event
 
     def _raise(self, rise: Rise) -> StoredEvent:
+        self.unpaged.pop(str(rise.alarm), None)
         if not rise.escalated:
             return self._record(
                 "raised", StoredAlarm(rise, rise.severity, shelf=self.shelves.get(rise.alarm.tag))
@@ -279,7 +305,8 @@ class Panel(Struct, omit_defaults=True):
                 return self._round >= shelf.until_round
             return schedule.time_ms(self._round, site) >= shelf.until_ms
 
-        return sorted(tag for tag, shelf in self.shelves.items() if is_over(shelf))
+        outlived, self.outlived = self.outlived, set()
+        return sorted(tag for tag, own in self.shelves.items() if is_over(own) or (tag, own.act) in outlived)
 
     def _named(self, act: Act, find: Find) -> list[StoredAlarm]:
         found = filter(None, (self.alarms.get(name) or find(name) for name in act.alarms))

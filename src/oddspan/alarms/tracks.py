@@ -9,6 +9,7 @@ was absent. It is read in the order of the instants:
    row, after which the count begins anew.
 3. Each spell is *told* once. A verdict that fills a gap may complete a spell, or split a told one in two.
 4. An absence overrules a presence that was `DOUBTFUL`.
+5. New delays revive no spell that had ended, and make none of presences that had come to rest.
 
 Sensors with equal tracks share a stretch, and a sound one has none. A track that no verdict can change any
 more is dropped, but for the instants of its spells. Any other rests until one does.
@@ -160,8 +161,8 @@ class Tracks(Struct, omit_defaults=True):
     awake: list[tuple[int, int, SensorTrack]] = field(default_factory=list)
     resting: list[tuple[int, int, SensorTrack]] = field(default_factory=list)
     on: int = 1
-    off: int = 1
-    """The delays at the last verdict."""
+    off: int = 0
+    """The delays at the last verdict. This one is 0 before the first."""
     spent: list[tuple[int, int, Ranges]] = field(default_factory=list)
     """The instants of the presences that have made spells, where those may have left their tracks."""
 
@@ -177,6 +178,8 @@ class Tracks(Struct, omit_defaults=True):
         self, present: list[tuple[int, int, Presence]], listed: Ranges, at: Placement, rule: Delays
     ) -> Ranges:
         """`present` is what is new among the `listed`. Returns those whose presence it has overruled."""
+        if self.off and (self.on, self.off) != rule[:2]:
+            self._leave_behind(rule)
         self.on, self.off = rule.on, rule.off
         if at.set_back:
             self.untell(common(at.set_back, sensors_of(self.resting)))
@@ -262,14 +265,10 @@ class Tracks(Struct, omit_defaults=True):
         """Forgets their told spells, so that only further presences count. With `lasting`, only the last."""
         self._wake([] if lasting else sensors)
         for start, stop, track in take_out(self.awake, sensors):
-            self._spend(start, stop, track)
-            told = [
-                s
-                for s in _tally(track, self.on, self.off).spells
-                if s.told and (s.stop is None or not lasting)
-            ]
-            if runs := tuple(run for run in track.runs if not any(spell.has(run[0]) for spell in told)):
-                put_in(self.awake, [(start, stop, SensorTrack(runs, track.pace))])
+            spells = _tally(track, self.on, self.off).spells
+            self._forget(
+                start, stop, track, [s for s in spells if s.told and (s.stop is None or not lasting)]
+            )
 
     def retract(self, sensor: int) -> None:
         """What was told of it was false. Its presences stay, as later verdicts may yet prove some."""
@@ -315,6 +314,23 @@ class Tracks(Struct, omit_defaults=True):
             oldest = at.instant - _RESTING_INSTANTS
             self.resting = [each for each in self.resting if each[2].runs[-1][1] > oldest]
             self.spent = [each for each in self.spent if each[2][-1][1] > oldest]
+
+    def _leave_behind(self, rule: Delays) -> None:
+        """Rule 5."""
+        self.resting = [
+            each for each in self.resting if all(s.told for s in _tally(each[2], *rule[:2]).spells)
+        ]
+        for start, stop, track in (*self.awake, *self.resting):
+            ends = {None, *(spell.stop for spell in _tally(track, *rule[:2]).spells)}
+            if over := [s for s in _tally(track, self.on, self.off).spells if s.told and s.stop not in ends]:
+                self.drop([(start, stop)])
+                self._forget(start, stop, track, over)
+
+    def _forget(self, start: int, stop: int, track: SensorTrack, spells: list[Spell]) -> None:
+        """Puts the track back without these."""
+        self._spend(start, stop, track)
+        if runs := tuple(run for run in track.runs if not any(spell.has(run[0]) for spell in spells)):
+            put_in(self.awake, [(start, stop, SensorTrack(runs, track.pace))])
 
     def _spend(self, start: int, stop: int, track: SensorTrack) -> None:
         spells = _tally(track, self.on, self.off).spells

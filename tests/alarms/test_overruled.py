@@ -1,0 +1,127 @@
+"""A log whose events were found by other rules, such as those of 0.4.0, hides no damage from today's."""
+
+import pytest
+from msgspec.structs import replace
+
+from harness.sites import random_site
+from harness.web.fake import Log, decide_exactly, save_findings
+from oddspan.alarms import index
+from oddspan.alarms.findings import Findings
+from oddspan.alarms.latch import UNHEEDED
+from oddspan.alarms.notes import Act, Pin, encode_note
+from oddspan.alarms.panel import Panel
+
+SENSORS = 20
+CHANNELS = {"outlier": {"k": 3, "threshold": 50}, "limit": {"high": 90}}
+
+
+def log_for(kind, folder):
+    return Log(random_site(folder, sensors=SENSORS, channels={"cables": CHANNELS[kind]}))
+
+
+def play(log, value, rounds):
+    """S4 reads that value. Returns the rises that page."""
+    before = max((each.end.events for each in log.notes_of(Findings)), default=0)
+    for _ in range(rounds):
+        log.save(decide_exactly(log.site, log.tip.rounds, [value * (s == 4) for s in range(SENSORS)]))
+    events = (each.event for each in save_findings(log).events(before, 99))
+    return [each.rise for each in events if each.change == "raised" and not each.alarm.shelf]
+
+
+def act(log, alarm, **how):
+    log.save_note(encode_note(Act(b"%d" % log.tip.notes, (str(alarm),), "", "", **how)))
+    save_findings(log)
+
+
+def save_more_findings(log):
+    log.save_note(encode_note(Pin(b"pin", 9, True, "", "")))
+    save_findings(log)
+
+
+def heed_no_operator(rules, is_taken=UNHEEDED.is_taken):
+    rules.setattr(Panel, "_heed", lambda *_: UNHEEDED._replace(is_taken=is_taken))
+
+
+def let_shelves_outlast_resets(rules):
+    def take_act(panel, act, *rest):
+        shelves, events = dict(panel.shelves), todays(panel, act, *rest)
+        if act.reset:
+            kept = (each for each in events if each.change != "unshelved")
+            events = [replace(e, alarm=replace(e.alarm, shelf=shelves[e.alarm.tag])) for e in kept]
+            panel.apply(events[-1])
+        return events
+
+    todays = Panel.take_act
+    rules.setattr(Panel, "take_act", take_act)
+    rules.setattr(Panel, "_run_out", lambda *_: [])
+
+
+@pytest.mark.parametrize("lasts", [True, False], ids=["lasting", "over"])
+@pytest.mark.parametrize("has_other_id", [False, True], ids=["same id", "other id"])
+@pytest.mark.parametrize("kind", CHANNELS)
+def test_a_second_failure_that_the_saved_events_lack_pages_once(tmp_path, kind, has_other_id, lasts):
+    log = log_for(kind, tmp_path)
+    with pytest.MonkeyPatch.context() as rules:
+        heed_no_operator(rules, lambda name: has_other_id and "." not in name)
+        (first,) = play(log, 100, 3)
+        act(log, first.alarm)
+        assert play(log, 0, 12) + play(log, 110, 5) + play(log, 110 * lasts, 12) == []
+        save_more_findings(log)
+    (again,) = play(log, 110 * lasts, 1)
+    assert (again.alarm, again.escalated) == (first.alarm, True)
+    assert has_other_id or (again.reading or again.excursion.sample).value == 110
+    act(log, first.alarm, seen_round=log.tip.rounds - 3)
+    assert [each.state for each in save_findings(log).open_alarms()] == ["new"]
+    act(log, first.alarm)
+    assert play(log, 110 * lasts, 15) == []
+
+
+@pytest.mark.parametrize("kind", CHANNELS)
+def test_a_second_failure_that_was_acknowledged_without_an_event_pages_nobody(tmp_path, kind):
+    log = log_for(kind, tmp_path)
+    with pytest.MonkeyPatch.context() as rules:
+        heed_no_operator(rules)
+        (first,) = play(log, 100, 3)
+        act(log, first.alarm)
+        assert play(log, 0, 12) + play(log, 110, 5) == []
+        act(log, first.alarm)
+    assert play(log, 110, 15) == []
+
+
+@pytest.mark.parametrize("checkpoint_rounds", [2880, 1])
+@pytest.mark.parametrize("has_failed", [False, True], ids=["fails later", "has failed"])
+def test_a_shelf_that_has_outlasted_a_reset_hides_no_new_damage(tmp_path, has_failed, checkpoint_rounds):
+    log = log_for("outlier", tmp_path)
+    with pytest.MonkeyPatch.context() as rules:
+        let_shelves_outlast_resets(rules)
+        rules.setattr(index, "CHECKPOINT_ROUNDS", checkpoint_rounds)
+        (first,) = play(log, 100, 3)
+        act(log, first.alarm, rounds=1000)
+        play(log, 0, 12)
+        act(log, first.alarm, reset=True)
+        assert play(log, 500 * has_failed, 4) == []
+    (new,) = play(log, 500, 15)
+    assert new.alarm != first.alarm
+
+
+def test_a_shelf_holds_that_was_renewed_for_the_alarm_which_rose_under_it(tmp_path):
+    log = log_for("outlier", tmp_path)
+    with pytest.MonkeyPatch.context() as rules:
+        let_shelves_outlast_resets(rules)
+        (first,) = play(log, 100, 3)
+        act(log, first.alarm, rounds=1000)
+        play(log, 0, 12)
+        act(log, first.alarm, reset=True)
+        play(log, 500, 4)
+        act(log, "outlier-4-17", rounds=1000)
+    assert play(log, 500, 15) == []
+
+
+def test_a_second_failure_pages_after_a_shelf_that_ran_out_under_other_rules(tmp_path):
+    log = log_for("outlier", tmp_path)
+    with pytest.MonkeyPatch.context() as rules:
+        heed_no_operator(rules, lambda name: "." not in name)
+        (first,) = play(log, 100, 3)
+        act(log, first.alarm, rounds=5)
+        play(log, 0, 12)
+    assert [each.alarm for each in play(log, 110, 15)] == [first.alarm]
