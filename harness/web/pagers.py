@@ -1,6 +1,7 @@
 """The two ways to page, behind one interface, so that every outage is tested with each of them alone."""
 
 import json
+import re
 import shutil
 import socket
 import threading
@@ -109,6 +110,13 @@ class ByWebhook:
             each["severity"] for each in told if each["change"].endswith("raised") and not each["shelved"]
         }
 
+    def sensors(self):
+        """The sensors that such calls have named."""
+        told = (change for each in list(self.hook.accepted) for change in each["changes"])
+        return {
+            name for each in told if each["change"].endswith("raised") for name in each["sensors"]["names"]
+        }
+
     def open(self):
         """Those of the ids for which somebody is still being called."""
         return self.paged() - {*self._told("acknowledged", "merged")}
@@ -141,6 +149,10 @@ class ByAlertmanager:
 
     def rises(self):
         return {int(each["severity"]) for each in self._alarms()}
+
+    def sensors(self):
+        told = (each for each in self.manager.notified("firing") if "alarm" in each["labels"])
+        return {name for each in told for name in re.findall(r"\bS\d+", each["annotations"]["summary"])}
 
     def open(self):
         return {each["labels"]["alarm"] for each in self.manager.firing()}

@@ -18,6 +18,7 @@ from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
 from oddspan.alerting import indexer, receiver, stalls
 from oddspan.api.backend import LateVerdict
+from oddspan.mesh.battery import LOW_PARTS
 
 pager, impatient = pagers.pager, pagers.impatient
 pytestmark = pytest.mark.usefixtures("impatient")
@@ -308,6 +309,56 @@ def test_a_lone_station_counts_the_rounds_that_it_missed_across_a_change_of_cloc
         cluster.pending = [dated(number, [4, 6], 7) for number in range(3, 6)]
         eventually(lambda: "outlier-6-5" in pager.open())
         assert ("outlier-4-5" in pager.open()) == is_paged
+
+
+@pytest.mark.parametrize(
+    ("kind", "missed", "is_paged"),
+    [
+        ("stuck", 1, True),
+        ("stuck", 0, False),
+        ("low_battery", 1, True),
+        ("unreached", 10, True),
+        ("unreached", 9, False),
+        ("no_reading", 10, True),
+    ],
+)
+def test_a_lone_station_pages_a_second_episode_though_it_has_missed_the_end_of_the_first(
+    tmp_path, pager, kind, missed, is_paged
+):
+    def faulty(number, outliers=()):
+        reports = {"stuck": {"motions": [(4, True)]}, "low_battery": {"charges": [(4, LOW_PARTS)]}}
+        absence = {} if kind in reports else {kind: [(4, 5)]}
+        return replace(decide(site, number, outliers, **absence), **reports.get(kind, {}))
+
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        for number in range(10):
+            cluster.save(faulty(number))
+        eventually(pager.open)
+        (alarm,) = pager.open()
+        post(cluster.urls[0], "acknowledge", alarm).raise_for_status()
+        eventually(lambda: not pager.open())
+        cluster.backends[0].doubted = first = 10 + missed
+        restart_alone(cluster)
+        cluster.pending = [faulty(first + n, [6] * (n >= 20)) for n in range(23)]
+        eventually(lambda: f"outlier-6-{first + 22}" in pager.open())
+        assert sum(each.startswith(kind) for each in pager.open()) == is_paged
+
+
+@pytest.mark.parametrize("is_pair_first", [True, False])
+def test_both_sides_of_a_partition_page_their_own_sensors_under_one_id(tmp_path, pager, is_pair_first):
+    def save():
+        cluster.save(no_reading=[(4, 5)], times=10)
+        eventually(lambda: "S4" in pager.sensors())
+
+    def keep_pending():
+        cluster.pending += [decide(site, number, no_reading=[(6, 7)]) for number in range(10)]
+        eventually(lambda: "S6" in pager.sensors())
+
+    with served(site := small_site(tmp_path), tmp_path, stations=2, **pager.options()) as cluster:
+        cluster.backends[1].frozen = cluster.tip
+        for side in (save, keep_pending) if is_pair_first else (keep_pending, save):
+            side()
+        assert (pager.paged(), pager.sensors()) == ({"no_reading-9"}, {"S4", "S6"})
 
 
 def test_a_lone_station_that_has_missed_no_round_keeps_to_a_shelf(tmp_path, pager):

@@ -85,3 +85,20 @@ def test_what_was_paged_under_a_lost_revision_stands_for_the_sensors_that_the_lo
         ("outlier-5-2", "limit-2"), (["S5"], 240)
     )
     assert told["outlier-21-2"]["change"] == "cleared" and "restore" in told["outlier-21-2"]["reason"]
+
+
+@pytest.mark.parametrize("first", [[6], [4]], ids=["in its first rise", "in a further rise"])
+def test_a_strike_that_was_paged_under_the_id_of_another_sensors_alarm_gets_its_own(tmp_path, first):
+    def struck(round, sensors):
+        return decide_exactly(site, round, [2000 * (each in sensors) for each in range(SENSORS)])
+
+    site = random_site(tmp_path / "site", sensors=SENSORS, channels={"cables": {"high_high": 1000}})
+    log, alone, pages = Log(site), Panel(), EarlyPages(tmp_path)
+    for round, sensors in enumerate([first, [6]]):
+        log.save(struck(round, [4]))
+        events = alone.take_round(struck(round, sensors), site)
+        pages.keep(EarlyPage.of(each.rise, log.history, log.history) for each in events)
+    for note in pages.notes([*pages.kept], log.history) * 2:
+        log.save_note(note)
+    alarms = {each.id: each.last_rise.sensors for each in save_findings(log).open_alarms()}
+    assert alarms == {"limit-0": [(4, 5)], "limit-0.1": [(6, 7)]}

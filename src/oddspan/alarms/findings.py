@@ -96,6 +96,8 @@ class Started(Struct, frozen=True, array_like=True, tag=22):
     """Its time since 1970, if it has a webhook. See `FindingTables._take_start`."""
     by_majority: bool = False
     """Its release lets two clocks outvote one that is behind the log. That of 0.4.0 did not."""
+    kept: tuple[int, int] | None = None
+    """In one note after each accepted loss: from how many rounds and notes the log went on."""
 
 
 class Paged(Struct, frozen=True, array_like=True, tag=23):

@@ -246,7 +246,7 @@ class AlarmIndex(Episodes):
             panel.ended = []
             for alarm in self.last_ended(ENDED_ALARMS):
                 panel.note_end(alarm, alarm.cleared or 0)
-        panel.unpaged = self._unpaged(own, panel)
+        panel.unpaged, panel.once_seen = self._unpaged(own, panel), own.once_seen & panel.alarms.keys()
         panel.resume(self.memory.mark.rounds, self.site, self.memory.mark.notes, own.alarms)
         self.memory.panel, self.memory.mark = panel, self.progress.filed.mark
         self.progress.overruled = True
@@ -297,11 +297,11 @@ class AlarmIndex(Episodes):
     def _recall_shelves(self) -> None:
         """By the saved events, as the checkpoints of 0.4.0 do not say."""
         panel, events = self.memory.panel, self.memory.mark.events
-        panel.muted, panel.once_shelved, panel.outlived = set(), set(), set()
+        panel.muted, panel.outlived = set(), set()
         for name, alarm in panel.alarms.items():
             last = self.last_event(name, events, "raised", "unshelved", "cleared")
             if last and last.change == "unshelved" and alarm.cleared is None:
-                panel.once_shelved.add(name)
+                panel.once_seen.add(name)
             if alarm.shelf is None:
                 continue
             rise = self.last_event(name, events, "raised")

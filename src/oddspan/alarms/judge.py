@@ -13,7 +13,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from oddspan.alarms.events import Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
-from oddspan.alarms.findings import ActionOutcome, Finding, LogPosition, Paged, WorksEvent, decoded
+from oddspan.alarms.findings import ActionOutcome, Finding, LogPosition, Paged, Started, WorksEvent, decoded
 from oddspan.alarms.notes import Act, Action, EndWorks, Pin, PlanWorks
 from oddspan.alarms.panel import Find, Panel
 from oddspan.alarms.stretches import is_among
@@ -29,7 +29,8 @@ from oddspan.site.model import Site
 
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {PlanWorks: "works_planned", EndWorks: "works_ended"}
 _LOST: Final = "a restore has lost the revision that named its sensors; they may still be damaged"
-_NOTE: Final[msgspec.msgpack.Decoder[Action | Paged]] = msgspec.msgpack.Decoder(Action | Paged)
+_Content = Action | Paged | Started
+_NOTE: Final[msgspec.msgpack.Decoder[_Content]] = msgspec.msgpack.Decoder(_Content)
 
 
 class Planned(NamedTuple):
@@ -153,6 +154,8 @@ class AlarmJudge:
             finding = Finding(self._panel.take_late(verdict, site, self._finder(), note.number, self._site))
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
+        elif isinstance(content, Started):
+            finding = Finding(self._panel.take_restore(*content.kept, note.number) if content.kept else [])
         else:
             finding = self._take_act(note, content) if content else Finding()
         self._go_past(finding, notes=1)
@@ -188,13 +191,19 @@ class AlarmJudge:
         return replace(closed, shelf=None)
 
     def _take_paged(self, paged: Paged) -> Finding:
-        """An id that the saved rounds have not raised rises now, unless its sensors have another alarm."""
-        find, events = self._finder(), list[StoredEvent]()
+        """An id that the saved rounds have not raised rises now, unless its sensors have another alarm.
+
+        If they have given it to other sensors' damage, its own get the next id.
+        """
+        find, events = self._finder(), dict[str, StoredEvent]()
         for rise in paged.rises:
-            if find(str(rise.alarm)) is None:
-                site = self._history.sites[max(rise.revision, self._site.revision)]
-                events += self._panel.adopt(rise, site) or [self._merged(rise)]
-        return Finding(events)
+            site = self._history.sites[max(rise.revision, self._site.revision)]
+            name = rise.alarm.unused(lambda each: each in events or find(each))
+            if name == rise.alarm:
+                (events[str(name)],) = self._panel.adopt(rise, site) or [self._merged(rise)]
+            elif rise.excursion and self._panel.uncovered(rise := rise._replace(alarm=name), site):
+                (events[str(name)],) = self._panel.adopt(rise, site)
+        return Finding([*events.values()])
 
     def _merged(self, rise: Rise) -> StoredEvent:
         round, other = max(self._memory.mark.rounds - 1, 0), self._panel.covering(rise)

@@ -52,8 +52,8 @@ class Panel(Struct, omit_defaults=True):
     """Latched alarms that it had found, and that the saved events lack. They rise with the next record."""
     newly_shelved: set[str] = field(default_factory=set)
     """The tags that have been shelved since the last round."""
-    once_shelved: set[str] = field(default_factory=set)
-    """The active alarms whose shelf has ended since they last rose. An operator has seen them."""
+    once_seen: set[str] = field(default_factory=set)
+    """The active alarms that have had a shelf or a restore since they last rose. They count as seen."""
     outlived: set[tuple[str, int]] = field(default_factory=set)
     """The tags and acts of shelves that an earlier release let outlast a reset. The next round ends them."""
     unpaged: dict[str, Rise] = field(default_factory=dict)
@@ -71,9 +71,9 @@ class Panel(Struct, omit_defaults=True):
         elif event.change in ("raised", "acknowledged", "cleared"):
             self.muted.discard(alarm.id)
         if event.change == "unshelved" and alarm.cleared is None:
-            self.once_shelved.add(alarm.id)
+            self.once_seen.add(alarm.id)
         elif event.change in ("raised", "cleared"):
-            self.once_shelved.discard(alarm.id)
+            self.once_seen.discard(alarm.id)
         if event.change == "cleared":
             self.note_end(alarm, event.round)
         changed = [alarm]
@@ -150,8 +150,7 @@ class Panel(Struct, omit_defaults=True):
     def adopt(self, rise: Rise, site: Site) -> list[StoredEvent]:
         """Raises an alarm that the saved rounds did not, for those of its sensors that have none."""
         self.paged[str(rise.alarm)] = rise.alarm.raised
-        over = union(*(sensors for _, sensors in self._ended_since(rise)))
-        if not (sensors := without(self.tracker.unalarmed(rise, site), over)):
+        if not (sensors := self.uncovered(rise, site)):
             return []
         rise = rise._replace(sensors=sensors, escalated=False)
         self.tracker.adopt(
@@ -166,6 +165,11 @@ class Panel(Struct, omit_defaults=True):
             self.tracker.latches[name].announced = False
             events.append(self._raise_again(further[name], note))
         return events
+
+    def uncovered(self, rise: Rise, site: Site) -> Ranges:
+        """Those of its sensors that have had no alarm of its kind since it rose."""
+        over = union(*(sensors for _, sensors in self._ended_since(rise)))
+        return without(self.tracker.unalarmed(rise, site), over)
 
     def covering(self, rise: Rise) -> AlarmId | None:
         """An alarm of the same kind that has any of its sensors, and is active or has ended since it rose."""
@@ -223,6 +227,25 @@ class Panel(Struct, omit_defaults=True):
                 events.append(self._record("cleared", ended, note))
         return events
 
+    def take_restore(self, rounds: int, notes: int, note: int) -> list[StoredEvent]:
+        """The log went on from so many rounds and notes, and may have lost any action on its alarms.
+
+        So older shelves end, and the next listings of an older alarm are a second failure.
+        """
+        older = sorted(tag for tag, shelf in self.shelves.items() if shelf.act < notes)
+        freed = [alarm for tag in older for alarm in self._with_tag(tag) if alarm.shelf]
+        events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
+        for alarm in map(self.alarms.__getitem__, self.tracker.latches):
+            rose = alarm.escalation[0] if alarm.escalation else alarm.origin.alarm.raised
+            if (
+                rose < rounds
+                and not alarm.shelf
+                and (alarm.acknowledged is None or alarm.acknowledged < notes)
+            ):
+                self.once_seen.add(alarm.id)
+                self.tracker.rearm(alarm.origin.alarm)
+        return events + self._unmute(freed, note)
+
     @property
     def _round(self) -> int:
         return self.tracker.round
@@ -235,7 +258,7 @@ class Panel(Struct, omit_defaults=True):
 
     def _heed(self, is_taken: Callable[[str], object]) -> OperatorState:
         acknowledged = {name for name, each in self.alarms.items() if each.acknowledged is not None}
-        return OperatorState(acknowledged | self.once_shelved, self.shelves, is_taken)
+        return OperatorState(acknowledged | self.once_seen, self.shelves, is_taken)
 
     def _events_of(self, step: Step) -> list[StoredEvent]:
         events = []

@@ -24,7 +24,17 @@ from oddspan.alarms.limits import Incident, LimitAlarms
 from oddspan.alarms.outliers import JOINED, OutlierAlarms
 from oddspan.alarms.runs import ListRun, RunKind, Runs
 from oddspan.alarms.severity import absence_severity
-from oddspan.alarms.stretches import common, joined, marked, overlay, put_in, sensors_of, union, without
+from oddspan.alarms.stretches import (
+    common,
+    joined,
+    marked,
+    overlay,
+    put_in,
+    sensors_of,
+    take_out,
+    union,
+    without,
+)
 from oddspan.alarms.tracks import Tracks
 from oddspan.alarms.works import WorksSchedule
 from oddspan.api.models import AlarmKind
@@ -143,6 +153,18 @@ class Tracker(Struct, omit_defaults=True):
     def reset(self, alarm: AlarmId) -> None:
         del self.latches[str(alarm)]
         (self.limits if alarm.kind == "limit" else self.outliers).drop(alarm)
+
+    def rearm(self, alarm: AlarmId) -> None:
+        """The next listings of its sensors are new spells."""
+        (self.limits if alarm.kind == "limit" else self.outliers).rearm(alarm)
+
+    def doubt_absences(self, missed_rounds: int, site: Site) -> None:
+        """The sensors that could have left their shared alarms in so many rounds leave them."""
+        for kind, timers in self.timers.items() if missed_rounds else ():
+            needed = site.alarms.off_rounds if kind in COUNTED else 1
+            take_out(timers, back := sensors_of(t for t in timers if t[2].rounds + missed_rounds >= needed))
+            if kind in self.tracks:
+                self.tracks[kind].untell(back)
 
     def adopt(self, alarm: StoredAlarm, site: Site) -> None:
         """Follows an active alarm that it has not raised itself. Sensors that have another keep that."""
@@ -301,7 +323,7 @@ class Tracker(Struct, omit_defaults=True):
                 step.remarked.append(("hidden", alarm))
             # Its sensors' spells need not be over, if one is missing or cannot be listed.
             if latch.resettable and not was_resettable and (latch.release or alarm.kind == "limit"):
-                (self.limits if alarm.kind == "limit" else self.outliers).rearm(alarm)
+                self.rearm(alarm)
 
     def _follow_shared(
         self, decision: Decision, site: Site, at: Placement, heed: OperatorState, excused: Ranges, step: Step

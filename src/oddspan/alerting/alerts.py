@@ -64,6 +64,8 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
         "severity": str(alarm.severity),
         "channel": alarm.channel,
         "sensor": shown.sensor if shown else None,
+        # Stations that cannot hear each other may give one id to different sensors.
+        "sensors": names if isinstance(alarm, Change) and not shown else None,
     }
     annotations = {
         "summary": f"{names} {'is' if sensors.count == 1 else 'are'} {condition}"

@@ -5,7 +5,7 @@ A station knows only its own rounds, so the saved ones may raise such an alarm u
 
 import asyncio
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple, Self
@@ -31,12 +31,18 @@ class EarlyPage(NamedTuple):
 
     @classmethod
     def of(cls, rise: Rise, history: History, logged: History) -> Self:
+        rise = rise._replace(escalated=False)
         own = rise, history.digests[rise.revision]
         kept = next((n for n in range(rise.revision, 0, -1) if logged.has(n, history.digests[n])), 0)
         if kept == rise.revision:
             return cls(*own)
         restated = _restated(rise, history.sites[rise.revision], history.sites[kept])
         return cls(*own, (restated, history.digests[kept]))
+
+    @property
+    def key(self) -> Hashable:
+        """The log need not hear of a further rise, unless that has further sensors."""
+        return self.rise.alarm, *self.rise.sensors
 
     def under(self, history: History) -> Rise:
         """If nothing else of it can be read there, the log still hears of its id."""
@@ -59,8 +65,8 @@ class EarlyPages:
 
     def keep(self, pages: Iterable[EarlyPage]) -> list[EarlyPage]:
         """Returns those that are new. `write` them before they are posted."""
-        known = {page.rise.alarm for kept in self.kept.values() for page in kept}
-        if new := [page for page in pages if page.rise.alarm not in known]:
+        known = {page.key for kept in self.kept.values() for page in kept}
+        if new := [page for page in pages if page.key not in known]:
             self.kept[self._path(msgspec.msgpack.encode(new))] = new
         return new
 
@@ -72,7 +78,7 @@ class EarlyPages:
 
     def notes(self, paths: list[Path], history: History) -> list[bytes]:
         pages = (page for path in paths for page in self.kept[path])
-        rises = {page.rise.alarm: page.under(history) for page in pages}
+        rises = {page.key: page.under(history) for page in pages}
         ordered = sorted(rises.values(), key=lambda rise: (rise.alarm.raised, rise.alarm))
         return _in_notes(ordered) if ordered else []
 

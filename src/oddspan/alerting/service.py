@@ -1,7 +1,12 @@
 """The parts that keep one station's alarms. The HTTP interface only asks them."""
 
+import asyncio
+from bisect import bisect_left
 from contextlib import suppress
 
+import msgspec
+
+from oddspan.alarms.findings import Started
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.views import AlarmViews
 from oddspan.alerting.alertmanager import Alertmanager
@@ -37,7 +42,30 @@ class Alerting:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._tell_wanted()]
         if senders := [each.run() for each in (self.webhook, *self.alertmanagers) if each]:
             parts += [self._pager.run(), *senders]
-        await together(*parts, self.fetching.run())
+        await together(*parts, self.fetching.run(), self._tell_of_losses())
+
+    async def _tell_of_losses(self) -> None:
+        """Only the disks know of an accepted loss, and the alarms go by the log alone."""
+        told = 0
+        while True:
+            if self._pager.is_paired and self._backend.last_loss() not in (None, told):
+                with suppress(Unavailable, StoreError):
+                    mark, records = await asyncio.to_thread(self._backend.kept_at_loss)
+                    notes = await asyncio.to_thread(self._notes_among, records)
+                    note = Started(self.watch.status.name, None, True, (records - notes, notes))
+                    await self._pager.save(msgspec.msgpack.encode(note), f"went-on-{mark}")
+                    told = mark
+            await self._pager.pause(self.watch.status)
+
+    def _notes_among(self, records: int) -> int:
+        """How many of the log's first so many records are notes."""
+
+        def place(number: int) -> int:
+            for note in self._backend.notes(number, 1):
+                return number + note.rounds_before
+            raise Unavailable("this station is copying its log again")
+
+        return bisect_left(range(self.watch.status.notes), records, key=place)
 
     async def _tell_wanted(self) -> None:
         """Every station keeps its desk told, so that a new leader watches the same sensors."""

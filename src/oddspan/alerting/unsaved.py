@@ -149,7 +149,8 @@ class _Forecast:
                 self._panel.tracker.rounds = decision.round + 1
             else:
                 site = history.sites[decision.revision]
-                self._doubt_latches(self._missed_before(decision, site), site)
+                self._doubt_latches(missed_rounds := self._missed_before(decision, site), site)
+                self._panel.tracker.doubt_absences(missed_rounds, site)
                 self._judged_rounds = decision.round + 1
                 events = self._panel.take_round(decision, site)
                 self.raised += _ahead(events, history, logged, views, decision)
@@ -312,7 +313,7 @@ def _ahead(
     found = []
     for event in events:
         if event.change == "raised":
-            change, rise = views.change(NumberedEvent(0, event, None)), event.alarm.origin
+            change, rise = views.change(NumberedEvent(0, event, None)), event.rise
             when = views.pending_time(pending) if pending else change.time
             page = EarlyPage.of(rise, history, logged)
             found.append(Ahead(replace(change, change="unsaved_raised", time=when), page))
