@@ -78,7 +78,10 @@ def test_an_alarms_past_and_an_operators_snapshot_outlast_the_leader_and_a_resto
         cluster.do("replace-station", name, "--wait", 60, "--accept-loss")
         cluster.start(name)
     assert served(lambda: Remote(cluster.url("c")).snapshot(6)).readings[:DEAD] == taken[1].readings[:DEAD]
-    assert list(Results(cluster.url("c")).histories()) == [history]
+    restored = Results(cluster.url("c"))
+    served(lambda: len([*restored.histories()]) > 1)  # The restore raises the live damage again.
+    again, kept = restored.histories()
+    assert (kept, again.alarm, again.sensor) == (history, history.alarm, history.sensor)
     assert_exact(site, rounds := processes.rounds(cluster.url("c")))
     assert rounds[: len(before)] == before and "Traceback" not in processes.log.read_text()
 
