@@ -28,6 +28,7 @@ from oddspan.alarms.stretches import without
 from oddspan.api.backend import Conflict, WebOptions
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Status
+from oddspan.api.revocations import Revocations
 from oddspan.detect import exact
 from oddspan.detect.exact import StepOutlier
 from oddspan.detect.query import ChannelQuery
@@ -217,7 +218,7 @@ class FakeBackend:
         self.frozen = self.warning = self.wanted = None
         self.rounds_read, self.doubted, self.stalls = 0, 0, {}
         self.recounted, self.replaced = 0, False
-        self.lent = {}
+        self.lent, self.revocations = {}, Revocations()
 
     @property
     def site(self):

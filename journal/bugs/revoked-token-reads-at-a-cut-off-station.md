@@ -17,10 +17,10 @@ the same answer. The first must get the alarms, so the second does too.
 
 | way out | what it gives up |
 |---|---|
-| A lone station refuses users' tokens, at once or after a lease | Engineers lose the dashboard and the pending alarms in the outage in which they need them. They would all have to be given the cluster's token, which no revocation ends |
+| A lone station refuses users' tokens, at once or after a lease | Engineers lose the dashboard and the pending alarms in the outage in which they need them. In a cluster of two, that is whenever one station is away. They would all have to be given the cluster's token, which no revocation ends |
 | A lone station shows users only the alarms | The revoked token still reads those, and engineers cannot look into an alarm |
 | A revocation waits for every station | No token could be revoked while a station is down, so it could go on acting too |
 
-The token can save nothing there, and it ends once that station hears another. An operator who cannot wait for that stops the station.
+The token can save nothing there, and it ends once that station hears another, [even if its disk has failed](revoked-token-read-at-a-failed-disk.md). An operator who cannot wait for that stops the station.
 
 **Test.** `test_a_revoked_token_reads_nothing_at_a_station_that_is_cut_off` is expected to fail.

@@ -15,6 +15,7 @@ from oddspan import Remote, UserError
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.api.users import Account, Accounts, User, digest_of, token_of
 from oddspan.log.record import placeholder
+from oddspan.station.peer_clocks import PeerClocks
 from oddspan.web.actions import nonce_for
 
 TOKEN = "the-cluster-own-token"
@@ -264,6 +265,17 @@ def test_a_shelving_that_an_early_release_saved_in_rounds_is_known_when_it_is_re
         body = {"alarms": [alarm["id"]], "seconds": seconds, "operator": "me"}
         answer = ask(cluster.urls[0], "alarms/shelve", TOKEN, body, **{"Idempotency-Key": "one"})
         assert answer.status_code == status
+
+
+def test_a_revoked_token_reads_nothing_at_a_station_that_hears_another_but_cannot_store_that(cluster):
+    a, b = PeerClocks("b"), PeerClocks("a")
+    a.revocations, b.revocations = (backend.revocations for backend in cluster.backends)
+    a._send, b._send = lambda _, sample: b.receive("a", sample), lambda _, sample: a.receive("b", sample)
+    ended, valid = add(cluster, "Contractor", "viewer"), add(cluster, "Engineer", "viewer")
+    cluster.backends[1].frozen = cluster.tip
+    Remote(cluster.urls[0], TOKEN).revoke_user("Contractor")
+    eventually(lambda: b.ask("a") or ask(cluster.urls[1], "site", ended).status_code == 401)
+    assert ask(cluster.urls[1], "site", valid).is_success
 
 
 @known_issue("a station that is cut off cannot learn of a revocation")

@@ -8,6 +8,7 @@ from typing import NamedTuple, Protocol
 
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Status
+from oddspan.api.revocations import Revocations
 from oddspan.log.decision import Decision
 from oddspan.log.record import Note, RoundRecord
 from oddspan.mesh.wire import Fetched, Wants
@@ -135,6 +136,10 @@ class Backend(Protocol):
 
     def kept_at_loss(self) -> tuple[int, int]:
         """That mark as the disk has it, and how many rounds and notes were left then. For any thread."""
+
+    @property
+    def revocations(self) -> Revocations:
+        """The station passes on its `own`, and adds to what is `heard`."""
 
     def clock_error_s(self) -> float:
         """How far ahead this machine's clock is, if the others have outvoted it. For any thread."""

@@ -22,6 +22,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.revocations import mark_of
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
 from oddspan.log.record import LOST_NOTE, Note
@@ -31,6 +32,7 @@ Role = Literal["viewer", "operator", "administrator"]
 ROLES: Final[tuple[Role, ...]] = ("viewer", "operator", "administrator")
 """Each may do all that those before it may."""
 READ_TIMEOUT_S: Final = 1.0
+TELL_S: Final = 0.5
 _LIST: Final = "users-"
 _TOKEN: Final = re.compile(r"oddspan-([0-9]{1,9})-[0-9a-f]{48}")
 
@@ -155,6 +157,21 @@ class Users:
         with suppress(Unavailable, StoreError):
             await self.current()
         return self._in_force()
+
+    def holder(self, known: Accounts, token: str) -> User | None:
+        """By that list, unless another station has said that the token has ended."""
+        made = known.made_with(token)
+        has_ended = made and mark_of(made.change, made.secret_digest) in self._backend.revocations.heard
+        return None if has_ended else known.holder(token)
+
+    async def tell_others(self) -> None:
+        """Keeps the tokens that have ended at hand for any station that lags."""
+        while True:
+            known, revocations = await self.last_known(), self._backend.revocations
+            ended = (each for each in known.accounts if each.user.revoked or each.user.lapsed)
+            revocations.own = tuple(mark_of(each.change, each.secret_digest) for each in ended)
+            revocations.changes = known.changes
+            await asyncio.sleep(TELL_S)
 
     async def change(
         self,

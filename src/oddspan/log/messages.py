@@ -150,6 +150,10 @@ class RepairReply(Struct, frozen=True, array_like=True, tag="patch"):
     """The note that was asked for is damaged here too, but is known to be a late verdict."""
 
 
+TokenMark = tuple[Count, bytes]
+"""Names a user's token, and gives nothing of its secret away."""
+
+
 class ClockSample(Struct, frozen=True, array_like=True, tag="clock"):
     """A station asks for another's wall clock, or answers. This shares the log's connections."""
 
@@ -157,6 +161,10 @@ class ClockSample(Struct, frozen=True, array_like=True, tag="clock"):
     """By the asker's monotonic clock."""
     wall_s: float | None = None
     """None in a request."""
+    users: Count | None = None
+    """In a request, how many changes of users the asker knows."""
+    ended: tuple[TokenMark, ...] = ()
+    """From a station that knows more, the tokens that have ended. No disk can hold this message up."""
 
 
 Message = Heartbeat | Fetch | Chunk | RepairRequest | RepairReply

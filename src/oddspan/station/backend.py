@@ -15,6 +15,7 @@ from oddspan.api.backend import LateVerdict, Unavailable, Wanted, WebOptions
 from oddspan.api.downloads import download_of, note_of
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Part, Status
+from oddspan.api.revocations import Revocations
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.notes import OPENING
 from oddspan.log.record import Note, RoundRecord
@@ -221,6 +222,10 @@ class StationBackend:
     def kept_at_loss(self) -> tuple[int, int]:
         lineage = reversed(self._replica_node.reader.disks().lineage)
         return next(((mark, kept) for mark, kept in lineage if kept is not None), (0, 0))
+
+    @property
+    def revocations(self) -> Revocations:
+        return self._clocks.revocations
 
     def clock_error_s(self) -> float:
         return self._clocks.error_s()

@@ -1,6 +1,6 @@
 """The other stations' wall clocks, asked for every second, so that one wrong clock never dates an action.
 
-The rounds show a wrong clock too, but only while rounds are made.
+The rounds show a wrong clock too, but only while rounds are made. The same messages carry revocations.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from statistics import median_low
 from typing import Final
 
+from oddspan.api.revocations import Revocations
 from oddspan.log.messages import ClockSample
 from oddspan.net.transport import Endpoint
 from oddspan.station.dating import AGREEMENT_MS
@@ -23,6 +24,7 @@ class PeerClocks:
         self._peers = peers
         self.shown_error_s: Callable[[], float] = lambda: 0
         """How far ahead the rounds show this clock to be. Each station corrects its own by that."""
+        self.revocations = Revocations()
         self._send: Callable[[str, ClockSample], object] = lambda peer, sample: None
         self._answers: dict[str, tuple[float, float]] = {}
 
@@ -34,11 +36,13 @@ class PeerClocks:
             await asyncio.sleep(ASK_S)
 
     def ask(self, peer: str) -> None:
-        self._send(peer, ClockSample(time.monotonic()))
+        self._send(peer, ClockSample(time.monotonic(), users=self.revocations.changes))
 
     def receive(self, peer: str, sample: ClockSample) -> None:
+        self.revocations.heard.update(sample.ended)
         if sample.wall_s is None:
-            self._send(peer, ClockSample(sample.asked_s, time.time() - self.shown_error_s()))
+            ended = self.revocations.news_for(sample.users)
+            self._send(peer, ClockSample(sample.asked_s, time.time() - self.shown_error_s(), ended=ended))
         elif time.monotonic() - sample.asked_s < ASK_S:
             self._answers[peer] = sample.asked_s, sample.wall_s
 

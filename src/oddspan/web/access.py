@@ -76,7 +76,7 @@ def confirmed_by(station: WebService, known: Accounts) -> Admitted:
 async def is_still_admitted(station: WebService) -> bool:
     """For an answer that goes on for ever."""
     caller, token, *_ = admitted.get()
-    return caller.name is None or (await station.users.last_known()).holder(token) is not None
+    return caller.name is None or station.users.holder(await station.users.last_known(), token) is not None
 
 
 def _judged(station: WebService, token: str, needed: Role, known: Accounts) -> Admitted:
@@ -84,7 +84,7 @@ def _judged(station: WebService, token: str, needed: Role, known: Accounts) -> A
     options, has_users = station.options, known.changes > 0
     if options.token is not None and hmac.compare_digest(token.encode(), options.token.encode()):
         caller = Caller(None, "administrator")
-    elif user := known.holder(token):
+    elif user := station.users.holder(known, token):
         caller = Caller(user.name, user.role)
     elif change_of(token) is not None and not (options.is_local and needed == "viewer"):
         lapsed = (account := known.made_with(token)) and not account.user.revoked

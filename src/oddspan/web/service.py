@@ -87,7 +87,9 @@ class WebService:
         return self.alerting.views.of(self.backend.site)
 
     async def run(self) -> None:
-        await together(self._sample_shares(), self._file_values(), self._learn_periods())
+        await together(
+            self._sample_shares(), self._file_values(), self._learn_periods(), self.users.tell_others()
+        )
 
     def now_ms(self) -> int | None:
         """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""

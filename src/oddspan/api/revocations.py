@@ -1,0 +1,26 @@
+"""What stations tell each other of ended tokens beside the log, which a failed disk cannot take."""
+
+from dataclasses import dataclass, field
+from typing import Final
+
+from oddspan.log.messages import TokenMark
+
+_MARK_BYTES: Final = 8
+
+
+def mark_of(change: int, secret_digest: bytes) -> TokenMark:
+    return change, secret_digest[:_MARK_BYTES]
+
+
+@dataclass
+class Revocations:
+    """Use it from the event loop's thread only."""
+
+    changes: int = 0
+    own: tuple[TokenMark, ...] = ()
+    """The tokens that have ended in this station's list of users, which has had so many `changes`."""
+    heard: set[TokenMark] = field(default_factory=set)
+
+    def news_for(self, changes: int | None) -> tuple[TokenMark, ...]:
+        """For a station whose list has had so many."""
+        return self.own if changes is not None and changes < self.changes else ()
