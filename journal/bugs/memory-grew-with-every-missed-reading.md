@@ -14,6 +14,6 @@
 
 **Attempts that failed.** SQLite's temporary database would bound all the tables with one argument, but it was given up before, as it checks nothing.
 
-**What stays open.** Events and closed alarms are still kept in memory, at about 270 bytes for each event on one sensor. So 100 such events a day take 30 MB in three years. Paging reads those tables, so they cannot wait for a disk or be filed again at leisure, and sheaves do not fit them. No other design was tried. `test_alarms_that_have_ended_do_not_make_a_stations_index_grow` is expected to fail.
+**What stays open.** Events and closed alarms are still kept in memory, at about 270 bytes for each event on one sensor. So 100 such events a day take 30 MB in three years. Paging reads those tables, so they cannot wait for a disk or be filed again at leisure, and sheaves do not fit them. Checked volumes of closed alarms were designed, and not built. An action on an old id would make every station read its disk on the thread that pages, and a lost volume would stop the alarms for a rebuild. Actions and works would still stay in memory. `test_alarms_that_have_ended_do_not_make_a_stations_index_grow` is expected to fail.
 
 A station that is polled has not been shown to be flat. `benchmarks.station_memory`, with sheaves of 5,000 rows, gave 158, 160 and 166 MiB at rounds 2,500, 5,000 and 10,000, and was stopped soon after. Its cache of 8,192 times was still filling for most of that run.

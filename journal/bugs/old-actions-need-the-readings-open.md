@@ -21,6 +21,8 @@ been right then went wrong for good, and an alarm lost its acknowledgement. It w
 **One that was not built.** The note could be saved only if the file's readings are shown to be those in the log. But readings do not show an interval:
 the two files above both pass. If the elapsed times were corrected before the upgrade, the note would again make a right export wrong for good.
 
+**Another that was not built.** The `derived.sqlite` of 0.2.0 has the rounds in which its shelves were to end, and those bound the interval. That would help only a folder which still has that cache.
+
 **Narrowed in 0.4.0.** The log is [converted once](../saved-events.md), so all stations and later backups agree. A conversion that has
 no readings says that those rounds are unknown. It still counts by `round_seconds`: that is right for numbered readings, whose logs look
 the same, and whose events must not change. A conversion beside another file than 0.2.0 played is wrong for good, and says nothing.
