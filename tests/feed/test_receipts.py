@@ -1,6 +1,7 @@
 """A feed's verdicts at the stations."""
 
 import asyncio
+import shutil
 import sqlite3
 from concurrent.futures import Future
 from contextlib import closing
@@ -11,12 +12,15 @@ from msgspec import structs
 
 from harness.feeds import append, wired_site
 from harness.log.stations import Stations
+from harness.log.stores import real_stations
 from harness.log.workload import named
 from harness.processes import until
 from oddspan.errors import UserError
 from oddspan.feed import link, process
 from oddspan.feed.spool import FILE, FeedSpool
-from oddspan.log.decision import refused
+from oddspan.log.decision import Decision, refused
+from oddspan.log.late import verdict_digest
+from oddspan.log.tools import backup, prepare_replacement
 from oddspan.port.fed import Fed, FedVerdict
 from oddspan.port.messages import Notice, StationToGateway
 from oddspan.site.history import History
@@ -25,9 +29,9 @@ from oddspan.station.intake import Intake
 CLOCK = 11
 
 
-def offer(stations, decision):
+def offer(stations, decision, last_loss=None):
     stations.expect(decision)
-    return stations.machines["a"].replica_node.receipts.offer(decision)
+    return stations.machines["a"].replica_node.receipts.offer(decision, last_loss)
 
 
 def test_a_receipt_comes_only_once_a_pair_has_saved_the_verdict_and_again_for_a_repeat():
@@ -56,13 +60,53 @@ def test_a_feed_s_refusals_wait_for_no_absent_station():
     assert len(stations.rounds) == 11
 
 
+def test_a_verdict_that_a_station_on_a_backup_took_refuses_no_lost_round(tmp_path):
+    stations, _ = real_stations(tmp_path)
+    first = backup(tmp_path / "a", tmp_path / "copy").rounds
+    stations.kill(*"abc")
+    del stations.rounds[first:]
+    for name in "abc":
+        shutil.rmtree(tmp_path / name)
+    shutil.copytree(tmp_path / "copy", tmp_path / "a")
+    for name in "bc":
+        stations.heal()
+        offer(stations, named(0, first + 5), last_loss=0)
+        stations.run(2)
+        assert stations.status("a").pending == 1  # Its alarms count meanwhile.
+        stations.kill(name)
+        beats = {x: stations.machines[x].replica_node._beat("abc".index(name)) for x in stations.running()}
+        assert prepare_replacement(tmp_path / name, "abc", beats, True)
+    stations.heal()
+    stations.run(10)
+    for tick in range(first, first + 6):
+        offer(stations, named(0, tick), stations.status("a").last_loss)
+    stations.run(3)
+    assert (len(stations.rounds), stations.late()) == (first + 6, [])
+    stations.kill(*"abc")
+
+
+def test_a_station_finds_the_late_verdicts_that_a_feed_asks_for(tmp_path):
+    stations, _ = real_stations(tmp_path)
+    offer(stations, late := named(CLOCK, 0))
+    assert stations.run_until(lambda: stations.late() and stations.settled(), 10) is not None
+    intake, digests = Intake(SimpleNamespace(history=None)), [verdict_digest(late), b"of none"]
+    intake.hear(0, Fed(1, 0, recalls=1, recalls_late=digests))
+    intake.answer(stations.machines["a"].replica_node.reader, stations.status("a"))
+    intake.owed(None)
+    found = [
+        (key, body and verdict_digest(Decision.decode(body))) for key, body in intake.receipt.recalled.late
+    ]
+    assert found == [(digests[0], digests[0]), (digests[1], b"")]
+    stations.kill(*"abc")
+
+
 def test_a_station_takes_verdicts_only_in_order_and_asks_again_for_any_that_it_loses(tmp_path):
     history, offered = History.begin(wired_site(tmp_path)), []
     intake = Intake(SimpleNamespace(history=history, vouched=lambda decision: decision))
 
     def hear(*serials, digest=history.digests[0]):
         intake.hear(0, Fed(1, 5, [FedVerdict(n, digest, refused(n, "", 8, 1).encode()) for n in serials]))
-        intake.tend(lambda _: offered.append(Future()) or offered[-1])
+        intake.tend(lambda *_: offered.append(Future()) or offered[-1])
         intake.owed(None)
         return intake.receipt.unsaved, intake.receipt.wanted
 

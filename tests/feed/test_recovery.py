@@ -1,6 +1,7 @@
 """Each record is judged once, and by its own time's baseline, across revisions, restores and new folders."""
 
 import re
+import shutil
 
 import pytest
 
@@ -268,18 +269,43 @@ def test_a_file_that_comes_again_gives_no_verdict_on_forgotten_rounds(begin, pat
     assert saved(bench) == [] and not bench.warning
 
 
-@known_issue("the feed can ask only for a round's own values, so the record passes for a repeat")
-def test_a_second_record_for_a_forgotten_late_verdict_is_judged(begin, path, monkeypatch):
+@pytest.mark.parametrize("loses_folder", [False, True])
+def test_a_second_record_for_a_forgotten_late_verdict_is_judged(begin, path, monkeypatch, loses_folder):
     monkeypatch.setattr(cells, "KEPT_BYTES", 0)
     bench, logger = begin(at=2)
     for text in logger.header + logger.lines([-1, 1]), logger.lines([0]), logger.lines([2]):
         append(path, text)
         assert saved(bench)
+    if loses_folder:
+        path.write_text(logger.header + logger.lines([2]))
+        bench.lose_folder()
     append(path, set_back(logger, 3))
-    judged = [readings(each) for each in saved(bench, 100)]
-    assert logger.values(3) in judged or "are taken for repeats" in bench.warning
+    assert logger.values(3) in [readings(each) for each in saved(bench, 100)]
+
+
+def test_a_repeat_of_a_forgotten_late_verdict_s_record_gives_nothing(begin, path, monkeypatch):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, logger = begin(at=2)
+    for text in logger.header + logger.lines([-1, 1]), logger.lines([0]), logger.lines([2]):
+        append(path, text)
+        saved(bench)
+    append(path, logger.lines([0]))
+    assert saved(bench) == [] and "repeats" not in bench.warning
+
+
+@known_issue("neither the spool nor the log has the first values, so the record passes for a repeat")
+def test_a_second_record_is_judged_though_the_first_one_s_value_was_never_saved(begin, path, monkeypatch):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, logger = begin(at=1, more="[feed]\nsave_values = false")
+    for text in logger.header + logger.lines([0]), logger.lines([1]):
+        append(path, text)
+        saved(bench)
+    unlisted = min({*range(8)} - values_of(bench.rounds[0]).keys())
+    path.write_text(f"time,H{unlisted + 1}\n{logger.stamp(0)},900\n")
+    judged = [value for each in saved(bench) for value in readings(each)]
+    assert 900 in judged or "are taken for repeats" in bench.warning
     with symptom():
-        assert logger.values(3) in judged
+        assert 900 in judged
 
 
 def test_a_from_that_lies_ahead_is_told_and_ends_with_its_option(begin, path):
@@ -507,3 +533,75 @@ def test_a_backlog_in_two_units_goes_by_the_revision_that_has_each(begin, path, 
     for record, unit, revision in (7, "mm/m", 1), (1, "um/m", 0), (2, "mm/m", 1):
         assert deliver(record, unit) == [(revision, logger.values(record))]
     assert deliver(8, "um/m") == [] and "compares different units" in bench.warning
+
+
+@pytest.mark.parametrize("zeros", [[100, 200], [300]], ids=["each again", "another"])
+def test_readings_wait_for_the_zeros_that_a_restore_has_lost(between_batches, path, tmp_path, zeros):
+    def revise(zero):
+        site = wired_site(tmp_path / f"{zero}", columns={"zero": 0})
+        bench.revise(edited(site, r"(H8,.*,)0", rf"\g<1>{zero}"), dated=True)
+
+    bench, logger = between_batches
+    backup = bench.backup()
+    for record in 2, 3:
+        revise(100 * record - 100)
+        append(path, logger.lines([record]))
+        saved(bench, 40)
+    bench.restore(backup)
+    bench.restart()
+    append(path, logger.lines([4]))
+    verdicts = [each for each in saved(bench, 3700) if each.covered]
+    assert [*map(readings, verdicts)] == [logger.values(n)[:7] for n in (2, 3, 4)] and "(H8)" in bench.warning
+    for zero in zeros:
+        revise(zero)
+        saved(bench)
+    wanted = [less(logger, n, zeros[-(n > 2)])[7] for n in (2, 3, 4)]
+    assert [readings(each)[7] for each in bench.late] == wanted and "(H8)" not in bench.warning
+
+
+def test_an_old_copy_of_the_folder_judges_no_record_again(begin, path, tmp_path):
+    bench, logger = begin(at=1100)
+    append(path, logger.header + logger.lines([0]))
+    saved(bench, 0)
+    shutil.copytree(tmp_path / "feed", tmp_path / "copy")
+    path.write_text(logger.header + logger.lines([1098, 1099]))
+    saved(bench)
+    bench.close()
+    shutil.copytree(tmp_path / "copy", tmp_path / "feed", dirs_exist_ok=True)
+    bench.restart()
+    append(path, logger.lines([1100]))
+    assert [readings(each) for each in saved(bench)] == [logger.values(1100)] and not bench.late
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_restore_brings_back_a_verdict_on_records_without_a_reading(begin, path, is_late):
+    bench, logger = begin(path.parent, at=1)
+    append(path, long(logger, range(1 + is_late), range(6)))
+    saved(bench)
+    backup = bench.backup()
+    append(path.with_name("south.csv"), f"time,H7,H8\n{logger.stamp(1)},NaN,NaN\n")
+    (lost,) = saved(bench)
+    for _ in range(2):
+        bench.restore(bench.backup())
+        assert saved(bench, 0) == []
+        bench.restore(backup)
+        assert saved(bench, 0) == [lost]
+
+
+def test_a_new_folder_reports_a_gauge_that_had_just_stuck(begin, path):
+    bench, logger = begin(at=200)
+    lines = [f"{logger.stamp(n)},{logger.values(n)[7] if n < 160 else 600}\n" for n in range(200)]
+    append(path, "time,H8\n" + "".join(lines[:170]))
+    saved(bench)
+    bench.lose_folder()
+    append(path, "".join(lines[170:]))
+    assert {sensor for each in bench.run(15) for sensor, stuck in each.motions if stuck} == {7}
+
+
+def test_from_drops_what_the_spool_knows_of_earlier_records_that_lay_ahead(begin, path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([20, 40]))
+    bench.run()
+    bench.close()
+    bench, _ = begin(since=logger.stamp(30))
+    assert bench.spool.db.execute("SELECT count(*) FROM ahead").fetchone() == (1,)

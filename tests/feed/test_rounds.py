@@ -185,14 +185,15 @@ def test_an_unsaved_verdict_is_judged_again_if_the_log_loses_its_revision(begin,
     append(path, logger.header + logger.lines(range(saved)))
     bench.run()
     bench.save()
-    bench.revise(wired_site(tmp_path / "revised", columns={"zero": 600}))
+    bench.revise(wired_site(tmp_path / "revised", more="high = 100"))
     append(path, logger.lines([saved]))
     (before,) = bench.run(30 * saved)
-    assert readings(before) == [value - 600 for value in logger.values(saved)]
+    assert before.revision == 1 and before.channels[0].beyond
     bench.history = bench.history.first(1)
     bench.run()
     (after,) = bench.verdicts()
     assert (after.time_ms, after.revision, readings(after)) == (before.time_ms, 0, logger.values(saved))
+    assert not after.channels[0].beyond
     assert after.name == before.name if saved else after.tick == before.tick  # An empty log gets a new clock.
     bench.save()
     assert (bench.rounds[saved:], bench.late) == ([after], [])

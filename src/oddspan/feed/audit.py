@@ -1,7 +1,7 @@
-"""Reading the log, to learn which records it covers. A new spool does that, and any after a restore.
+"""Reading the log, to learn which records it covers. A new or outdated spool does that.
 
-The feed judges nothing meanwhile. Afterwards it goes on after the log's last round, and judges all that it
-has and the log lacks.
+So does any after a restore. The feed judges nothing meanwhile. Afterwards it goes on after the log's last
+round, and judges all that it has and the log lacks.
 """
 
 import numpy as np
@@ -10,12 +10,13 @@ from oddspan.feed.cells import RoundRecords, packed
 from oddspan.feed.spool import Era, FeedSpool, FeedState
 from oddspan.port.fed import LogEntry, LogPage
 from oddspan.port.messages import Saved
+from oddspan.port.names import merged
 from oddspan.site.history import History
 
 
 def begin(spool: FeedSpool, last_loss: int) -> None:
     """Unsaved verdicts are dropped, as they are made again unless the log turns out to have them."""
-    for table in "outbox", "logged", "logged_late":
+    for table in "outbox", "late", "logged", "logged_late":
         spool.db.execute(f"DELETE FROM {table}")
     spool.state.asks, spool.state.last_loss = (0, 0), last_loss
 
@@ -37,6 +38,8 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
         begun = digests.index(own) + 1 if (own := _digest(history, entry)) in digests else 0
         state.eras = [(min(first, place), x) for first, x in state.eras[:begun]] + state.eras[begun:]
     db.executemany("INSERT OR IGNORE INTO logged_late VALUES (?)", [(each.digest,) for each in page.late])
+    late = [(_place(cells, each.time_ms or 0), each.digest) for each in page.late]
+    db.executemany("INSERT OR IGNORE INTO late VALUES (?, ?)", late)
     state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
     if not (page.rounds or page.late):
         _end(spool, cells, last)
@@ -86,6 +89,7 @@ def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:
     if last:
         (state.clock, tick), place = last[0], _place(cells, last[1])
         state.origin, state.head, state.reached = place - tick, place + 1, max(state.reached, place + 1)
+        state.known = merged(state.known, [last[0]])
     logged = "coalesce((SELECT covered FROM logged WHERE logged.place = rounds.place), x'')"
     reopened = "CASE WHEN cells IS NOT NULL AND length(covered) THEN touched_s END"
     changes = f"opened_s = coalesce(opened_s, {reopened}), covered = {logged}"
@@ -93,6 +97,11 @@ def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:
     db.execute(
         "INSERT OR IGNORE INTO rounds (place, touched_s, covered) SELECT place, 0, covered FROM logged"
     )
+    lost = "FROM blanks WHERE verdict NOT IN (SELECT verdict FROM logged_late)"
+    for place, bits in db.execute(f"SELECT place, sensors {lost}").fetchall():
+        sql = "UPDATE rounds SET opened_s = touched_s, unheard = ? WHERE place = ? AND cells IS NOT NULL"
+        db.execute(sql, (packed(cells.load(place).unheard | cells.unpacked(bits)), place))
+    db.execute(f"DELETE {lost} AND length(sensors)")
     unsaved = "came_s IS NULL AND coalesce(verdict, x'') NOT IN (SELECT verdict FROM logged_late)"
     db.execute(f"UPDATE rivals SET came_s = 0 WHERE {unsaved}")
     for table in "logged", "logged_late":

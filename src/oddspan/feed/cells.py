@@ -259,7 +259,7 @@ class RoundRecords:
         sql = "UPDATE rounds INDEXED BY kept SET cells = NULL, labels = x'' WHERE cells IS NOT NULL"
         sql += " AND opened_s IS NULL AND place NOT IN (SELECT place FROM unlisted)"
         sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
-        tables = "rivals WHERE came_s IS NULL AND", "spares WHERE"
+        tables = "rivals WHERE came_s IS NULL AND", "spares WHERE", "blanks WHERE"
         for each in f"{sql} AND", *(f"DELETE FROM {table}" for table in tables):
             self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
 

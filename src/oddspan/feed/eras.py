@@ -4,6 +4,7 @@
    A round goes by the revision of its era. So a gauge's old readings never get its successor's zero.
 2. A reading goes by the first revision from that one on which *takes* it: one that has its sensor, in a
    channel of its unit. If that is a later one, the reading gives a late verdict under it.
+   `lost.py` says which revisions take it after a restore.
 3. Such a verdict has the round's other readings too, but for those that it would measure otherwise.
 """
 
@@ -17,6 +18,7 @@ from numpy.typing import NDArray
 
 from oddspan.feed.cells import OpenRound, RoundRecords, Taken
 from oddspan.feed.judge import CentralJudge
+from oddspan.feed.lost import LostBaselines
 from oddspan.feed.spool import FeedSpool
 from oddspan.feed.units import KEPT_REVISIONS, Units
 from oddspan.log.decision import Decision
@@ -103,7 +105,9 @@ class Eras:
         self._gauging = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
         self.latest = self._gauging(history.site.revision)
         self._taking: dict[int, tuple[int, Chosen]] = {}
+        self._lost = LostBaselines(spool, history, cells)
         self.begin(now_s)
+        self._lost.keep()
 
     def begin(self, now_s: float) -> None:
         """Gives the further revisions their eras. Before the first round, only the latest counts."""
@@ -129,7 +133,10 @@ class Eras:
 
     def revisions(self, times: Times) -> Ints:
         """Of the rounds to which records of these times belong."""
-        places, rows = np.unique(self._cells.timeline.rounds(times), return_inverse=True)
+        return self._revisions(self._cells.timeline.rounds(times))
+
+    def _revisions(self, places: Ints) -> Ints:
+        places, rows = np.unique(places, return_inverse=True)
         return np.array([*map(self._number, places.tolist())], np.int64)[rows]
 
     def _takes(self, revision: int) -> Chosen:
@@ -143,12 +150,13 @@ class Eras:
             self._taking[revision] = units.changes, np.column_stack([*map(self._cells.spread, own)])
         return self._taking[revision][1]
 
-    def _takers(self, firsts: Ints, columns: Ints, labels: NDArray[np.uint16]) -> Ints:
-        """The revision that each reading goes by, given that of its round."""
-        takers = np.full(len(columns), UNTAKEN)
+    def _takers(self, places: Ints, columns: Ints, labels: NDArray[np.uint16]) -> Ints:
+        """The revision that each reading goes by."""
+        firsts, takers = self._revisions(places), np.full(len(columns), UNTAKEN)
         for revision in range(firsts.min(initial=len(self.sites)), len(self.sites)):
             if not (left := takers == UNTAKEN).any():
                 break
+            left &= ~self._lost.bar(revision, places, columns)
             takers[left & (firsts <= revision) & self._takes(revision)[columns, labels]] = revision
         return takers
 
@@ -156,7 +164,7 @@ class Eras:
         """Its values, with NaN for each that is outside the `range` of the revision that it goes by."""
         times, sensors, values, labels = taken
         takers, values = (
-            self._takers(self.revisions(times), self._cells.columns[sensors], labels),
+            self._takers(self._cells.timeline.rounds(times), self._cells.columns[sensors], labels),
             values.copy(),
         )
         for revision in np.unique(takers[takers != UNTAKEN]).tolist():
@@ -169,7 +177,7 @@ class Eras:
         first, records = self.at(this.place), this.cells[:, 0]
         number, read = first.site.revision, np.flatnonzero(~np.isnan(records["value"]))
         takers = np.where(first.in_use, number, UNTAKEN)
-        takers[read] = self._takers(np.full(len(read), number), read, records["label"][read])
+        takers[read] = self._takers(np.full(len(read), this.place), read, records["label"][read])
         found = [Hearing(first, this.only(takers == number), takers == number)]
         for revision in sorted({*takers[takers > number].tolist()}):
             gauging, own = self._gauging(revision), takers == revision

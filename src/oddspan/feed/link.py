@@ -7,6 +7,7 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import UserError
+from oddspan.feed.recall import Recalls
 from oddspan.feed.spool import FeedSpool, draw_id
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Handler
@@ -80,7 +81,7 @@ class FeedLink:
                 return 0
         return BATCH_VERDICTS
 
-    def deliver(self, standstill: str | None, warning: str | None, recalls: int | None) -> None:
+    def deliver(self, standstill: str | None, warning: str | None, recalls: Recalls | None) -> None:
         """Forgets what is saved, and sends each station the next verdicts that it wants."""
         replies, before = self._client.replies.items(), self._fed
         receipts = {name: r.receipt for name, r in replies if r.receipt and r.receipt.start == before.start}
@@ -90,9 +91,12 @@ class FeedLink:
         if first > before.first:
             with self._spool.transaction():
                 self._spool.db.execute("DELETE FROM outbox WHERE serial < ?", (first,))
-        self._fed = Fed(before.start, first, [], standstill, warning, self._spool.state.question, recalls)
+        state, (from_ms, late) = self._spool.state, recalls or (None, [])
+        self._fed = Fed(
+            before.start, first, [], standstill, warning, state.question, from_ms, late, state.last_loss
+        )
         self._beat, now_s = self._report(), time.monotonic()
-        if (self._fed.asks, recalls) != (before.asks, before.recalls):
+        if (self._fed.asks, from_ms, late) != (before.asks, before.recalls, before.recalls_late):
             self._send_beat()
         for station, receipt in receipts.items():
             wanted, (sent, sent_s) = max(receipt.wanted, first), self._sent.get(station, (-1, 0.0))

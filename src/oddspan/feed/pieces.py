@@ -170,7 +170,10 @@ class PieceReader:
                 break
         for _, dated in perusal(finder).dated:
             rosters.update(zip(dated.rows.tolist(), self._rosters.of(dated.revisions).tolist(), strict=True))
-        left, taken = [], []
+        left, taken, bearings = [], [], dict[int, Bearing]()
+        for _, dated in perusal(finder).dated if finder else ():  # Later rosters cannot date what they hold.
+            times = (Bearing(each, True) for each in dated.taken.times.tolist())
+            bearings.update(zip(dated.lines.tolist(), times, strict=True))
         for index in sorted({finder, *rosters.values()}, reverse=True):
             rows = [row for row, own in rosters.items() if own == index]
             for layer, dated in perusal(index).dated:
@@ -178,7 +181,9 @@ class PieceReader:
                 taken.append((layer, Taken._make(each[own] for each in dated.taken)))
             for layer, refused in perusal(index).left:
                 if rows := [row for row in refused.rows if rosters.get(row % FILE_ROWS, finder) == index]:
-                    left.append(_Left(layer, refused._replace(rows=rows)))
+                    left.append(
+                        _Left(layer, refused._replace(rows=rows, bearings=bearings or refused.bearings))
+                    )
         self._taken += taken
         return left
 

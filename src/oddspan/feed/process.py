@@ -28,6 +28,7 @@ from oddspan.feed.live import AHEAD_US
 from oddspan.feed.mqtt import MqttSource, mqtt_sources
 from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
+from oddspan.feed.recall import Recalls
 from oddspan.feed.rounds import Rounds
 from oddspan.feed.sources import FeedOptions, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
@@ -72,6 +73,7 @@ class Feed:
             if since := options.since_time:
                 spool.state.since_us = None
                 self._held.forget_before(as_us(since))
+                spool.db.execute("DELETE FROM ahead WHERE time_us < ?", (as_us(since),))
             spool.since_us = as_us(since) if since else spool.state.since_us or 0
         self._brokers = mqtt_sources(options, spool, self.notices, wake)
         self._sources: list[FileSource | MqttSource] = [*self._files, *self._brokers]
@@ -89,9 +91,8 @@ class Feed:
         return "no record has reached the feed yet" if self._spool.state.phase_us is None else None
 
     @property
-    def recalls(self) -> int | None:
-        """The time from which it asks for the log's rounds."""
-        return self._rounds.recall.wanted_ms if self._digest else None
+    def recalls(self) -> Recalls | None:
+        return self._rounds.recall.wanted if self._digest else None
 
     def gather(self, now_s: float, at_once: bool = False) -> bool:
         """From the sources that are due, or `at_once` from all. Returns whether any has more to give."""
@@ -138,6 +139,8 @@ class Feed:
                 state.asks = (0, 0) if voice.saved else None
             if digest != self._digest:
                 self._revise(history, now_s)
+            if voice.digest and voice.saved and not (state.asks or state.knows(voice.saved[0])):
+                audit.begin(self._spool, state.last_loss)  # The spool is an old copy.
             if voice.leads and voice.digest == digest:
                 self._compare(history, voice, now_s)
         if voice.receipt and voice.receipt.recalled:

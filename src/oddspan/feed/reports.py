@@ -41,19 +41,29 @@ class GaugeReports:
         own = {numbers[column]: each for column, each in learners.learners.items() if column in numbers}
         self._wired = WiredSensors(WiredMemory(sensors, kept.memory.motions, own))
         self._roster = np.flatnonzero(site.measures(np.arange(site.sensors)))
-        if not kept.memory.sensors:  # A spool of 0.4.0 has only the values that show which gauges are lively.
-            self._wired.revise(site, self._roster[:0])
-            sql = "SELECT place FROM rounds WHERE cells IS NOT NULL AND place < ? ORDER BY place DESC LIMIT ?"
-            for (place,) in sorted(self._spool.db.execute(sql, (self._spool.state.head or 0, TURN_ROUNDS))):
-                self._take(self._cells.load(place))
         self._wired.revise(site, self._roster)
-        self._revision = site.revision
+        self._site, self._is_current = site, False
+
+    def _catch_up(self) -> None:
+        """With the last readings that the log covers, which a new or old folder has not seen judged."""
+        assert self._wired
+        memory = self._wired.memory
+        self._wired = WiredSensors(WiredMemory(memory.sensors, memory.motions))
+        self._wired.revise(self._site, self._roster[:0])  # They may be from before a period of learning.
+        sql = "SELECT place FROM rounds WHERE cells IS NOT NULL AND place < ? ORDER BY place DESC LIMIT ?"
+        for (place,) in sorted(self._spool.db.execute(sql, (self._spool.state.head or 0, TURN_ROUNDS))):
+            self._take((this := self._cells.load(place)).only(this.covered))
+        self._wired = WiredSensors(structs.replace(self._wired.memory, learners=memory.learners))
+        self._wired.revise(self._site, self._roster)
+        self._is_current = True
 
     def added(self, this: OpenRound, decision: Decision) -> Decision:
         """With the reports on the round's readings. Each gauge's count in their order, however late."""
+        if not self._is_current:
+            self._catch_up()
         if (reports := self._take(this)) is None:
             return decision
-        lines = reports.lines if decision.revision == self._revision else []
+        lines = reports.lines if decision.revision == self._site.revision else []
         return structs.replace(decision, motions=reports.motions, lines=lines)
 
     def _take(self, this: OpenRound) -> Reports | None:

@@ -52,7 +52,7 @@ class Rounds:
         self._spool, self._state, self._notices = spool, spool.state, notices
         self.cells = RoundRecords(spool, notices, now_s)
         self._reports = GaugeReports(spool, self.cells)
-        self.recall = Recall(self.cells)
+        self.recall = Recall(spool.db, self.cells)
         self._unlisted = Unlisted(spool, self.cells, notices)
         self._started_s = now_s
         """Since when any record could come."""
@@ -105,6 +105,8 @@ class Rounds:
             self._mind_absence(this)
             self._refuse_until(this.place)
             self._send(this.place, self._reports.added(own.records, decision))
+            if not decision.covered:
+                self._note_blanks(this.place, b"", np.zeros_like(this.covered))
             self._close(this, [own], later)
             self._advance(this.place + 1)
         rivalled = self._judge_rivals(now_s, past.start, size)
@@ -125,7 +127,7 @@ class Rounds:
                 self._close(this, hearings)
         had_any, closing = len(late) < len(rounds), []
         if not late:
-            self.recall.wanted_ms = None
+            self.recall.wanted = None
         for this in takewhile(lambda x: self.recall.fill(x, self.eras.at(x.place).site, now_s), late):
             hearings = self.eras.hearings(this)
             count = 1 if hearings[1:] and self._is_unsaved(this.place) else len(hearings)
@@ -136,7 +138,10 @@ class Rounds:
             closing.append((this, hearings[:count], hearings[count:]))
         for (own, seconds), decision in zip(due, self._verdicts([each for each, _ in due]), strict=True):
             this, decision = own.records, self._with_rivals(decision, seconds & own.own)
-            self._send(this.place, self._reports.added(this, decision))
+            digest = verdict_digest(self._send(this.place, self._reports.added(this, decision)))
+            self._spool.db.execute("INSERT OR IGNORE INTO late VALUES (?, ?)", (this.place, digest))
+            if (blanks := _new_blanks(own)).any():
+                self._note_blanks(this.place, digest, blanks)
             if decision.revision == self.eras.at(this.place).site.revision:
                 age_s = this.touched_s - self.cells.time_us(this.place) / SECOND_US
                 self._notices.warn(
@@ -146,6 +151,10 @@ class Rounds:
         for each in closing:
             self._close(*each)
         return had_any or bool(closing)
+
+    def _note_blanks(self, place: int, late: bytes, columns: NDArray[np.bool_]) -> None:
+        """What the log covers does not show that it has lost a verdict on records without a reading."""
+        self._spool.db.execute("REPLACE INTO blanks VALUES (?, ?, ?)", (place, late, packed(columns)))
 
     def _is_unsaved(self, place: int) -> bool:
         """Until a round is saved, the log could take a verdict under a later revision in its stead.
@@ -324,8 +333,11 @@ class Rounds:
 
 
 def _has_news(hearing: Hearing, changed: NDArray[np.bool_]) -> bool:
+    return bool(((hearing.judged & (~hearing.records.covered | changed)) | _new_blanks(hearing)).any())
+
+
+def _new_blanks(hearing: Hearing) -> NDArray[np.bool_]:
     """A record without a reading is news too, if its sensor was thought to be unreached."""
     gauging, this, own = hearing
     blank = ~np.isnan(this.cells["offset_s"][:, 0]) & np.isnan(this.cells["value"][:, 0])
-    blank &= own & (gauging.pace == 1) & this.unheard
-    return bool(((hearing.judged & (~this.covered | changed)) | (blank & ~this.covered)).any())
+    return np.asarray(blank & own & (gauging.pace == 1) & this.unheard & ~this.covered)

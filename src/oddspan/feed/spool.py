@@ -20,7 +20,7 @@ from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
 from oddspan.feed.repeated_hour import Trail
-from oddspan.port.names import CLOCK_BITS, Names
+from oddspan.port.names import CLOCK_BITS, Names, RoundName
 
 FILE: Final = "feed.sqlite"
 FILE_ROWS: Final = 1 << 32
@@ -102,6 +102,11 @@ _SCHEMAS: Final = (
     CREATE TABLE labels (sensor TEXT, label TEXT, digest BLOB, UNIQUE (sensor, digest));
     INSERT INTO labels SELECT sensor, label, x'' FROM units ORDER BY rowid;
     DROP TABLE units;
+    """,
+    """
+    CREATE TABLE baselines (digest BLOB PRIMARY KEY, body BLOB);
+    CREATE TABLE late (place INTEGER, verdict BLOB, UNIQUE (place, verdict));
+    CREATE TABLE blanks (place INTEGER, verdict BLOB, sensors BLOB, PRIMARY KEY (place, verdict));
     """,
 )
 """Each leads from the version before to its own. The first is that of 0.4.0."""
@@ -200,6 +205,10 @@ class FeedState(Struct):
     """As 0.4.0 left them, by a checksum of the header."""
     habits_until_us: int | None = None
     sessions: list[Session] = []
+
+    def knows(self, name: RoundName) -> bool:
+        """Whether it has made that round, or read the log up to it."""
+        return any(clock == name.clock and tick >= name.tick for clock, tick in self.known)
 
     @property
     def question(self) -> tuple[int, int] | None:

@@ -45,7 +45,7 @@ class Unlisted:
     def _tell(self) -> None:
         for cure, whose in (
             ("adds their sensors again", self._lost & ~self._ignored),
-            ("gives them a channel of their unit, or lists its label in ignore_units", self._in_use),
+            ("gives them the baselines that a restore has lost, or a channel of their unit", self._in_use),
         ):
             names = (own := self._waiting & whose).any() and some(self._cells.names, own)
             text = f"readings wait for a revision that {cure}; sensors: {names}"

@@ -31,6 +31,8 @@ class Draft(Struct, frozen=True, array_like=True):
     """Its time only says when hosts played it, and may be moved up to that of the round before."""
     final: bool = False
     """It is a feed's, so no absent station can hold a better record of its round."""
+    last_loss: int | None = None
+    """That of the log for which a feed made it, if the station that took it lacked that log."""
 
     @property
     def is_verdict(self) -> bool:

@@ -4,7 +4,7 @@ A late verdict is found by its note's id, and a round by its name. A round's num
 *offset*. That is usually 0, and a note records each other offset that a clock has had.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache
 from itertools import count, takewhile
@@ -34,8 +34,10 @@ def placing_id(number: int) -> str:
 
 
 class Ledger:
-    def __init__(self, store: StoreReader, transfer: Transfer, rounds: int) -> None:
-        self._store, self._transfer = store, transfer
+    def __init__(
+        self, store: StoreReader, transfer: Transfer, rounds: int, is_withdrawn: Callable[[Draft], bool]
+    ) -> None:
+        self._store, self._transfer, self._is_withdrawn = store, transfer, is_withdrawn
         self._entries: dict[int, RoundRecord] = {}
         self._notes: dict[str, Note] = {}
         """These two are saved, but the store has yet to take them."""
@@ -83,6 +85,8 @@ class Ledger:
 
     def settles(self, draft: Draft) -> bool:
         """Whether a queue may let it go: the log holds the verdict, or has no place for the refusal."""
+        if self._is_withdrawn(draft):
+            return True
         with self._transfer.noting_faults():
             if draft.is_verdict:
                 return self._holds(draft.name, draft.digest)
@@ -92,7 +96,9 @@ class Ledger:
     def candidate(self, draft: Draft) -> Draft | None:
         """As the leader may save it. None if it needs no saving, or if damage hides whether it does."""
         with self._transfer.noting_faults():
-            if not (draft.is_verdict and self._holds(draft.name, draft.digest)):
+            if not (
+                self._is_withdrawn(draft) or (draft.is_verdict and self._holds(draft.name, draft.digest))
+            ):
                 return self._opened(draft)
         return None
 

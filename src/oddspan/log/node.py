@@ -222,7 +222,7 @@ class ReplicaNode:
         self._election = Election(replica, now_s, self._polls.renew)
         self._election.disputed = disks.rejected
         self._repair = Repair(store, replica, self._election, now_s)
-        self._ledger = Ledger(store, self._repair.transfer, state.saved.rounds)
+        self._ledger = Ledger(store, self._repair.transfer, state.saved.rounds, self._is_withdrawn)
         self._queue = Queue(store.queued(), self._ledger.end)
         with self._repair.transfer.noting_faults():
             self._rescued.setdefault(identity, []).extend(store.kept_apart())
@@ -363,9 +363,15 @@ class ReplicaNode:
             self._rounds.popleft()
         else:
             self._dating_s = float("inf")
-        self.receipts.take(queue.add)
+        self.receipts.take(queue.add, None if self._replica.state.lost else self._members.disks.last_loss)
         queue.settle(self._ledger.end, self._ledger.settles)
         self.receipts.settle(queue.drafts, self._ledger.settles)
+
+    def _is_withdrawn(self, draft: Draft) -> bool:
+        """Its feed sends it again behind the lost rounds, which would all be refused if it went first."""
+        if draft.last_loss is None or self._replica.state.lost:
+            return False
+        return draft.last_loss in self._members.disks.earlier_losses
 
     def _awaits_sighting(self, decision: Decision, now_s: float) -> bool:
         """A wired round is decided within milliseconds, before a third clock can settle a dispute."""

@@ -16,15 +16,21 @@ class Receipts:
         self._offered: deque[tuple[Draft, Future[bool]]] = deque()
         self._owed: deque[tuple[Draft, Future[bool]]] = deque()
 
-    def offer(self, decision: Decision) -> Future[bool]:
-        """For any thread, and a verdict that has its time. The result is false if the queue has lost it."""
+    def offer(self, decision: Decision, last_loss: int | None = None) -> Future[bool]:
+        """For any thread, and a verdict that has its time. The result is false if the queue has lost it.
+
+        With `last_loss`, the source will judge its records again as soon as it hears of a later loss.
+        """
         saved: Future[bool] = Future()
-        self._offered.append((structs.replace(draft_of(decision), final=True), saved))
+        self._offered.append((structs.replace(draft_of(decision), final=True, last_loss=last_loss), saved))
         return saved
 
-    def take(self, add: Callable[[Draft], None]) -> None:
+    def take(self, add: Callable[[Draft], None], last_loss: int | None) -> None:
+        """`last_loss` is None while this station is on a backup or an empty disk."""
         for _ in range(len(self._offered)):
             draft, saved = self._offered.popleft()
+            if draft.last_loss == last_loss:
+                draft = structs.replace(draft, last_loss=None)
             add(draft)
             # The log finds a verdict by its digest, and a long queue keeps no bodies in memory.
             self._owed.append((structs.replace(draft, body=b"") if draft.is_verdict else draft, saved))

@@ -6,11 +6,13 @@ station says that the log holds it. The log saves a verdict once, however often 
 A feed that is new, or whose log has been restored, asks the leader what the log holds.
 """
 
-from typing import Annotated
+from typing import Annotated, Final
 
 from msgspec import Meta, Struct
 
 from oddspan.port.names import RoundName
+
+RECALLED_LATE: Final = 64
 
 Serial = Annotated[int, Meta(ge=0, le=2**62)]
 
@@ -36,6 +38,10 @@ class Fed(Struct, frozen=True, omit_defaults=True):
     """For a `LogPage`, after so many rounds and so many late verdicts."""
     recalls: Annotated[int, Meta(ge=0, le=2**47)] | None = None
     """It asks for the saved rounds from this time on, in Unix milliseconds."""
+    recalls_late: Annotated[list[bytes], Meta(max_length=RECALLED_LATE)] = []
+    """And for the late verdicts with these digests."""
+    last_loss: int | None = None
+    """That of the log for which it has made its verdicts."""
 
 
 class LogEntry(Struct, frozen=True, array_like=True):
@@ -63,6 +69,8 @@ class Recalled(Struct, frozen=True):
     asked_ms: int
     rounds: list[bytes]
     """The first few, each an encoded `Decision`."""
+    late: list[tuple[bytes, bytes]] = []
+    """The first few digests, each with its verdict, which is empty if the log lacks it."""
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True):

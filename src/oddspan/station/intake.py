@@ -2,17 +2,17 @@
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
-from itertools import accumulate
+from itertools import accumulate, starmap
 from typing import Final
 
 from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
-from oddspan.log.late import LATE, verdict_of
+from oddspan.log.late import LATE, late_id, verdict_of
 from oddspan.log.reader import StoreReader
 from oddspan.log.status import ReplicaStatus
 from oddspan.port.fed import Fed, LogEntry, LogPage, Recalled, Receipt
@@ -38,6 +38,15 @@ def _bounded(entries: Iterable[LogEntry]) -> list[LogEntry]:
     return found
 
 
+def _late_verdicts(reader: StoreReader, digests: list[bytes]) -> Iterator[tuple[bytes, bytes]]:
+    size = 0
+    for digest in digests:
+        note = reader.note(late_id(digest))
+        yield digest, (body := verdict_of(note).encode() if note else b"")
+        if (size := size + len(body)) >= RECALLED_BYTES:
+            return
+
+
 class Intake:
     def __init__(self, config: ConfigSync) -> None:
         self.fed: Fed | None = None
@@ -46,8 +55,9 @@ class Intake:
         self._config, self._peer, self._wanted = config, 0, 0
         self._page: LogPage | None = None
         self._recalled: Recalled | None = None
+        self._recalls: tuple[int, list[bytes]] | None = None
         self._offered: deque[Future[bool]] = deque()
-        self._taken: list[Decision] = []
+        self._taken: list[tuple[Decision, int | None]] = []
         """These two are the unsaved verdicts just before the wanted one."""
 
     def hear(self, peer: int, fed: Fed) -> None:
@@ -62,7 +72,7 @@ class Intake:
                 return
             if len(decision.channels) != len(history.sites[decision.revision].channels):
                 raise DecodeError("a verdict on other channels than its revision has")
-            self._taken.append(self._config.vouched(decision))
+            self._taken.append((self._config.vouched(decision), fed.last_loss))
             self._wanted += 1
 
     def drop(self, peer: int) -> None:
@@ -70,10 +80,10 @@ class Intake:
             self._forget()
             self.fed = self.receipt = None
 
-    def tend(self, offer: Callable[[Decision], Future[bool]]) -> bool:
+    def tend(self, offer: Callable[[Decision, int | None], Future[bool]]) -> bool:
         """`offer` is that of `Receipts`. Returns whether it was called."""
         taken, self._taken = self._taken, []
-        self._offered.extend(map(offer, taken))
+        self._offered.extend(starmap(offer, taken))
         return bool(taken)
 
     def answer(self, reader: StoreReader, status: ReplicaStatus) -> None:
@@ -83,9 +93,9 @@ class Intake:
             self._recall(reader, status)
 
     def _recall(self, reader: StoreReader, status: ReplicaStatus) -> None:
-        if (asked_ms := self.fed.recalls if self.fed else None) is None:
-            self._recalled = None
-        elif not (self._recalled and self._recalled.asked_ms == asked_ms):
+        if self.fed is None or (asked_ms := self.fed.recalls) is None:
+            self._recalled = self._recalls = None
+        elif (recalls := (asked_ms, self.fed.recalls_late)) != self._recalls:
 
             def time_ms(number: int) -> int:
                 return next((each or 0 for _, each in reader.unchecked_times(range(number, number + 1))), 0)
@@ -93,7 +103,8 @@ class Intake:
             first = bisect_left(range(status.rounds), asked_ms, key=time_ms)
             bodies = [each.body for each in reader.rounds(first, RECALLED_ROUNDS)]
             count = bisect_left([*accumulate(map(len, bodies))], RECALLED_BYTES) + 1
-            self._recalled = Recalled(asked_ms, bodies[:count])
+            late = list(_late_verdicts(reader, self.fed.recalls_late))
+            self._recalled, self._recalls = Recalled(asked_ms, bodies[:count], late), recalls
 
     def _read_page(self, reader: StoreReader, status: ReplicaStatus) -> None:
         """A verdict that is still to be saved would be missing."""
