@@ -56,7 +56,7 @@ _BRACKETED: Final = re.compile(r"[(\[]\s*(.*?)\s*[)\]]")
 _OF_AN_IMPORT: Final = re.compile(r", or import with --[\w-]+")
 
 
-class Dated(NamedTuple):
+class ReadLines(NamedTuple):
     """Lines whose times have been read, and their records."""
 
     rows: NDArray[np.int64]
@@ -271,7 +271,7 @@ class LiveSource(CsvSource):
             return str(error)
         return str(self.error(last, "the last line has no line end, and has been cut"))
 
-    def read(self, lines: Sequence[str], row: int, task: Task) -> Iterator[Dated | Refused]:
+    def read(self, lines: Sequence[str], row: int, task: Task) -> Iterator[ReadLines | Refused]:
         """`row` is the number of the first line."""
         parts = [range(len(lines))]
         while parts:
@@ -302,7 +302,9 @@ class LiveSource(CsvSource):
                     each = each._replace(cause=cause, bearings=bearings)
                 yield each
 
-    def _with_or_without_habits(self, lines: Sequence[str], row: int, task: Task) -> list[Dated | Refused]:
+    def _with_or_without_habits(
+        self, lines: Sequence[str], row: int, task: Task
+    ) -> list[ReadLines | Refused]:
         try:
             return self._read(lines, row, task)
         except UserError:
@@ -313,7 +315,7 @@ class LiveSource(CsvSource):
                     return found
             raise
 
-    def _read(self, lines: Sequence[str], row: int, task: Task) -> list[Dated | Refused]:
+    def _read(self, lines: Sequence[str], row: int, task: Task) -> list[ReadLines | Refused]:
         table, stated, habits = self._table, self.stated, task.habits or Habits()
         numerals = _Lenient(table.separator, stated.decimal_mark, stated.missing or ())
         if habits.decimal_mark and not stated.decimal_mark:
@@ -325,7 +327,7 @@ class LiveSource(CsvSource):
         self.stamps, self.notices, self.strangers = Written(), [], {}
         self._row_units.clear()
         self.sensors.passed = {}
-        batches, found = list(self.batches()), list[Dated | Refused]()
+        batches, found = list(self.batches()), list[ReadLines | Refused]()
         if doubt := numerals.unproved():
             raise self.error(row, f"{doubt}; {SET_MARK}")
         rows = np.concatenate([np.zeros(0, np.int64), *(batch.rows for batch in batches)])
@@ -443,7 +445,7 @@ class LiveSource(CsvSource):
 
     def _taken(
         self, batch: Batch, times: Times, revisions: NDArray[np.int64], columns: tuple[int, ...]
-    ) -> Dated:
+    ) -> ReadLines:
         (settings, roster, _), markers = self._layout.gauges, self._layout.markers
         own = batch.sensors if self._sharers is None else self._sharers[None]
         if columns:
@@ -465,7 +467,7 @@ class LiveSource(CsvSource):
             values[doubted] = np.nan
             if doubted.any() and not (self._kind and abs(marker) == FP2_LIMIT):
                 self.notices.append(f"taken as no reading: {markers.doubt(marker, [marker])}")
-        return Dated(np.asarray(batch.rows), revisions, taken._replace(values=values), lines)
+        return ReadLines(np.asarray(batch.rows), revisions, taken._replace(values=values), lines)
 
 
 def _without(lines: Sequence[str], row: int, left: set[int]) -> list[str]:

@@ -27,12 +27,21 @@ from oddspan.feed.cells import Taken
 from oddspan.feed.eras import Eras
 from oddspan.feed.heads import LIKE_A_RECORD, HeadedLines, Heads
 from oddspan.feed.held import Held, Stage
-from oddspan.feed.live import Dated, LiveLayout, LiveSource, NeedsHabits, Refused, Task, cause_of, lines_of
+from oddspan.feed.live import (
+    LiveLayout,
+    LiveSource,
+    NeedsHabits,
+    ReadLines,
+    Refused,
+    Task,
+    cause_of,
+    lines_of,
+)
 from oddspan.feed.loggers import Loggers
 from oddspan.feed.messages import MadeLine, parts_of
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.repeated_hour import Bearing, Bearings, Trail
-from oddspan.feed.rosters import Rosters
+from oddspan.feed.rosters import LiveRosters
 from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Habits, Layer, Piece
 from oddspan.feed.units import KEPT_REVISIONS
 from oddspan.site.formats.text import as_text
@@ -59,7 +68,7 @@ class _Perusal(NamedTuple):
     """What one roster makes of a table."""
 
     heads: Heads
-    dated: list[tuple[int, Dated]]
+    dated: list[tuple[int, ReadLines]]
     """Each with its layer."""
     left: list[_Left]
 
@@ -71,7 +80,7 @@ class PieceReader:
         self, spool: FeedSpool, eras: Eras, notices: Notices, held: Held, shares_warmth: Callable[[], bool]
     ) -> None:
         self._db, self._held, self._loggers = spool.db, held, Loggers(spool)
-        self._rosters = Rosters(eras.sites)
+        self._rosters = LiveRosters(eras.sites)
 
         def heads(index: int) -> Heads:
             roster, rest = self._rosters.roster(index), (eras, notices.warn, shares_warmth)
@@ -252,7 +261,7 @@ class PieceReader:
 
     def _found(
         self, source: LiveSource, piece: Piece, layer: int, table: HeadedLines, task: Task, alone: bool
-    ) -> list[Dated | Refused]:
+    ) -> list[ReadLines | Refused]:
         is_first, began = layer not in self._habits, self._habits.setdefault(layer, Habits())
         if not (alone and is_first):
             task = task._replace(habits=structs.replace(began) if alone else None)

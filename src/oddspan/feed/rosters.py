@@ -24,7 +24,7 @@ class LiveRoster(NamedTuple):
     needs_warmth: bool
 
 
-class Rosters:
+class LiveRosters:
     """The latest has index 0. There is a further one for each revision that has ended the use of a column."""
 
     def __init__(self, sites: Sequence[Site]) -> None:
