@@ -186,6 +186,16 @@ def test_a_clock_that_is_set_back_and_forth_makes_no_time_come_true(ahead):
         assert bench.run(3000) == [] and "lies ahead" in bench.warning
 
 
+def test_a_station_s_right_clock_frees_what_a_slow_one_held_before_a_reboot(ahead):
+    bench, logger = ahead
+    bench.station_lead_s = 3000
+    assert bench.run() == []
+    bench.station_lead_s = 0
+    bench.set_clock(3000)
+    bench.reboot()
+    assert [readings(each) for each in bench.run()] == [logger.values(100)]
+
+
 @known_issue("after a reboot, a clock that has been set looks like time that has passed")
 def test_records_that_a_slow_clock_held_are_judged_though_a_reboot_sets_it(ahead):
     bench, logger = ahead

@@ -442,6 +442,15 @@ def test_a_retired_sensor_s_backlog_is_read_in_any_form(between_batches, path, t
     assert [readings(each) for each in saved(bench)] == [logger.values(1)[7:]] and "kept" not in bench.warning
 
 
+def test_a_retired_logger_s_backlog_is_read_under_its_last_file_s_head(begin, path, tmp_path):
+    bench, logger = begin(more=BATCHES)
+    append(path, f"time,H8\n{logger.stamp(0)},600\n")
+    saved(bench, 3700)
+    bench.revise(wired_site(tmp_path / "revised", 7), dated=True)
+    path.write_text(f"{logger.stamp(1)},400\n")
+    assert [readings(each) for each in saved(bench)] == [[400]]
+
+
 def test_a_retired_sensor_s_column_costs_no_later_line(between_batches, path, tmp_path):
     bench, logger = between_batches
     bench.revise(wired_site(tmp_path / "revised", 7), dated=True)
@@ -571,6 +580,14 @@ def test_an_old_copy_of_the_folder_judges_no_record_again(begin, path, tmp_path)
     bench.restart()
     append(path, logger.lines([1100]))
     assert [readings(each) for each in saved(bench)] == [logger.values(1100)] and not bench.late
+
+
+def test_a_backlog_with_many_gaps_does_not_pass_for_an_old_folder(begin, path):
+    bench, logger = begin(at=22_000)
+    append(path, logger.header + logger.lines(range(0, 22_001, 2000)))
+    bench.saved = [(bench.run(15)[0], False)]
+    bench.answers = False
+    assert bench.feed.follow(bench.history, bench.voice, bench.now_s)
 
 
 @pytest.mark.parametrize("is_late", [False, True])

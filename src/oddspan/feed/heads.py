@@ -7,7 +7,7 @@ under each revision.
 """
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Final, NamedTuple
 
 from oddspan.feed.live import LiveLayout, LiveSource, cause_of, lines_of
@@ -46,9 +46,12 @@ class HeadedLines(NamedTuple):
 
 
 class Heads:
-    """Under one roster."""
+    """Under one roster. `earlier` gives those of the rosters before it."""
 
-    def __init__(self, spool: FeedSpool, layouts: Sequence[LiveLayout]) -> None:
+    def __init__(
+        self, spool: FeedSpool, layouts: Sequence[LiveLayout], earlier: Callable[[], Iterable["Heads"]]
+    ) -> None:
+        self._earlier = earlier
         self._db, self.layouts = spool.db, layouts
         self._least_lines = 10 + max(max(x.stated.first_row or 0, x.stated.header_row or 0) for x in layouts)
         self._sources: dict[object, tuple[tuple[str, ...], LiveSource]] = {}
@@ -101,7 +104,7 @@ class Heads:
 
     def _uncut(self, piece: Piece, before: HeadedLines, line: str) -> str:
         """A logger that was stopped within a line writes its next header right behind the rest of that."""
-        if isinstance(source := self.source(piece, before), str):
+        if isinstance(source := self.any_source(piece, before), str):
             return line
         found = re.search(rf'("?){re.escape(source.own_header[0])}\1{re.escape(source.separator)}', line)
         if not (found and source.own_header[0] and _OF_A_CUT.search(line, 0, found.start())):
@@ -110,7 +113,7 @@ class Heads:
 
     def _has_head(self, piece: Piece, before: HeadedLines, opening: list[str]) -> bool:
         """It has none if a record of the table before comes first, or after nothing but remarks."""
-        source = self.source(piece, before)
+        source = self.any_source(piece, before)
         if isinstance(source, str) or logger_format(self.layouts[piece.layer].held(opening[:1])):
             return True
         width = max(source.columns.read) + 1
@@ -139,7 +142,7 @@ class Heads:
 
     def _next_head(self, piece: Piece, table: HeadedLines, start: int) -> int | None:
         """Where another head may begin, as when a logger got a new program and wrote on in the same file."""
-        source, words = self.source(piece, table), list[str]()
+        source, words = self.any_source(piece, table), list[str]()
         if isinstance(source, str):  # Until there is a record, all lines may belong to one head.
             records = (n for n, line in enumerate(table.opening, 1) if LIKE_A_RECORD.search(line))
             height = next(records, len(table.opening))
@@ -158,6 +161,13 @@ class Heads:
                             index > first and logger_format(layout.held([table.lines[index - 1]]))
                         )
         return None
+
+    def any_source(self, piece: Piece, table: HeadedLines) -> LiveSource | str:
+        """A head stays one though all its sensors have been retired."""
+        if isinstance(own := self.source(piece, table), str):
+            sources = (each.source(piece, table) for each in self._earlier())
+            return next((each for each in sources if not isinstance(each, str)), own)
+        return own
 
     def source(
         self,

@@ -84,9 +84,14 @@ class PieceReader:
 
         def heads(index: int) -> Heads:
             roster, rest = self._rosters.roster(index), (eras, notices.warn, shares_warmth)
-            return Heads(spool, [LiveLayout(roster, layer is Layer.TEMPERATURES, *rest) for layer in Layer])
+            return Heads(
+                spool,
+                [LiveLayout(roster, layer is Layer.TEMPERATURES, *rest) for layer in Layer],
+                lambda: map(self._earlier_heads, range(index + 1, self._rosters.count)),
+            )
 
-        self._heads, self._earlier_heads = heads(0), lru_cache(KEPT_REVISIONS)(heads)
+        self._earlier_heads: Callable[[int], Heads] = lru_cache(KEPT_REVISIONS)(heads)
+        self._heads = heads(0)
         self._layouts = self._heads.layouts
         self._habits: dict[int, Habits] = {}
         """By layer, those with which the table at hand began."""
@@ -142,7 +147,7 @@ class PieceReader:
         if tables and lines[-1][-1] not in "\r\n":
             # The lines above an unended one have been read, and only show whether it is whole.
             table, last = tables[-1], piece.row + len(lines) - 1
-            if not isinstance(source := self._heads.source(piece, table), str):
+            if not isinstance(source := self._heads.any_source(piece, table), str):
                 row = max(table.row, (table.start or 0) + source.head_lines)
                 own = lines[row - piece.row :]
                 if own and (doubt := source.doubt_of_the_end(own, row % FILE_ROWS)):
@@ -322,7 +327,7 @@ class PieceReader:
     def _table(self, piece: Piece) -> None:
         text = as_text(io.BytesIO(piece.body), self._layouts[piece.layer].stated.encoding, "replace").read()
         lines = lines_of(text.rstrip("\0\r\n") + "\n")
-        source = self._heads.source(piece, table := HeadedLines(tuple(lines), 1, lines, 1))
+        source = self._heads.any_source(piece, table := HeadedLines(tuple(lines), 1, lines, 1))
         for layer, run in _runs(self._read(piece, table)):
             part = piece
             if not isinstance(source, str):

@@ -33,7 +33,7 @@ from oddspan.feed.rounds import Rounds
 from oddspan.feed.sources import FeedOptions, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.net.config import Cluster
-from oddspan.port.messages import StationToGateway
+from oddspan.port.messages import Saved, StationToGateway
 from oddspan.port.names import Names
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import run_process
@@ -115,17 +115,27 @@ class Feed:
         """
         if station_s and station_s == self._station_s:
             return
-        spool, self._station_s = self._spool, station_s
-        boot, uptime_s = self._uptime()
+        self._station_s, (boot, uptime_s) = station_s, self._uptime()
         booted_s = min(now_s, station_s or now_s) - uptime_s
-        if self._booted_s is None or abs(booted_s - self._booted_s) > STEP_S:
-            sql = (
-                "UPDATE pieces SET read_us = uptime_us + ?1 WHERE boot = ?2 AND read_us < uptime_us + ?1 - ?3"
-            )
-            with spool.transaction():
-                spool.db.execute(sql, (round(booted_s * SECOND_US), boot, SECOND_US))
-                self._held.again()
-            self._booted_s = booted_s
+        with self._spool.transaction():
+            if self._booted_s is None or abs(booted_s - self._booted_s) > STEP_S:
+                self._date(boot, booted_s)
+                self._booted_s = booted_s
+            if station_s:
+                self._mind_boots(boot, station_s - uptime_s, abs(now_s - station_s) <= STEP_S)
+
+    def _mind_boots(self, boot: str, booted_s: float, clocks_agree: bool) -> None:
+        """No uptime spans a reboot, so it keeps when each boot was by the station's clock."""
+        kept = self._spool.recall("boots", dict[str, float]) or {}
+        if abs(kept.get(boot, 0) - booted_s) > STEP_S or (clocks_agree and len(kept) > 1):
+            for earlier in kept.keys() - {boot} if clocks_agree else ():
+                self._date(earlier, kept.pop(earlier))
+            self._spool.remember("boots", kept | {boot: booted_s})
+
+    def _date(self, boot: str, booted_s: float) -> None:
+        sql = "UPDATE pieces SET read_us = uptime_us + ?1 WHERE boot = ?2 AND read_us < uptime_us + ?1 - ?3"
+        self._spool.db.execute(sql, (round(booted_s * SECOND_US), boot, SECOND_US))
+        self._held.again()
 
     def follow(self, history: History, voice: StationToGateway, now_s: float) -> bool:
         """Takes the site from the station that it obeys. Returns whether it may read and judge."""
@@ -139,13 +149,18 @@ class Feed:
                 state.asks = (0, 0) if voice.saved else None
             if digest != self._digest:
                 self._revise(history, now_s)
-            if voice.digest and voice.saved and not (state.asks or state.knows(voice.saved[0])):
-                audit.begin(self._spool, state.last_loss)  # The spool is an old copy.
+            if voice.digest and voice.saved and not state.asks and self._has_missed(voice.saved):
+                audit.begin(self._spool, state.last_loss)
             if voice.leads and voice.digest == digest:
                 self._compare(history, voice, now_s)
         if voice.receipt and voice.receipt.recalled:
             self._rounds.recall.take(voice.receipt.recalled)
         return not state.asks
+
+    def _has_missed(self, last: Saved) -> bool:
+        """Whether the log has gone on without this spool, which is then an old copy."""
+        state, (name, time_ms) = self._spool.state, last
+        return not state.knows(name) and time_ms >= self._rounds.cells.time_us(state.head or 0) // 1000
 
     def _revise(self, history: History, now_s: float) -> None:
         if not self._digest:
