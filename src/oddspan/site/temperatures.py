@@ -4,7 +4,6 @@ It is read like a readings file, for a site whose sensors are all thermometers.
 """
 
 import logging
-import re
 import sys
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -150,12 +149,7 @@ def as_thermometers(gauges: Gauges) -> Gauges:
 
 def require_celsius(source: ReadingsSource) -> None:
     next(source.batches(), None)  # A long file's units come with its rows.
-    labels = [label for _, label in source.units()]
-    for column in source.columns.values if source.columns.long else ():
-        labels += [
-            source.under[column],
-            *re.split(r"[ _,(\[]+", source.header[column].rstrip(")]"), maxsplit=1)[1:],
-        ]
+    labels = [label for _, label in source.units()] + source.shared_units()
     for label in filter(is_other_than_celsius, set(labels).difference(source.stated.ignore_units or ())):
         raise UserError(f"{source.path} is in {label}, and no unit is converted; give the temperatures in °C")
 

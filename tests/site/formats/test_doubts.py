@@ -37,6 +37,34 @@ def test_a_rosters_row_of_units_may_name_a_date(site_with, clean, unit):
     assert tuple(site.names[: site.sensors]) == NAMES
 
 
+def test_a_row_of_units_that_changes_no_figure_is_no_cause_for_doubt(site_with):
+    site = site_with(
+        links_csv="a,b,loss\n,,%\nH1,G,5%\nV4,G,0\n",
+        gateways_csv="gateway,x,y,z\n,in metres,(m),height in m\nG,1,2,3\n",
+        sensors_csv=roster([5, "-", "n/a", ""]),
+    )
+    site.check()
+    assert sorted(site.links([site.number("G")]).loss) == [0, 0.05] and site.zero.tolist() == [5, 0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "round,007 ({}),V4 ({})\n,Avg,Avg",
+        "round,007,V4\n,Avg,Avg\n,{},{}",
+        "round,007,V4\n,{},{}\n,Avg,Avg",
+        "round,007,V4 ({})\n,,{}",
+    ],
+)
+def test_no_other_row_of_the_head_hides_a_unit(load, site_with, head):
+    text = head + "\n0,1,2\n1,1,2\n2,1,2\n"
+    assert "unit" not in load(text.format("µm/m", "microstrain")).notes
+    with pytest.raises(UserError, match="compares different units"):
+        load(text.format("µm/m", "mm/m"))
+    with pytest.raises(UserError, match="is in F, and no unit is converted"):
+        site_with(temperatures_csv=text.format("F", "F")).check()
+
+
 DOUBTFUL = [
     ({"sensors_csv": roster([998, "1,002", 0, 0])}, "'1,002' the comma may mark thousands"),
     ({"sensors_csv": roster([998, "1.002", 0, 0], "\t")}, "'1.002' the point may mark"),
@@ -48,6 +76,19 @@ DOUBTFUL = [
     ({"links_csv": "a,b,loss,\nH1,G,0,05\n"}, "row 2: '05' lies after the last heading"),
     ({"gateways_csv": "note,gateway,x,y,z\n,F,−1,−2,−3\n,G,1,2,3\n"}, "row 2: this could be a record"),
     ({"events_csv": "round,second,action,a,b,value,\n0,2,link_loss,,,0,25\n"}, "'25' lies after the last"),
+    ({"sensors_csv": roster([5, "#N/A", 0, 0])}, "row 3: zero is '#N/A'"),
+    ({"sensors_csv": roster([0, 0, "NaN", 0]).replace("zero", "per_kelvin")}, "row 4: per_kelvin is 'NaN'"),
+    ({"sensors_csv": roster([0] * 4).replace("\n", "\n;;ft;ft;ft;\n", 1)}, "row 2: x is in 'ft'"),
+    ({"gateways_csv": "gateway,x,y,z\n,east,north,up\n,m,m,[mm]\nG,1,2,3\n"}, "row 3: z is in "),
+    ({"links_csv": "a,b,loss\n,,%\nH1,G,0.5\n"}, "row 2: loss is in '%'"),
+    ({"events_csv": "round,second,action,a\n,ms,,\n0,20,sensor_off,H1\n"}, "row 2: second is in 'ms'"),
+    (
+        {
+            "site_toml": '[channels.strain]\nunit = "microstrain"\nresolution = 1\nk = 1\ntop = 1',
+            "sensors_csv": roster([0.6] * 4).replace("\n", "\n;;m;m;m;mm/m\n", 1),
+        },
+        "row 2: zero is in 'mm/m'",
+    ),
 ]
 
 

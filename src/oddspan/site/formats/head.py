@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterator, Sequence
+from functools import cached_property
 from itertools import islice, takewhile
 from pathlib import Path
 from typing import Final
@@ -50,8 +51,7 @@ class Headed(Sheet):
             self._head += takewhile(self._describes_columns, lines[len(self._head) :][:SAMPLE_ROWS])
         self.first_row = len(self._head) + 2 - height
         self.title = self._cells(next(filter(str.strip, self._head), ""))
-        under = self._cells(next(filter(str.strip, self._head[self.header_row + height - 1 :]), ""))
-        self.units = [cell.strip() for cell in under] + [""] * (len(self.header) - len(under))
+        self._header_end = self.header_row + height - 1
         self.sample = [self._cells(line) for line in lines[len(self._head) :][:SAMPLE_ROWS] if line.strip()]
 
     def expect(self, clock: int | None, values: Sequence[int], read: int, names: bool) -> None:
@@ -83,9 +83,13 @@ class Headed(Sheet):
                 if number == self.header_row:
                     self.note("read as a record, not as a header; if it is none, set first_row", number)
                 self.first_row = max(self.first_row + number - 1 - len(self._head), self.header_row)
-                if self.first_row <= self.header_row + 1:
-                    self.units = [""] * len(self.header)
                 del self._head[number - 1 :]
+
+    @cached_property
+    def under(self) -> list[Row]:
+        """By column, its cells between the header and the first record. There is at least one."""
+        rows = [*map(self._cells, filter(str.strip, self._head[self._header_end :]))] or [[]]
+        return [["".join(row[n : n + 1]).strip() for row in rows] for n in range(len(self.header))]
 
     @property
     def head_lines(self) -> int:

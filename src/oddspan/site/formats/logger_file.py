@@ -53,7 +53,7 @@ class LoggerFile:
         return all(before < after for before, after in pairwise([-1, *self.records]))
 
     def unit(self, column: int) -> str:
-        letters = " ".join(self.table.units[column].split())
+        letters = " ".join(self.table.under[column][0].split())
         return "".join(letter if letter.isprintable() else "?" for letter in letters)[:40].strip()
 
 

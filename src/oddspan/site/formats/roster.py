@@ -5,6 +5,7 @@ import unicodedata
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import compress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -16,6 +17,7 @@ from oddspan.site import limits
 from oddspan.site.formats.sheet import Rows
 from oddspan.site.formats.table import Table
 from oddspan.site.formats.text import shown
+from oddspan.site.formats.units import differ
 from oddspan.site.relays import RELAY, RELAY_NAME
 from oddspan.site.settings import SiteSettings, suggest
 
@@ -132,6 +134,7 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
         positions.append(_positions(rows, numbers[:3]))
         for column, values in zip(("zero", "per_kelvin"), numbers[3:], strict=True):
             rows.require(column, ~np.isinf(values), "finite or empty")
+            _doubt_failures(rows, column, np.isnan(values) & (channel_of[-1] != RELAY))
         baselines.append(np.nan_to_num(numbers[3:]))
     if all((each == RELAY).all() for each in channel_of):
         raise UserError(f"{sensors_path} lists no sensor")
@@ -147,6 +150,10 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
         if unproved := table.numerals.unproved():
             table.doubt(None, f"{unproved}; delete all such marks, or add a 0 to this cell if it is decimal")
     zero, per_kelvin = np.hstack(baselines)
+    for row, label in sensors.labels("zero"):
+        for index in np.setdiff1d(np.concatenate(channel_of)[zero != 0], RELAY).tolist():
+            if differ(label, unit := channels[index].unit):
+                sensors.doubt_unit("zero", row, label, f"give it in {unit} for {channels[index].name}")
     return Roster(
         [*listed[sensors_path.name], *listed[gateways_path.name]],
         np.concatenate(channel_of).astype(np.int32),
@@ -164,6 +171,13 @@ def find_per_kelvin(table: Table) -> None:
     for cell in table.header if not table.has("per_kelvin") else ():
         if _LIKE_PER_KELVIN.search(cell):
             table.doubt(table.header_row, f"unknown column {shown(cell)}; did you mean 'per_kelvin'?")
+
+
+def _doubt_failures(rows: Rows, column: str, lacking: NDArray[np.bool_]) -> None:
+    """A look-up or a sum that has failed does not say that the sensor has no baseline."""
+    for row, cell in compress(zip(rows.numbers, rows.text(column), strict=True), lacking):
+        if cell.casefold() in ("#n/a", "nan"):
+            rows.table.doubt(row, f"{column} is {shown(cell)}; give its value, or empty the cell if it is 0")
 
 
 def _list_names(rows: Rows, column: str, listed: dict[str, dict[str, int]]) -> None:

@@ -21,6 +21,7 @@ from oddspan.site.formats.records import Records
 from oddspan.site.formats.roster import Index
 from oddspan.site.formats.text import check_size, logger_format
 from oddspan.site.formats.times import zones_in
+from oddspan.site.formats.units import units_among
 from oddspan.site.settings import ReadingsSettings, how_to_add
 
 RECENT_TIMES: Final = 2**18
@@ -122,7 +123,9 @@ class ReadingsSource(ABC):
         self.path, self.header, self.sensors, self.stated = path, header, sensors, stated
         self.columns, self.numerals = Columns(path, header, record, sensors, stated), Numerals(",", ".")
         self.under = [""] * len(header)
-        """The row of units."""
+        """Each column's unit, from the rows under the header."""
+        self._described: list[list[str]] = [[]] * len(header)
+        """All its cells in those rows."""
         self._row_units: Counter[tuple[str, str]] = Counter()
         """The names in a long file, with the units beside them."""
         self.notices, self.stamps = list(self.columns.notices), Written()
@@ -140,10 +143,19 @@ class ReadingsSource(ABC):
     def units(self) -> Iterator[tuple[int, str]]:
         """Once all is read: each sensor with each label that the file gives it."""
         for own, column in self.columns.of_sensors.items():
-            yield own, self.under[column] or sensor_and_unit(self.header[column], self.sensors)[1]
+            labels = *self._described[column], sensor_and_unit(self.header[column], self.sensors)[1]
+            yield from ((own, label) for label in units_among(labels, self.stated))
         for name, unit in self._row_units:
             if (sensor := self.sensors.get(name)) is not None:
                 yield sensor, unit.strip()
+
+    def shared_units(self) -> list[str]:
+        """The labels of a long file's whole column of values."""
+        if not self.columns.long:
+            return []
+        column = self.columns.values[0]
+        headed = re.split(r"[ _,(\[]+", self.header[column].rstrip(")]"), maxsplit=1)[1:]
+        return units_among([*self._described[column], *headed], self.stated)
 
     def find(self, name: str) -> int:
         try:
@@ -182,7 +194,8 @@ class CsvSource(ReadingsSource):
         names = all(sensors.get(table.own_header[column].strip()) is not None for column in columns.values)
         table.expect(clock, columns.values, max(columns.read) + 1, names)
         table.headings = list(map(role, table.header))
-        self.first_row, self.under, self.numerals = table.first_row, table.units, table.numerals
+        self.first_row, self._described, self.numerals = table.first_row, table.under, table.numerals
+        self.under = ["".join(units_among(cells, stated)[:1]) for cells in table.under]
 
     def batches(self) -> Iterator[Batch]:
         columns = self.columns

@@ -5,7 +5,7 @@ release has accepted here keeps its meaning. A new objection goes in `doubts`.
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import islice, takewhile
 from pathlib import Path
 from typing import Final
@@ -13,13 +13,24 @@ from typing import Final
 from oddspan.errors import UserError
 from oddspan.site import limits
 from oddspan.site.formats.numerals import Numerals, is_number
-from oddspan.site.formats.sheet import Rank, Row, Sheet, find_header
+from oddspan.site.formats.sheet import Rank, Row, Rows, Sheet, find_header
 from oddspan.site.formats.text import SETTING, check_size, heading, of_a_record, open_text, shown, split_row
 from oddspan.site.settings import suggest
 
 TITLE_ROWS: Final = 60
 """How far down the header may be."""
 _A_FIGURE: Final = re.compile(r"^\s*[-+.,]*\d[-+.,:/%eE\d\s]*$|(?<![-+\d])\d\d?:\d\d")
+_OTHER_UNITS: Final = (
+    (
+        ("x", "y", "z"),
+        r"\b([mcdk]m|(milli|centi|kilo)met\w+|(us)?ft(us)?|f(ee|oo)t|inch(es)?|yd|yards?|mi(les?)?)\b|^\W*in\W*$",
+        "give it in metres",
+    ),
+    (("loss", "value"), r"[%‰]|per ?cent|\bpct\b", "write 5% or 0.05 in each cell"),
+    (("second",), r"\b(ms(ec)?|millis\w+|min(ute)?s?|h(ours?)?|slots?)\b", "give it in seconds"),
+    (("per_kelvin",), r"(/|°|deg|per) ?f\b|℉|fahrenheit", "give it for one kelvin"),
+)
+"""Columns whose unit is fixed, the others in which people write them, and the cure."""
 
 
 class Table(Sheet):
@@ -47,10 +58,36 @@ class Table(Sheet):
         self._head = lines[: self.header_row + height - 1]
         self._head += takewhile(self._holds_units, lines[len(self._head) :][:TITLE_ROWS])
         self.first_row, self.numerals = len(self._head) + 2 - height, Numerals(self.separator)
-        for number, line in enumerate(self._head, 1):
-            if self.is_record(row := split_row([line], self.separator)[0]) and any(map(is_number, row)):
+        head = [(number, split_row([line], self.separator)[0]) for number, line in enumerate(self._head, 1)]
+        self._under = head[self.header_row + height - 1 :]
+        for number, row in head:
+            if self.is_record(row) and any(map(is_number, row)):
                 cure = "put it below the header with its first cell filled, or delete it"
                 self.doubt(number, f"this could be a record, or part of the head; {cure}")
+
+    def batches(self, max_rows: int = limits.MAX_READINGS) -> Iterator[Rows]:
+        others = [
+            (column, row, label, cure)
+            for columns, pattern, cure in _OTHER_UNITS
+            for column in columns
+            for row, label in self.labels(column)
+            if re.search(pattern, label, re.IGNORECASE)
+        ]
+        for rows in super().batches(max_rows):
+            for column, row, label, cure in others:
+                if any(is_number(cell) and re.search("[1-9]", cell) for cell in rows.text(column)):
+                    self.doubt_unit(column, row, label, cure)
+            yield rows
+
+    def labels(self, column: str) -> list[tuple[int, str]]:
+        """Its cells in the rows of units, each after its row."""
+        cells = ((number, dict(zip(self.headings, row, strict=False))) for number, row in self._under)
+        return [(number, row.get(column, "").strip()) for number, row in cells]
+
+    def doubt_unit(self, column: str, row: int, label: str, cure: str) -> None:
+        self.doubt(
+            row, f"{column} is in {shown(label)}, and no unit is converted; {cure}, and correct this row"
+        )
 
     def is_record(self, row: Row) -> bool:
         cells = dict(zip(self.headings, row, strict=False))

@@ -31,9 +31,20 @@ def unit_of(label: str) -> str | None:
     return next((each for each in _SPELLINGS if re.fullmatch(each, text)), None)
 
 
+def differ(label: str, other: str) -> bool:
+    """Whether they are known to."""
+    return len({unit_of(label), unit_of(other)} - {None}) > 1
+
+
 def is_other_than_celsius(label: str) -> bool:
     """Whether it is known to be. A bare degree is not."""
     return unit_of(label) not in (None, unit_of("°C"), unit_of("°")) or bool(_OTHER_SCALE.fullmatch(label))
+
+
+def units_among(labels: Iterable[str], stated: ReadingsSettings) -> list[str]:
+    """Of all that a head says of one column: whatever is known to be a unit, or else what may be one."""
+    own = [label for label in labels if label and label not in (stated.ignore_units or ())]
+    return [*filter(unit_of, own)] or [*filter(_OTHER_SCALE.fullmatch, own)] or own[:1]
 
 
 def require_one_unit(
