@@ -5,14 +5,18 @@ A round's verdict says, as its `covered`, which of the logger's records the host
 
 import random
 import re
+import weakref
 from collections import Counter
 from datetime import UTC, datetime, timedelta, timezone
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from harness.log.stations import BrokenPromise, Stations
 from oddspan.log.decision import Decision
 from oddspan.port.downloads import Stated
 from oddspan.sim.host.download import FilePlacement
+from oddspan.sim.host.tally import FileTallies
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.downloads import Placer
@@ -23,7 +27,7 @@ STEP, HOUR = timedelta(minutes=10), 6
 ANSWER = re.compile(r"set first_round = (-?\d+)(?: and answer = (\d+))?")
 
 
-def write_download(folder, heading, rows, settings="", sensors="ABC"):
+def write_download(folder, heading, rows, settings="", sensors="ABC", unit=""):
     """`rows` are each a stamp and some values, for as many of the columns A to D."""
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "site.toml").write_text(
@@ -33,7 +37,7 @@ def write_download(folder, heading, rows, settings="", sensors="ABC"):
     listed = "".join(f"{name},strain,{5 + place},0,0\n" for place, name in enumerate(sensors))
     (folder / "sensors.csv").write_text(f"sensor,channel,x,y,z\n{listed}")
     (folder / "gateways.csv").write_text("gateway,x,y,z\nG,0,0,0\n")
-    lines = [(heading, *"ABCD"[: len(rows[0]) - 1]), *rows]
+    lines = [(heading, *(name + unit for name in "ABCD"[: len(rows[0]) - 1])), *rows]
     (folder / "readings.csv").write_text("".join(",".join(map(str, line)) + "\n" for line in lines))
     return load_site(folder, lenient=True)
 
@@ -45,12 +49,14 @@ class Rig:
         self.stations = Stations(seed, tick_s=0.1)
         self.placers = {name: Placer(hosts=1) for name in self.stations.names}
         self.reach, self.stated = set(self.stations.names), Stated()
-        self.download = None
+        self._disk = TemporaryDirectory()
+        weakref.finalize(self, self._disk.cleanup)
+        self.download, self.tallies = None, FileTallies(Path(self._disk.name))
         self.settle()
 
     def start_host(self, site):
         self.stop_host()
-        self.history, self.download = History.begin(site), FilePlacement(site, self.stated)
+        self.history, self.download = History.begin(site), FilePlacement(site, self.stated, self.tallies)
 
     def stop_host(self):
         self.download = None

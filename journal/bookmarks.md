@@ -93,3 +93,16 @@ then sent the number 2^31: the leader saved one void placing after another, ever
 |---|---|
 | Believe such a host only if the log has recorded a loss | Failed. Three of the soak's tests roll every disk back with no recorded loss, and saving never resumed. The damaged messages still stopped the log too |
 | **The leader seals each placing with a checksum, and stations refuse a host whose placing does not match its seal** | Chosen |
+
+## What a host remembers of played files
+
+A bookmark knows one record, so it cannot show that [an overlap has gained readings](bugs/backfilled-readings-were-passed-over.md).
+
+| where to keep each record's number of readings | |
+|---|---|
+| In each round's bookmark | A station would read back through an overlap of any length while it conducts rounds, and hosts would need new messages to page through it |
+| In the placing | Every report of a host carries that, and a file may have millions of records |
+| **In the file `played`, in each host's folder** | Chosen. The log and the wire stay as they are |
+
+The counts go back through earlier files for as long as those had the same sensors and grid. The file also has each channel's last unit.
+A host that has lost it places the next download by the bookmark alone. A record that both gains and loses a reading is not noticed.

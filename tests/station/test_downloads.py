@@ -15,6 +15,7 @@ from oddspan.port.hostlink import HostToStation
 from oddspan.port.revisions import BATCH_REVISIONS
 from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.paced import PacedHost
+from oddspan.sim.host.tally import FileTallies
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import load_site
 from oddspan.station.desk import Desk
@@ -44,7 +45,7 @@ def second_host(rig, site):
     placer, history, download = (
         rig.placers[rig.stations.leader()],
         History.begin(site),
-        FilePlacement(site, Stated()),
+        FilePlacement(site, Stated(), FileTallies()),
     )
     assert not placer.hear(1, download.report(history, {}), 0)
     rig.settle()

@@ -17,6 +17,7 @@ from oddspan.net.config import Cluster, host_name
 from oddspan.port.downloads import LogEnd, Stated
 from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.sim.host.joining import Checksums, Joining
+from oddspan.sim.host.tally import FileTallies
 from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.station.downloads import PlacingNotes
@@ -28,10 +29,12 @@ def answer_for(
     """What the hosts need in the cluster file. `named` is `--from`. Raises UserError with the question."""
     (end, last_loss), stated = _log_end(folder), Stated()
     if history.site.has_file and end.rounds:
-        unbegun = _unbegun(history, folder, cluster, last_loss)
-        joining = Joining(history, structs.replace(end, unbegun=unbegun), Checksums())
+        hosts = [folder / host_name(index) for index in range(len(cluster.host_addresses))]
+        unbegun = _unbegun(history, hosts, cluster, last_loss)
+        joining = Joining(history, structs.replace(end, unbegun=unbegun), Checksums(), FileTallies(*hosts))
         if not joining.is_placed():
             _require_own_settings(history, joining, end)
+            joining.require_units()
             first_round, stated = _answer(joining, named, tell)
             joining.require_temperatures(first_round)
         elif end.placing and joining.has_grown(end.placing):
@@ -99,8 +102,7 @@ def _log_end(folder: Path) -> tuple[LogEnd, int]:
     return max(ends, key=lambda each: (each[0].placings, each[0].rounds))
 
 
-def _unbegun(history: History, folder: Path, cluster: Cluster, last_loss: int) -> int:
-    folders = (folder / host_name(index) for index in range(len(cluster.host_addresses)))
+def _unbegun(history: History, folders: list[Path], cluster: Cluster, last_loss: int) -> int:
     checkpoints = (Checkpoints(each, history, cluster.protocol).load() for each in folders)
     slots = (each.slot for each in checkpoints if each and not each.is_undone_by(last_loss))
     return -(-max(slots, default=0) // history.site.round_slots)

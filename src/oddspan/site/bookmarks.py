@@ -1,19 +1,27 @@
 """Bookmarks: which record a round has played, and where the next readings file goes on after it.
 
 A *record* is what one round plays, and records count from 0. Nothing here is a matter of likeness: a file
-goes on after a bookmark in three exact cases, and in any other the operator is asked.
+goes on after a bookmark if it has the played values at the played time, or only later records. In any other
+case the operator is asked.
 """
 
+import math
 from bisect import bisect_right
+from collections.abc import Iterator
+from functools import lru_cache, partial
 from hashlib import sha256
 from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Meta, Struct
+from numpy.typing import NDArray
 
 from oddspan.site.model import Site
 
 _CHECKSUM_BYTES: Final = 8
+COUNT: Final = np.dtype("<u4")
+_IN_STEP: Final = 0.1
+"""Two files' rounds are the same if their times differ by less than this share of the interval."""
 
 
 class Bookmark(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -31,6 +39,18 @@ class Bookmark(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The revision whose sensors the checksums cover, so that a column for a later one changes nothing."""
     temperatures: tuple[Annotated[int, Meta(ge=0)], int] | None = None
     """The size and checksum of the temperatures file that it was played with."""
+    early_ms: Annotated[int, Meta(ge=0)] = 0
+    """The file ended so long before `time_ms`. The next may have a later record for that same time."""
+
+    @property
+    def taken_ms(self) -> int:
+        return self.time_ms - self.early_ms
+
+
+def _checksums(block: NDArray[np.float64]) -> Iterator[bytes]:
+    # There are many NaNs and two zeros. No reading is infinite, so that can stand for none.
+    for values in np.ascontiguousarray(np.fmin(block, np.inf) + 0.0, "<f8"):
+        yield sha256(values).digest()[:_CHECKSUM_BYTES]
 
 
 class RecordBookmarks:
@@ -46,15 +66,18 @@ class RecordBookmarks:
         self._temperatures = site.thermometers.fingerprint() if site.thermometers else None
         self._start_ms = 1000 * dating.start.timestamp() if dating.start else 0
         self.interval_ms = 1000 * dating.interval_s
-        checksums, running, so_far = bytearray(), bytearray(), sha256()
-        for block in site.recording.blocks(roster.gauges.read_by(site.reads_by)):
-            # There are many NaNs and two zeros. No reading is infinite, so that can stand for none.
-            for values in np.ascontiguousarray(np.fmin(block, np.inf) + 0.0, "<f8"):
-                checksum = sha256(values).digest()[:_CHECKSUM_BYTES]
+        gauges, self._early_ms = roster.gauges.read_by(site.reads_by), contents.early_us // 1000
+        self._nearest = lru_cache(1)(partial(site.recording.nearest, gauges))
+        checksums, running, counts, so_far = bytearray(), bytearray(), bytearray(), sha256()
+        for block in site.recording.blocks(gauges):
+            counts += np.count_nonzero(~np.isnan(block), axis=1).astype(COUNT).tobytes()
+            for checksum in _checksums(block):
                 so_far.update(checksum)
                 checksums += checksum
                 running += so_far.digest()[:_CHECKSUM_BYTES]
         self._checksums, self._running = np.frombuffer(checksums, "<u8"), np.frombuffer(running, "<u8")
+        self.counts = np.frombuffer(counts, COUNT)
+        """Of each record's readings."""
 
     def __len__(self) -> int:
         return len(self._checksums)
@@ -70,7 +93,10 @@ class RecordBookmarks:
     def bookmark(self, record: int) -> Bookmark:
         running, checksum = int(self._running[record]), int(self._checksums[record])
         time_ms, zone = self.time_ms(record), self.zone(record)
-        return Bookmark(record + 1, running, checksum, time_ms, zone, self.roster, self._temperatures)
+        early_ms = self._early_ms if record == len(self) - 1 else 0
+        return Bookmark(
+            record + 1, running, checksum, time_ms, zone, self.roster, self._temperatures, early_ms
+        )
 
     def begins_with(self, count: int, running: int) -> bool:
         """Whether its first so many records have that running checksum."""
@@ -101,12 +127,30 @@ class RecordBookmarks:
             return alike[0] + 1
         if not alike and self._is_later_than(mark):
             return 0
-        return None
+        return self._after_the_time_of(mark, alike)
+
+    def _after_the_time_of(self, mark: Bookmark, alike: list[int]) -> int | None:
+        """The played record need not lie on this file's grid, which may even pass it over."""
+        later = self.until(mark.taken_ms)
+        if not self.shares_zone(mark) or alike not in ([], [later - 1], [later]):
+            return None
+        values = self._nearest(round(1000 * (mark.taken_ms - self._start_ms)))
+        if values is None or int.from_bytes(next(_checksums(values[None])), "little") != mark.checksum:
+            return None
+        return alike[0] + 1 if alike else later
+
+    def shares_zone(self, mark: Bookmark) -> bool:
+        """Whether its own dates can be compared with the bookmark's."""
+        return mark.zone is not None and self.zone(self.until(mark.taken_ms) - 1) == mark.zone
+
+    def steps_after(self, mark: Bookmark) -> range:
+        """By how many intervals it begins after the bookmark. Between two, both."""
+        steps = (self.time_ms(0) - mark.time_ms) / self.interval_ms
+        return range(math.floor(steps + _IN_STEP), math.ceil(steps - _IN_STEP) + 1)
 
     def _is_at(self, record: int, mark: Bookmark) -> bool:
         return self.time_ms(record) == mark.time_ms and self.zone(record) == mark.zone
 
     def _is_later_than(self, mark: Bookmark) -> bool:
         """A `start_time` proves nothing, as it may have been corrected or left as it was."""
-        same_zone = mark.zone is not None and self.zone(0) == mark.zone
-        return same_zone and self.time_ms(0) > mark.time_ms
+        return self.shares_zone(mark) and self.time_ms(0) > mark.taken_ms

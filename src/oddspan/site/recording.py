@@ -177,6 +177,28 @@ class Recording:
             np.array([copy.numbers.get(name, len(copy.numbers)) for name in gauges.names])
         )
 
+    def units(self, gauges: Gauges) -> dict[int, str]:
+        """By channel, the one that the file names."""
+        if (copy := self._played_copy(gauges)) is None:
+            return {}
+        labels = {sensor: label for label, sensors in copy.contents.units.items() for sensor in sensors}
+        sensors = zip(map(copy.numbers.get, gauges.names), gauges.roster.channel_of.tolist(), strict=True)
+        return {channel: labels[n] for n, channel in sensors if channel != RELAY and n in labels}
+
+    def nearest(self, gauges: Gauges, since_us: int) -> NDArray[np.float64] | None:
+        """What a round would take at this time since the first one's. None if that is no reading at all."""
+        contents = self.contents(gauges.settings.readings)
+        if not contents.timeline:
+            return None
+        timeline = replace(contents.timeline, start_us=contents.timeline.start_us + since_us)
+        try:
+            copy = Copy(self._path, gauges, within=structs.replace(contents, rounds=1, timeline=timeline))
+        except NoScratchError:
+            raise
+        except UserError:
+            return None
+        return copy.values(gauges.names)(0)
+
     def _played_copy(self, gauges: Gauges) -> Copy | None:
         """A saved revision must be played. So what it cannot read is no reading, and the log says why."""
         added, self._played = not self._played.issuperset(gauges.names), set(gauges.names)

@@ -1,6 +1,7 @@
 """Where a readings file joins a log: what is played unasked, what is asked, and that the answers work."""
 
 from collections import Counter
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta, timezone
 from unittest.mock import patch
 from zoneinfo import ZoneInfo
@@ -13,13 +14,16 @@ from harness.downloads import DAY, STEP, Rig, answer, live, write_download
 from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from oddspan.api.times import unix_ms
+from oddspan.errors import UserError
 from oddspan.log.decision import Decision
 from oddspan.log.values import Value, encode_values
 from oddspan.port.downloads import Stated
 from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.joining import Checksums, Joining
+from oddspan.sim.host.tally import FileTallies
 from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
+from oddspan.site.load import load_site
 from oddspan.station.downloads import Placer, PlacingNotes
 
 BERLIN, WEST = ZoneInfo("Europe/Berlin"), timezone(timedelta(hours=-5))
@@ -40,12 +44,12 @@ def plain(id):
     return f"{DAY + id * STEP:%F %T}"
 
 
-def file(ids, stamp=plain, settings="", value=int):
+def file(ids, stamp=plain, settings="", value=int, unit=""):
     """Without a `stamp`, its records are numbered."""
 
     def write(folder):
         rows = [(stamp(id) if stamp else id - ids[0], value(id), 0, 0) for id in ids]
-        return write_download(folder, "time" if stamp else "round", rows, settings), ids
+        return write_download(folder, "time" if stamp else "round", rows, settings, unit=unit), ids
 
     return write
 
@@ -180,6 +184,106 @@ def test_an_undated_overlap_of_a_logger_that_is_faster_than_the_rounds_is_asked_
     assert "lacks the last played values" in rig.place(download(range(61, 179)))
 
 
+def every_ten_seconds(ids):
+    return file(ids, lambda id: f"{DAY + timedelta(seconds=10 * id)}")
+
+
+def records_of(site):
+    read = site.values([0])
+    return [int(read(number)[0]) for number in range(site.rounds)]
+
+
+@pytest.mark.parametrize("last", [30, 31, 32])
+@pytest.mark.parametrize("first", [0, 9, 10, 11, 30, 33, 34])
+def test_a_fast_logger_s_next_download_goes_on_unasked_wherever_the_files_are_cut(tmp_path, last, first):
+    rig, (site, _) = Rig(), every_ten_seconds(range(last + 1))(tmp_path / "first")
+    assert rig.place(site) is None
+    rig.play(before := records_of(site), site.rounds)
+    site, _ = every_ten_seconds(range(first, 62))(tmp_path / "second")
+    assert rig.place(site) is None
+    rig.play(ids := records_of(site), site.rounds)
+    assert rig.played() == before + [id for id in ids if id > before[-1]]
+
+
+@pytest.mark.parametrize("first", [0, 5, 10])
+def test_a_record_that_ended_a_download_between_rounds_does_not_stand_in_for_the_next(tmp_path, first):
+    def hourly(hours):
+        return file(
+            hours, lambda n: f"{DAY + timedelta(hours=n)}", "interval_seconds = 3600", lambda n: round(60 * n)
+        )
+
+    hours = [*range(10), 9 + 2 / 3, *range(10, 20)]
+    rig = Rig()
+    for name, own in ("first", hours[:11]), ("second", hours[hours.index(first) :]):
+        site, _ = hourly(own)(tmp_path / name)
+        assert rig.place(site) is None
+        rig.play(records_of(site), site.rounds)
+    assert rig.played() == [round(60 * hour) for hour in hours]
+
+
+def lacking(*ids):
+    return lambda id: "" if id in ids else id
+
+
+@pytest.mark.parametrize("judged", [True, False])
+@pytest.mark.parametrize(
+    "files",
+    [
+        pytest.param([file(range(9), value=lacking(5, 6)), file(range(3, 20))], id="in an overlap"),
+        pytest.param([file(range(9), value=lacking(5)), file(range(-4, 20))], id="beginning earlier"),
+        pytest.param([file(range(9), None, value=lacking(5)), file(range(20), None)], id="without dates"),
+        pytest.param([file(range(9), value=lacking(5, 6, 7, 8)), file(range(20))], id="up to the last"),
+        pytest.param([file(range(5)), file(range(7, 9)), file(range(2, 20))], id="between two downloads"),
+        pytest.param(
+            [file(range(7), value=lacking(5)), file(range(6, 9)), file(range(20))], id="in an earlier one"
+        ),
+    ],
+)
+def test_readings_that_a_download_fills_in_are_passed_over_only_on_the_operator_s_word(
+    tmp_path, files, judged
+):
+    rig = Rig()
+    for write in files[:-1]:
+        site, ids = write(tmp_path)
+        assert rig.place(site) is None
+        rig.play(ids, len(ids))
+        assert rig.place(site) is None
+    before, (site, ids) = rig.played(), files[-1](tmp_path)
+    assert f"lacking when their time was played. The first is record {ids.index(5)}" in rig.place(site)
+    assert answer(rig, site, ids.index(first := 5 if judged else 9))
+    rig.play(ids, len(ids))
+    assert rig.played() == [*before, *range(first, 20)]
+    assert rig.place(site) is None
+
+
+@pytest.mark.parametrize("between", [" (microstrain)", ""])
+def test_a_next_download_in_another_unit_is_refused(tmp_path, between):
+    rig = after(tmp_path, file(range(9), unit=" (um/m)"))
+    site, ids = file(range(9, 20), unit=between)(tmp_path)
+    assert rig.place(site) is None
+    rig.play(ids, len(ids))
+    with pytest.raises(UserError, match="gives channel strain in mm/m, but it has been in"):
+        rig.place(file(range(20, 30), unit=" (mm/m)")(tmp_path)[0])
+    assert (
+        rig.place(file(range(20, 30), plain, 'ignore_units = ["mm/m"]', unit=" (mm/m)")(tmp_path)[0]) is None
+    )
+
+
+@pytest.mark.parametrize(("was", "stated", "taken"), [(" (um/m)", "mm/m", True), ("", "um/m", False)])
+def test_a_next_download_is_held_against_its_channel_s_own_unit(tmp_path, was, stated, taken):
+    rig = after(tmp_path, file(range(9), unit=was))
+    file(range(9, 20), unit=" (mm/m)")(tmp_path)
+    toml = tmp_path / "site.toml"
+    toml.write_text(toml.read_text().replace("top = 3", f'top = 3\nunit = "{stated}"'))
+    with nullcontext() if taken else pytest.raises(UserError, match="no unit is converted"):
+        assert rig.place(load_site(tmp_path, lenient=True)) is None
+
+
+def test_a_host_whose_tally_is_damaged_goes_on_without_it(tmp_path):
+    (tmp_path / "played").write_bytes(b"damaged")
+    assert FileTallies(tmp_path).load(1) is None
+
+
 def test_an_answer_does_not_count_for_the_next_file(tmp_path):
     rig, (site, ids) = after(tmp_path, file(range(9), None)), file(range(9, 20), None)(tmp_path)
     assert rig.place(site) and answer(rig, site, 0)
@@ -190,7 +294,7 @@ def test_an_answer_does_not_count_for_the_next_file(tmp_path):
 def joining(rig, history):
     notes = PlacingNotes(rig.stations.machines["a"].replica_node.reader)
     notes.read()
-    return Joining(history, notes.end(len(rig.stations.rounds)), Checksums())
+    return Joining(history, notes.end(len(rig.stations.rounds)), Checksums(), rig.tallies)
 
 
 @pytest.mark.parametrize("sensors", ["ABCD", "BCD"], ids=["added", "added and retired"])
@@ -254,7 +358,7 @@ def test_at_an_upgrade_a_file_that_was_played_in_shorter_rounds_goes_on(tmp_path
     notes.read()
     end = notes.end(9)
     end = structs.replace(end, unmarked=structs.replace(end.unmarked, sample=msgpack.encode(sample)))
-    place = Joining(History.begin(site), end, Checksums()).unasked()
+    place = Joining(History.begin(site), end, Checksums(), FileTallies()).unasked()
     assert (place and place.first_round) == (9 - record if is_same else None)
 
 

@@ -9,6 +9,7 @@ from msgspec import structs
 
 from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Waiting
 from oddspan.sim.host.joining import Checksums, Joining, ResumePoint, file_of
+from oddspan.sim.host.tally import FileTallies
 from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.load import RECORDED
@@ -20,9 +21,9 @@ log = logging.getLogger(__name__)
 class FilePlacement:
     """`seek` and `follow` read the file, so they take long, and raise NoScratchError."""
 
-    def __init__(self, local: Site, stated: Stated) -> None:
+    def __init__(self, local: Site, stated: Stated, tallies: FileTallies) -> None:
         self.placing: Placing | None = None
-        self._stated, self._checksums = stated, Checksums()
+        self._stated, self._checksums, self._tallies = stated, Checksums(), tallies
         self._paths = [path for name, path in local.paths.items() if name in RECORDED]
         self._on_disk = self._stat()
         self._waiting, self._note = Waiting(), ""
@@ -66,7 +67,7 @@ class FilePlacement:
         end = max(ends, key=lambda each: (each.leads, each.placings, each.rounds), default=None)
         if end is None or (end.placing and end.placing.file.revision > history.site.revision):
             return False
-        joining, before = Joining(history, end, self._checksums), self._waiting
+        joining, before = Joining(history, end, self._checksums, self._tallies), self._waiting
         if end.placing and joining.is_placed():
             self._found = end.placing
             self._records = {history.site.revision: self._checksums.of(history, end.placing.roster)}
@@ -74,6 +75,7 @@ class FilePlacement:
                 history.unknown_names()
                 joining.require_temperatures(end.placing.first_round)
             self.follow(history)
+            joining.keep_tally(end.placing)
             if self._note:
                 log.info("%s", self._note)
             return True
@@ -91,6 +93,7 @@ class FilePlacement:
                 stated.first_round, f"the readings file begins in round {stated.first_round}, as stated"
             )
         if place:
+            joining.require_units()
             joining.require_temperatures(place.first_round)
             self._note = place.note
             return Waiting(offer=joining.placing(place.first_round, stated))

@@ -2,18 +2,24 @@
 
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
+from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
+from oddspan.sim.host.tally import FileTallies, FileTally
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks
+from oddspan.site.formats.units import differ, unit_of
 from oddspan.site.history import History
+from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
+from oddspan.site.settings import how_to_add
 
 
 class ResumePoint(NamedTuple):
@@ -49,8 +55,8 @@ def file_of(site: Site, records: RecordBookmarks, first_round: int, before: File
 class Joining:
     """A site's file and a log's end. `history` has every revision of the log."""
 
-    def __init__(self, history: History, end: LogEnd, checksums: Checksums) -> None:
-        self._history, self._end, self._checksums = history, end, checksums
+    def __init__(self, history: History, end: LogEnd, checksums: Checksums, tallies: FileTallies) -> None:
+        self._history, self._end, self._checksums, self._tallies = history, end, checksums, tallies
         self._mark = msgspec.msgpack.decode(end.bookmark, type=Bookmark) if end.bookmark else None
         self.dated = history.site.file_dating.start is not None
 
@@ -88,7 +94,7 @@ class Joining:
         """None if only the operator can say."""
         if self._mark:
             record = self.records.next_after(self._mark)
-            return None if record is None else self.going_on_with(record)
+            return None if record is None or self._backfilled else self.going_on_with(record)
         if unmarked := self._end.unmarked:
             if record := next_at_another_interval(unmarked, self._history.site, self._end.rounds):
                 return self.going_on_with(record)
@@ -139,6 +145,67 @@ class Joining:
             return
         raise UserError(f"{file.path} {fault}; put the next download's temperatures in its place")
 
+    @cached_property
+    def _tally(self) -> FileTally | None:
+        """Of the file that the bookmark is from."""
+        return self._tallies.load(self._end.marked_by) if self._mark else None
+
+    @cached_property
+    def _played_counts(self) -> NDArray[np.uint32]:
+        """Of the readings in each interval up to the bookmark. Empty if this file's times are in doubt."""
+        mark, tally, records = self._mark, self._tally, self.records
+        if not (mark and tally) or tally.interval_ms != records.interval_ms:
+            return records.counts[:0]
+        in_doubt = records.next_after(mark) is None and (records.like(mark) or not records.shares_zone(mark))
+        return records.counts[:0] if in_doubt else tally.until(mark)
+
+    @cached_property
+    def _backfilled(self) -> list[int]:
+        """The records that would be passed over, though they have more readings than were played for them."""
+        played, records, mark = self._played_counts, self.records, self._mark
+        if not (mark and len(played)):
+            return []
+        stop, steps = records.next_after(mark), records.steps_after(mark)
+        passed = np.arange(
+            max(1 - len(played) - steps[0], 0), records.until(mark.time_ms) if stop is None else stop
+        )
+        had = np.max([played.take(len(played) - 1 + step + passed, mode="clip") for step in steps], axis=0)
+        found: list[int] = passed[records.counts[passed] > had].tolist()
+        return found
+
+    def _units(self) -> dict[int, str]:
+        """By channel."""
+        site = self._history.site
+        assert site.recording and site.gauges
+        return site.recording.units(site.gauges.read_by(site.reads_by))
+
+    def require_units(self) -> None:
+        """Raises UserError unless a next file has each channel in its own unit, or in that of the last."""
+        site, played = self._history.site, self._tally.units if self._tally else {}
+        for index, label in self._units().items() if self._mark else ():
+            channel = site.channels[index]
+            known = [*filter(unit_of, (played.get(site.lanes[index], ""), channel.unit))]
+            if known and all(differ(label, each) for each in known):
+                raise UserError(
+                    f"the readings file gives channel {channel.name} in {label}, but it has been in"
+                    f" {known[0]}, and no unit is converted; convert the file, or give the channel this unit,"
+                    " with settings and baselines to match; if only the label is wrong,"
+                    f" {how_to_add(site.reads_by, ignore_units=[label])}"
+                )
+
+    def keep_tally(self, placing: Placing) -> None:
+        """Of the file that is placed. The last one's stays until a round has this one's bookmark."""
+        records, earlier = self._checksums.of(self._history, placing.roster), b""
+        if self._mark and self._mark.roster == placing.roster and len(played := self._played_counts):
+            steps = records.steps_after(self._mark)
+            if len(steps) == 1 and 0 < (count := len(played) - 1 + steps[0]) <= MAX_ROUNDS:
+                earlier = np.pad(played, (0, max(count - len(played), 0)))[:count].tobytes()
+        kept = {self._end.marked_by: self._tally} if self._tally else {}
+        units = {self._history.site.lanes[index]: label for index, label in self._units().items()}
+        units = self._tally.units | units if self._tally else units
+        tally = FileTally(units, records.interval_ms, records.counts.tobytes(), earlier)
+        self._tallies.save(kept | {placing.number: tally})
+
     def has_grown(self, placing: Placing) -> bool:
         return len(self._checksums.of(self._history, placing.roster)) > placing.file.records
 
@@ -164,6 +231,10 @@ class Joining:
         """The records that the operator may well mean, each with the case in which it is right."""
         records, mark = self.records, self._mark
         cases: list[tuple[int, str]] = []
+        if self._backfilled:
+            cases.append((self._backfilled[0], "To judge them, by playing every record from there again"))
+        if mark and (record := records.next_after(mark)) is not None:
+            return dict([*cases, (record, "To leave them unjudged")])
         if mark:
             played, alike = mark.count, records.like(mark)
             last_ms = None if mark.zone is None and records.zone(0) is not None else mark.time_ms
@@ -188,6 +259,12 @@ class Joining:
     def _doubt(self) -> str:
         if not self._mark:
             return "the log has no bookmark yet, and its last times or values are not the file's"
+        if backfilled := self._backfilled:
+            first = f"record {backfilled[0]}" + f", of {self._time_of(backfilled[0])}" * self.dated
+            return (
+                f"{len(backfilled):,} of its records have readings that were lacking when their time"
+                f" was played. The first is {first}"
+            )
         alike = len(self.records.like(self._mark))
         if alike == 1:
             return "the file has the last played values under another time or zone"

@@ -51,6 +51,7 @@ from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.host import Host
 from oddspan.sim.host.marks import Marks
 from oddspan.sim.host.pace import Pace, most_lag_slots
+from oddspan.sim.host.tally import FileTallies
 from oddspan.sim.medium import Medium, WorldChange
 from oddspan.sim.share import Share
 from oddspan.site.formats.cache import NoScratchError
@@ -102,7 +103,7 @@ class PacedHost(Host):
         self._stale = False
         """Its nodes must be made anew, as when they hold letters of a revision that the log lacks."""
         self._marks = Marks()
-        self._download = FilePlacement(site, Stated(cluster.first_round, cluster.answer))
+        self._download = FilePlacement(site, Stated(cluster.first_round, cluster.answer), FileTallies(folder))
         self._no_scratch = Trouble("there is room for scratch files again, and the revision is played")
         self._scratch_retry_s = -math.inf
         self._border = Border({}, self._cross)

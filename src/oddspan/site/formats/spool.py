@@ -30,7 +30,7 @@ from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
 from oddspan.site.formats.times import SECOND_US, as_datetime
-from oddspan.site.formats.units import require_one_unit
+from oddspan.site.formats.units import require_one_unit, unit_of
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
 from oddspan.site.values import Readings, in_range, to_steps
@@ -59,6 +59,10 @@ class Contents(Struct):
     """Each round from which the records are in another zone, and its `zone_name`. Empty without dates."""
     inferred: bool = False
     """Whether the interval is the records' own pace, as neither the site nor the file states one."""
+    early_us: int = 0
+    """By how much its last record comes before the time of its round."""
+    units: dict[str, list[int]] = {}
+    """The sensors of each label that is known to be a unit."""
 
 
 class ReadingsSpool:
@@ -208,7 +212,13 @@ class SpoolWriter:
             raise UserError(f"{self._source.path}: {unproved}; {SET_MARK}")
         self._markers.refuse_doubted(self._source.error)
         contents = Contents(self._rounds, self._notices(), heard=bool(self._counts.any()))
-        contents.passed = self._source.sensors.passed
+        contents.passed, heard = self._source.sensors.passed, np.flatnonzero(self._counts)
+        shared = ((n, label) for label in self._source.shared_units() for n in heard.tolist())
+        for sensor, label in [*self._source.units()] or shared:
+            contents.units.setdefault(label, []).append(sensor)
+        for label in [*contents.units]:
+            if not unit_of(label) or label in (self._stated.ignore_units or ()):
+                del contents.units[label]
         contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:
             raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {ANEW}")
@@ -216,6 +226,7 @@ class SpoolWriter:
             contents.timeline, contents.zones = timed.timeline, timed.zones()
             contents.interval_s = timed.timeline.interval_us / SECOND_US
             contents.inferred = timed.inferred
+            contents.early_us = max(-int(timed.timeline.offsets(timed.stamps.second.max())), 0)
             contents.start = as_datetime(timed.timeline.start_us) if timed.stamps.dated else None
         else:
             contents.interval_s = self._stated.interval_seconds

@@ -62,6 +62,6 @@ def require_one_unit(
             both = " and ".join(examples[label] for label in units[:2])
             cure = f"if only the label is wrong, {how_to_add(stated, ignore_units=units[1:])}"
             raise UserError(f"{path}: {cause}: {both}; convert one, or give it its own channel; {cure}")
-        if len(examples) > 1:
+        if len({unit_of(label) or label for label in examples}) > 1:
             notices.append(f"{cause}: {', '.join([*examples.values()][:3])}")
     return notices
