@@ -1,5 +1,7 @@
 """Sensors learn their own baselines between two revisions, and `calibrate --from` writes them."""
 
+import shutil
+
 import numpy as np
 import pytest
 
@@ -111,3 +113,22 @@ def test_each_sensor_goes_by_its_own_last_period(tmp_path, capsys):
     edit_site(folder, folder, sensors=with_cells("zero", S7=400))  # a new gauge
     assert fitted(folder, out).zero[7] == 400
     assert "Earlier periods are passed over for the 1 with a baseline" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    ("at", "kept"), [(5, False), (10, False), (250, True), (CLOSED, True), (CLOSED + 5, True)]
+)
+def test_a_gauge_that_was_replaced_since_its_period_opened_does_not_get_the_old_one_s_line(
+    tmp_path, capsys, at, kept
+):
+    folder, out = tmp_path / "site", tmp_path / "out"
+    hangers = learning(folder, "all = true", opened=10)
+    latest = shutil.copytree(folder, tmp_path / "latest")
+    edit_site(latest, latest, sensors=with_cells("zero", S7=4000))
+    (revision := folder / f"revisions/{at}").mkdir(exist_ok=True)
+    (revision / "sensors.csv").write_text((latest / "sensors.csv").read_text())
+    backtest(load_site(folder), out, CLOSED + 10, lambda _: None)
+    assert fitted(latest, out).zero[7:9] == pytest.approx(
+        [4000 if kept else hangers.zero[7], hangers.zero[8]], abs=1
+    )
+    assert ("may be other gauges: S7." in capsys.readouterr().out) == kept

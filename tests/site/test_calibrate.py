@@ -157,17 +157,15 @@ def test_a_changed_slope_counts_among_the_moves_of_a_new_baseline(calibrated, tm
     assert name == "S9" and abs(float(move)) == pytest.approx(2 * swing, rel=0.15)
 
 
-@pytest.mark.parametrize(("at", "spell", "step"), [(7000, "0 to 6,999", 0), (3, "3 to 11,519", 500)])
-def test_a_gauge_that_a_revision_replaces_is_fitted_to_its_own_readings(
-    calibrated, tmp_path, at, spell, step
-):
+@pytest.mark.parametrize("at", [7000, 3000])
+def test_a_gauge_that_a_revision_replaces_is_fitted_to_its_own_readings(calibrated, tmp_path, at):
     hangers = Hangers(rounds=4 * 2880)
     hangers.strain[at:, 3] += 500
     hangers.write(tmp_path)
     edit_site(tmp_path, tmp_path / f"revisions/{at}", sensors=with_cells("zero", S3=500))
     site, said = calibrated(None)
-    hangers.zero[3] += step
-    assert error_at(8, site, hangers)[3] < 1 and line(said, "longest spell").endswith(f": S3 ({spell}).")
+    assert error_at(8, site, hangers)[3] < 1 and line(said, "other gauges").endswith(f": S3 (round {at:,}).")
+    assert f"revisions/{at}/sensors.csv holds in place of it" in said
 
 
 @pytest.mark.parametrize(
@@ -200,20 +198,22 @@ def test_temperatures_on_another_clock_are_suspected(calibrated):
 
 def test_the_roster_keeps_its_other_columns_and_channels_however_it_was_saved(site_with, clean, tmp_path):
     sensors = (
-        "Gauges\nSensor;Channel;x (m);y;z;Zero;Serial\n"
+        "Gauges\nSensor;Channel;x (m);y;z;Zero;Serial;\n;;m;m;m;;as stamped\n"
         'H1;strain;1250,5;-16;60;12,5;"A; 007"\nSüd 2;strain;1;2;3;;\n'
-        "007;vibration;1;2;3;0,25;x\nV4;vibration;1;2;3;;\n"
+        "007;vibration;1;2;3;0,25;x;clamp slipped\nV4;vibration;1;2;3;;\n"
     )
     toml = clean["site.toml"] + '[readings]\nencoding = "windows-1252"\n'
     files = {name: clean[name.replace("_", ".")].encode("cp1252") for name in ("links_csv", "readings_csv")}
     site = site_with(sensors_csv=sensors.encode("cp1252"), site_toml=toml, **files)
     tuning.calibrate(site.folder, site.folder / "sensors.csv", channel=["Strain"])
     assert (site.folder / "sensors.csv").read_text(encoding="utf-8-sig").splitlines() == [
-        "sensor,channel,x,y,z,zero,per_kelvin,Serial",
-        "H1,strain,1250.5,-16,60,923.5,0,A; 007",
-        "Süd 2,strain,1,2,3,-1020.3,0,",
-        "007,vibration,1,2,3,0.25,0,x",
-        "V4,vibration,1,2,3,0,0,",
+        "Gauges",
+        "sensor,channel,x,y,z,zero,per_kelvin,Serial,",
+        ",,m,m,m,,,as stamped,",
+        "H1,strain,1250.5,-16,60,923.5,0,A; 007,",
+        "Süd 2,strain,1,2,3,-1020.3,0,,",
+        "007,vibration,1,2,3,0.25,0,x,clamp slipped",
+        "V4,vibration,1,2,3,0,0,,",
     ]
     assert load_site(site.folder).names == site.names
     with pytest.raises(UserError, match="did you mean 'strain'"):

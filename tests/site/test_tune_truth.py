@@ -144,7 +144,7 @@ def test_a_channel_that_begins_after_the_sound_period_is_not_said_to_have_no_rea
     readings[DAY + 50 :, SIZE + 3] += 50
     write(tmp_path, readings)
     said = tuned(sound_to="100")[1]
-    assert "no round that the suggestions go by" in said and "It flags D3, and no other" in said
+    assert "too few rounds that the suggestions go by" in said and "It flags D3, and no other" in said
 
 
 def test_no_limit_is_suggested_that_lies_outside_the_range(tmp_path, tuned):
@@ -197,3 +197,47 @@ def test_a_few_gauges_that_swing_widely_every_day_stay_within_the_limits(tmp_pat
     readings[:, :6] += 5 * readings.mean(axis=1, keepdims=True)
     write(tmp_path, readings)
     assert "It raises no alarm" in tuned()[0]
+
+
+@pytest.mark.parametrize(("own", "revised"), [(600, 0), (600, 5), (0, 600)])
+def test_rounds_under_other_baselines_do_not_widen_the_limits(tmp_path, tuned, own, revised):
+    write(tmp_path, noise(3 * DAY) + 600)
+    write_roster(tmp_path, **dict.fromkeys(NAMES, own))
+    write_roster(tmp_path / f"revisions/{DAY}", **dict.fromkeys(NAMES, revised))
+    said, limits = tuned()[0], load_site(tmp_path).channels[0].limits
+    assert len(limits) == 4 and all(abs(steps / 10 - 600 + own) < 50 for _, steps in limits)
+    assert f"The rounds of revisions/{DAY} are left out" in said and "limit alarms rise on 20" in said
+
+
+@pytest.mark.parametrize("pair_first", [True, False])
+def test_no_threshold_is_suggested_for_a_channel_that_is_ever_a_pair(tmp_path, tuned, pair_first):
+    write(tmp_path, noise(DAY), "high = 50\n")
+    toml = tmp_path / "site.toml"
+    toml.write_text(toml.read_text().replace("k = 1\nthreshold = 0.3\n", ""))
+    write_roster(tmp_path / "revisions/50")
+    table = tmp_path / ("" if pair_first else "revisions/50") / "sensors.csv"
+    table.write_text("".join(table.read_text().splitlines(True)[: SIZE + 3]))
+    assert "as that takes 3 sensors" in tuned()[1] and not backtested(tmp_path)[1]
+
+
+def test_a_gap_is_no_part_of_the_sound_period(tmp_path, capsys):
+    readings = noise(3 * DAY)
+    readings[DAY : 2 * DAY] = np.nan
+    write(tmp_path, readings)
+    for before, suggests in (2, False), (12, True):
+        tuning.tune(tmp_path, sound_from=str(DAY - before), sound_to=str(2 * DAY - 1), delay_minutes=60)
+        said = capsys.readouterr().out
+        assert f"to {2 * DAY - 1}: {before / 6:.1f} hours" in said and "48.0 hours" in said
+        assert ("Suggested: k" in said) == suggests and "needed with on_rounds" not in said
+
+
+def test_its_limits_do_not_outlast_baselines_of_the_same_kind(tmp_path, tuned):
+    write(tmp_path, noise(DAY) + 600)
+    write_roster(tmp_path, H3=1)
+    tuned()
+    toml = tmp_path / "site.toml"
+    toml.write_text(re.sub(r"high_high = \S+", "high_high = 9000", toml.read_text(), count=1))
+    assert "high_high = 9000, which --out keeps" in tuned()[0]
+    tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+    assert "high_high = 9000, which --out keeps" in tuned(rounds=10)[0]
+    assert "It raises no alarm" in tuned()[0] and "9000 " not in toml.read_text()

@@ -237,6 +237,7 @@ class Revision:
     `learned`, which are given by number. Each of `slow` is a range of sensors and the rounds between their
     due readings. `dead_limits` has the limits that lie outside their channel's range.
     `value_ranges` has each channel's range less the median of its sensors' zeros.
+    `learning` are those whose period is open under it, and it has changed the baselines of `rebased`.
     """
 
     revision: int
@@ -255,6 +256,8 @@ class Revision:
     slow: list[tuple[int, int, int]] = field(default_factory=list)
     dead_limits: dict[str, list[LimitName]] = field(default_factory=dict)
     value_ranges: dict[str, tuple[float, float]] = field(default_factory=dict)
+    learning: list[tuple[int, int]] = field(default_factory=list)
+    rebased: list[tuple[int, int]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

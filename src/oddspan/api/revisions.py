@@ -37,6 +37,8 @@ class RevisionViews:
             channels=site.channels,
             channel_sensors=site.channel_sensors,
             learned=site.learned,
+            learning=site.learning,
+            rebased=site.rebased,
             slow=site.slow,
             dead_limits=site.dead_limits,
             value_ranges=site.value_ranges,

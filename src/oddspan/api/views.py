@@ -205,6 +205,20 @@ class Views:
         sensors = np.arange(before.sensors)
         return ranges_of(before.learning(sensors) & ~site.learning(sensors) & site.in_use(sensors))
 
+    @cached_property
+    def learning(self) -> Ranges:
+        site = self._site
+        return ranges_of(site.learning(np.arange(site.sensors))) if site.settings.learning else []
+
+    @cached_property
+    def rebased(self) -> Ranges:
+        """Of a site with tables, the sensors whose baseline this revision has changed."""
+        site, before = self._site, self._site.previous
+        if not before or site.settings.bridge:
+            return []
+        sensors = np.arange(before.sensors)
+        return ranges_of(site.subtracts_otherwise(before, sensors)) if site.regauged(sensors).any() else []
+
     @property
     def slow(self) -> list[tuple[int, int, int]]:
         return slow_stretches(self._site)

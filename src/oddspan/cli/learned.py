@@ -1,11 +1,14 @@
 """The lines that sensors have learned, as `calibrate --from` takes them from saved results."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import astuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from oddspan.api.models import Revision
+from oddspan.cli.text import listed
 from oddspan.errors import UserError
 from oddspan.log.decision import members
 from oddspan.results import Results
@@ -19,8 +22,9 @@ def learned_lines(results: Results, site: Site, channels: list[int]) -> tuple[ND
     """The sensors of these channels whose period was closed last, their lines, and some words on those.
 
     An earlier period counts only for a sensor without a baseline, as another's gauge may have been replaced.
+    So may one whose baseline a revision has changed since its period opened.
     """
-    closed_by, found = _periods(results)
+    closed_by, found, rebased = _periods(results)
     names, closings = np.array([*closed_by]), np.array([*closed_by.values()])
     sensors = site.named([*closed_by])
     asked = np.isin(sensors, np.flatnonzero(np.isin(site.channel_of, channels)))
@@ -32,25 +36,37 @@ def learned_lines(results: Results, site: Site, channels: list[int]) -> tuple[ND
     names, closings, sensors = names[asked], closings[asked], sensors[asked]
     chosen = (closings == closings.max()) | ((site.zeros(sensors) == 0) & (site.per_kelvin(sensors) == 0))
     none, numbers = (None,) * len(Lines._fields), np.unique(closings[chosen]).tolist()
-    lines = Lines(*np.array([found.get(name, none) for name in names[chosen]], np.float64).T)
+    figures = [none if name in rebased else found.get(name, none) for name in names[chosen]]
+    lines = Lines(*np.array(figures, np.float64).T)
     told = len(found.keys() & names[chosen].tolist())
     who = f"Revision{'s' * (len(numbers) > 1)} {', '.join(map(str, numbers))}"
     basis = f"{who} closed {chosen.sum():,} sensors' periods, and {told:,} have reported."
     basis += " The others may yet do so." * bool(told < chosen.sum())
     if kept := np.count_nonzero(~chosen):
         basis += f" Earlier periods are passed over for the {kept:,} with a baseline."
+    if others := listed(sensors[chosen & np.isin(names, [*rebased])].tolist(), site.names):
+        basis += (
+            "\nThe lines of these are passed over, as their baselines have changed since they began to learn,"
+            f" so they may be other gauges: {others}."
+        )
     return sensors[chosen], lines, basis
 
 
-def _periods(results: Results) -> tuple[dict[str, int], dict[str, Figures]]:
-    """By sensor, the revision that closed its last period, and the line that it has reported since."""
+def _periods(results: Results) -> tuple[dict[str, int], dict[str, Figures], set[str]]:
+    """By sensor, the revision that closed its last period, and the line that it has reported since.
+
+    And the sensors whose baseline has changed since that period opened.
+    """
     revisions, closed_by, firsts = results.revisions(), dict[str, int](), dict[int, float]()
+    outdated, rebased = _rebased(revisions), set[str]()
     for closing in (each for each in revisions if each.learned):
         later = (each.round for each in revisions[closing.revision :] if each.round is not None)
         firsts[closing.revision] = next(later, math.inf)
         layout, numbers = results.layout(closing.revision), set(members(closing.learned))
-        listed = zip(layout.numbers, layout.names, strict=True) if layout else ()
-        closed_by |= {name: closing.revision for number, name in listed if number in numbers}
+        named = zip(layout.numbers, layout.names, strict=True) if layout else ()
+        for number, name in (each for each in named if each[0] in numbers):
+            closed_by[name] = closing.revision
+            (rebased.add if number in outdated else rebased.discard)(name)
     found, start = dict[str, Figures](), min(firsts.values(), default=math.inf)
     for each in results.round_values(results.select(int(start))) if start < math.inf else ():
         latest = max(number for number, first in firsts.items() if first <= each.round)
@@ -58,4 +74,14 @@ def _periods(results: Results) -> tuple[dict[str, int], dict[str, Figures]]:
             # The layout of a vast site is a sample, and so lacks some names.
             if each.round >= firsts[closed_by.setdefault(line.sensor, latest)]:
                 found[line.sensor] = astuple(line)[1:]
-    return closed_by, found
+    return closed_by, found, rebased
+
+
+def _rebased(revisions: Iterable[Revision]) -> set[int]:
+    """Those whose baseline has changed after the opening of the last period that they have closed."""
+    learning, since_opening, outdated = set[int](), set[int](), set[int]()
+    for each in revisions:
+        now, closed, changed = (set(members(own)) for own in (each.learning, each.learned, each.rebased))
+        outdated = (outdated - closed) | (since_opening & closed) | changed
+        since_opening, learning = (since_opening | changed) - (now - learning), now
+    return outdated

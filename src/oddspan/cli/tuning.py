@@ -98,6 +98,8 @@ def calibrate(
     for fit in fits:
         print(_heading(fit.channel), *(f"  {line}" for line in _fit_lines(fit, site)), sep="\n")
     print(f"\nWrote {out}. It takes effect as the site's sensors.csv, in a cluster by `oddspan revise`.")
+    for number in (number for number, paths in site.script.items() if "sensors.csv" in paths):
+        print(f"From round {number:,} on, revisions/{number}/sensors.csv holds in place of it.")
 
 
 def _hours_words(site: "Site", rounds: range, fits: "list[Fit]") -> str:
@@ -114,19 +116,16 @@ def _hours_words(site: "Site", rounds: range, fits: "list[Fit]") -> str:
 
 
 def _shorter_periods(site: "Site", sensors: "NDArray[np.int64]", rounds: range) -> str:
-    from oddspan.site.calibrate import periods_of
+    from oddspan.site.calibrate import stops_of
 
+    stops = zip(sensors.tolist(), stops_of(site, sensors, rounds).tolist(), strict=True)
     labels = {
-        sensor: f"{site.names[sensor]} ({start:,} to {stop - 1:,})"
-        for sensor, start, stop in zip(
-            sensors.tolist(), *periods_of(site, sensors, rounds).tolist(), strict=True
-        )
-        if stop - start < len(rounds)
+        sensor: f"{site.names[sensor]} (round {stop:,})" for sensor, stop in stops if stop < rounds.stop
     }
     words = (
-        "\nA revision changes the baselines of these, so each goes by its longest spell of rounds with one"
+        "These count only until a revision changes their baseline or unit, as they may then be other gauges"
     )
-    return f"{words}: {listed(list(labels), labels, NAMED)}." if labels else ""
+    return f"\n{words}: {listed(list(labels), labels, NAMED)}." if labels else ""
 
 
 def _require_fit_for(out: Path, folder: Path, name: str) -> None:
@@ -188,7 +187,8 @@ def _fit_lines(fit: "Fit", site: "Site") -> Iterator[str]:
     if passed := tuple(limit for limit in fit.channel.limits if limit.overshoot(0) > 0):
         yield (
             f"Warning: every sound gauge will now read about 0, which is beyond "
-            f"{_limit_words(fit.channel, passed)}. `oddspan tune --out` replaces the limits that it wrote."
+            f"{_limit_words(fit.channel, passed)}. Given a day of readings, `oddspan tune --out` replaces "
+            "the limits that it wrote."
         )
     elif fit.channel.limits:
         yield "Its limits will apply to values with these baselines subtracted, so check them."
@@ -252,24 +252,23 @@ def tune(
         if out:
             _require_fit_for(out, folder, "site.toml")
         notices, record = site.check(), tuning.record_of(site)
-        sample = judged = tuning.sample_rounds(site, rounds)
+        sample = tuning.sample_rounds(site, rounds)
         if sound := _sound_rounds(site, sound_from, sound_to, sample[-1]):
             sample = sorted({*sample, *tuning.sample_rounds(site, rounds, sound)})
-            judged = [number for number in sample if number in sound]
-        advice = tuning.tune(site, sample, sound, tuning.delays_within(site, len(judged), 60 * delay_minutes))
+        advice = tuning.tune(site, sample, sound, longest_s=60 * delay_minutes)
         status.update("Backtesting the suggestions")
         advised = History.played(site, advised_files(site, advice))
         alarmed = alarmed_sensors(advised, len(record))
     for notice in notices:
         print(f"Note: {notice}")
-    hours = len(sample) * site.interval_s / 3600
-    print(f"Rounds played: {len(sample):,}, or {hours:,.1f} hours. A * marks the query in site.toml.")
+    read = f"{24 * advice.played_days:,.1f} hours of readings"
+    print(f"Rounds played: {len(sample):,}, or {read}. A * marks the query in site.toml.")
     if len(sample) < len(record):
         print(f"The tables go by that sample, and the alarms below them by all {len(record):,} rounds.")
     for number in (number for number, paths in site.script.items() if "site.toml" in paths):
         print(f"From round {number:,} on, revisions/{number}/site.toml holds in place of the suggestions.")
     if sound:
-        hours = len(judged) * site.interval_s / 3600
+        hours = 24 * max(advice.days)
         print(f"Suggestions go by the sound rounds {sound[0]:,} to {sound[-1]:,}: {hours:,.1f} hours.")
     else:
         print("Slight damage that was there from the start passes for healthy, and lifts the suggestion.")
@@ -297,12 +296,14 @@ def _advice_lines(advice: "Advice", site: "Site", advised: "Site", index: int) -
     from oddspan.site.tune import LIMIT_DAYS
 
     channel, are, days = site.channels[index], site.values_are[index], advice.days[index]
+    for number in advice.unlike[index]:
+        yield f"  The rounds of revisions/{number} are left out, as their baselines or unit differ."
     if result := advice.tunings[index]:
         yield from (*_outlier_lines(result), "", *_alarm_lines(result, days))
-    elif site.channel_sizes[channel.name] < LEAST_PEERS:
-        yield f"  No threshold is suggested, as that takes {LEAST_PEERS} sensors."
+    elif advice.paired[index]:
+        yield f"  No threshold is suggested, as that takes {LEAST_PEERS} sensors under each revision."
     else:
-        yield "  No threshold is suggested, as no round that the suggestions go by has two readings."
+        yield "  No threshold is suggested, as too few rounds that the suggestions go by have two readings."
     if days < LIMIT_DAYS:
         yield f"  Its readings cover {24 * days:,.1f} hours. That is less than a day, so"
         yield "  no limits are suggested, and any threshold may be too low for the warmest or busiest hours."

@@ -4,13 +4,18 @@ import zlib
 from collections.abc import Iterator
 from typing import Any, Final
 
+import numpy as np
+
 from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.site.files import SiteFiles
 from oddspan.site.model import Site
 from oddspan.site.tune import Advice
 
 FITTED_TO: Final = "# by oddspan tune, for "
-"""It goes on with the kind of values. A limit means nothing for another kind."""
+"""It goes on with the kind of values, and a checksum of their baselines.
+
+A limit means nothing for another kind. Under other baselines of one kind, it holds until there is a better.
+"""
 
 
 def advised_files(site: Site, advice: Advice) -> SiteFiles:
@@ -36,16 +41,17 @@ def advised_files(site: Site, advice: Advice) -> SiteFiles:
         tables: Any = document[channels]
         return tables[name]
 
-    for channel, are, tuning, suggested in zip(
-        site.channels, site.values_are, advice.tunings, advice.limits, strict=True
+    for index, (channel, are, tuning, suggested) in enumerate(
+        zip(site.channels, site.values_are, advice.tunings, advice.limits, strict=True)
     ):
-        table, remark, kept = table_of(channel.name), f"{FITTED_TO}{are} values", []
+        table, kind, kept = table_of(channel.name), f"{FITTED_TO}{are} values", []
+        remark = kind + f" (baselines {_checksum(site, index):08x})" * (are != "raw")
         if best := tuning and tuning.suggestion:
             table[own_key(table, "k")] = best.k
             table[own_key(table, "threshold")] = tomlkit.value(channel.in_units(best.threshold_steps))
         for limit in channel.limits:
             comment = table_of(channel.name)[key := own_key(table, limit.name)].trivia.comment
-            if comment.startswith(FITTED_TO) and not comment.startswith(remark):
+            if comment.startswith(FITTED_TO) and not comment.startswith(remark if suggested else kind):
                 del table_of(channel.name)[key]
             else:
                 kept.append(limit)
@@ -57,6 +63,13 @@ def advised_files(site: Site, advice: Advice) -> SiteFiles:
         alarms[own_key(alarms, "on_rounds")] = advice.on_rounds
     toml = zlib.compress(tomlkit.dumps(document).encode())
     return SiteFiles(site.files.folder_name, site.files.packed | {"site.toml": toml})
+
+
+def _checksum(site: Site, channel: int) -> int:
+    sensors = np.flatnonzero(site.channel_of == channel)
+    return zlib.crc32(
+        (np.sort([site.zeros(sensors), site.per_kelvin(sensors)]) + 0.0).astype("<f8").tobytes()
+    )
 
 
 def _beside(own: Limits, suggested: Limits) -> Iterator[Limit]:

@@ -1,7 +1,9 @@
 """Each sensor's baseline, from its line through sound readings, and the gauges to look at first."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from typing import Final
 
@@ -13,6 +15,7 @@ from oddspan.detect.exact import kth_gaps
 from oddspan.site import limits
 from oddspan.site.formats.roster import find_per_kelvin
 from oddspan.site.formats.table import Table
+from oddspan.site.formats.units import unit_of
 from oddspan.site.formats.writing import write_csv
 from oddspan.site.history import History
 from oddspan.site.lines import Floats, Lines, fit_lines, medians
@@ -94,12 +97,12 @@ def calibrate(site: Site, rounds: range, channels: list[int]) -> list[Fit]:
     readers, hours = (site.values(sensors), site.temperatures(sensors)), []
     # What is beyond 32 bits of steps is no reading, and could overflow a square.
     most = 2**32 * site.resolutions(sensors) + np.abs(site.zeros(sensors))
-    (starts, stops), (low, high) = periods_of(site, sensors, rounds), np.full((2, len(sensors)), np.nan)
+    stops, (low, high) = stops_of(site, sensors, rounds), np.full((2, len(sensors)), np.nan)
     for start in range(0, len(rounds), size):
         numbers = rounds[start : start + size]
         values, celsius = (np.array([*map(read, numbers)]) for read in readers)
         column = np.array(numbers)[:, None]
-        values = np.where((np.abs(values) < most) & (starts <= column) & (column < stops), values, np.nan)
+        values = np.where((np.abs(values) < most) & (column < stops), values, np.nan)
         low, high = np.fmin(low, np.fmin.reduce(values)), np.fmax(high, np.fmax.reduce(values))
         hours.append(medians(values, celsius))
     readings = np.array(hours)[:, -1].sum(0)
@@ -112,19 +115,22 @@ def hours_read(site: Site, rounds: range, sensors: Sensors) -> float:
     return 24 * days_read(site, sensors, np.array([np.isfinite(values(each)).any() for each in rounds]))
 
 
-def periods_of(site: Site, sensors: Sensors, rounds: range) -> NDArray[np.int64]:
-    """A row of their starts, and one of their stops.
+def stops_of(site: Site, sensors: Sensors, rounds: range) -> NDArray[np.int64]:
+    """The round from which each may be another gauge than the one in the site's own table, or else the end.
 
-    A sensor whose baseline `revisions/` changes may then be another gauge. It gets its longest spell.
+    That is when `revisions/` first gives it another baseline or unit.
     """
-    best, starts = np.full((2, len(sensors)), rounds.start), np.full(len(sensors), rounds.start)
-    spells = History.played(site).spells(rounds)[1:]
-    ends = [(own.start, revised.regauged(sensors)) for revised, own in spells if own.start in rounds]
-    for end, ended in [*ends, (rounds.stop, np.ones(len(sensors), bool))]:
-        longer = ended & (end - starts > best[1] - best[0])
-        best[0, longer], best[1, longer] = starts[longer], end
-        starts[ended] = end
-    return best
+    stops = np.full(len(sensors), rounds.stop)
+
+    def units(site: Site) -> NDArray[np.str_]:
+        return np.array([unit_of(each.unit) or "" for each in site.channels])[site.channels_of(sensors)]
+
+    for revised, numbers in History.played(site).spells(range(rounds.stop))[1:]:
+        was, now = units(site), units(revised)
+        converted = (was != now) & (was != "") & (now != "") & revised.measures(sensors)
+        ended = revised.subtracts_otherwise(site, sensors) | converted
+        stops[ended] = np.minimum(stops[ended], numbers.start)
+    return stops
 
 
 def fits_of(site: Site, sensors: Sensors, lines: Lines, swing: Floats | None = None) -> list[Fit]:
@@ -177,7 +183,7 @@ def _ranked(sizes: Floats, chosen: NDArray[np.bool_]) -> Sensors:
 
 
 def write_roster(site: Site, fits: list[Fit], path: Path) -> None:
-    """The site's sensors.csv with these baselines, and with any columns that oddspan does not read."""
+    """The site's sensors.csv with these baselines, and with all the text that oddspan does not read."""
     sensors, encoding = np.arange(site.sensors), site.settings.readings.encoding
     zero, per_kelvin = site.zeros(sensors), site.per_kelvin(sensors)
     for fit in fits:
@@ -191,11 +197,25 @@ def write_roster(site: Site, fits: list[Fit], path: Path) -> None:
         columns[name] = [np.format_float_positional(each + 0.0, trim="-") for each in values]
     table = Table(site.files.held()["sensors.csv"], ["sensor", "channel", *"xyz"], encoding)
     find_per_kelvin(table)
-    others = [at for at, heading in enumerate(table.headings) if heading and heading not in columns]
-    extras = [
+    # A place in the table, or the heading of a new column. The order stays, as it tells units from records.
+    places: list[int | str] = [*range(len(table.header))]
+    end = max(at for at, heading in enumerate(table.headings) if heading in columns) + 1
+    places[end:end] = [name for name in columns if not table.has(name)]
+    headings = [table.headings[at] if isinstance(at, int) else at for at in places]
+
+    def widened(row: Sequence[str], own: dict[str, str]) -> list[str]:
+        cells = ("".join(row[at : at + 1]) if isinstance(at, int) else "" for at in places)
+        return [*map(own.get, headings, cells), *row[len(table.header) :]]
+
+    records = (
         row
         for rows in table.batches(limits.MAX_SENSORS)
-        for row in zip(rows.numbers, *map(rows.at, others), strict=True)
-    ]
-    rows = ([*own, *extra[1:]] for *own, extra in zip(*columns.values(), extras, strict=True))
-    write_csv(path, [*columns, *(table.header[at] for at in others)], rows, marked=bool(encoding))
+        for row in zip(*map(rows.at, range(len(table.header))), strict=True)
+    )
+    head = [*table.titles, widened(table.header, {name: name for name in columns})]
+    head += (widened(row, {}) for _, row in table.under if row)
+    body = (
+        widened(row, dict(zip(columns, own, strict=True)))
+        for *own, row in zip(*columns.values(), records, strict=True)
+    )
+    write_csv(path, head[0], chain(head[1:], body), marked=bool(encoding))

@@ -424,6 +424,13 @@ class Site(ABC):
         terms = self.lanes_of, self.zeros, self.per_kelvin, self.resolutions
         return np.array([each(sensors) for each in terms])
 
+    def subtracts_otherwise(self, other: "Site", sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Which of them are in use under both revisions, with two baselines. Each may be two gauges."""
+        both = np.asarray(self.in_use(sensors) & other.in_use(sensors))
+        own = sensors[both]
+        both[both] = (self.zeros(own) != other.zeros(own)) | (self.per_kelvin(own) != other.per_kelvin(own))
+        return both
+
     def learning(self, sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
         """Which of them have a period of learning open. They may be later revisions' sensors."""
         chosen, learning = np.zeros(len(sensors), bool), self.settings.learning

@@ -25,6 +25,7 @@ from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.site.alarming import passable
 from oddspan.site.distances import Table, distance_table, least_changes
 from oddspan.site.due import slow_stretches
+from oddspan.site.formats.units import differ
 from oddspan.site.history import History
 from oddspan.site.model import Channel, Site
 from oddspan.site.settings import LEAST_PEERS, usual_k
@@ -100,11 +101,17 @@ class Advice:
     thresholds_steps: dict[int, list[int | None]]
     """For each delay that was tried, the threshold that it would need in each channel."""
     tunings: list[Tuning | None]
-    """By channel. None for a pair of sensors, or if no round that it goes by has two readings."""
+    """By channel. None if it is `paired`, or if too few rounds that it goes by have two readings."""
     limits: list[Limits]
     """By channel. Empty if it has readings for less than a day."""
     days: list[float]
     """By channel, for how long it has readings in the rounds that it goes by."""
+    played_days: float
+    """For how long any channel has readings that were played, sound or not."""
+    paired: list[bool]
+    """By channel, whether it has too few sensors for a threshold, if only under one revision."""
+    unlike: list[list[int]]
+    """By channel, the rounds of the `revisions/` whose values are of another kind, and are left out."""
 
 
 class _Suggestion(NamedTuple):
@@ -144,11 +151,25 @@ def delays_within(site: Site, rounds: int, longest_s: float) -> list[int]:
     return sorted({site.alarms.on_rounds, *(each for each in DELAYS if each <= most)})
 
 
-def tune(site: Site, rounds: list[int], sound: range | None = None, delays: Sequence[int] = ()) -> Advice:
-    """The `delays` rise. Without any it keeps the site's."""
-    delays = delays or [site.alarms.on_rounds]
+def tune(
+    site: Site,
+    rounds: list[int],
+    sound: range | None = None,
+    delays: Sequence[int] = (),
+    longest_s: float = 0,
+) -> Advice:
+    """The `delays` rise. Without any it tries the site's, and those of up to `longest_s`."""
+    spells = History.played(site).spells(range(rounds[-1] + 1))
     is_sound = np.array([number in sound for number in rounds]) if sound else None
-    tuners = [_Tuner(site, index, *own, is_sound) for index, own in enumerate(_steps(site, rounds))]
+    governed = [
+        each for each, _ in spells if each.files.packed["site.toml"] == site.files.packed["site.toml"]
+    ]
+    tuners = [
+        _Tuner(site, index, *own, is_sound, {len(members_of([each], site.lanes[index])) for each in governed})
+        for index, own in enumerate(_steps(site, spells, rounds))
+    ]
+    days = min((tuner.days for tuner in tuners if tuner.has_distances), default=0)
+    delays = delays or delays_within(site, round(days * DAY_S / site.interval_s), longest_s)
     tried = {delay: [tuner.suggestion(delay) for tuner in tuners] for delay in delays}
     healthy = np.array([[each.healthy for each in tried[delay] if each] for delay in delays])
     delay = delays[int((healthy < DELAY_GAIN * healthy[-1]).all(axis=1).argmax())]
@@ -159,20 +180,40 @@ def tune(site: Site, rounds: list[int], sound: range | None = None, delays: Sequ
         [tuner.tuning(delay, own) if own else None for tuner, own in chosen],
         [tuner.limits(delay, own) for tuner, own in chosen],
         [tuner.days for tuner in tuners],
+        max(tuner.played_days for tuner in tuners),
+        [tuner.paired for tuner in tuners],
+        [
+            [numbers.start for revised, numbers in spells if numbers and _is_unlike(revised, site, index)]
+            for index in range(len(tuners))
+        ],
     )
 
 
-def _steps(site: Site, rounds: list[int]) -> list[tuple[NDArray[np.int64], Table]]:
+def _is_unlike(revised: Site, site: Site, index: int) -> bool:
+    """Whether it gives the channel another unit, or most of its sensors other baselines."""
+    if revised is site or (lane := site.lanes[index]) not in revised.lanes:
+        return False
+    sensors = np.intersect1d(members_of([site], lane), members_of([revised], lane))
+    rebased = int(np.count_nonzero(revised.subtracts_otherwise(site, sensors)))
+    unit = revised.channels[list(revised.lanes).index(lane)].unit
+    return 2 * rebased > len(sensors) or differ(unit, site.channels[index].unit)
+
+
+def _steps(
+    site: Site, spells: list[tuple[Site, range]], rounds: list[int]
+) -> list[tuple[NDArray[np.int64], Table]]:
     """By channel: the sensors that it has under any revision, and their readings while they are in it.
 
     Single precision halves the time, and is exact for all but the widest converters.
     """
-    spells = History.played(site).spells(range(rounds[-1] + 1))
     sensors = [members_of([revised for revised, _ in spells], lane) for lane in site.lanes]
     tables: list[Table] = [np.full((len(rounds), len(each)), np.nan, np.float32) for each in sensors]
     for revised, numbers in spells:
         read = revised.readings(np.arange(revised.sensors))
-        own = [members_of([revised], lane) for lane in site.lanes]
+        own = [
+            members_of([] if _is_unlike(revised, site, index) else [revised], lane)
+            for index, lane in enumerate(site.lanes)
+        ]
         columns = [np.searchsorted(every, each) for every, each in zip(sensors, own, strict=True)]
         scales = [
             revised.resolutions(each) / channel.resolution
@@ -198,7 +239,10 @@ def members_of(sites: Iterable[Site], lane: int) -> NDArray[np.int64]:
 
 
 class _Tuner:
-    """One channel. `sound` says which rows of `steps` are known to be so."""
+    """One channel. `sound` says which rows of `steps` are known to be so.
+
+    `sizes` are its numbers of sensors, under each revision for which the suggestions would hold.
+    """
 
     def __init__(
         self,
@@ -207,10 +251,12 @@ class _Tuner:
         sensors: NDArray[np.int64],
         steps: Table,
         sound: NDArray[np.bool_] | None,
+        sizes: set[int],
     ) -> None:
         self._site, self._index, self._channel, self._sensors = site, index, site.channels[index], sensors
         counts = np.count_nonzero(~np.isnan(steps), axis=1)
         self.days = days_read(site, sensors, (counts if sound is None else counts[sound]) > 0)
+        self.played_days = days_read(site, sensors, counts > 0)
         self._most = int(counts.max(initial=0, where=True if sound is None else sound))
         # A round with no distance says nothing of any outlier.
         rows = slice(None) if (judged := counts >= min(self._most, 2)).all() else judged
@@ -218,7 +264,10 @@ class _Tuner:
         glance = min(GLANCE_ROUNDS, len(self._steps), max(GLANCE_READINGS // site.sensors, 1))
         places = {*np.linspace(0, len(self._steps) - 1, glance, dtype=int), counts[rows].argmax()}
         self._glance = self._steps[sorted(places)]
-        self._k = max(each for each in KS if each <= usual_k(self._most))
+        ks = [k for k in KS if k <= usual_k(self._most) and not any(k < size <= 2 * k for size in sizes)]
+        self._k, self.paired = max(ks, default=1), not ks or max(sizes) < LEAST_PEERS
+        too_short = self._sound is not None and np.count_nonzero(self._sound) < site.alarms.on_rounds
+        self.has_distances = not (self._most < 2 or self.paired or too_short)
 
     @cached_property
     def _distance(self) -> Table:
@@ -246,7 +295,7 @@ class _Tuner:
         return table if self._sound is None or self._sound.all() else table[self._sound]
 
     def suggestion(self, delay: int) -> _Suggestion | None:
-        if self._most < 2 or len(self._sensors) < LEAST_PEERS:
+        if not self.has_distances:
             return None
         distance, resolution = self._distance, self._channel.resolution
         height, least = heights(distance, delay), max(self._grain, self._heat_error)

@@ -202,3 +202,12 @@ def test_three_records_whose_jitter_suits_another_interval_get_their_own_or_a_qu
         bench.read(together([0, 255, 511]))
         with symptom():
             assert bench.site.interval_s == 300
+
+
+@pytest.mark.parametrize("count", [3, 4, 5])
+@pytest.mark.parametrize("interval_s", [40, 45, 100])
+def test_a_few_steady_records_between_the_rounds_keep_their_own_times(tmp_path, count, interval_s):
+    seconds = range(0, count * interval_s, interval_s)
+    assert Bench(tmp_path).advised(together(seconds)) == {
+        (name, START + timedelta(seconds=second)): 1 for second in seconds for name in NAMES
+    }

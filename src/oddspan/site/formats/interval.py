@@ -124,6 +124,8 @@ def infer_interval(series: Sequence[SensorTimes], round_us: int) -> int:
     # A few records that the rounds could keep up with may only have missed some.
     is_tiny = gaps.most < PACE_GAPS and len(_all_times(series)) <= PACE_GAPS
     is_unproved = is_tiny and interval_us <= limits.MAX_ROUND_SECONDS * SECOND_US
+    if round_us and gaps.most > 1 and not np.ptp(gaps.sizes):  # Without jitter, they miss whole rounds.
+        is_unproved &= gaps.are_multiples(round_us)
     if round_us and (is_unproved or interval_us <= (1 + ODD_SHARE) * round_us):
         interval_us = round_us
     fast_us, slow_us = (

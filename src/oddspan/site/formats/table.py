@@ -59,7 +59,9 @@ class Table(Sheet):
         self._head += takewhile(self._holds_units, lines[len(self._head) :][:TITLE_ROWS])
         self.first_row, self.numerals = len(self._head) + 2 - height, Numerals(self.separator)
         head = [(number, split_row([line], self.separator)[0]) for number, line in enumerate(self._head, 1)]
-        self._under = head[self.header_row + height - 1 :]
+        self.titles = [row for _, row in head[: self.header_row - 1]]
+        self.under = head[self.header_row + height - 1 :]
+        """The rows of units, each after its number."""
         for number, row in head:
             if self.is_record(row) and any(map(is_number, row)):
                 cure = "put it below the header with its first cell filled, or delete it"
@@ -81,7 +83,7 @@ class Table(Sheet):
 
     def labels(self, column: str) -> list[tuple[int, str]]:
         """Its cells in the rows of units, each after its row."""
-        cells = ((number, dict(zip(self.headings, row, strict=False))) for number, row in self._under)
+        cells = ((number, dict(zip(self.headings, row, strict=False))) for number, row in self.under)
         return [(number, row.get(column, "").strip()) for number, row in cells]
 
     def doubt_unit(self, column: str, row: int, label: str, cure: str) -> None:
