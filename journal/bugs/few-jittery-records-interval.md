@@ -21,13 +21,15 @@ the gaps show, and at least a quarter of an interval that does not divide an hou
 | 10%, 40 records | 0 | 0 | 0 |
 
 Up to four records that are at most 120 s apart still keep `round_seconds`, as they may have missed some. The table does not count those as wrong.
+But three or four with exactly equal gaps have no jitter, so they keep their own interval unless it is near a whole number of rounds.
 
 **Cost.** Some short, uneven files that were read rightly now need `interval_seconds`.
 
 **Still open.** Two records, or a few whose gaps happen to agree, are the same file as a steadier logger of another interval writes.
 Only a question about every short file would find those, and that would refuse clean ones.
 
-**Test.** `test_a_few_records_with_jitter_get_their_loggers_interval_or_a_question`, and as a known issue
+**Test.** `test_a_few_records_with_jitter_get_their_loggers_interval_or_a_question`,
+`test_a_few_steady_records_between_the_rounds_keep_their_own_times`, and as a known issue
 `test_three_records_whose_jitter_suits_another_interval_get_their_own_or_a_question`.
 
 **Attempts that failed.** Giving up to four records their own interval where that is no multiple of the round. It mended clean records of
