@@ -8,4 +8,4 @@
 
 **Fix.** It also has a checksum of the channel's baselines. Once that differs, the limit is replaced, provided that the readings suffice for a new one.
 
-**Test.** `test_its_limits_do_not_outlast_baselines_of_the_same_kind`.
+**Test.** `test_tuned_limits_do_not_outlast_baselines_of_the_same_kind`.

@@ -125,8 +125,9 @@ def test_a_gauge_that_was_replaced_since_its_period_opened_does_not_get_the_old_
     hangers = learning(folder, "all = true", opened=10)
     latest = shutil.copytree(folder, tmp_path / "latest")
     edit_site(latest, latest, sensors=with_cells("zero", S7=4000))
-    (revision := folder / f"revisions/{at}").mkdir(exist_ok=True)
-    (revision / "sensors.csv").write_text((latest / "sensors.csv").read_text())
+    (folder / f"revisions/{at}").mkdir(exist_ok=True)
+    for revision in (each for each in (folder / "revisions").iterdir() if int(each.name) >= at):
+        shutil.copy(latest / "sensors.csv", revision)
     backtest(load_site(folder), out, CLOSED + 10, lambda _: None)
     assert fitted(latest, out).zero[7:9] == pytest.approx(
         [4000 if kept else hangers.zero[7], hangers.zero[8]], abs=1

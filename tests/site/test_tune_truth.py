@@ -231,7 +231,7 @@ def test_a_gap_is_no_part_of_the_sound_period(tmp_path, capsys):
         assert ("Suggested: k" in said) == suggests and "needed with on_rounds" not in said
 
 
-def test_its_limits_do_not_outlast_baselines_of_the_same_kind(tmp_path, tuned):
+def test_tuned_limits_do_not_outlast_baselines_of_the_same_kind(tmp_path, tuned):
     write(tmp_path, noise(DAY) + 600)
     write_roster(tmp_path, H3=1)
     tuned()
