@@ -18,8 +18,8 @@ On damage that swings between two values it hid readings of 150 times the size t
 A listing keeps the state that it leaves. A late, fuller or overruled one has those after it read again, until the state is as it was. The tracks say where each spell was due.
 Pages change no state. They only mark a listing as shown, so that a rise which has merely moved does not page twice.
 
-A trail forgets what precedes its sensor's track, and the middle of an unbroken row that reads alike. Beyond 24 times `on_rounds` listings it forgets those furthest from the last one to come.
-The listing after such a cut keeps its state, so there the order of arrival can still matter.
+A trail forgets what precedes its sensor's track, and the middle of an unbroken row that reads alike. Beyond 24 times `on_rounds` listings it forgets those that add least, far from the last one to come.
+There the order of arrival can still matter. Freezing the state after every such cut hid growth in 1 of 2,000 seeds, so that is done only if the listing counted.
 
 ## Cost
 

@@ -298,7 +298,7 @@ def test_behind_a_late_logger_only_enough_certain_listings_raise_an_alarm(tmp_pa
     assert bool(panel.alarms) == alarmed
 
 
-@pytest.mark.parametrize("seed", [40694, 41150, 41597, 41869, 50905, 90626, 100207])
+@pytest.mark.parametrize("seed", [40694, 41150, 41597, 41869, 50905, 90626, 100207, 420973])
 def test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 

@@ -125,6 +125,11 @@ class Stride(Struct, array_like=True):
         return min(self.distance, distance + abs(self.value - value))
 
     @property
+    def counts(self) -> bool:
+        """Those after it would read otherwise without it."""
+        return bool(self.score or self.is_start or self.is_shown or self.rises)
+
+    @property
     def state(self) -> object:
         return self.size, self.baseline, self.score, self.footing
 
@@ -230,17 +235,21 @@ class Course(Struct, array_like=True):
             far = (
                 range(reach, at - reach) if 2 * at > len(trail) else range(len(trail) - reach, at + reach, -1)
             )
-            del trail[index := min(far, key=lambda each: trail[each].is_start or trail[each].rises)]
-            trail[index].is_fixed = True
+            gone = trail.pop(index := min(far, key=lambda each: self._worth(each, on_rounds)))
+            trail[index].is_fixed |= gone.counts
 
     @property
     def _least(self) -> int:
         return LEAST_GROWTH * self.terms.threshold
 
+    def _worth(self, index: int, on_rounds: int) -> tuple[bool, bool]:
+        values = [each.value for each in self.trail[index - on_rounds : index + 2]]
+        return self.trail[index].counts, max(values) - min(values) >= self._least
+
     def _is_even(self, row: list[Stride]) -> bool:
         """Whether its last but one adds nothing, whatever may come before the row."""
         first, *_, own, last = row
-        if own.score or own.is_start or own.is_shown or own.rises or own.after:
+        if own.counts or own.after:
             return False
         if last.instant - first.instant != sum(each.skipped + 1 for each in row[1:]):
             return False
