@@ -14,3 +14,6 @@ passed over now has more, the operator is asked whether to play on from there, o
 again, in new rounds.
 
 **Test.** `test_readings_that_a_download_fills_in_are_passed_over_only_on_the_operator_s_word`.
+
+**Still open.** A host without those numbers, as after the loss of its folder, asks nothing. To close that, the log must hold them, which
+has not been built. `test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder` is marked as a known issue.

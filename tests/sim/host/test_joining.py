@@ -443,3 +443,12 @@ def test_the_last_file_with_later_times_and_other_values_is_not_played_again(tmp
     question = rig.place(site)
     with symptom():
         assert question
+
+
+@known_issue("only the hosts keep how many readings each record had")
+def test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder(tmp_path):
+    rig = after(tmp_path, file(range(9), value=lacking(5)))
+    rig.tallies = FileTallies(tmp_path)
+    question = rig.place(file(range(3, 20))(tmp_path / "second")[0])
+    with symptom():
+        assert question
