@@ -8,6 +8,7 @@ import pytest
 from harness.feeds import append, readings, wired_site
 from harness.known import known_issue, symptom
 from oddspan.log.decision import ranges
+from oddspan.site.load import load_site
 
 BERLIN = '[readings]\ntime_zone = "Europe/Berlin"'
 AUTUMN_S = datetime(2027, 10, 30, 23, tzinfo=UTC).timestamp()
@@ -227,6 +228,17 @@ def test_a_toa5_logger_keeps_its_hour_of_autumn_through_a_change_of_the_roster(b
     append(path, f"{local(logger, 15, long=False)[:19]}{',777' * 8}\n")
     bench.run(100)
     assert records_of(bench, logger, 777) == [15]
+
+
+def test_a_repeat_keeps_its_hour_of_autumn_though_the_roster_s_rows_have_moved(begin, path, tmp_path):
+    bench, logger = begin(path.parent, at=24, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    append(path, LONG + "".join(local(logger, n, long=True) for n in range(9)))
+    bench.run()
+    table = wired_site(tmp_path / "revised", 8, 600, BERLIN).folder / "sensors.csv"
+    table.write_text(table.read_text().replace("H1,strain,1,0,0\n", ""))
+    bench.revise(load_site(table.parent, live=True))
+    append(path.with_name("again.csv"), LONG + local(logger, 8, long=True))
+    assert bench.run(100) == []
 
 
 def test_two_unknown_sensors_of_one_topic_do_not_decide_each_other_s_hour(begin, path, tmp_path):

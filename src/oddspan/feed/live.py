@@ -352,8 +352,9 @@ class LiveSource(CsvSource):
                     return [refused, *self._read(_without(lines, row, left), row, task)]
             if task.habits is None and stamps.local and _nears_autumn(second_us, zone_of(self.label, stated)):
                 raise NeedsHabits
+            numbers = np.append(self._layout.numbers, -1)  # A sensor's row may differ in the next revision.
             times, trail = habits.trail.continued(
-                batches,
+                [each._replace(sensors=numbers[each.sensors.clip(-1)]) for each in batches],
                 (first_us, second_us),
                 task.now_us,
                 AHEAD_US,
