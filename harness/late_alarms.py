@@ -189,7 +189,8 @@ class LateAlarms:
             dues = [due for _, due in spells(said, self.delays.on_rounds, self.delays.off_rounds)]
             for ticks, _ in spells(said, 1, self.delays.off_rounds):
                 # After a reset, listings that are not yet due have no alarm to raise again.
-                own = [each for each in rises if each[0] in ticks][bool(self._resets(sensor)) :]
+                since = min({*dues} & {*ticks}, default=TICKS) if self._resets(sensor) else 0
+                own = [each for each in rises if each[0] in ticks and each[0] >= since]
                 for tick, event in (each for each in own if each[0] not in dues):
                     worse, shown = event.rise.reading, self.watch.rises("outlier", sensor)
                     is_told = any(_is_as_bad(each.rise.reading, worse) for _, each in shown)
