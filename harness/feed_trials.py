@@ -69,6 +69,7 @@ class Trial:
             x for x in self._unlisted if not any(x in y.sensors and "toa5" in repr(y) for y in self.loggers)
         ]
         self._zeros |= dict.fromkeys(self._channels, 0)
+        self._zeros_since = {0: dict(self._zeros)}
         self._listed = self._zeros.keys() - self._unlisted
         self.truth, self._unfit = {}, 0
         """By sensor and raw value in steps, the record's time."""
@@ -79,6 +80,7 @@ class Trial:
         return _site(self._folder / f"site-{self._sites}", zeros, self._round_s, self._low, self._channels)
 
     def _revise(self):
+        self._zeros_since[self.bench.now_s] = dict(self._zeros)
         self.bench.revise(self._next_site(), dated=self._dated)
 
     def _values(self, logger, record):
@@ -245,7 +247,11 @@ class Trial:
                 assert self._taker(name, named.revision) is named, f"{name}'s {raw} is in a wrong channel"
                 assert zero == named.zeros([sensor])[0], f"{name}'s {raw} is not under its verdict's zero"
                 site = self._taker(name, revisions.get(verdict.time_ms, verdict.revision))
-                assert zero == site.zeros([sensor])[0], f"{name}'s {raw} is under another round's zero"
+                zeros = [site.zeros([sensor])[0]]
+                if bench.losses:  # A restore may have lost the revision of its time.
+                    since_s = max(each for each in self._zeros_since if each < verdict.time_ms / 1000)
+                    zeros.append(self._zeros_since[since_s][name])
+                assert zero in zeros, f"{name}'s {raw} is under another round's zero"
                 assert zeros_used.setdefault((name, raw), zero) == zero or bench.losses
                 found.add((name, raw))
             blank = (sites[-1].names[n] for each in verdict.no_reading for n in range(*each))
