@@ -1,13 +1,13 @@
 # Dead zones, wrong surveys, dead relays and long summaries (open)
 
-**Found by** the mesh's tests. [Spares and proven ways](stranded-cargo-open.md) were tried, and ended none of these.
+**Found by** the mesh's tests. [Spares and proven ways](stranded-cargo.md) were tried, and ended none of these.
 
 | fault | cause | tried |
 |---|---|---|
 | A moving dead zone | It takes three to five relays of the trunk in a row, and a detour skips one. The report then goes by rank, which leads into the zone. Each step back costs a sweep, and what a round has learned is stale in the next | Spares saved three tenths of the loss. Using them sooner saved four tenths, and doubled a wrong survey's. Weights for steps back, and leaving out the trail, did no better. A search after the fallback would need every sensor to listen more, and was not built |
 | A wrong survey | About 120 values reach their aggregator after its report has left, or leave its cluster. They go a dozen hops by name, where each lost try costs a sweep. The trunk's mends were still unconfirmed six rounds later | Eight settings of the spares lost 4,300 to 8,200 readings in place of 3,346. Proven ways alone lost 2,624. Not tried: handing what is left to the trunk, which is awake until the last call |
 | A relay that dies in a round's first seconds | It has confirmed its children's values, so they have dropped them | Nothing. The children would have to keep their values, and listen in each round for a request that can go round the dead relay |
-| Dead hubs | Not traced beyond the test's mark | Only the spares, with which the test still failed |
+| Dead hubs | Their children's values go a dozen hops by name. Each try at a dead hub or over a rough link costs a sweep, and the sweeps run out | Only the spares, with which the test still failed |
 | A summary longer than a relay's memory | With 6,000 sensors, 40 channels and a query that lists nearly all, each of three rounds covered 4,031. One relay was seen to refuse a fragment for want of room. With one channel, 3,000 lost nothing | It is reproduced, and no fix was tried. A relay would have to pass a report on in parts |
 
 **Tests.** `test_a_dead_zone_that_moves_costs_only_the_sensors_in_it`, `test_a_wrong_survey_costs_no_round_after_the_census_one_sensor_in_a_hundred`,

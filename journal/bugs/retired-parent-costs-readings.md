@@ -7,6 +7,7 @@
 **How it shows.** About ten sensors at the far end of 75 hops are missing in many of the next rounds.
 
 **Cause.** The retired sensor is the parent of seven, which are also each other's backups. They are left with three sweeps of the fallback for all those hops.
+They share their first ways, and collide there in sweep after sweep. The trunk above waits for the retired sensor until the fallback is over, so what it has taken stays at the next break.
 That test passes as its revision comes before the schedule with that parent is announced. Any change that quickens the downlink can make it fail.
 
 **What failed.** Giving those children new ways in the backups, as for the orphans of a dead relay. The losses went on.

@@ -5,9 +5,10 @@
 **How it showed.** After 24 revisions that each moved some zeros by one step, 600 sensors drew 20% more over the next 45 rounds. On 6,000 it
 was 16%.
 
-**Cause.** Not traced.
+**Cause.** A label names each sensor whose version is not as its cluster lists it. That adds about 2% to the bytes. Only a new schedule renews those lists,
+so the gateway ends the shift after 30 rounds. Nearly all of the extra charge is for sending and announcing that schedule, and the bytes are then as before.
 
-**Fix.** Open.
+**Fix.** Open. An aggregator would have to get a new list within a shift, and its labels would have to say which list they mean.
 
 **Cost.** None.
 

@@ -1,10 +1,8 @@
 """Letters that have far to go."""
 
-from itertools import product
-
 import pytest
 
-from harness.known import cases, known_issue, symptom
+from harness.known import known_issue, symptom
 from harness.mesh.revisions import grid
 from harness.scenes import event
 from harness.sites import edit_site
@@ -51,15 +49,8 @@ def test_long_letters_reach_the_far_end_of_a_deep_mesh(tmp_path):
     assert play(load_site(tmp_path)).decisions[-1].unreached == []
 
 
-LAGGING = known_issue("the last letters lag after a storm")
-LAGGING_CASES = product([10], [0, 3, 5, 8, 11, 12, 13, 14, 15])
-
-
-@pytest.mark.parametrize(
-    ("limit", "seed"), [(30, 0), *cases(product([10], range(16)), LAGGING, *LAGGING_CASES)]
-)
-def test_the_post_regains_its_pace_after_a_storm(tmp_path, limit, seed):
-    """The higher limit guards against worse while the promised one fails."""
+@pytest.mark.parametrize("seed", range(16))
+def test_the_post_regains_its_pace_after_a_storm(tmp_path, seed):
     grid(tmp_path, [(n // 20 * 10, n % 20 * 10, 0) for n in range(1000)], 26, (250, 95, 0))
     edit_site(tmp_path, tmp_path, toml={"loss = 0.02": "loss = 0.05\nburst_slots = 200"})
     edit_site(
@@ -70,5 +61,4 @@ def test_the_post_regains_its_pace_after_a_storm(tmp_path, limit, seed):
     site = load_site(tmp_path)
     storm = [event(site, 4, 0, "link_loss", value=0.6), event(site, 10, 0, "link_loss", value=0.05)]
     last = play(site, events=storm, seed=seed).decisions[-1]
-    with symptom():
-        assert sum(stop - start for start, stop in last.unreached) < limit
+    assert sum(stop - start for start, stop in last.unreached) < 10

@@ -175,6 +175,10 @@ def test_a_letter_carries_any_zero_and_resolution_exactly(zero, resolution):
     assert Letter.decode(letter.encode()) == letter
 
 
+def test_a_letter_is_hardly_longer_than_its_zero():
+    assert len(Letter(Calibration(1, 0, 1 / 7, 0.1)).encode()) <= 8 + 5
+
+
 @given(st.dictionaries(st.integers(0, 300), st.sampled_from([2, 2, 7])), st.frozensets(st.integers(301, 400)))
 def test_a_report_keeps_its_contributors_versions(versions, withheld):
     marks = frozenset(version << values.SENSOR_BITS | sensor for sensor, version in versions.items())
@@ -183,12 +187,10 @@ def test_a_report_keeps_its_contributors_versions(versions, withheld):
     assert cargo.decode(cargo.encode(cargo.Cargo({}, {}, reports), 5, 2, 40), 5, 2, 40).reports == reports
 
 
-@known_issue("letters wait for the post's first turn, which can be three rounds away")
 def test_the_first_letter_leaves_in_the_revisions_round(tmp_path):
     with letters() as posted:
         _, _, decisions = revised(tmp_path, "new_zeros")
-    with symptom():
-        assert posted[0] == decisions[0].round
+    assert posted[0] == decisions[0].round
 
 
 def test_outdated_readings_beside_a_dead_sensor_cost_no_other_reading(tmp_path):

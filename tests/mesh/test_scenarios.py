@@ -214,10 +214,17 @@ def without_most_of_the_gateways_links(site, routes, rounds):
     return missing(played(site, *events, rounds=rounds))
 
 
-@BREAKING
 def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
+    assert without_most_of_the_gateways_links(site, routes, 40) == [0] * 40
+
+
+@known_issue("stranded values can run out of sweeps before they meet a link that works")
+def test_the_gateways_last_links_are_found_by_every_value(tmp_path):
+    site = random_site(tmp_path, "strip", SENSORS, rounds=60, degree=14, seed=4)
+    counts = without_most_of_the_gateways_links(site, routes_of(site), 20)
+    assert max(counts) <= SENSORS // 20
     with symptom():
-        assert without_most_of_the_gateways_links(site, routes, 40) == [0] * 40
+        assert not any(counts)
 
 
 def test_a_gateway_that_loses_most_of_its_links_soon_has_its_mesh_back_and_starts_no_trunk_on_them(

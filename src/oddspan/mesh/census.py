@@ -1,5 +1,8 @@
 """Measuring the links. In a census each sensor broadcasts 16 probes, one on each frequency, and counts its
-neighbours'. It takes the place of the downlink in four rounds: the first, and then once in 2,880.
+neighbours'. It takes four rounds: the first, and then once in 2,880.
+
+It has the time of the downlink, where each parcel may cost a probe. So a gateway sends none meanwhile,
+unless a sensor needs a letter.
 """
 
 import zlib
@@ -45,13 +48,19 @@ class Census:
             rows.pop(own >> 4, None)
             due = sorted([probes[row][probe] for row in rows.values()])
             yield from self._count(link, due[: bisect_left(due, own)], rows)
+            yield from link.run_tasks(own >> 4)
             yield from link.broadcast(own >> 4, b"", own & 15)
             yield from self._count(link, due[bisect_left(due, own) :], rows)
 
     def _count(self, link: Link, cells: list[int], rows: dict[int, int]) -> Steps[None]:
         """`rows` are the senders', by slot."""
-        if not cells:
-            return
+        while cells := cells[bisect_left(cells, link.now << 4) :]:
+            if free := cells[: bisect_left(cells, link.next_task() << 4)]:
+                yield from self._listen(link, free, rows)
+            else:
+                yield from link.run_tasks(link.next_task() + 1)
+
+    def _listen(self, link: Link, cells: list[int], rows: dict[int, int]) -> Steps[None]:
         for slot, sender, to, _ in (yield LISTEN_ALL, link.base, cells):
             row = rows[slot - link.base]
             self._heard[row] += sender == self._neighbours[row] and to == BROADCAST

@@ -2,8 +2,8 @@
 
 Every sensor listens in one cell of each round, at the time of its depth, and in a second if a revision has
 given it another rank. A *parcel* is a tree of updates, which names the way to each of them. A sensor takes
-its own update, and hands each branch to the next sensor. It tries in six rounds and then gives up: the
-gateway sends again whatever shows no effect.
+its own update, and hands each branch to the next sensor. What is stuck, it also offers in the next rounds'
+fallback. It tries in six rounds and then gives up: the gateway sends again whatever shows no effect.
 
 The downlink is a task, so it goes on beside a pass that runs late, and neither is given up for the other.
 """
@@ -213,6 +213,18 @@ class Forwarder:
             self.cells = [
                 own for own in self.cells if not any(0 <= cell - own <= PARCEL_SLOTS for cell in due)
             ]
+
+    def retry_in_fallback(self) -> None:
+        """Each parcel that is stuck gets one more try, in a drawn sweep. Its receiver listens there anyway.
+
+        Its one cell of the downlink may be taken in every round, by another sender or by another parcel.
+        """
+        link = self._link
+        for held, each in zip(self._held, self.outgoing, strict=True) if self.is_open else ():
+            if held.failures or held.came < link.round - 1:
+                cells = link.timetable.fallback_cells(held.to.rank, USUAL_SWEEPS)
+                sweep = draw(USUAL_SWEEPS, link.node, held.to.node, link.round)
+                each.slots = sorted({*each.slots, *cells[sweep : sweep + 1]})
 
     def give_up(self) -> None:
         """The gateway sends again whatever gets no receipt."""

@@ -14,7 +14,7 @@ from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule
 from oddspan.mesh.planner import fallback, schedule
 from oddspan.mesh.planner.estimates import Estimates
-from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.trunk import Traffic, is_rough
 from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.radio import Firmware
 from oddspan.mesh.routes import Flash, Route
@@ -67,6 +67,7 @@ class Kit:
             fallbacks = fallback.choose(graph, tries, Wear(graph).excess(), {})
         config.expected(nodes if config.revision else ())
         held: dict[int, Flash | GatewayFlash] = {gateway: ledger} if gateway in nodes else {}
+        rough = is_rough(tries)  # Two failures then do not show that a link is lost.
         for node in nodes - {gateway}:
             at, route = graph.positions[node], ledger.current.routes.get(node, Route())
             held[node] = Flash(
@@ -77,6 +78,7 @@ class Kit:
                 None,
                 config.calibration(node),
                 learner=Learner.after(None, config.learning(node)),
+                spares=() if rough else fallback.spares(graph, at),
             )
         return {node: msgspec.msgpack.encode(flash) for node, flash in held.items()}
 

@@ -248,3 +248,5 @@ class Flash(Struct, array_like=True):
     archive: Archive = Archive()
     is_lively: bool = False
     """Its gauge. Without that, one that sticks around a reboot would pass for a quiet one."""
+    spares: tuple[Neighbour, ...] = ()
+    """Beside a gateway: its other neighbours, each with its depth. They stay as installed."""

@@ -361,10 +361,12 @@ class Sensor:
         # One that scans must be free in time for the wake-ups. Any other stays for a late call.
         calm = self.standing.state is SensorState.ATTACHED
         stays = self._open_downlink() and calm and self._uncalled < _SILENT_GATEWAY_ROUNDS
+        stays &= not link.in_census
         cell = link.timetable.downlink_cell(min(held.depth, held.fallback.rank))
         early = link.timetable.downlink - link.timetable.train_slots
         free = link.timetable.last_call if stays else cell if calm else early
         call = yield from relay.serve_calls(lead, 0 if forsaken else free - 2)
+        self._sweeper.note_caller(relay.caller if call and not call.rest else None)
         self._heed(call.notice if call else None)
         if call and call.summons:
             self._recorder.summon(call.summons, link.node)
@@ -389,6 +391,8 @@ class Sensor:
         messages, sweeps = [], self.held.route.sweeps * listens
         if sweeps and planned and not planned[0].rank and not carrier.cargo:
             sweeps = yield from self._sweeper.hear_lack(planned[0].node, sweeps)
+        if not carrier.cargo:  # Readings go first.
+            self._forwarder.retry_in_fallback()
         if not carrier.cargo and not (
             messages := (yield from link.receive(self._sweeper.cells(rank, sweeps)))
         ):
@@ -397,12 +401,17 @@ class Sensor:
         ways = [way for way in ways if way.node not in self._unheard] or ways
         if carrier.cargo.reports and (role := self.held.route.role):
             self._sweeper.shun(role.parent)
+        # With another rank than its depth, its neighbours have others too, which it does not know.
+        installed = self.held.spares if rank == self.held.depth else ()
+        spares = [each for each in installed if each.node not in self._unheard]
         if messages:
-            self._sweeper.note(messages, rank, ways)
+            self._sweeper.note(messages, rank, [*ways, *spares])
             if self._unpack(messages):
                 return False
         return (
-            yield from self._sweeper.run(rank, sweeps, ways, carrier.cargo, carrier.hand_over, self._unpack)
+            yield from self._sweeper.run(
+                rank, sweeps, ways, carrier.cargo, carrier.hand_over, self._unpack, spares
+            )
         )
 
     def _unpack(self, messages: list[Message]) -> bool:
@@ -437,6 +446,7 @@ class Sensor:
     def _upkeep(self) -> Steps[None]:
         """The end of the round: the downlink or the census, and beacons."""
         link, state = self.link, self.standing.state
+        self._open_downlink()
         if link.in_census and state is not SensorState.LOST:
             report_round = last_census(link.round, link.census) + CENSUS_ROUNDS + self.held.links.turn
             if not self._census or report_round != self._report_round:
@@ -444,8 +454,6 @@ class Sensor:
             yield from link.run_tasks(link.end)
             yield from self._census.take_part(link)
             self._unheard = self._census.unheard() if self.held.route.schedule[1] < 0 else self._unheard
-        else:
-            self._open_downlink()
         if self._waking >= link.round:
             yield from beacons.wake_up(link, self.held.fallback.rank, self._waking_error)
         if state is SensorState.LOST and beacons.has_drifted(link):
@@ -476,7 +484,7 @@ class Sensor:
 
     def _open_downlink(self) -> bool:
         """Returns whether it takes part in this round's."""
-        if self.standing.state is not SensorState.LOST and not self.link.in_census:
+        if self.standing.state is not SensorState.LOST:
             self._forwarder.open(self.held.fallback.rank)
         return self._forwarder.is_open
 
@@ -531,7 +539,9 @@ class Sensor:
         self.standing.note(Outcome.BEACON)
         self._child.silent_rounds = self._uncalled = 0
         self._roll_call.wake()
-        if not (beacon.hail and self._carrier.may_have_carried(beacon.sender.node)):
+        has_failed, helper = self._sweeper.has_failed, self._helper
+        is_worse = helper and has_failed(beacon.sender) and not has_failed(helper)
+        if not (beacon.hail and (is_worse or self._carrier.may_have_carried(beacon.sender.node))):
             self._helper = beacon.sender if beacon.hail else None
         if beacon.spread and fallback.wakes:
             self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error

@@ -4,10 +4,12 @@ from unittest.mock import Mock, patch
 
 import numpy as np
 
+from harness.scenes import played
 from harness.sites import write_site
 from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.fallback import Sweeper
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
+from oddspan.mesh.mac.beacons import Beacon
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.trunk import Traffic
@@ -29,8 +31,8 @@ class Sender:
         self.link, self.ways = Link(1, chain(folder).timetable), list(ways)
         self.sweeper = Sweeper(self.link)
 
-    def first_try(self, dead=None, slot=0):
-        link, cargo, tried = self.link, Cargo({1: 0}, {}, []), []
+    def first_try(self, dead=None, slot=0, report=False):
+        link, cargo, tried = self.link, Cargo({1: 0}, {}, [("label", "question")] * report), []
 
         def hand_over(node, slot, tries):
             yield
@@ -41,7 +43,7 @@ class Sender:
             return not cargo
 
         link.enter(link.base + link.timetable.round_slots + slot)
-        list(self.sweeper.run(64, 0, self.ways, cargo, hand_over, Mock()))
+        list(self.sweeper.run(64, 0, self.ways, cargo, hand_over, Mock(), [BEHIND] * report))
         assert not cargo
         return tried[0]
 
@@ -88,6 +90,15 @@ def test_a_load_that_returns_in_a_circle_of_three_takes_another_way(tmp_path):
     assert tried == [BEHIND.node, 4]
 
 
+def test_a_way_that_has_brought_a_call_back_is_tried_first_until_it_brings_none(tmp_path):
+    sender = Sender(tmp_path, AHEAD, BEHIND)
+    sender.first_try(dead=AHEAD, report=True)
+    sender.sweeper.note_caller(BEHIND.node)
+    assert sender.first_try(report=True) == BEHIND
+    sender.sweeper.note_caller(None)
+    assert sender.first_try(report=True) == AHEAD
+
+
 def test_a_gateway_is_tried_first_however_long_it_has_been_silent(tmp_path):
     sender = Sender(tmp_path, GATEWAY, BEHIND)
     assert {sender.first_try(dead=GATEWAY) for _ in range(20)} == {GATEWAY}
@@ -100,3 +111,23 @@ def test_a_shift_ends_early_though_some_rounds_lose_all_the_strained_sensors(tmp
         missing = {} if number % 10 else {1: number, 2: number}
         shifts.work(number, missing, 2 - len(missing), Traffic(), Mock())
     assert shifts.ledger.coming
+
+
+def test_a_shift_ends_early_though_some_rounds_lose_a_strained_minority(tmp_path):
+    site = write_site(tmp_path, np.zeros((1, 20)), [(20, node) for node in range(20)])
+    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+    shifts = Shifts(graph, GatewayFlash(Schedule.none(20), {}, measured=True))
+    shifts.ledger.current.graph = graph.fingerprint()
+    for number in range(40):
+        missing = {} if number % 10 else {1: number, 2: number}
+        shifts.work(number, missing, 2 - len(missing), Traffic(), Mock())
+    assert shifts.ledger.coming
+
+
+def test_a_hail_over_a_link_that_takes_no_cargo_does_not_replace_a_helper_that_does(tmp_path, firmware):
+    played(write_site(tmp_path, np.zeros((1, 3)), [(3, 0), (0, 1), (1, 2)]))
+    sensor = firmware[1]
+    with patch.object(Sweeper, "has_failed", lambda _, way: way == BEHIND):
+        for sender in BEHIND, AHEAD, BEHIND:
+            list(sensor._wake(Beacon(sender, spread=False, hail=True, error=0)))
+    assert sensor._helper == AHEAD

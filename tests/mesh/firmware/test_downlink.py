@@ -1,14 +1,14 @@
 """Parcels on their way down."""
 
+from itertools import permutations
 from unittest.mock import patch
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.mesh.revisions import grid
 from harness.mesh.trunks import no_new_schedule
 from harness.scenes import event, played, routes_of
-from oddspan.mesh.downlink import Forwarder, Heading, Parcel
+from oddspan.mesh.downlink import Forwarder, Heading, Parcel, cell_of
 from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.sensor import Sensor
 from oddspan.site.load import load_site
@@ -21,10 +21,9 @@ def deck(folder, rounds):
     return load_site(folder)
 
 
-@known_issue("they collide in their receiver's one cell, round after round")
-@pytest.mark.parametrize("seed", range(3))
-def test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through(tmp_path, firmware, seed):
-    receivers, taken, take = range(17 + seed, SENSORS, 4 * WIDTH), set(), Forwarder.take
+def handed_on(site, firmware, hops, *events, seed=0):
+    """Those of the hops that a parcel crosses, if each sender gets one in round 6."""
+    taken, take = set(), Forwarder.take
 
     def noting(forwarder, message):
         if (left := take(forwarder, message)) is None:
@@ -32,8 +31,8 @@ def test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through(tmp
         return left
 
     def opening(sensor, cargo, use=Sensor._use_cells):
-        for node in receivers if sensor.link.round == 6 else ():
-            if WIDTH <= node - sensor.link.node < WIDTH + 3:
+        for sender, node in hops if sensor.link.round == 6 else ():
+            if sender == sensor.link.node:
                 parcel = Parcel(Neighbour(node, firmware[node].held.depth), b"", [])
                 sensor._forwarder.add(Heading((0, -1), 0), [parcel])
         return use(sensor, cargo)
@@ -43,9 +42,31 @@ def test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through(tmp
         patch.object(Forwarder, "take", noting),
         patch.object(Sensor, "_use_cells", opening),
     ):
-        played(deck(tmp_path, 12), seed=seed)
-    with symptom():
-        assert sum(node in receivers for _, node in taken) >= 0.9 * 3 * len(receivers)
+        played(site, *events, seed=seed)
+    return taken & {*hops}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through(tmp_path, firmware, seed):
+    hops = [(node - WIDTH - each, node) for node in range(17 + seed, SENSORS, 4 * WIDTH) for each in range(3)]
+    assert len(handed_on(deck(tmp_path, 12), firmware, hops, seed=seed)) >= 0.9 * len(hops)
+
+
+def test_a_parcel_for_a_dead_link_does_not_keep_one_in_the_next_slot_from_being_sent(tmp_path, firmware):
+    played(site := deck(tmp_path, 12), rounds=1)
+
+    def cell(node):
+        return cell_of(firmware[node].link.timetable, Neighbour(node, firmware[node].held.depth))
+
+    sender, dead, sound = next(
+        (node, a, b)
+        for node, place in sorted(routes_of(site).items())
+        if not place.children
+        for a, b in permutations(range(node + WIDTH - 1, node + WIDTH + 2), 2)
+        if 0 < node % WIDTH < WIDTH - 1 and cell(b) == cell(a) + 1
+    )
+    cut = event(site, 6, 0, "link_loss", sender, dead, 1)
+    assert handed_on(site, firmware, [(sender, dead), (sender, sound)], cut) == {(sender, sound)}
 
 
 def leaf(site, place):

@@ -1,16 +1,20 @@
 """Snapshots and histories on the real firmware. `Scene` holds every verdict and value against the truth."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 
 from harness.fetching import Scene, reasons
-from harness.known import known_issue, symptom
+from harness.known import cases, known_issue, symptom
 from harness.mesh.trunks import no_new_schedule
 from harness.scenes import event, power, routes_of, subtree, unreached, wrong_survey
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.alarms.fetches import BUDGETS
 from oddspan.log.fetches import HISTORY
 from oddspan.log.values import values_of
+from oddspan.mesh.collect import relay
+from oddspan.mesh.collect.relay import Relay
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
 from oddspan.site.settings import Bridge
@@ -86,10 +90,21 @@ def test_a_branch_that_does_not_hear_its_parent_answers_a_snapshot_while_the_sum
     assert scene.snapshots()[0].values == 300
 
 
-@known_issue("replies wait for rounds at a relay whose follow-up a call cuts short, and some are lost")
-def test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes(tmp_path):
+def test_long_notes_do_not_wait_for_ever_at_a_relay_that_calls_keep_busy(tmp_path):
+    """A call that comes first leaves no time for a follow-up. Here every note counts as long."""
+    site = site_of(tmp_path, calm(300, 32))
+    with patch.object(Relay, "_follow_up", lambda *_: iter(())), patch.object(relay, "_RIDING_BYTES", 0):
+        scene = Scene(site).play({7: snapshot_of(6)})
+    assert scene.snapshots()[0].values == 300
+
+
+LATE_ORDERS = known_issue("some replies are lost, and orders lose a round at each link that fails")
+
+
+@pytest.mark.parametrize("seed", cases(range(2), LATE_ORDERS, 1))
+def test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes(tmp_path, seed):
     site = site_of(tmp_path, calm(1200, 32))
-    scene = Scene(site).play({11: snapshot_of(10)}, *wrong_survey(site))
+    scene = Scene(site).play({11: snapshot_of(10)}, *wrong_survey(site), seed=seed)
     away = {site.names[node] for each in scene.decisions[10:] for node in unreached(each)}
     with symptom():
         assert not reasons(scene.snapshots()[0]).keys() - away

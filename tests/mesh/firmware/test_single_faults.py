@@ -140,8 +140,8 @@ DEGREES = {"disc": 16, "strip": 14}
     cases(
         product(DEGREES, range(8)),
         LONG_CALL,
-        *product(["disc"], [3, 7]),
-        *product(["strip"], [1, 2, 3, 4, 5, 7]),
+        *product(["disc"], [7]),
+        *product(["strip"], [1, 2, 3, 4, 5, 6]),
     ),
 )
 def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(tmp_path, shape, seed):

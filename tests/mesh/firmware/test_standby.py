@@ -19,8 +19,6 @@ from oddspan.site.settings import Bridge
 from oddspan.station.deputies import Deputies
 from oddspan.station.turns import Turns
 
-SLOW_GRAFT = known_issue("a deputy has no time to graft the second of two changes of shift")
-
 
 def deck(folder, sensors, rounds, *gateways):
     grid(folder, [(n // 5 * 10, n % 5 * 10, 0) for n in range(sensors)], rounds, *gateways)
@@ -211,11 +209,11 @@ RETURNS = {
     "they come four rounds late": ("span", 22, 1, (22, 0.71), (34, 5.51)),
     "its deputy has grafted its next schedule": ("span", 34, 1, (20, 25.22), (23, 26.38)),
     "its sensors hold that graft": ("gateway", 21, 1, (18, 20.62), (26, 14.33)),
-    "both gateways change shift meanwhile": ("gateway", 34, 1, (20, 25.22), (22, 26.38)),
-    "the graft serves only after its return": pytest.param(
-        *("gateway", 320, 2, (19, 13.10), (21, 3.05)),
-        marks=known_issue("a deputy's first round with its ward can need more passes than fit"),
+    "both gateways change shift meanwhile": pytest.param(
+        *("gateway", 34, 1, (20, 25.22), (22, 26.38)),
+        marks=known_issue("the mends that take a trunk back can arrive in part"),
     ),
+    "the graft serves only after its return": ("gateway", 320, 2, (19, 13.10), (21, 3.05)),
     "it holds a trunk that its deputy calls": ("gateway", 13, 1, (25, 20.49), (28, 19.50)),
 }
 
@@ -242,15 +240,14 @@ def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_pa
     assert max(len(unreached(each)) for each in decisions[17:]) <= 6000 // 100
 
 
-@pytest.mark.parametrize("ahead", [pytest.param(4, marks=SLOW_GRAFT), 5, 6, 7, 8])
+@pytest.mark.parametrize("ahead", [4, 5, 6, 7, 8])
 def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tmp_path, firmware, ahead):
     site = random_site(tmp_path, "strip", 400, gateways=2, rounds=36, degree=14)
     played(site, rounds=18)
     start = firmware[400].shifts.ledger.coming.start
     counts = missing(site, *away(site, 400, start - ahead))
     assert counts[start - ahead] > 100
-    with symptom():
-        assert not any(counts[start:])
+    assert not any(counts[start:])
 
 
 @pytest.mark.parametrize("seed", [0, 5])

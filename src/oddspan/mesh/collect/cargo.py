@@ -13,6 +13,7 @@ MOST_VALUES: Final = 900
 MOST_NOTE_BYTES: Final = 5500
 """A load is at most half of either. A sensor that holds more than that takes no more by the fallback."""
 _VALUE_BYTES: Final = 4
+NO_TRAIL: Final = frozenset[int]()
 
 
 class Topic(IntEnum):
@@ -44,7 +45,7 @@ Notes = dict[tuple[int, int], bytes]
 
 
 class Cargo:
-    __slots__ = ("call", "eager", "more", "notes", "reports", "seat", "values")
+    __slots__ = ("call", "eager", "more", "notes", "reports", "seat", "trail", "values")
 
     def __init__(self, held: Values, notes: Notes, reports: list[Report]) -> None:
         self.values, self.notes, self.reports = held, notes, reports
@@ -56,6 +57,8 @@ class Cargo:
         """In the same: its sender and all below it will listen for an early call."""
         self.seat = 0
         """In a message to a proxy: all of it has been sent in the seat that begins just before this slot."""
+        self.trail = NO_TRAIL
+        """In the fallback: the sensors at which it was stranded."""
 
     def __bool__(self) -> bool:
         return bool(self.values or self.notes or self.reports)
@@ -111,6 +114,7 @@ class Cargo:
         """A report that it already holds is left out, unless it keeps `copies`."""
         self.values.update(other.values)
         self.notes.update(other.notes)
+        self.trail |= other.trail
         for report in other.reports:
             if copies or all(report[:2] != held[:2] for held in self.reports):
                 self.reports.append(report)
@@ -167,6 +171,10 @@ def encode(cargo: Cargo, sender: int, kinds: int, number: int) -> bytes:
     out.flag(cargo.eager)
     out.number(cargo.call)
     out.number(cargo.seat)
+    if cargo.trail:
+        out.number(len(cargo.trail))
+        for node in sorted(cargo.trail):
+            out.signed(node - sender, 6)
     return out.to_bytes()
 
 
@@ -174,4 +182,6 @@ def decode(body: bytes, sender: int, kinds: int, number: int) -> Cargo:
     cargo = read_cargo(source := Reader(body), sender, kinds, number)
     cargo.more, cargo.eager, cargo.call = source.flag(), source.flag(), source.number()
     cargo.seat = source.number()
+    if source.bits_left() >= 8:
+        cargo.trail = frozenset(sender + source.signed(6) for _ in range(source.number()))
     return cargo

@@ -32,7 +32,7 @@ class Carrier:
         """`seat` is as in a cargo."""
         link, load = self._link, self.cargo.first_load()
         message = Cargo(load.values, load.notes, strayed(load.reports, link.node))
-        message.seat = seat
+        message.seat, message.trail = seat, self.cargo.trail
         outgoing = link.prepare(to, frames.CARGO, self._encode(message), [slot], tries)
         if taken := (yield from link.send(outgoing, for_time=True)):
             self.takers = tuple({*self.takers, to})

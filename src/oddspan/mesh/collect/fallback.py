@@ -7,9 +7,14 @@ ranks, so a sweep can carry cargo all the way, and only a step back costs a swee
 One cell in each of a few sweeps is enough for a stray value. A sensor that has had more is *busy*, and
 listens several times in every sweep. All ways meet at the gateway's neighbours, so the gateway tells those
 how much it still lacks.
+
+A neighbour of the gateway whose own link fails has few ways that lead on. Its cargo is then *stranded*, and
+goes to whichever of the gateway's other neighbours, its *spares*, listens next. It bears a *trail* of those
+at which it was stranded. A call comes back the way that a report got through, less its loops. That way is
+*proven*, and is tried first in later rounds.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from enum import IntEnum
 from itertools import chain
 from typing import Final
@@ -56,6 +61,10 @@ _TRIES: Final = 2
 """In one cell. The second is for a lost acknowledgement, and a third would jam other senders."""
 _MOST_FAILURES: Final = 10
 """In a row, and one more for each value. A report is never given up."""
+_PROVEN_ROUNDS: Final = 8
+_PROVEN_TRIES: Final = 2
+_STRANDED_DRAW: Final = 0.2
+"""As `_DRAWN_FAILURES`. It is small, so that one sweep has time for many spares."""
 _LACK: Final = frames.CONFIRMATION | 16
 
 
@@ -84,7 +93,17 @@ def _keys(cargo: Cargo) -> Iterator[object]:
 
 
 class Sweeper:
-    __slots__ = ("_busy", "_dead_ends", "_had", "_link", "_silent", "_warned", "deaf_rounds")
+    __slots__ = (
+        "_busy",
+        "_dead_ends",
+        "_had",
+        "_link",
+        "_proven",
+        "_silent",
+        "_takers",
+        "_warned",
+        "deaf_rounds",
+    )
 
     def __init__(self, link: Link) -> None:
         self._link = link
@@ -96,6 +115,10 @@ class Sweeper:
         """Its ways that have handed cargo back to it, and in which round."""
         self._silent: dict[int, tuple[int, int]] = {}
         """Its ways that have failed an early try since they were heard: in how many rounds, and the last."""
+        self._takers: dict[int, Neighbour] = {}
+        """The ways that have taken reports in its last run, if it has spares."""
+        self._proven: dict[Neighbour, int] = {}
+        """The last of those to have brought a call back, and in which round."""
         self.deaf_rounds = 0
         """In how many running it has listened to its gateway in vain."""
 
@@ -134,6 +157,7 @@ class Sweeper:
         cargo: Cargo,
         hand_over: Callable[[int, int, int], Steps[bool]],
         unpack: Callable[[list[Message]], bool],
+        spares: Sequence[Neighbour] = (),
     ) -> Steps[bool]:
         """Pass on the cargo and all that comes, unless `unpack` says to stop. Returns whether any was
         taken."""
@@ -142,21 +166,33 @@ class Sweeper:
             node: at for node, at in self._dead_ends.items() if link.round < at + _DEAD_END_ROUNDS
         }
         listening = max(USUAL_SWEEPS, sweeps)
-        self._silent = {way.node: self._silent[way.node] for way in ways if way.node in self._silent}
+        planned = {way.node for way in ways}
+        every = [*ways, *(each for each in spares if each.node not in planned)]
+        self._silent = {way.node: self._silent[way.node] for way in every if way.node in self._silent}
+        self._takers = {}
+        proven = [
+            way for way, at in self._proven.items() if link.round < at + _PROVEN_ROUNDS and way in every
+        ]
         busy_ways: set[Neighbour] = set()
         behind, circles = dict[object, Neighbour](), list[Neighbour]()
         """The ways to which it has stepped back, by a key of each load, and those whose loads came back."""
         while True:
-            chance = (
-                self._choose(rank, ways, failed, circles, busy_ways)
-                if cargo and (cargo.reports or len(failed) < _MOST_FAILURES + len(cargo.values))
-                else None
-            )
+            chance = None
+            if cargo and (cargo.reports or len(failed) < _MOST_FAILURES + len(cargo.values)):
+                ended = [*circles, *(way for way in every if way.node in cargo.trail)]
+                stranded = every != ways and self._is_stranded(every[0], failed)
+                if stranded:
+                    cargo.trail |= {link.node}
+                sure = [way for way in proven if self._still_leads_on(way, failed, ended)]
+                chance = self._choose(rank, sure, failed, ended, busy_ways) or self._choose(
+                    rank, every if stranded else ways, failed, ended, busy_ways, stranded
+                )
             slots, key = () if cargo.is_heavy() else self.cells(rank, sweeps), next(_keys(cargo), None)
+            may_prove = bool(cargo.reports and spares)
             if messages := (
                 yield from link.receive([each for each in slots if not chance or each < chance[0]])
             ):
-                self.note(messages, rank, ways)
+                self.note(messages, rank, every)
                 if unpack(messages):
                     return taken
                 circles += [behind.pop(each) for each in _keys(cargo) if each in behind]
@@ -170,6 +206,8 @@ class Sweeper:
                 if chance[1].rank >= rank:
                     behind[key] = chance[1]
                 failed, taken = [], True
+                if may_prove:
+                    self._takers[chance[1].node] = chance[1]
                 if link.round <= self._busy:  # It has passed on what made it busy.
                     busy_ways.add(chance[1])
                 self._silent.pop(chance[1].node, None)
@@ -182,6 +220,9 @@ class Sweeper:
                 failed.append(chance[1])
 
     def note(self, messages: list[Message], rank: int, ways: list[Neighbour]) -> None:
+        """A parcel shows neither a dead end, nor that more is to come."""
+        if not (messages := [each for each in messages if each.kind != frames.PARCEL]):
+            return
         link, senders = self._link, {each.sender for each in messages}
         self._had = link.round, len(messages) + self._had[1] * (self._had[0] == link.round)
         if self._had[1] >= _BUSY_MESSAGES or any(len(each.body) >= _BUSY_BYTES for each in messages):
@@ -192,14 +233,35 @@ class Sweeper:
         for node in senders:
             self._silent.pop(node, None)
 
+    def note_caller(self, node: int | None) -> None:
+        """The sender of this round's last call, if any has come."""
+        if node in self._takers:
+            self._proven = {self._takers[node]: self._link.round}
+        elif self._takers and node is None:
+            self._proven = {}
+        self._takers = {}
+
     def shun(self, node: int) -> None:
         """For this round, as it has just failed to take the cargo on the trunk."""
         self._dead_ends.setdefault(node, self._link.round + 1 - _DEAD_END_ROUNDS)
+
+    def has_failed(self, way: Neighbour) -> bool:
+        """In several rounds, since it last took cargo or brought any. Its link may work only one way."""
+        return self._silent.get(way.node, (0, -1))[0] >= _SILENT_ROUNDS
 
     def _seems_dead(self, way: Neighbour) -> bool:
         """Each try costs a sweep, so a few dead ways on one path would use up all."""
         rounds, last = self._silent.get(way.node, (0, -1))
         return rounds >= _SILENT_ROUNDS and self._link.round < last + _RETRY_ROUNDS
+
+    def _still_leads_on(self, way: Neighbour, failed: list[Neighbour], ended: list[Neighbour]) -> bool:
+        has_returned = way in ended or self._dead_ends.get(way.node) == self._link.round
+        return failed.count(way) < _PROVEN_TRIES and not has_returned
+
+    def _is_stranded(self, first: Neighbour, failed: list[Neighbour]) -> bool:
+        """One failure is enough where it has not heard the gateway either."""
+        forgiven = 0 if self.deaf_rounds else _GATEWAY_FAILURES
+        return not first.rank and (self._seems_dead(first) or failed.count(first) > forgiven)
 
     def _choose(
         self,
@@ -208,6 +270,7 @@ class Sweeper:
         failed: list[Neighbour],
         circles: list[Neighbour],
         busy: set[Neighbour],
+        stranded: bool = False,
     ) -> tuple[int, Neighbour] | None:
         """The way that loses the fewest sweeps, now and likely later."""
         chances, timetable, jammed = [], self._link.timetable, len(failed) >= _JAMMED_FAILURES
@@ -220,15 +283,19 @@ class Sweeper:
                 continue
             first = timetable.fallback_cells(way.rank, 1).start if way.rank else slot
             demerits = (
-                failures // (1 if way.rank else _GATEWAY_FAILURES)
+                failures // (1 if way.rank or stranded else _GATEWAY_FAILURES)
                 + _BACK_FAILURES * (way.rank >= rank)
-                - _ESCAPE_FAILURES * (row == 1 and ways[0] in failed)
+                - _ESCAPE_FAILURES * (row == 1 and ways[0] in failed and not stranded)
                 + _DEAD_END_FAILURES * ((way.node in self._dead_ends) + circles.count(way))
                 + _SILENT_FAILURES * (way in dead)
-                + _SWEEP_FAILURES * ((slot - first) // timetable.fallback.period) * (not jammed)
             )
-            if failed:  # Two with the same ways part at no cost, if each takes another.
-                demerits += _DRAWN_FAILURES * draw(8, self._link.node, self._link.base + slot) / 8
+            # Two with the same ways part at no cost, if each takes another.
+            luck = draw(8, self._link.node, self._link.base + slot) / 8
+            if stranded:
+                demerits += (slot - self._link.now) / timetable.fallback.period + _STRANDED_DRAW * luck
+            else:
+                demerits += _SWEEP_FAILURES * ((slot - first) // timetable.fallback.period) * (not jammed)
+                demerits += _DRAWN_FAILURES * luck * bool(failed)
             chances.append((demerits, slot if failed else row, slot, way))
         if not chances:
             return None

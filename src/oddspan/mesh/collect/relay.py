@@ -37,6 +37,9 @@ _DEAF_STARTS: Final = 2
 _DOUBTFUL_BEATS: Final = 5
 _DOUBTFUL_ROUNDS: Final = 3
 """A child that has been absent for so many is awaited for those few beats. All above it would wait too."""
+_FLAKY_LAPSES: Final = 5
+_LAPSE_MEMORY: Final = 0.95
+"""A child that has been absent in so many of about 20 rounds is offered calls only briefly when it is."""
 _RESTING_ROUNDS: Final = 32
 """After so many it is offered no calls until it reports. If it is alive, its branch has gone to rest."""
 
@@ -63,11 +66,13 @@ class Relay:
         "_eager",
         "_feeders",
         "_kinds",
+        "_lapses",
         "_last",
         "_late",
         "_lead",
         "_link",
         "_offers",
+        "_overdue",
         "_owing",
         "_passed",
         "_promised",
@@ -76,6 +81,7 @@ class Relay:
         "_served",
         "_taker",
         "absent",
+        "caller",
         "detoured",
         "eager",
         "members",
@@ -89,10 +95,13 @@ class Relay:
         """Those of the standing pass."""
         self.eager = True
         """As its last final call said. The first round has no plan, and so is sure to need calls."""
+        self._overdue = False
+        """Its last standing pass ended before its long notes could follow. They ride with the next report."""
         self.detoured = False
         """Whether its parent never answered its last standing report directly."""
         self.absent: dict[int, int] = {}
         """For how many rounds each child on the trunk has been."""
+        self._lapses: dict[int, float] = {}
         self._offers = Offers(self._hear)
         self.open(Route(), Cargo({}, {}, []))
 
@@ -104,6 +113,8 @@ class Relay:
         self._call: _Turn | None = None
         """Its place in a call that has come and is yet to be served."""
         self._last: Call | None = None
+        self.caller: int | None = None
+        """The sender of that one."""
         self._callers: set[int] = set()
         """Those that have brought it the last question again. They await its answer too."""
         self._due = self._lead = 0
@@ -176,8 +187,11 @@ class Relay:
             node for node, rounds in self.absent.items() if rounds >= _RESTING_ROUNDS
         } - self.feeders.all
         branches = [each for each in self.feeders.branches(call.reach) if each.node not in (sender, *resting)]
-        self._offers.make(link, call, branches, self._next_due(), until, self._doubtful - self.feeders.all)
+        flaky = {node for node in self.absent if self._lapses.get(node, 0) > _FLAKY_LAPSES}
+        doubtful = (self._doubtful | flaky) - self.feeders.all
+        self._offers.make(link, call, branches, self._next_due(), until, doubtful)
         self._last, self._due, self._lead = call, call.times.top, call.lead
+        self.caller = sender
         self.plan = plan or self.plan
         if call.question or call.final:
             self._call, self._asked = _Turn(sender, call.lead, call.gap, times), call.number
@@ -244,6 +258,10 @@ class Relay:
         absent = yield from self._gather(turn, self._late.keys(), doubtful, cells)
         self.members.keep(self._cargo.values)
         self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
+        self._lapses = {
+            node: _LAPSE_MEMORY * self._lapses.get(node, 0) + (node in self.absent)
+            for node, _ in role.children
+        }
         for node, rounds in self.absent.items():  # All above it would wait too, at 2,500 µC each.
             is_dead = rounds > 1 if node in self._passed else node in doubtful
             if is_dead and all(map(link.has_heard, self._beyond(node))):
@@ -252,6 +270,7 @@ class Relay:
         self.detoured = False
         if taken := (yield from self._send_up(turn)):
             yield from self._follow_up(turn, link.timetable.downlink, cells)
+        self._overdue = taken and self._cargo.note_bytes > _RIDING_BYTES
         if self.eager and not self._last:
             end = trunk.call_due(link.timetable.fallback_end(self._route.sweeps), role.lead)
             self._offers.cells = trunk.call_beats(
@@ -311,7 +330,8 @@ class Relay:
         cargo.reports = []
         if self._is_retraced:  # Callers that get no acknowledgement would jam the answers.
             link = self._link
-            beats = beats_of(link.node, link.timetable.beat, link.now, turn.times.due(turn.lead))
+            due = min(turn.times.due(turn.lead), link.timetable.busy_slots)
+            beats = beats_of(link.node, link.timetable.beat, link.now, due)
             while not self._call and (messages := (yield from link.receive(beats))):
                 self.unpack(messages)
         yield from self._gather(turn, self._late.keys() - (feeders.all - feeders.prompt))
@@ -360,7 +380,7 @@ class Relay:
         """To its callers, and to its parent too, which may be waiting. Returns whether it was taken."""
         link, cargo, role, times = self._link, self._cargo, self._route.role, turn.times
         urgent = bool(cargo.values or cargo.reports or self._late or self._asked)
-        rides = not urgent or cargo.note_bytes <= _RIDING_BYTES
+        rides = not urgent or cargo.note_bytes <= _RIDING_BYTES or (self._overdue and not self._asked)
         load = Cargo(cargo.values, cargo.notes if rides else {}, cargo.reports)
         self._owing = load.more = bool(self._late) or not (rides or self._asked)
         load.eager, load.call = self._eager, self._asked

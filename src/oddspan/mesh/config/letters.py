@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 
 
 class Calibration(Struct, frozen=True, array_like=True):
@@ -51,10 +51,12 @@ def _write_decimal(out: Writer, value: float) -> None:
     """By its shortest digits, which give the very same float again. Most zeros were typed with few."""
     exact = Decimal(repr(value)).normalize()
     exponent = int(exact.as_tuple().exponent)
+    digits = zigzag(int(exact.scaleb(-exponent)))
     out.signed(exponent, 1)
-    out.signed(int(exact.scaleb(-exponent)), 4)
+    out.number(digits.bit_length(), 2)
+    out.fixed(digits, digits.bit_length())
 
 
 def _read_decimal(source: Reader) -> float:
     exponent = source.signed(1)
-    return float(f"{source.signed(4)}e{exponent}")
+    return float(f"{unzigzag(source.fixed(source.number(2)))}e{exponent}")

@@ -7,7 +7,6 @@ last gateway is absent, retired or moved, or was only the deputy of one that is 
 
 from collections.abc import Collection, Iterable, Mapping, Set
 from contextlib import suppress
-from typing import Final
 
 from msgspec.structs import replace
 
@@ -18,9 +17,6 @@ from oddspan.mesh.planner.graft import gather_orphans, graft
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.routes import UNDECIDED, Route
 from oddspan.mesh.wire import Deposit
-
-LEAD_ROUNDS: Final = 4
-"""The graft of an announced schedule is made so far ahead of its start."""
 
 
 def is_ahead(deposit: Deposit, coming: Schedule) -> bool:

@@ -14,7 +14,7 @@ from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.borders import Borders
 from oddspan.mesh.gateway.deposits import Depositor
 from oddspan.mesh.gateway.lodgers import Lodgers, leavers
-from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
+from oddspan.mesh.gateway.shifts import LEAD_ROUNDS, GatewayFlash, Schedule, Shifts
 from oddspan.mesh.gateway.wards import Wards
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.trunk import Traffic
@@ -115,7 +115,7 @@ class ServedSensors:
 
     def may_mend(self, number: int) -> bool:
         """A graft that is on its way would look like so many breaks."""
-        settled = number >= self.shifts.ledger.since + handover.LEAD_ROUNDS or not self.shifts.ledger.since
+        settled = number >= self.shifts.ledger.since + LEAD_ROUNDS or not self.shifts.ledger.since
         return self._is_alone(number) and settled and number >= self._dated and not self.waiting(number)
 
     def may_plan(self, number: int) -> bool:
@@ -177,7 +177,7 @@ class ServedSensors:
         if ledger.wards and (own := ledger.coming) and own.graph != self.shifts.graph.fingerprint():
             waiting += [own] * (ledger.current.routes[gateway].schedule != own.name)
         first = max(number, min((each.start for each in waiting), default=number))
-        due = self._dated <= number and first <= number + handover.LEAD_ROUNDS
+        due = self._dated <= number and first <= number + LEAD_ROUNDS
         return [each for each in waiting if each.start <= first and due]
 
     def review(

@@ -46,6 +46,8 @@ _TAIL_ROUNDS: Final = 8
 """More for the last few, which are sent twice."""
 _NOTICE_ROUNDS: Final = 12
 """From the decision to the start. The notice goes down a cluster by one level in each."""
+LEAD_ROUNDS: Final = 4
+"""The graft of an announced schedule is made so far ahead of its start."""
 _COUNTED_PART: Final = 4
 """A first schedule needs the census of one sensor in so many."""
 _ORDER_ROUNDS: Final = 24
@@ -67,7 +69,8 @@ _DYING_PART: Final = 100
 """If one sensor in so many has lately gone, more are likely to."""
 _FLAKY_LAPSES: Final = 6
 _LAPSE_MEMORY: Final = 0.99
-"""A sensor that has gone missing alone so often in about 100 rounds is given no work for others."""
+"""A sensor that has gone missing alone so often in about 100 rounds is given no work for others, and no
+schedule waits for it."""
 _STRAINED_PART: Final = 50
 _STRAINED_ROUNDS: Final = 30
 """A shift ends early once one sensor in so many has been without its seat or its trunk for so long.
@@ -350,7 +353,8 @@ class Shifts:
         are another gateway's, and need the present schedule until they have that one's.
         """
         ledger, size = self.ledger, self.graph.size
-        too_many = strained * (_FADING_STRAINED_PART if traffic.fading else _STRAINED_PART) > size
+        part = _FADING_STRAINED_PART if traffic.fading else _STRAINED_PART
+        too_many = strained * part > size
         too_many |= remarked * _STRAINED_PART > size
         too_many |= self._wary and traffic.calm and not self._is_dying(number, missing)
         lapsed = np.zeros(size, bool)
@@ -360,7 +364,9 @@ class Shifts:
         self._ailing.append(min(size, strained + len(missing)))
         # With most sensors missing a schedule could only do harm, unless they lack one for their survey.
         resurveyed, most_heard = self.resurveyed, 2 * len(missing) < size
-        if too_many or most_heard:  # A round that has lost the strained ones is no sign of relief.
+        # A round that has lost the strained ones is no sign of relief.
+        lost = sum(number - since < AWAY_ROUNDS for since in missing.values())
+        if too_many or (most_heard and (strained + lost) * part <= size):
             self._strained_rounds = self._strained_rounds + 1 if too_many else 0
         if not ledger.coming and self._leaves_many_out(missing):
             self._strained_rounds = _STRAINED_ROUNDS
@@ -388,12 +394,15 @@ class Shifts:
             self._planning = None
             self._issue(done.value, number, config)
         if (coming := ledger.coming) and coming.start == UNDECIDED:
-            owing = [node for node in ledger.owed if number - missing.get(node, number) < AWAY_ROUNDS]
+            steady = ledger.owed.difference(self.graph.nodes[self._lapses > _FLAKY_LAPSES].tolist())
+            owing = [node for node in steady if number - missing.get(node, number) < AWAY_ROUNDS]
             overdue = max(0, number - coming.name[1] - self._lead)
             bearable = min(self._ailing) / _BEARABLE_PART + overdue * size / _OVERDUE_PART
             ripe = most_heard or (resurveyed and overdue > 0)
             ripe &= guests * _STRAINED_PART <= size or not resurveyed or overdue > _HOSTING_ROUNDS
             ripe &= len(self._gone(number - AWAY_ROUNDS, missing)) * _STRAINED_PART <= size
+            # All meshes' starts fall together, or so far apart that a deputy has time to graft each.
+            ripe &= config.layout.site.gateways == 1 or not number % LEAD_ROUNDS
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start, self.undeposited = number + _NOTICE_ROUNDS, True
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}

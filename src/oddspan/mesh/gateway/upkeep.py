@@ -82,9 +82,8 @@ class Upkeep:
         """Make up this round's parcels, unless that has been done."""
         self._absences.strays = strays.left(self._shifts)
         self._shifts.doubt_routes(self._absences.long_lost(self._link.round))
-        if self._charge.is_informed(self._link.round) and not (
-            self._forwarder.is_open or self._link.in_census
-        ):
+        waits = self._link.in_census and not post.behind
+        if self._charge.is_informed(self._link.round) and not (self._forwarder.is_open or waits):
             self._dispatch(plan, post)
             self._forwarder.open(0)
 

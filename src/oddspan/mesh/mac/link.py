@@ -285,6 +285,12 @@ class Link:
         """The messages of the first exchange that completes any. Empty once the slots are over."""
         return self._receive_among_tasks(slots, for_time) if self.tasks else self._receive(slots, for_time)
 
+    def next_task(self) -> int:
+        """The first slot from now on that a task needs, or else the round's end."""
+        cells = (each for task in self.tasks for each in task.cells if each >= self.now)
+        chance = self.next_chance(chain(*(task.outgoing for task in self.tasks)))
+        return min([*cells, chance[0] if chance else self.timetable.round_slots])
+
     def run_tasks(self, until: int) -> Steps[None]:
         """An exchange that begins before that slot may end after it."""
         while self.tasks and (yield from self._exchange((), until, False)):

@@ -5,9 +5,12 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
-from oddspan.mesh.routes import WAKERS, Fallback
+from oddspan.mesh.routes import WAKERS, Fallback, Neighbour
 
 _WAYS: Final = 4
+_SPARES: Final = 20
+_SPARE_LOSS: Final = 0.12
+"""A spare mostly gets only one try, so its link must be good."""
 _LEAST_GAP_SLOTS: Final = 5
 _SWEEP_HOPS: Final = 2.5
 """A way that listens before the sensor does loses a sweep, which counts as so many hops."""
@@ -56,6 +59,15 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
         )
         for at, node in enumerate(graph.addresses[:-1])
     }
+
+
+def spares(graph: Graph, at: int) -> tuple[Neighbour, ...]:
+    edges = graph.edges(at)
+    if graph.root not in (heads := graph.heads[edges]):
+        return ()
+    good = np.intersect1d(heads[graph.surveyed[edges] <= _SPARE_LOSS], graph.heads[graph.edges(graph.root)])
+    best = good[np.argsort(graph.depths[good], kind="stable")][:_SPARES].tolist()
+    return tuple(Neighbour(graph.addresses[each], int(graph.depths[each])) for each in best)
 
 
 def _escapes(graph: Graph, parents: Ints, hop: Floats, costs: Floats) -> dict[int, int]:
