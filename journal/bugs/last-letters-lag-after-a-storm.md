@@ -25,6 +25,8 @@ A sender with readings to hand on leaves that try out. All 16 seeds now pass.
 | Fades on a wrong survey cost one reading in 100 | 12 | 2 fail | 5 fail |
 | A gateway that returns just before a change of shift loses a round | 12 | 6 fail | 8 fail |
 
+On one seed each, the worst-off battery of the reference site `decay` lasted 3.39 years in place of 3.74, and that of `outage-2` 3.58 in place of 3.67.
+
 These changes move the random draws of nearly every scene. So the marks of the known issues that only some seeds show are now on other seeds.
 
 **Tests.** The one above, `test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through` and `test_a_parcel_for_a_dead_link_does_not_keep_one_in_the_next_slot_from_being_sent`.
