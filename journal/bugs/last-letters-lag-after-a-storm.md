@@ -22,7 +22,7 @@ A sender with readings to hand on leaves that try out. All 16 seeds now pass.
 | A revision on a wrong survey costs other sensors | 24 | 7 fail | 11 fail |
 | Readings lost in those runs, on the last 16 seeds | 16 | 25,300 | 19,234 |
 | A wrong survey's sixth round lacks a branch | 24 | 2 fail | 4 fail |
-| Fades on a wrong survey cost one reading in 100 | 12 | 2 fail | 5 fail |
+| Fades on a wrong survey cost one reading in 100 | 12 | 2 fail | 4 fail |
 | A gateway that returns just before a change of shift loses a round | 12 | 6 fail | 8 fail |
 
 On one seed each, the worst-off battery of the reference site `decay` lasted 3.39 years in place of 3.74, and that of `outage-2` 3.58 in place of 3.67.
