@@ -15,14 +15,15 @@ def require(condition, complaint):
         raise BrokenPromise(complaint)
 
 
-def check_round(scenario, decision):
+def check_round(scenario, decision, first_round=0):
+    """`first_round` is that of the first record."""
     try:
-        _check_round(scenario, decision)
+        _check_round(scenario, decision, first_round)
     except BrokenPromise as error:
         raise BrokenPromise(f"round {decision.round}, {decision.status}: {error}") from None
 
 
-def _check_round(scenario, decision):
+def _check_round(scenario, decision, first_round):
     require(decision.name == (FIRST_CLOCK, decision.round), "a host's tick is not its round's number")
     plan = scenario.script.plans[decision.revision]
     require(plan.round <= decision.round, f"revision {decision.revision} came early")
@@ -42,7 +43,7 @@ def _check_round(scenario, decision):
     if decision.status != "incomplete":
         require((decision.status == "partial") == unreached.any(), "the status does not fit the coverage")
     require(0 <= decision.decided_slot <= 100 * scenario.round_seconds, "decided after the deadline")
-    readings = plan.steps(scenario.readings[decision.round])
+    readings = plan.steps(scenario.readings[decision.round - first_round])
     dark = np.flatnonzero(~scenario.faults.powered(decision.round))
     require(not (roster & ~unreached)[dark].any(), "a sensor was heard that had no power at second 0")
     require(

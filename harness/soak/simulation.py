@@ -27,11 +27,13 @@ from harness.soak.processes import Shelf, SimulatedDesk, SimulatedHost, simulate
 from harness.soak.scenario import LETTER_ROUNDS, RECOVERY_ROUNDS, Scenario
 from harness.soak.upsets import Upsets
 from oddspan.log.decision import Decision
+from oddspan.log.ledger import placing_id
 from oddspan.log.record import Note
 from oddspan.log.revisions import revision_id
 from oddspan.mesh.collect.digest import Digest
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
+from oddspan.port.downloads import Placing
 from oddspan.sim.host.paced import NewLogError
 from oddspan.station.coverage import GatewayRosters
 from oddspan.station.evidence import Evaluator, ParsedAnswer
@@ -133,9 +135,14 @@ class World:
             require(not overcounts, f"{one} counts frames that {other} never had")
         for entry in self.stations.rounds[len(self.saved) :]:
             self.saved.append(decision := Decision.decode(entry.body))
-            check_round(self.scenario, decision)
+            check_round(self.scenario, decision, self._first_round())
             require(decision.revision >= self.saved[-2:][0].revision, "a round went back to an old revision")
             self._tell(f"saved {_gist(decision)}")
+
+    def _first_round(self):
+        """Of the readings. A log that is restored to before their first placing plays them from the start."""
+        notes = (each for each in self.stations.notes if each.id == placing_id(1))
+        return next((msgspec.msgpack.decode(each.body, type=Placing).first_round for each in notes), 0)
 
     def _turn(self, name):
         try:
@@ -246,7 +253,8 @@ class World:
 
     def _decide(self, name, decision):
         self._tell(f"{name} decides {_gist(decision)}")
-        check_round(self.scenario, decision)  # A verdict that it withholds is checked if it is ever saved.
+        # A verdict that it withholds is checked if it is ever saved.
+        check_round(self.scenario, decision, self._first_round())
         self.stations.decide(name, decision)
 
 
