@@ -21,6 +21,7 @@ class Shelf:
     def __init__(self):
         self.history = [None]
         self.revisions = Content()
+        self.tallies = {}
 
     def load(self):
         return self.history[-1]
@@ -73,7 +74,12 @@ class SimulatedHost(paced.PacedHost):
 
     def __init__(self, cluster, site, index, shelf, network):
         self._lives, self._shelf = {}, shelf
-        with patch.object(paced, "KeptRevisions", partial(_ShelvedRevisions, shelf)):
+        tallies = SimpleNamespace(
+            load=lambda placing: shelf.tallies.get(placing), save=partial(setattr, shelf, "tallies")
+        )
+        with patch.multiple(
+            paced, KeptRevisions=partial(_ShelvedRevisions, shelf), FileTallies=lambda _: tallies
+        ):
             super().__init__(cluster, site, index, Path())
         self._endpoint = network.attach(host_name(index), self._handlers())
         for peer in (*self._stations, *(host_name(each) for each in self._border.neighbours if each > index)):
