@@ -13,9 +13,9 @@ with every page acknowledged at once and a reset every eight hours:
 
 **Cause.** The rule sees only that others have come to the sensor's value. It allowed for the sensor's own move between two listings, but not for its swings in between.
 
-**Fix.** Others that have come by less than 4 d must have come further than the sensor has swung, in the `on_rounds` listings at each end. Of the 46 pages above, 2 remain.
+**Fix.** Others that have come by less than 4 d must have come further than the sensor has swung, in the `on_rounds` listings at each end. Of the 46 pages above, 12 remain.
 
-**Cost.** Six of the 240 hangers were made to follow a failed one, at once or over 100 rounds, in 120 trials. All paged before, and 119 do now. The other is among the 20 that crept to only 2 d.
+**Cost.** Six of the 240 hangers were made to follow a failed one, at once or over 100 rounds, in 120 trials. All still page. Comparing only a spell's two ends left 2 false pages, but missed real ones.
 
 **What stays open.** If the sensor stands still, sound members that heat brings to it give the same readings as members that creep there as they fail. No rule on the verdicts can tell those apart, and a page too many was preferred.
 

@@ -6,12 +6,13 @@
 
 **Cause.** A reading with k others near it is no outlier. So the five were never listed, and the first one's listing ended as if it had been mended.
 
-**Fix.** The first saved value after a spell is compared with the spell's first and last listings. If the distance has fallen by half a threshold more than the sensor has moved, and by twice as much,
+**Fix.** The first saved value after a spell is compared with each listing that is kept of it, which include its peak. If the distance has fallen by half a threshold more than the sensor has moved, and by twice as much,
 others have come to it. That counts as a relapse, and the alarm's `reason` says so. A revision between the two, or the return of sensors that all its listings lacked, explains the fall.
 Unlike [the rule of 0.3.0](../latched-alarms.md), this one never ends an alarm.
 
 **Attempts that failed.** A model testing the first version broke it in five ways. It read the value only after `off_rounds`, so a load or a revision in between hid the members, or made a repair page.
 It missed members that came slowly. And it trusted a `certain` listing whose twins had had no reading.
+The next version compared only the first and last listings, and so missed members that crept to a sensor whose own damage had grown.
 
 **Cost.** [Heat or a load](heat-pages-as-failed-alike-open.md) that brings other members to the sensor for `off_rounds` pages too. An alarm that still awaits an operator does not page again.
 

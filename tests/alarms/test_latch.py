@@ -410,6 +410,15 @@ def test_a_gauge_that_traffic_swings_does_not_page_as_failed_alike_when_a_load_l
     assert (played.changes("raised"), played.resettable) == ([(2, SLACK)], {SLACK: True})
 
 
+@pytest.mark.parametrize("grown", [11, 40], ids=["at once", "slowly"])
+def test_members_that_creep_to_an_alarmed_one_page_though_it_had_grown(tmp_path, grown):
+    rows, rounds = bridge(120), np.arange(120)
+    rows[5:, SLACK] = np.interp(rounds[5:], (10, grown), (6700, 7200))
+    rows[60:, [*FIVE, 20]] = np.interp(rounds[60:], (60, 100), (6100, 7200))[:, None]
+    played = Played(tmp_path, rows, seen=[50])
+    assert len(played.changes("raised")) == 2 and "alike" in played.active[SLACK].reason
+
+
 def test_members_that_snap_just_after_an_alarmed_one_page_though_it_has_moved(tmp_path):
     rows = bridge(50)
     rows[5:, SLACK], rows[20:, SLACK], rows[22:, FIVE] = 5700, 3000, 3000

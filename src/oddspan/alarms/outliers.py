@@ -427,7 +427,7 @@ def _is_near(sample: StoredSample, value: int, sensor: int, site: Site) -> bool:
 def _is_joined(
     listings: list[Stride], after: Unlisting, terms: Terms, chronology: Chronology, on_rounds: int
 ) -> bool:
-    """Whether others have come d/2 nearer, and more than it has moved, since the spell began or ended.
+    """Whether others have come d/2 nearer, and more than it has moved, since any listing of the spell.
 
     Traffic moves others as far as it. So less than 4 d must exceed its swings in `on_rounds` listings there.
     """
@@ -436,7 +436,8 @@ def _is_joined(
     if without(chronology.read_at(after.instant), union(*(chronology.read_at(each.instant) for each in own))):
         return False  # It may only have lacked its twins.
     distance = terms.threshold if after.distance is None else after.distance
-    for since, around in (own[0], own[:on_rounds] + own[-on_rounds:]), (own[-1], own[-on_rounds:]):
+    for at, since in enumerate(own):
+        around = own[max(at - on_rounds + 1, 0) : at + on_rounds] + own[-on_rounds:]
         fall, moved = since.trusted - distance, abs(after.value - since.value)
         if fall - moved < LEAST_GROWTH * terms.threshold:
             moved = max(abs(after.value - each.value) for each in around)

@@ -249,7 +249,8 @@ class Course(Struct, array_like=True):
     def _is_even(self, row: list[Stride]) -> bool:
         """Whether its last but one adds nothing, whatever may come before the row."""
         first, *_, own, last = row
-        if own.counts or own.after:
+        is_peak = all(each is own or each.trusted < own.trusted for each in row)
+        if own.counts or own.after or is_peak:
             return False
         if last.instant - first.instant != sum(each.skipped + 1 for each in row[1:]):
             return False
