@@ -1,18 +1,22 @@
-# The far end of a lossy chain goes to rest
-
-**Open.** A fix worked here, and has not landed.
+# The far end of a lossy chain went to rest
 
 **Found by** a model that played a chain of 50 hops with 40% loss for 600 rounds.
 
-**How it showed.** Once its first measured schedule served, a tenth to a quarter of the chain stayed out. That schedule takes 540 rounds to arrive, so no test had seen it serve.
+**How it showed.** Once its first measured schedule served, a tenth to a quarter of the chain stayed out. That schedule took 540 rounds to arrive, so no test had seen it serve.
 
-**Cause.** An aggregator waited for a call only for as long as an answer could still be in time. But the final call needs no answer, and on this trunk it came later.
-The last aggregators took themselves for cut off, waited even less, and went to rest.
+| cause | fix | readings of 8,100 lost with it, on three seeds |
+|---|---|---|
+| An aggregator waited for a call only while an answer could be in time. The final call needs none, and came later, so the last aggregators went to rest | It waits until the trains | 308, 47, 288 |
+| The gateway gave up on a report that was still under way, when its downlink began | It waits for up to three times the trunk's planned time, with the downlink open | 142, 47, 235 |
+| On such links a sound hop often needs its detours for four rounds, and was mended. The mends and their receipts slowed the trunk | A hop that is not cut gets as many times longer as the usual link takes tries | 24, 47, 113 |
 
-**The fix that was tried.** In `Sensor._serve_calls`, one that stays waits until `trains - train_slots` in place of `last_call`. The far end then stayed awake on both seeds that were played.
-It was run against the other tests only together with [a quicker downlink](last-letters-lag-after-a-storm.md), which was not kept.
+Three further seeds lost 47, 64 and 94. That is 0.8% over all six. With [the quicker downlink](last-letters-lag-after-a-storm.md) the same seeds lose 1.8%.
 
-Even so the measured schedule covered only 96% and 89%, in single bad rounds, where the installed one covers 99%. Its trunk has 66 nodes in place of 49, and half of the detours.
-Most likely sixteen probes make equal links look unlike.
+**Cost.** An aggregator whose call never comes listens longer, for at most six rounds. On a very long trunk, a dead branch delays two verdicts by some seconds.
 
-**Tests.** The three in `tests/mesh/firmware/test_lossy_chain.py` are expected to fail: for the rest, for the coverage and for the slow downlink.
+**Test.** `test_a_far_end_whose_final_calls_come_late_stays_awake`.
+
+**Still open.** Sound hops are still mended. With no mends of the trunk at all, the first three seeds lose 157 readings in place of 432.
+And new routes take over half an hour to reach all of the chain, as a parcel has few chances in a round on each hop. The other two tests in `tests/mesh/firmware/test_lossy_chain.py` are expected to fail.
+
+**What failed.** Three times as many detours lost as many readings. A lower power of a hop's risk did not shorten the trunk.

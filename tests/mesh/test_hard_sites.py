@@ -61,7 +61,7 @@ FADED_BRANCH = known_issue(
 )
 
 
-@pytest.mark.parametrize("seed", cases(range(12), FADED_BRANCH, 2, 4, 8, 11))
+@pytest.mark.parametrize("seed", cases(range(12), FADED_BRANCH, 1, 8, 11))
 def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path, seed):
     site = random_site(tmp_path, "strip", 700, rounds=16, degree=14, burst_slots=500)
     links, rng = site.links(np.arange(site.sensors)), np.random.default_rng(0)

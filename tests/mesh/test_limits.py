@@ -1,6 +1,7 @@
 """What the firmware may cost, and what it must survive."""
 
 import random
+from contextlib import suppress
 from itertools import product
 
 import numpy as np
@@ -11,10 +12,14 @@ from harness.mesh.radio_cost import THREE_YEARS_UC
 from harness.patches import booted
 from harness.scenes import event, played, routes_of, unreached
 from harness.sites import random_site
+from oddspan.errors import DecodeError
+from oddspan.mesh.config.layouts import homes_of
+from oddspan.mesh.downlink import Heading
 from oddspan.mesh.install import Kit
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SEND
-from oddspan.mesh.timetable import Timetable
+from oddspan.mesh.timetable import TRAIN_LANES, Timetable
+from oddspan.mesh.updates import Hail, Update
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
@@ -167,6 +172,17 @@ def test_damaged_frames_crash_no_node(tmp_path, monkeypatch, seed, burst_slots):
     protocol, rounds = "classic" if seed % 2 else "detector", 32
     site = random_site(tmp_path, "strip", 200, rounds=rounds, degree=12, seed=seed, burst_slots=burst_slots)
     assert len(play(site, protocol, seed).decisions) == rounds
+
+
+def test_a_damaged_lane_puts_no_hail_beyond_its_round():
+    body = Update(hail=Hail(5, period=1, rounds=2, spread=False)).encode(0)
+    with suppress(DecodeError):
+        assert Update.decode(body, Heading((0, 0), 0), 0).hail.lane < TRAIN_LANES
+
+
+def test_a_damaged_address_has_no_home(tmp_path):
+    site = random_site(tmp_path, "star", 5)
+    assert homes_of(site, np.array([-490, -2, 4, 5])).tolist() == [-1, -1, 0, -1]
 
 
 def test_a_damaged_rank_puts_no_listen_beyond_its_round():

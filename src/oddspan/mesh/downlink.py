@@ -5,6 +5,8 @@ given it another rank. A *parcel* is a tree of updates, which names the way to e
 its own update, and hands each branch to the next sensor. What is stuck, it also offers in the next rounds'
 fallback. It tries in six rounds and then gives up: the gateway sends again whatever shows no effect.
 
+A *knock* is an empty parcel. A neighbour *answers* it by acknowledging it, which shows that their link works.
+
 The downlink is a task, so it goes on beside a pass that runs late, and neither is given up for the other.
 """
 
@@ -30,6 +32,8 @@ _BLAMING_AGES: Final = (1, _TRIES)
 """In which of its rounds a parcel that cannot be handed on is reported. The first may have had no chance."""
 LATEST_ROUNDS: Final = 24
 """Hardly any parcel takes longer."""
+_KNOCK_ROUNDS: Final = 2
+"""An answer must come in so many running. A link that is all but dead gives one now and then."""
 _CELL_TRIES: Final = 2
 LONG_BYTES: Final = 200
 PARCEL_SLOTS: Final = 14
@@ -144,6 +148,7 @@ class _Held(NamedTuple):
     yields: bool = False
     """It is of a brood, so the gateway has not kept its receiver's cell free for it."""
     failures: int = 0
+    is_knock: bool = False
 
     def after(self, outgoing: Outgoing) -> "_Held":
         return self._replace(failures=self.failures + bool(outgoing.starts))
@@ -161,7 +166,18 @@ class _Held(NamedTuple):
 class Forwarder:
     """A node's part in the downlink."""
 
-    __slots__ = ("_apply", "_busy", "_depth", "_held", "_link", "asleep", "blocked", "cells", "outgoing")
+    __slots__ = (
+        "_apply",
+        "_busy",
+        "_depth",
+        "_held",
+        "_link",
+        "answered",
+        "asleep",
+        "blocked",
+        "cells",
+        "outgoing",
+    )
 
     def __init__(self, link: Link, depth: int, apply: Callable[[bytes, Heading], list[Parcel]]) -> None:
         """`apply` is given this node's own updates, and returns the parcels of their broods."""
@@ -175,6 +191,13 @@ class Forwarder:
         """The neighbours that took no part of a parcel in the last downlink, and not at the first attempt."""
         self.asleep = False
         """Whether it should send a hail, as a neighbour took no part of a rousing parcel."""
+        self.answered: list[int] = []
+        """The neighbours that acknowledged a knock in the last downlink."""
+
+    def knock(self, to: Neighbour) -> None:
+        """From the next round on. Call this once this round's downlink is over."""
+        heading = Heading((0, self._link.round), UNDECIDED)
+        self._held.append(_Held(self._link.round, to, heading, Parcel(to, b"", []), is_knock=True))
 
     def receivers(self) -> list[Neighbour]:
         return [each.to for each in self._held]
@@ -188,7 +211,7 @@ class Forwarder:
 
     @property
     def is_idle(self) -> bool:
-        return not (self._held or self.blocked or self.asleep)
+        return not (self._held or self.blocked or self.asleep or self.answered)
 
     @property
     def is_busy(self) -> bool:
@@ -234,8 +257,12 @@ class Forwarder:
         link = self._link
         yield from link.run_tasks(link.timetable.busy_slots)
         due = list(zip(self._held, self.outgoing, strict=True))
-        if due or self.blocked or self.asleep:
+        if not self.is_idle:
+            knocks = [held for held, each in due if held.is_knock and each.answered]
+            due = [(held, each) for held, each in due if not held.is_knock]
             self._held = [held.after(each) for held, each in due if each.unacknowledged]
+            self._held += [held for held in knocks if link.round < held.came + _KNOCK_ROUNDS]
+            self.answered = [held.to.node for held in knocks if link.round == held.came + _KNOCK_ROUNDS]
             self.asleep = any(held.heading.rousing and not outgoing.answered for held, outgoing in due)
             failed = (held for held, outgoing in due if outgoing.starts and not outgoing.answered)
             self.blocked = [held.to.node for held in failed if link.round - held.came in _BLAMING_AGES]

@@ -364,7 +364,7 @@ class Sensor:
         stays &= not link.in_census
         cell = link.timetable.downlink_cell(min(held.depth, held.fallback.rank))
         early = link.timetable.downlink - link.timetable.train_slots
-        free = link.timetable.last_call if stays else cell if calm else early
+        free = link.timetable.trains - link.timetable.train_slots if stays else cell if calm else early
         call = yield from relay.serve_calls(lead, 0 if forsaken else free - 2)
         self._sweeper.note_caller(relay.caller if call and not call.rest else None)
         self._heed(call.notice if call else None)
@@ -493,6 +493,8 @@ class Sensor:
         yield from forwarder.finish()
         if forwarder.blocked:
             self._notes[Topic.BLOCKED, link.node] = encode_neighbours(forwarder.blocked, link.node)
+        if forwarder.answered:
+            self._notes[Topic.ANSWERED, link.node] = encode_neighbours(forwarder.answered, link.node)
         if forwarder.asleep:
             self._take_on(Hail(draw(TRAIN_LANES, link.node, link.round), period=1, rounds=1, spread=True))
 
@@ -525,6 +527,9 @@ class Sensor:
 
     def _hail(self) -> Steps[None]:
         link = self.link
+        for came, hail in self._hails:
+            if hail.knock and came == link.round:
+                self._forwarder.knock(hail.knock)
         self._hails = [
             (came, each) for came, each in self._hails if link.round < came + each.period * each.rounds
         ]

@@ -26,7 +26,7 @@ from oddspan.mesh.routes import (
     write_cluster,
     write_schedule,
 )
-from oddspan.mesh.timetable import USUAL_SWEEPS
+from oddspan.mesh.timetable import TRAIN_LANES, USUAL_SWEEPS
 
 T = TypeVar("T")
 _PLAN_EPOCH: Final = 2**31
@@ -42,6 +42,8 @@ class Hail(NamedTuple):
     period: int
     rounds: int
     spread: bool
+    knock: Neighbour | None = None
+    """The sensor that they are for, with its depth, if the gateway wants to know whether it answers."""
 
 
 class Update(NamedTuple):
@@ -112,7 +114,7 @@ def _write_update(out: Writer, update: Update, node: int, nest: _Nest | None) ->
     _write_if(out, update.fallback, lambda fallback: _write_fallback(out, fallback, node))
     out.flag(more := update != Update(update.route, update.fallback, brood=update.brood))
     if more:
-        _write_if(out, update.hail, lambda hail: _write_hail(out, hail))
+        _write_if(out, update.hail, lambda hail: _write_hail(out, hail, node))
         _write_if(out, update.mend, lambda mend: _write_mend(out, mend, node))
         out.flag(update.polite)
         out.flag(update.recast)
@@ -135,7 +137,7 @@ def _read_update(source: Reader, heading: Heading, node: int, nest: _Nest | None
     update = Update(route, _read_fallback(source, node) if source.flag() else None)
     if source.flag():
         update = update._replace(
-            hail=_read_hail(source) if source.flag() else None,
+            hail=_read_hail(source, node) if source.flag() else None,
             mend=_read_mend(source, node) if source.flag() else None,
             polite=source.flag(),
             recast=source.flag(),
@@ -377,11 +379,16 @@ def _read_fallback(source: Reader, node: int) -> Fallback:
     return Fallback(rank, wakes, tuple(ways))
 
 
-def _write_hail(out: Writer, hail: Hail) -> None:
-    for number in hail.lane, hail.period - 1, hail.rounds:
+def _write_hail(out: Writer, hail: Hail, node: int) -> None:
+    for number in hail.lane + TRAIN_LANES * bool(hail.knock), hail.period - 1, hail.rounds:
         out.number(number, 1)
     out.flag(hail.spread)
+    if hail.knock:
+        out.signed(hail.knock.node - node, 8)
+        out.number(hail.knock.rank, 8)
 
 
-def _read_hail(source: Reader) -> Hail:
-    return Hail(source.number(1), source.number(1) + 1, source.number(1), source.flag())
+def _read_hail(source: Reader, node: int) -> Hail:
+    knocks, lane = divmod(source.number(1), TRAIN_LANES)
+    hail = Hail(lane, source.number(1) + 1, source.number(1), source.flag())
+    return hail._replace(knock=Neighbour(node + source.signed(8), source.number(8))) if knocks else hail

@@ -7,8 +7,11 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue, symptom
-from harness.scenes import event, played, unreached
+from harness.scenes import event, played, power, unreached
 from harness.sites import write_site
+from oddspan.mesh.gateway.cuts import Cuts
+from oddspan.mesh.planner.graph import Graph
+from oddspan.mesh.timetable import Timetable
 
 
 def laid_out(folder, rounds, sensors, gateways):
@@ -32,18 +35,37 @@ def strip(folder, rounds):
     return laid_out(folder, rounds, sensors, [(-10, 4, 0), (200, 4, 0)])
 
 
-@known_issue("only the far side can report the dead links, so each schedule crosses others of them")
 @pytest.mark.parametrize("seed", range(3))
 def test_behind_a_cut_in_a_ring_sensors_go_the_other_way_round(tmp_path, seed):
     site, links = ring(tmp_path, 220)
     cut = [event(site, 49, 0, "link_loss", a, b, 1) for a, b in links if 14 <= a < 22 <= b < 30]
     decisions = played(site, *cut, seed=seed).decisions
     assert not unreached(decisions[48])
-    with symptom():
-        assert sum(len(unreached(each)) for each in decisions[120:]) < 0.01 * 100 * site.sensors
+    assert sum(len(unreached(each)) for each in decisions[120:]) < 0.01 * 100 * site.sensors
 
 
-@known_issue("while its own mesh still hails or hears it now and then, no other gateway takes a sensor in")
+@pytest.mark.parametrize("seed", range(2), ids=["a branch of a cluster", "over half of the ring"])
+def test_a_cut_near_the_gateway_of_a_ring_is_got_round_too(tmp_path, seed):
+    site, links = ring(tmp_path, 170)
+    cut = [event(site, 49, 0, "link_loss", a, b, 1) for a, b in links if 4 <= a < 12 <= b < 20]
+    assert not any(map(unreached, played(site, *cut, seed=seed).decisions[120:]))
+
+
+def test_a_dead_region_is_not_taken_for_one_that_is_cut_off(tmp_path, firmware):
+    site, _ = ring(tmp_path, 130)
+    last = played(site, *power(site, range(28, 38), 49, 0, "off")).decisions[-1]
+    assert unreached(last) == {*range(28, 38)} and not firmware[site.sensors].shifts.ledger.census
+
+
+def test_a_region_that_no_schedule_brings_back_is_planned_for_ever_more_rarely(tmp_path):
+    site, _ = ring(tmp_path, 1)
+    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.timed.extent))
+    cuts, missing = Cuts(graph), dict.fromkeys(range(28, 38), 0)
+    cuts.note_answers(graph.edges_to(38, [37]), 10)
+    found = [number for number in range(300) if cuts.find(number, missing, cuts.found + 5)]
+    assert found == [16, 32, 64, 128, 256]
+
+
 @pytest.mark.parametrize(("action", "loss"), [("one_way_loss", 1), ("link_loss", 0.9)])
 def test_sensors_that_are_all_but_cut_off_go_to_the_next_gateway(tmp_path, action, loss):
     site, links = strip(tmp_path, 220)
@@ -51,5 +73,22 @@ def test_sensors_that_are_all_but_cut_off_go_to_the_next_gateway(tmp_path, actio
     cut = [event(site, 49, 0, action, b, a, loss) for a, b in links if a < 12 <= b < 20]
     decisions = played(site, *cut).decisions
     assert not unreached(decisions[48])
+    assert sum(len(unreached(each)) for each in decisions[150:]) < 0.01 * 70 * site.sensors
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_region_at_a_border_that_gets_its_power_back_goes_home(tmp_path, firmware, seed):
+    (site, _), lodged = strip(tmp_path, 125), set()
+    events = power(site, range(8, 20), 49, 0, "off") + power(site, range(8, 20), 90, 0, "on")
+    watch = lambda _: lodged.update(firmware[site.sensors + 1].shifts.ledger.lodgers)  # noqa: E731
+    assert not unreached(played(site, *events, seed=seed, on_decision=watch).decisions[-1])
+    assert not lodged
+
+
+@known_issue("a sensor that is covered in eight rounds running is left to its own gateway")
+def test_sensors_that_lose_a_part_of_their_readings_go_to_the_next_gateway(tmp_path):
+    site, links = strip(tmp_path, 300)
+    cut = [event(site, 49, 0, "link_loss", b, a, 0.85) for a, b in links if a < 12 <= b < 20]
+    decisions = played(site, *cut, seed=1).decisions
     with symptom():
-        assert sum(len(unreached(each)) for each in decisions[150:]) < 0.01 * 70 * site.sensors
+        assert sum(len(unreached(each)) for each in decisions[150:]) < 0.01 * 150 * site.sensors

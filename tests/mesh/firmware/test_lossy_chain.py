@@ -16,7 +16,7 @@ def chain(folder):
     return random_site(folder, "chain", SENSORS, degree=4, loss=0.4, rounds=300)
 
 
-def on_its_measured_schedule(site, firmware, rounds):
+def on_its_measured_schedule(site, firmware, rounds, seed=1):
     """The decisions from its start on. The routes are handed out, as the downlink would take hours."""
     review = Gateway._review
 
@@ -33,19 +33,18 @@ def on_its_measured_schedule(site, firmware, rounds):
                 )
 
     with patch.object(Gateway, "_review", handing_out):
-        return played(site, rounds=rounds, seed=1).decisions[9:]
+        return played(site, rounds=rounds, seed=seed).decisions[9:]
 
 
-@known_issue("its aggregators stop waiting before the final call comes, and go to rest")
 def test_a_far_end_whose_final_calls_come_late_stays_awake(tmp_path, firmware):
     decisions = on_its_measured_schedule(chain(tmp_path), firmware, 60)
-    with symptom():
-        assert sum(SENSORS - 1 in unreached(each) for each in decisions[-15:]) < 5
+    assert sum(SENSORS - 1 in unreached(each) for each in decisions[-15:]) < 5
 
 
-@known_issue("by chance in its census, its measured trunk has a third more hops and half of the detours")
+@known_issue("sound hops seem to break, and their mends make the reports late")
 def test_a_lossy_chain_loses_under_one_reading_in_a_hundred_on_its_measured_schedule(tmp_path, firmware):
-    decisions = on_its_measured_schedule(chain(tmp_path), firmware, 90)
+    site = chain(tmp_path)
+    decisions = [each for seed in range(3) for each in on_its_measured_schedule(site, firmware, 90, seed)]
     with symptom():
         assert sum(each.covered for each in decisions) > 0.99 * SENSORS * len(decisions)
 

@@ -38,6 +38,8 @@ class Topic(IntEnum):
     """What it has learned, after a byte that tells in which period."""
     LIFELINES = 12
     """The neighbours that serve it in place of its parent."""
+    ANSWERED = 13
+    """The neighbours that have answered its knocks."""
 
 
 Notes = dict[tuple[int, int], bytes]

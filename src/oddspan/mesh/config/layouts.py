@@ -14,7 +14,8 @@ Ints = NDArray[np.int64]
 
 
 def homes_of(site: Site, sensors: Ints) -> Ints:
-    return np.where(sensors < site.sensors, site.home_of(sensors.clip(max=site.sensors - 1)), -1)
+    known = sensors.clip(0, site.sensors - 1)
+    return np.where(sensors == known, site.home_of(known), -1)
 
 
 class MeshLayout:

@@ -5,12 +5,13 @@ many are missing, their trains stay under a hundredth of raw collection.
 """
 
 from collections import Counter
-from collections.abc import Container, Set
+from collections.abc import Container, Iterable, Set
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from oddspan.mesh.gateway.borders import among
+from oddspan.mesh.gateway.borders import FIRST_ROUNDS, among
+from oddspan.mesh.gateway.lodgers import STAY_ROUNDS
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.planner.graph import Floats, Graph
 from oddspan.mesh.routes import Route
@@ -57,6 +58,8 @@ _HANDOVER_ROUNDS: Final = 10
 _AWAKE_ROUNDS: Final = 8
 _EXPECTED_ROUNDS: Final = 2
 """A verdict waits for the fallback while it lacks a sensor that was heard so lately."""
+_KNOCK_PERIOD: Final = 4
+"""Those that another gateway covers get one knock in so many rounds, all together."""
 
 
 class AbsenceTracker:
@@ -77,6 +80,8 @@ class AbsenceTracker:
         self._reached: dict[tuple[int, int], int] = {}
         """By missing sensor and lane: until which round it gets a train there in every round."""
         self._elsewhere: Set[int] = frozenset()
+        self._answered: dict[int, int] = {}
+        """The missing sensors that have lately answered knocks, and in which rounds."""
         self.strays: Set[int] = frozenset()
         """These are best left to rest."""
 
@@ -111,6 +116,7 @@ class AbsenceTracker:
         self._returned = len(self._sought.keys() - self.since.keys())
         self._sought = {node: first for node, first in self._sought.items() if node in self.since}
         self._tried = {node: helpers for node, helpers in self._tried.items() if node in self.since}
+        self._answered = {node: at for node, at in self._answered.items() if number < at + FIRST_ROUNDS}
         # Trains that were made rare while many were missing are asked for anew.
         self._served = {
             node: held
@@ -119,6 +125,34 @@ class AbsenceTracker:
         }
         if unreached is not None:
             self._elsewhere = self.since.keys() - among(np.array(list(self.since), np.int64), unreached)
+
+    def _away_for(self, rounds: int, sensors: Set[int], number: int) -> set[int]:
+        """Since it has had charge of them."""
+        return {n for n in sensors if number - max(self.since.get(n, number), self._began) >= rounds}
+
+    def note_answers(self, sensors: Iterable[int], number: int) -> None:
+        self._answered |= dict.fromkeys(self.since.keys() & sensors, number)
+
+    def unanswering(self, number: int) -> set[int]:
+        """Those that another gateway serves or may be taking in, unless a missing sensor has lately answered.
+
+        Over a link that works one way, a route from here would only lose them again.
+        """
+        if self._answered:
+            return set()
+        hosted = self._away_for(STAY_ROUNDS, self._elsewhere, number)
+        return hosted | self._away_for(FIRST_ROUNDS, self._regional - self.strays, number)
+
+    def knocks(self, number: int) -> dict[int, Hail]:
+        """By helper: at most one, without trains, for those that another gateway serves."""
+        graph, hosted = self._graph, sorted(self._away_for(_AWAKE_ROUNDS, self._elsewhere, number))
+        if number % _KNOCK_PERIOD or self._answered:
+            return {}
+        around = ((each, node) for node in hosted for each in graph.neighbours(graph.positions[node]))
+        if not (rim := [pair for pair in around if pair[0] not in self.since]):
+            return {}
+        helper, sensor = rim[draw(len(rim), graph.row, number)]
+        return {helper: Hail(0, period=1, rounds=0, spread=False, knock=graph.door(sensor))}
 
     def cut_off(self, number: int, routes: dict[int, Route]) -> set[int]:
         """Those that have lately gone missing with their aggregator. They are most likely still awake."""
@@ -173,6 +207,10 @@ class AbsenceTracker:
                 continue
             until, tried = number + period * effort.trains, self._tried.setdefault(sensor, Counter())
             first = HELPERS_LANE if age < _PARENTS_LANES_ROUNDS else draw(TRAIN_LANES, sensor, number)
+            regional, away = sensor in self._regional, number - self.since[sensor]
+            # One helper knocks, since that takes the only cell in which a route could come.
+            knocks = regional and away >= _AWAKE_ROUNDS and sensor not in self._answered
+            knocking = (first + draw(effort.helpers, number, sensor)) % TRAIN_LANES if knocks else None
             for lane in (each % TRAIN_LANES for each in range(first, first + effort.helpers)):
                 if period == 1 and (end := reached.get((sensor, lane))):
                     until = min(until, end)
@@ -180,7 +218,8 @@ class AbsenceTracker:
                 hearers = {each: self._missing_around(each) for each in helpers}
                 jams = {each: sum((node, lane) in reached for node in hearers[each]) for each in helpers}
                 helper = min(helpers, key=jams.__getitem__)
-                hails.append((helper, Hail(lane, period, effort.trains, sensor in self._regional)))
+                knock = self._graph.door(sensor) if lane == knocking else None
+                hails.append((helper, Hail(lane, period, effort.trains, regional, knock)))
                 reached |= {(node, lane): until for node in hearers[helper] if period == 1}
                 self._trains[self._graph.positions[helper]] += effort.trains
                 tried[helper] += 1

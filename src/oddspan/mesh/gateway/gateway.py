@@ -56,6 +56,8 @@ _FEW: Final = 2
 """With more sensors lacking, it waits for every sweep of the fallback."""
 _MANY_PART: Final = 60
 """Its neighbours are all made busy only while it lacks one sensor in so many, as that costs each 900 µC."""
+_SLOWEST_SPANS: Final = 3
+"""On lossy links, a standing pass can take so many times as long as was planned."""
 _CLUSTER_STRAIN: Final = 100
 """A cluster whose report has left the trunk, or is lost, counts as so many sensors without their seats."""
 
@@ -200,14 +202,18 @@ class Gateway:
         if not early:
             yield from await_branches(collector.call_due)
             yield from collector.listen(collector.call_due, lambda: not lacking())
+            span = role.span if (role := self.shifts.ledger.current.routes[link.node].role) else 0
             if lacking() > _FEW:
-                role = self.shifts.ledger.current.routes[link.node].role
-                last = link.timetable.backups.stop + (role.span * 4 // 3 if role else 0)
+                last = link.timetable.backups.stop + span * 4 // 3
                 last = max(link.timetable.fallback_end(MOST_SWEEPS), min(last, link.timetable.last_call))
                 yield from collector.listen(last, lambda: not lacking())
             if is_under_way():
                 yield from self._tell_meanwhile(self._standing_queries())
                 yield from collector.listen(link.timetable.downlink, lambda: not is_under_way())
+            latest = min(link.timetable.backups.stop + _SLOWEST_SPANS * span, link.timetable.last_call)
+            if latest > link.timetable.downlink and is_under_way():
+                self._open_downlink()
+                yield from collector.listen(latest, lambda: not is_under_way())
             early = yield from answer_early()
         yield from collector.listen(collector.call_due)
         collector.file()
@@ -438,6 +444,7 @@ class Gateway:
         ring = set(shifts.graph.neighbours(shifts.graph.root)) - collector.detoured
         shifts.estimates.note_heard(set(filter(collector.has_heard, ring)))
         self._read_notes()
+        shifts.cuts.close_round(self.absences.lacking)
         self._earshot.close_round(collector.has_heard, self.absences.since)
         self._post.fetcher.take(link.round, collector.cargo.notes, self._post.config)
         self._post.fetcher.review(link.round, finish, self.absences.own, self.absences.since)
@@ -500,6 +507,8 @@ class Gateway:
                     shifts.tolls.note_blocked(node, silent := decode_neighbours(body, node))
                     if self.link.node in silent:
                         shifts.estimates.note_deaf(node)
+                elif topic == Topic.ANSWERED:
+                    self._upkeep.note_answers(node, decode_neighbours(body, node))
                 elif topic == Topic.LIFELINES:
                     shifts.tolls.note_lifelines(node, decode_neighbours(body, node))
         if any(topic == Topic.CENSUS for topic, _ in notes):

@@ -14,6 +14,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from oddspan.mesh.collect.reports import Report
@@ -221,6 +222,8 @@ class Mends:
         for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
             patience = _FADE_ROUNDS if shifts.ledger.measured else _BREAK_ROUNDS
+            if node not in cut:  # Where most links take several tries, a sound hop often needs its detours.
+                patience *= int(np.median(shifts.tries))
             hopeful = node in strayed or lasted <= 3 * _SETTLING_ROUNDS
             if not (role and hopeful and lasted >= patience + (node in silent)):
                 continue

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -69,7 +70,8 @@ class ServedSensors:
         self._meshes = {
             row: frozenset(sensors[self.homes == row].tolist()) for row in (self._row, *ledger.wards)
         }
-        self.own, self.borders = self._meshes[self._row], Borders(site, graph)
+        self.own = self._meshes[self._row]
+        self.borders = Borders(site, graph, partial(self._surveys.graph, self._layout))
 
     def _graph(self, wards: tuple[int, ...], lodgers: Set[int]) -> tuple[Graph, set[int]]:
         """With those of the lodgers that are still other meshes' sensors, and that it can reach."""

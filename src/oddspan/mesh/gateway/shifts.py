@@ -16,9 +16,10 @@ from numpy.typing import NDArray
 
 from oddspan.mesh import census
 from oddspan.mesh.config.versions import MeshConfig
+from oddspan.mesh.gateway.cuts import Cuts
 from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
-from oddspan.mesh.gateway.tolls import Tolls
+from oddspan.mesh.gateway.tolls import BLOCKED_HOPS, Tolls
 from oddspan.mesh.notes import SeatTrouble, receipt_for
 from oddspan.mesh.planner import schedule
 from oddspan.mesh.planner.estimates import Estimates
@@ -229,6 +230,7 @@ class Shifts:
         """Its latest schedule guards against fades or deaths. That is dear, so it ends with them."""
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
         self._dropouts, self.tolls = Dropouts(graph), Tolls(graph)
+        self.cuts = Cuts(graph)
         self._given_up: set[int] = set()
         self._avoided: set[int] = set()
         """The sensors that were missing when it last planned, and its own edges that were dead."""
@@ -324,6 +326,10 @@ class Shifts:
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
 
+    def note_answers(self, helper: int, sensors: list[int], number: int) -> None:
+        self.cuts.note_answers(edges := self.graph.edges_to(helper, sensors), number)
+        self.estimates.note_sound(edges)
+
     def doubt_routes(self, sensors: Set[int]) -> None:
         """They may hold routes that no gateway knows any more, so theirs are sent again."""
         self.ledger.owed |= sensors & self.latest.routes.keys()
@@ -370,15 +376,16 @@ class Shifts:
             self._strained_rounds = self._strained_rounds + 1 if too_many else 0
         if not ledger.coming and self._leaves_many_out(missing):
             self._strained_rounds = _STRAINED_ROUNDS
-        if most_heard and self._is_overtaken(number, missing):
+        if self._finds_a_cut(number, missing) or (most_heard and self._is_overtaken(number, missing)):
             ledger.coming, ledger.owed = None, set()
             self._planning = self._plan(number, missing, traffic)
         self._dropouts.close_round(missing)
-        if most_heard and self._is_due(number) and self._lacks_a_census:
+        bypassed = ledger.census < self.cuts.found < ledger.current.start
+        if most_heard and (bypassed or (self._is_due(number) and self._lacks_a_census)):
             self._order_census(number)
         elif traffic.fading:  # A census would only measure the weather.
             self._dropouts.forget()
-        elif self._doubts_its_links(number, strained * (len(missing) * _BROKEN_PART < size)):
+        elif self._doubts_its_links(number, strained * (len(missing) * _BROKEN_PART < size), missing):
             if self._left_out(missing):  # That explains it.
                 self._strained_rounds = _STRAINED_ROUNDS
             else:
@@ -398,7 +405,7 @@ class Shifts:
             owing = [node for node in steady if number - missing.get(node, number) < AWAY_ROUNDS]
             overdue = max(0, number - coming.name[1] - self._lead)
             bearable = min(self._ailing) / _BEARABLE_PART + overdue * size / _OVERDUE_PART
-            ripe = most_heard or (resurveyed and overdue > 0)
+            ripe = most_heard or ((resurveyed or self.cuts.found > ledger.current.start) and overdue > 0)
             ripe &= guests * _STRAINED_PART <= size or not resurveyed or overdue > _HOSTING_ROUNDS
             ripe &= len(self._gone(number - AWAY_ROUNDS, missing)) * _STRAINED_PART <= size
             # All meshes' starts fall together, or so far apart that a deputy has time to graft each.
@@ -406,6 +413,13 @@ class Shifts:
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start, self.undeposited = number + _NOTICE_ROUNDS, True
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
+
+    def _finds_a_cut(self, number: int, missing: dict[int, int]) -> bool:
+        """Not while another schedule is about to start."""
+        if self.notice or self.resurveyed:
+            return False
+        self.estimates.note_cut(edges := self.cuts.find(number, missing, self.ledger.current.start))
+        return bool(edges)
 
     def _is_named(self, number: int) -> bool:
         """Whether a graft has named clusters after this round. A schedule's would be taken for those."""
@@ -468,15 +482,30 @@ class Shifts:
             return False
         return (self.graph.size - len(self.estimates.uncounted())) * _COUNTED_PART < self.graph.size
 
-    def _doubts_its_links(self, number: int, strained: int) -> bool:
+    def _doubts_its_links(self, number: int, strained: int, missing: Mapping[int, int]) -> bool:
         """Not while a new schedule is about to have its chance."""
         coming = self.ledger.coming
         is_near = coming and (coming.start != UNDECIDED or number < coming.name[1] + 2 * self._lead)
-        if is_near or self._planning or self.resurveyed or number <= max(self.not_before, self._reported):
+        if self._planning or self.resurveyed or number <= max(self.not_before, self._reported):
             return False
+        if is_near:
+            return self._is_blocked(number, missing) and self._dropouts.ask_for_a_census(number, True)
         is_broken = (strained - _FEW_STRAINED) * _BROKEN_PART > self.graph.size
         is_broken &= self._strained_rounds >= _STRAINED_ROUNDS and not coming
         return self._dropouts.ask_for_a_census(number, is_broken)
+
+    def _is_blocked(self, number: int, missing: Mapping[int, int]) -> bool:
+        """Whether a schedule that should end a strain hangs many on links that take no parcels."""
+        graph, ledger = self.graph, self.ledger
+        if not ledger.coming or ledger.coming.start != UNDECIDED or self._strained_rounds < _STRAINED_ROUNDS:
+            return False
+        edges, routes = self.tolls.by_edge(ledger.current.routes) > BLOCKED_HOPS, ledger.coming.routes
+        links = zip(*(graph.nodes[ends[edges]].tolist() for ends in (graph.tails, graph.heads)), strict=True)
+        unreached = ledger.owed - missing.keys() if number >= ledger.coming.name[1] + _TAIL_ROUNDS else ()
+        orphans = [node for parent, node in links if routes[node].parent == parent and node in unreached]
+        return (
+            self.cuts.found < ledger.current.start and ledger.coming.harm(orphans) * _BROKEN_PART > graph.size
+        )
 
     @property
     def _reported(self) -> int:
@@ -498,6 +527,8 @@ class Shifts:
         unsuspected = self.tolls.by_edge(self.ledger.current.routes)[graph.reverse] < 1
         counts[:2, ~probed[graph.tails] & unsuspected] = 0
         counts[2:4, (measured := probed[graph.tails] & probed[graph.heads])] = 0
+        silent = measured & (counts[-1] == census.DEAD + 1)
+        counts[1, silent] = counts[0, silent]  # What earlier censuses heard there is past.
         self.tolls.note_census(measured)
 
     def _is_due(self, number: int) -> bool:

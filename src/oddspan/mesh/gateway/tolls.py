@@ -24,16 +24,11 @@ class Tolls:
         self._vouched = np.zeros(len(graph.heads))
         """For how many more rounds each edge is vouched for, as a lifeline or by a census."""
 
-    def _edges(self, node: int, neighbours: Iterable[int]) -> list[int]:
-        graph, at = self._graph, self._graph.positions
-        edges = (graph.edge(at[node], at[each]) for each in neighbours if node in at and each in at)
-        return [each for each in edges if each is not None]
-
     def note_blocked(self, node: int, neighbours: Iterable[int]) -> None:
-        np.add.at(self.blocked, self._edges(node, neighbours), BLOCKED_HOPS)
+        np.add.at(self.blocked, self._graph.edges_to(node, neighbours), BLOCKED_HOPS)
 
     def note_lifelines(self, node: int, neighbours: Iterable[int]) -> None:
-        self._vouched[edges := self._edges(node, neighbours)] = _VOUCHED_ROUNDS
+        self._vouched[edges := self._graph.edges_to(node, neighbours)] = _VOUCHED_ROUNDS
         self.blocked[self._graph.reverse[edges]] = 0
 
     def note_census(self, measured: NDArray[np.bool_]) -> None:

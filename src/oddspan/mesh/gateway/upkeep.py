@@ -23,7 +23,7 @@ from oddspan.mesh.gateway.tolls import BLOCKED_HOPS
 from oddspan.mesh.mac import beacons
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.radio import Steps
-from oddspan.mesh.routes import UNDECIDED, Route, SensorCluster
+from oddspan.mesh.routes import UNDECIDED, Neighbour, Route, SensorCluster
 from oddspan.mesh.timetable import HELPERS_LANE, TRAIN_LANES
 from oddspan.mesh.updates import BROOD_LEVELS, Hail, Update
 
@@ -66,6 +66,7 @@ class Upkeep:
         """The last round in which all letters could go beside the routes."""
         self._hailing = 0
         """Until this round it is a sensor's helper itself."""
+        self._knock: Neighbour | None = None
         self._busy: dict[int, int] = {}
         """The sensors that it has lately sent long parcels through, and when."""
         under_way = LATEST_ROUNDS if is_cramped(link.timetable) else _URGENT_ROUNDS + 2
@@ -77,6 +78,11 @@ class Upkeep:
     def note_turn(self) -> None:
         """Other routes serve from now on, so no new mend need wait for an old one's receipt."""
         self._sent.pop(Topic.MENDED, None)
+
+    def note_answers(self, helper: int, sensors: list[int]) -> None:
+        self._shifts.note_answers(helper, sensors, self._link.round)
+        self._absences.note_answers(sensors, self._link.round)
+        self._charge.lodgers.note_answers(sensors, self._charge.borders.out)
 
     def open_downlink(self, plan: Question | None, post: ConfigDelivery) -> None:
         """Make up this round's parcels, unless that has been done."""
@@ -103,6 +109,10 @@ class Upkeep:
         if self._forwarder.is_open:
             yield from self._forwarder.finish()
             self._shifts.tolls.note_blocked(link.node, self._forwarder.blocked)
+            self.note_answers(link.node, self._forwarder.answered)
+        if self._knock:
+            self._forwarder.knock(self._knock)
+            self._knock = None
         if notice := self._shifts.notice:
             yield from announce(link, 0, notice)
         # Its own trains cost no battery, so its missing neighbours get them in every round.
@@ -197,6 +207,9 @@ class Upkeep:
         routes, start = self._due(Topic.RECEIPT, ledger.owed) - absences.strays, shifts.latest.start
         start = UNDECIDED if shifts.undeposited else start
         leaving = self._charge.leaving | (ledger.lodgers & absences.elsewhere.keys())
+        unanswering = absences.unanswering(link.round) & self._charge.own
+        unanswering = unanswering if unanswering and self._charge.borders.exist else set()
+        leaving |= unanswering
         routes, mends = routes - leaving, self._due(Topic.MENDED, ledger.unmended - leaving)
         if len(post.behind) <= (0 if is_cramped(link.timetable) else _FEW_LETTERS):
             self._up_to_date = link.round
@@ -213,16 +226,19 @@ class Upkeep:
             aggregators = {node for node, route in ledger.current.routes.items() if route.cluster}
             excess, rousing = shifts.wear.excess(), bool(waiting and ledger.wards)
             hails = dict(absences.hails(link.round, shifts.tries, excess, aggregators, rousing))
-        hails = self._charge.borders.hails(link.round, absences.since) | hails
+        hails = absences.knocks(link.round) | self._charge.borders.hails(link.round, absences.since) | hails
         if hail := hails.pop(link.node, None):
-            self._hailing = link.round + hail.rounds
+            self._hailing = link.round + hail.rounds if hail.rounds else self._hailing
+            self._knock = hail.knock
         heirs = {
             node
             for node in mends & ledger.heirs
             if ledger.current.routes[node].schedule == ledger.current.name
         }
         plans = self._due(Topic.PLANNED, ledger.unplanned & absences.own if plan else set())
-        orders = self._due(Topic.ORDERED, ledger.unordered if link.round < ledger.census else set())
+        orders = (
+            self._due(Topic.ORDERED, ledger.unordered if link.round < ledger.census else set()) - unanswering
+        )
         letters = post.due() & absences.own
         post.fetcher.adrift = shifts.adrift() if post.fetcher.summons else ()
         fetches = post.fetcher.due(link.round, absences.own, absences.since)

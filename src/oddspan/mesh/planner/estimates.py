@@ -25,6 +25,8 @@ _TROUBLE_MEMORY: Final = 0.6
 """The weight that it keeps from one schedule to the next. Most links that fail come back."""
 _HEARD_MEMORY: Final = 0.95
 """The same for each round in which the gateway hears that link."""
+_CUT_TRIES: Final = 300
+"""A link that is taken to be cut counts as so many that all failed."""
 _DEAD_PROBES: Final = 4
 """A dead link counts as so many that were all lost. The next census outweighs them."""
 
@@ -53,6 +55,12 @@ class Estimates:
                 [_TROUBLE_TRIES],
                 [_TROUBLE_TRIES * each_way],
             ]
+
+    def note_cut(self, edges: list[int]) -> None:
+        self.counts[2:4, edges] = _CUT_TRIES
+
+    def note_sound(self, edges: list[int]) -> None:
+        self.counts[2:4, [*edges, *self._graph.reverse[edges]]] = 0
 
     def note_deaf(self, sensor: int) -> None:
         """It no longer hears the gateway. That holds until the next census."""

@@ -5,6 +5,7 @@ link. Edges are sorted by their tails, and then by their heads.
 """
 
 import zlib
+from collections.abc import Iterable
 from typing import Final
 
 import numpy as np
@@ -146,8 +147,18 @@ class Graph:
         at = own.start + int(np.searchsorted(self.heads[own], head))
         return at if at < own.stop and self.heads[at] == head else None
 
+    def edges_to(self, node: int, neighbours: Iterable[int]) -> list[int]:
+        """Those that there are from one address to the others."""
+        at = self.positions
+        edges = (self.edge(at[node], at[each]) for each in neighbours if node in at and each in at)
+        return [each for each in edges if each is not None]
+
     def neighbour(self, position: int) -> Neighbour:
         return Neighbour(self.addresses[position], int(self.ranks[position]))
+
+    def door(self, node: int) -> Neighbour:
+        """An address with its depth, at the time of which it listens whichever gateway serves it."""
+        return Neighbour(node, int(self.depths[self.positions[node]]))
 
     def neighbours(self, position: int) -> tuple[int, ...]:
         return tuple(self.nodes[self.heads[self.edges(position)]].tolist())
