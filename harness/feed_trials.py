@@ -248,7 +248,7 @@ class Trial:
                 assert zero == named.zeros([sensor])[0], f"{name}'s {raw} is not under its verdict's zero"
                 site = self._taker(name, revisions.get(verdict.time_ms, verdict.revision))
                 zeros = [site.zeros([sensor])[0]]
-                if bench.losses:  # A restore may have lost the revision of its time.
+                if bench.losses and self._works:  # A restore may have lost the revision of its time.
                     since_s = max(each for each in self._zeros_since if each < verdict.time_ms / 1000)
                     zeros.append(self._zeros_since[since_s][name])
                 assert zero in zeros, f"{name}'s {raw} is under another round's zero"

@@ -111,6 +111,7 @@ def spells(said, on_rounds, off_rounds):
 class LateAlarms:
     def __init__(self, folder, seed, swinging=False):
         self.records = records = Records(folder, seed, swinging)
+        self._swinging = swinging
         self.delays, whole = records.site.alarms, records.in_time()
         self.listed = np.zeros((TICKS, SENSORS))
         for tick, verdict in enumerate(whole):
@@ -147,13 +148,13 @@ class LateAlarms:
     def _window(self, sensor, said, ticks, due):
         """The steps from the first of these records, until all up to `due` have come and waits are over.
 
-        If the next spell's records came before that, those that part the two are needed too.
+        If damage swings, and the next spell's records came before that, those between are needed too.
         """
         first = min(self.came[tick, sensor][0] for tick in ticks)
         whole = max(self.came[tick, each][0] for tick in range(due + 1) for each in range(SENSORS))
         later = (t for t in range(ticks[-1] + 1, TICKS) if said[t] == 1 and self.came[t, sensor][0] < first)
         between = [t for t in range(ticks[-1] + 1, next(later, 0)) if said[t] == 0]
-        if sum(self.came[t, sensor][0] <= whole for t in between) < self.delays.off_rounds:
+        if self._swinging and sum(self.came[t, sensor][0] <= whole for t in between) < self.delays.off_rounds:
             whole = max([whole, *(self.came[t, sensor][0] for t in between)])
         rounds, wait = self.watch.rounds, max(self.delays.off_rounds, self.delays.unreached_rounds)
         return first, int(np.searchsorted(rounds, rounds[whole] + wait, "right"))
@@ -182,7 +183,7 @@ class LateAlarms:
                         yield f"S{sensor} was {words} from tick {ticks[0]} to {ticks[-1]}, unpaged"
 
     def _missed_growth(self):
-        """Some rise must show as much."""
+        """Some rise must show as much. At a spell's due or a reset, one need only follow its records."""
         for sensor in range(SENSORS):
             values, rises = self.records.rows[:, sensor], self.timely.rises("outlier", sensor)
             said = np.where(np.isnan(values), np.nan, self.listed[:, sensor])
@@ -190,14 +191,16 @@ class LateAlarms:
             for ticks, _ in spells(said, 1, self.delays.off_rounds):
                 # After a reset, listings that are not yet due have no alarm to raise again.
                 since = min({*dues} & {*ticks}, default=TICKS) if self._resets(sensor) else 0
-                own = [each for each in rises if each[0] in ticks and each[0] >= since]
-                for tick, event in (each for each in own if each[0] not in dues):
+                for earlier, (tick, event) in enumerate(each for each in rises if each[0] in ticks):
                     worse, shown = event.rise.reading, self.watch.rises("outlier", sensor)
                     is_told = any(_is_as_bad(each.rise.reading, worse) for _, each in shown)
                     so_far = [each for each in ticks if each <= tick]
                     whole = max(self.came[each, sensor][-1] for each in range(ticks[0], tick + 1))
-                    rows = so_far, so_far[-self.delays.on_rounds :]
-                    if not (is_told or any(self._was_reset(sensor, said, each, whole) for each in rows)):
+                    row = so_far[-self.delays.on_rounds :]
+                    if tick < since or tick in dues or self._was_reset(sensor, said, row, whole):
+                        came = [self.came[each, sensor][0] for each in row]
+                        is_told |= not earlier or any(min(came) <= step <= max(came) for step, _ in shown)
+                    if not (is_told or self._was_reset(sensor, said, so_far, whole)):
                         yield f"S{sensor} grew to {worse.value} by tick {tick}, and no rise showed as much"
 
     def _missed_overshoots(self):

@@ -157,7 +157,7 @@ def test_a_changed_slope_counts_among_the_moves_of_a_new_baseline(calibrated, tm
     assert name == "S9" and abs(float(move)) == pytest.approx(2 * swing, rel=0.15)
 
 
-@pytest.mark.parametrize("at", [7000, 3000])
+@pytest.mark.parametrize("at", [7000, 3000, 3])
 def test_a_gauge_that_a_revision_replaces_is_fitted_to_its_own_readings(calibrated, tmp_path, at):
     hangers = Hangers(rounds=4 * 2880)
     hangers.strain[at:, 3] += 500
