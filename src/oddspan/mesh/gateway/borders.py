@@ -34,7 +34,7 @@ def lost_beside(site: Site, sensors: Set[int], unreached: list[tuple[int, int]])
     return set[int]().union(*(among(site.members(row), unreached) for row in rows))
 
 
-class Spell(NamedTuple):
+class SpellAway(NamedTuple):
     """Of a sensor that is out, though a reading may get through now and then."""
 
     lost: int
@@ -42,9 +42,9 @@ class Spell(NamedTuple):
     """How many rounds have lacked it, and which was the latest."""
 
 
-def spells(before: Mapping[int, Spell], out: Set[int], number: int) -> dict[int, Spell]:
+def spells(before: Mapping[int, SpellAway], out: Set[int], number: int) -> dict[int, SpellAway]:
     going = {node: each for node, each in before.items() if number < each.last + _FORGIVEN_ROUNDS}
-    return going | {node: Spell(before.get(node, (0,))[0] + 1, number) for node in sorted(out)}
+    return going | {node: SpellAway(before.get(node, (0,))[0] + 1, number) for node in sorted(out)}
 
 
 class Borders:
@@ -53,7 +53,7 @@ class Borders:
         self._site, self._graph, self._graph_of = site, graph, cache(graph_of)
         self.guests: dict[int, int] = {}
         """Those that it has lately hailed or since heard, and until which round a verdict awaits them."""
-        self.out: dict[int, Spell] = {}
+        self.out: dict[int, SpellAway] = {}
         """Of the meshes that lack a sensor at its border."""
         self._hailed: dict[int, tuple[int, int]] = {}
         """Those at the border that have long been out: the round of the next hail, and how many they had."""

@@ -11,7 +11,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.config.layouts import homes_of
-from oddspan.mesh.gateway.borders import Spell, lost_beside, spells
+from oddspan.mesh.gateway.borders import SpellAway, lost_beside, spells
 from oddspan.mesh.gateway.cuts import RETURN_ROUNDS
 from oddspan.site.model import Site
 
@@ -24,12 +24,12 @@ _BESIDE_ROUNDS: Final = STAY_ROUNDS - RETURN_ROUNDS
 class Lodgers:
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._out: dict[int, Spell] = {}
+        self._out: dict[int, SpellAway] = {}
         """The sensors in the guests' meshes that no other gateway covers."""
         self._guests: set[int] = set()
         """Those of them that it has heard, or that have answered."""
 
-    def note_answers(self, sensors: Iterable[int], out: dict[int, Spell]) -> None:
+    def note_answers(self, sensors: Iterable[int], out: dict[int, SpellAway]) -> None:
         """Those that are `out` could be its guests, but may be trusting a parent that is cut off.
 
         Or they have only just woken, and so get some more rounds to go home.
