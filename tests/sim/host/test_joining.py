@@ -452,3 +452,12 @@ def test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder(
     question = rig.place(file(range(3, 20))(tmp_path / "second")[0])
     with symptom():
         assert question
+
+
+@known_issue("a file's interval is taken from that file alone")
+def test_a_download_of_one_record_keeps_the_interval_of_the_last(tmp_path):
+    rig = after(tmp_path, file(range(9)))
+    assert rig.place(file([9])(tmp_path / "second")[0]) is None
+    interval_ms = rig.tallies.load(2).interval_ms
+    with symptom():
+        assert interval_ms == 1000 * STEP.total_seconds()
