@@ -153,4 +153,4 @@ class RecordBookmarks:
 
     def _is_later_than(self, mark: Bookmark) -> bool:
         """A `start_time` proves nothing, as it may have been corrected or left as it was."""
-        return self.shares_zone(mark) and self.time_ms(0) > mark.taken_ms
+        return self.shares_zone(mark) and self.time_ms(0) > mark.time_ms

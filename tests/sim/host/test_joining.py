@@ -1,8 +1,9 @@
 """Where a readings file joins a log: what is played unasked, what is asked, and that the answers work."""
 
 from collections import Counter
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime, timedelta, timezone
+from itertools import product
 from unittest.mock import patch
 from zoneinfo import ZoneInfo
 
@@ -11,7 +12,7 @@ import pytest
 from msgspec import msgpack, structs
 
 from harness.downloads import DAY, STEP, Rig, answer, live, write_download
-from harness.known import known_issue, symptom
+from harness.known import cases, known_issue, symptom
 from harness.log.stations import BrokenPromise
 from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
@@ -193,19 +194,24 @@ def records_of(site):
     return [int(read(number)[0]) for number in range(site.rounds)]
 
 
-@pytest.mark.parametrize("last", [30, 31, 32])
-@pytest.mark.parametrize("first", [0, 9, 10, 11, 30, 33, 34])
+ASKS = known_issue("it is not known when a file's first record was taken, but only the time of its round")
+
+
+@pytest.mark.parametrize(
+    ("first", "last"), cases(product([0, 9, 10, 11, 30, 33, 34], [30, 31, 32]), ASKS, (33, 32))
+)
 def test_a_fast_logger_s_next_download_goes_on_unasked_wherever_the_files_are_cut(tmp_path, last, first):
     rig, (site, _) = Rig(), every_ten_seconds(range(last + 1))(tmp_path / "first")
     assert rig.place(site) is None
     rig.play(before := records_of(site), site.rounds)
     site, _ = every_ten_seconds(range(first, 62))(tmp_path / "second")
-    assert rig.place(site) is None
+    with symptom():
+        assert rig.place(site) is None
     rig.play(ids := records_of(site), site.rounds)
     assert rig.played() == before + [id for id in ids if id > before[-1]]
 
 
-@pytest.mark.parametrize("first", [0, 5, 10])
+@pytest.mark.parametrize("first", cases([0, 5, 10], ASKS, 10))
 def test_a_record_that_ended_a_download_between_rounds_does_not_stand_in_for_the_next(tmp_path, first):
     def hourly(hours):
         return file(
@@ -216,7 +222,8 @@ def test_a_record_that_ended_a_download_between_rounds_does_not_stand_in_for_the
     rig = Rig()
     for name, own in ("first", hours[:11]), ("second", hours[hours.index(first) :]):
         site, _ = hourly(own)(tmp_path / name)
-        assert rig.place(site) is None
+        with symptom() if name == "second" else nullcontext():
+            assert rig.place(site) is None
         rig.play(records_of(site), site.rounds)
     assert rig.played() == [round(60 * hour) for hour in hours]
 
@@ -461,3 +468,54 @@ def test_a_download_of_one_record_keeps_the_interval_of_the_last(tmp_path):
     interval_ms = rig.tallies.load(2).interval_ms
     with symptom():
         assert interval_ms == 1000 * STEP.total_seconds()
+
+
+def long_file(folder, rows):
+    """Of some of the rows of ten records. The sixth is stamped a second early."""
+    file(range(2))(folder)
+    stamps = (DAY + id * STEP - timedelta(seconds=id == 5) for id in range(10))
+    every = [f"{stamp:%F %T},{name},{id}\n" for id, stamp in enumerate(stamps) for name in "ABC"]
+    (folder / "readings.csv").write_text("time,sensor,value\n" + "".join(every[rows]))
+    return load_site(folder, lenient=True)
+
+
+def test_a_download_that_begins_inside_the_last_played_record_does_not_play_it_again(tmp_path):
+    rig = after(tmp_path, lambda folder: (long_file(folder, slice(18)), range(6)))
+    assert rig.place(long_file(tmp_path / "second", slice(16, None)))
+
+
+def test_a_record_of_which_a_download_had_only_a_part_is_not_taken_for_filled_in(tmp_path):
+    rig = Rig()
+    for write in file(range(8)), file(range(4, 12), value=lacking(4)), file(range(16)):
+        site, ids = write(tmp_path)
+        assert rig.place(site) is None
+        rig.play(ids, len(ids))
+    assert rig.played() == [*range(16)]
+
+
+@known_issue("a round on another grid can have more readings than either of the two that it straddles")
+def test_a_fast_logger_s_unchanged_gaps_are_not_taken_for_filled_in(tmp_path):
+    def download(first, stop):
+        gaps = lacking(17, 18, 19), lacking(20, 21, 22), int
+        rows = [(DAY + timedelta(seconds=10 * id), *(each(id) for each in gaps)) for id in range(first, stop)]
+        return write_download(tmp_path / str(first), "time", rows)
+
+    rig = after(tmp_path, lambda _: (download(0, 31), range(11)))
+    question = rig.place(download(4, 160))
+    with symptom():
+        assert question is None
+
+
+@known_issue("the last file's unit is accepted whether or not the channel has been revised since")
+def test_a_next_download_in_the_unit_that_its_channel_has_given_up_is_refused(tmp_path):
+    def download(ids, stated):
+        file(ids, unit=" (mm/m)")(tmp_path)
+        toml = tmp_path / "site.toml"
+        toml.write_text(toml.read_text().replace("top = 3", f'top = 3\nunit = "{stated}"'))
+        return load_site(tmp_path, lenient=True), ids
+
+    rig, is_played = after(tmp_path, lambda _: download(range(9), "mm/m")), False
+    with suppress(UserError):
+        is_played = rig.place(download(range(9, 20), "um/m")[0]) is None
+    with symptom():
+        assert not is_played

@@ -252,3 +252,7 @@ def test_a_filled_column_without_a_heading_is_noted_wherever_it_stands(load, sit
 def test_two_dates_are_refused_though_they_share_their_numbers(load, date, other):
     with pytest.raises(UserError, match="row 2"):
         load(f"Date,Time,007\n{date},{other} 08:00:00,1\n")
+
+
+def test_a_place_s_letter_beside_a_unit_is_no_second_unit(load):
+    assert "unit" not in load("round,007,V4\n,µm/m,µm/m\n,N,M\n0,1,2\n1,1,2\n2,1,2\n").notes

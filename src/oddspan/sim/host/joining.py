@@ -196,14 +196,17 @@ class Joining:
     def keep_tally(self, placing: Placing) -> None:
         """Of the file that is placed. The last one's stays until a round has this one's bookmark."""
         records, earlier = self._checksums.of(self._history, placing.roster), b""
+        counts = records.counts.copy()
         if self._mark and self._mark.roster == placing.roster and len(played := self._played_counts):
             steps = records.steps_after(self._mark)
-            if len(steps) == 1 and 0 < (count := len(played) - 1 + steps[0]) <= MAX_ROUNDS:
+            if len(steps) == 1 and 0 <= (count := len(played) - 1 + steps[0]) <= MAX_ROUNDS:
                 earlier = np.pad(played, (0, max(count - len(played), 0)))[:count].tobytes()
+                shared = played[count:][: len(counts)]
+                counts[: len(shared)] = np.maximum(counts[: len(shared)], shared)
         kept = {self._end.marked_by: self._tally} if self._tally else {}
         units = {self._history.site.lanes[index]: label for index, label in self._units().items()}
         units = self._tally.units | units if self._tally else units
-        tally = FileTally(units, records.interval_ms, records.counts.tobytes(), earlier)
+        tally = FileTally(units, records.interval_ms, counts.tobytes(), earlier)
         self._tallies.save(kept | {placing.number: tally})
 
     def has_grown(self, placing: Placing) -> bool:

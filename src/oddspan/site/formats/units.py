@@ -42,9 +42,13 @@ def is_other_than_celsius(label: str) -> bool:
 
 
 def units_among(labels: Iterable[str], stated: ReadingsSettings) -> list[str]:
-    """Of all that a head says of one column: whatever is known to be a unit, or else what may be one."""
+    """Of all that a head says of one column: whatever is known to be a unit, or else what may be one.
+
+    A single letter counts only if nothing longer is a unit, as it more often names a place.
+    """
     own = [label for label in labels if label and label not in (stated.ignore_units or ())]
-    return [*filter(unit_of, own)] or [*filter(_OTHER_SCALE.fullmatch, own)] or own[:1]
+    known = [*filter(unit_of, own)]
+    return [each for each in known if each[1:]] or known or [*filter(_OTHER_SCALE.fullmatch, own)] or own[:1]
 
 
 def require_one_unit(
