@@ -76,8 +76,8 @@ def demo(options):
 def test(options):
     install(".[dev]")
     os.chdir(ROOT)
-    # A test of the cluster runs several processes, so a large machine gets a worker for every other core.
-    most = max(4, min((os.cpu_count() or 1) // 2, 16))
+    # A test of the cluster runs several processes, so a large machine gets three workers for four cores.
+    most = max(4, min((os.cpu_count() or 1) * 3 // 4, 24))
     # The slow tests stand side by side, so one process would be dealt them all.
     spread = "-n", "auto", "--maxprocesses", str(most), "--dist", "worksteal"
     os.execv(PYTHON, [PYTHON, "-m", "pytest", *spread, *options])
