@@ -54,9 +54,10 @@ class Rig:
         self.download, self.tallies = None, FileTallies(Path(self._disk.name))
         self.settle()
 
-    def start_host(self, site):
+    def start_host(self, site, history=None):
         self.stop_host()
-        self.history, self.download = History.begin(site), FilePlacement(site, self.stated, self.tallies)
+        self.history = history or History.begin(site)
+        self.download = FilePlacement(site, self.stated, self.tallies)
 
     def stop_host(self):
         self.download = None
@@ -88,9 +89,9 @@ class Rig:
         reasons = (placer.standstill or "" for placer in self.placers.values())
         return next((each for each in reasons if each.startswith("no host may start")), None)
 
-    def place(self, site):
+    def place(self, site, history=None):
         """Returns the question, if there is one."""
-        self.start_host(site)
+        self.start_host(site, history)
         if not self.run_until(lambda: self.download.placing or self.question):
             raise BrokenPromise("the file was not placed, and nothing was asked")
         self.exchange()

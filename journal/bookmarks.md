@@ -98,11 +98,11 @@ then sent the number 2^31: the leader saved one void placing after another, ever
 
 A bookmark knows one record, so it cannot show that [an overlap has gained readings](bugs/backfilled-readings-were-passed-over.md).
 
-| where to keep each record's number of readings | |
+| where to keep which readings each record had | |
 |---|---|
 | In each round's bookmark | A station would read back through an overlap of any length while it conducts rounds, and hosts would need new messages to page through it |
 | In the placing | Every report of a host carries that, and a file may have millions of records |
 | **In the file `played`, in each host's folder** | Chosen. The log and the wire stay as they are |
 
-The counts go back through earlier files for as long as those had the same sensors and grid. The file also has each channel's last unit.
-A host that has lost it places the next download by the bookmark alone. A record that both gains and loses a reading is not noticed.
+It has a bit for each sensor and record, under each file's own names and grid, and each channel's last unit.
+A host that has lost it asks about an overlap, unless the bookmark shows that nothing was filled in.

@@ -7,13 +7,19 @@ them. `up` passed over the overlap. The same went for records that lay between t
 
 **Cause.** Only the last played record was compared.
 
-**Fix.** Hosts keep [the number of readings of each record](../bookmarks.md#what-a-host-remembers-of-played-files). If a record that would be
-passed over now has more, the operator is asked whether to play on from there, or to leave it.
+**Fix.** Hosts keep [which readings each record had](../bookmarks.md#what-a-host-remembers-of-played-files). If a record that would be
+passed over has another, the operator is asked whether to play on from there, or to leave it.
 
 **Cost.** No host starts until that is answered. A mesh cannot live a round twice, so to judge such readings is to play every later record
 again, in new rounds.
 
 **Test.** `test_readings_that_a_download_fills_in_are_passed_over_only_on_the_operator_s_word`.
 
-**Still open.** A host without those numbers, as after the loss of its folder, asks nothing. To close that, the log must hold them, which
-has not been built. `test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder` is marked as a known issue.
+**After a lost folder.** A bookmark says for how long the same sensors have had readings. A host without its tally goes on unasked if the
+overlap lies within that span, or if the file begins with all that was played. Otherwise it asks, also about a sound download with gaps.
+The test is `test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder`.
+
+**Still open.** 0.4.0 kept neither. Its bookmark shows a host only the last record and a checksum of the whole file, so an overlap that lacks
+the file's start looks the same with or without an earlier gap. A question would stop every such site at its upgrade. The rounds themselves
+could tell, but no message brings them to a host. The known issue is
+`test_filled_in_readings_are_asked_about_though_only_an_earlier_release_played_their_gap`.

@@ -1,4 +1,4 @@
-# A download of one record shows as an outage (open)
+# A download of one record shows as an outage
 
 **Found by.** A model testing the clients.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A single record gets `round_seconds` as its interval, and the last download's is not consulted.
 
-**Fix.** None yet.
+**Fix.** A file of one record that states no interval keeps that of the log's last placing. A log's first file has none to keep.
 
 **Cost.** None.
 
-**Test.** `test_a_download_of_one_record_keeps_the_interval_of_the_last` is expected to fail.
+**Test.** `test_a_download_of_one_record_keeps_the_interval_of_the_last`.
 
-**Attempts that failed.** None has been made.
+**Attempts that failed.** None.

@@ -10,8 +10,8 @@ round can hold the same record.
 
 **Fix.** That part of the fix is undone. A file is only later if its first round is.
 
-**Cost.** A download that truly begins later within that round gets a question. Two cases of that fix are now expected to fail, until a file
-tells when its first record was taken.
+**Cost.** A download that truly begins later within that round got a question, until
+[the readings' own times were compared](download-in-the-last-round-was-asked-about.md).
 
 **Test.** `test_a_download_that_begins_inside_the_last_played_record_does_not_play_it_again`.
 

@@ -1,4 +1,4 @@
-# A fast logger's unchanged gaps look filled in (open)
+# A fast logger's unchanged gaps look filled in
 
 **Found by.** A model testing the fixes to downloads and baselines.
 
@@ -6,10 +6,12 @@
 
 **Cause.** A shifted round can have more readings than either of the played ones that it straddles.
 
-**Fix.** None yet.
+**Fix.** Each reading is looked up at its own time, in the round that was played for that time. The last played record is also recognized if
+rows that came after the file's end now stand in for its empty cells.
 
 **Cost.** None.
 
-**Test.** `test_a_fast_logger_s_unchanged_gaps_are_not_taken_for_filled_in` is expected to fail.
+**Test.** `test_a_fast_logger_s_unchanged_gaps_are_not_taken_for_filled_in` and
+`test_a_fast_logger_s_gap_in_the_last_played_row_costs_no_question`.
 
-**Attempts that failed.** None has been made.
+**Attempts that failed.** None.

@@ -38,6 +38,7 @@ def answer_for(
             first_round, stated = _answer(joining, named, tell)
             joining.require_temperatures(first_round)
         elif end.placing and joining.has_grown(end.placing):
+            joining.require_units()
             joining.require_temperatures(end.placing.first_round)
     if named is not None and stated.first_round is None:
         tell("Note: --from is not used, as it is not in doubt which record comes next")

@@ -5,7 +5,7 @@ goes on after a bookmark if it has the played values at the played time, or only
 case the operator is asked.
 """
 
-import math
+import zlib
 from bisect import bisect_right
 from collections.abc import Iterator
 from functools import lru_cache, partial
@@ -16,12 +16,11 @@ import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
+from oddspan.site.formats.timeline import Timeline
+from oddspan.site.formats.times import Times
 from oddspan.site.model import Site
 
 _CHECKSUM_BYTES: Final = 8
-COUNT: Final = np.dtype("<u4")
-_IN_STEP: Final = 0.1
-"""Two files' rounds are the same if their times differ by less than this share of the interval."""
 
 
 class Bookmark(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -41,6 +40,10 @@ class Bookmark(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The size and checksum of the temperatures file that it was played with."""
     early_ms: Annotated[int, Meta(ge=0)] = 0
     """The file ended so long before `time_ms`. The next may have a later record for that same time."""
+    late_us: int | None = None
+    """Its last reading was taken at most so long after `time_ms`. 0.4.0 saved neither this nor the next."""
+    steady_ms: int | None = None
+    """For so long before it, every record had readings of the same sensors."""
 
     @property
     def taken_ms(self) -> int:
@@ -67,17 +70,26 @@ class RecordBookmarks:
         self._start_ms = 1000 * dating.start.timestamp() if dating.start else 0
         self.interval_ms = 1000 * dating.interval_s
         gauges, self._early_ms = roster.gauges.read_by(site.reads_by), contents.early_us // 1000
-        self._nearest = lru_cache(1)(partial(site.recording.nearest, gauges))
-        checksums, running, counts, so_far = bytearray(), bytearray(), bytearray(), sha256()
-        for block in site.recording.blocks(gauges):
-            counts += np.count_nonzero(~np.isnan(block), axis=1).astype(COUNT).tobytes()
-            for checksum in _checksums(block):
+        self._nearest = lru_cache(2)(partial(site.recording.nearest, gauges))
+        self.names, self._blocks = gauges.names, partial(site.recording.blocks, gauges)
+        self.timeline = Timeline(round(1000 * self._start_ms), round(1000 * self.interval_ms))
+        checksums, running, so_far = bytearray(), bytearray(), sha256()
+        heard, earliest, latest, step_us = [], [], [], self.timeline.interval_us
+        for values, offsets_us in self._blocks():
+            heard.append(np.packbits(has := ~np.isnan(values), axis=1))
+            earliest.append(has.any(1) * offsets_us.min(1, where=has, initial=step_us))
+            latest.append(has.any(1) * offsets_us.max(1, where=has, initial=-step_us))
+            for checksum in _checksums(values):
                 so_far.update(checksum)
                 checksums += checksum
                 running += so_far.digest()[:_CHECKSUM_BYTES]
         self._checksums, self._running = np.frombuffer(checksums, "<u8"), np.frombuffer(running, "<u8")
-        self.counts = np.frombuffer(counts, COUNT)
-        """Of each record's readings."""
+        self._earliest_us = np.concatenate(earliest)
+        self._latest_us, rows = np.concatenate(latest) + self.timeline.grain_us - 1, np.concatenate(heard)
+        self._changes = np.flatnonzero(np.append(True, (rows[1:] != rows[:-1]).any(1)))
+        """The records that have readings of other sensors than the one before."""
+        self.heard = zlib.compress(np.ascontiguousarray(rows).data, 1)
+        """A row for each record, with a bit for each sensor that has a reading in it."""
 
     def __len__(self) -> int:
         return len(self._checksums)
@@ -94,9 +106,30 @@ class RecordBookmarks:
         running, checksum = int(self._running[record]), int(self._checksums[record])
         time_ms, zone = self.time_ms(record), self.zone(record)
         early_ms = self._early_ms if record == len(self) - 1 else 0
-        return Bookmark(
-            record + 1, running, checksum, time_ms, zone, self.roster, self._temperatures, early_ms
-        )
+        late_us = self.timeline.time_us(record) + int(self._latest_us[record]) - 1000 * time_ms
+        spans = early_ms, late_us, time_ms - self.time_ms(self._steady_from(record))
+        return Bookmark(record + 1, running, checksum, time_ms, zone, self.roster, self._temperatures, *spans)
+
+    def _steady_from(self, record: int) -> int:
+        return int(self._changes[self._changes.searchsorted(record, "right") - 1])
+
+    def taken(self, stop: int) -> Iterator[tuple[NDArray[np.bool_], Times]]:
+        """Which sensors have a reading in each record before `stop`, and its time. Some rows at a time."""
+        first = 0
+        for values, offsets_us in self._blocks():
+            if (count := min(len(values), stop - first)) <= 0:
+                return
+            rounds_us = self.timeline.time_us(first) + self.timeline.interval_us * np.arange(count)
+            heard = ~np.isnan(values[:count])
+            yield heard, rounds_us[:, None] + np.where(heard, offsets_us[:count], 0)
+            first += count
+
+    def adds_nothing(self, stop: int, mark: Bookmark) -> bool:
+        """Whether the bookmark alone shows that no reading was filled in before `stop`, which follows it."""
+        if self.begins_with(mark.count, mark.running):
+            return True
+        is_within = self.time_ms(0) >= mark.time_ms - (mark.steady_ms or 0)
+        return is_within and stop - 1 in self.like(mark) and not self._steady_from(stop - 1)
 
     def begins_with(self, count: int, running: int) -> bool:
         """Whether its first so many records have that running checksum."""
@@ -134,23 +167,37 @@ class RecordBookmarks:
         later = self.until(mark.taken_ms)
         if not self.shares_zone(mark) or alike not in ([], [later - 1], [later]):
             return None
-        values = self._nearest(round(1000 * (mark.taken_ms - self._start_ms)))
-        if values is None or int.from_bytes(next(_checksums(values[None])), "little") != mark.checksum:
+        if self._gives(mark, mark.taken_ms, self.timeline.interval_us):
+            return alike[0] + 1 if alike else later
+        # Rows that the played file did not yet have may stand in for empty cells.
+        if mark.late_us is None or alike or not self._follows(later, mark):
             return None
-        return alike[0] + 1 if alike else later
+        return later if self._gives(mark, mark.time_ms, mark.late_us) else None
+
+    def _gives(self, mark: Bookmark, time_ms: int, late_us: int) -> bool:
+        """Whether a round at that time would have the bookmark's values."""
+        values = self._nearest(round(1000 * (time_ms - self._start_ms)), self.timeline.interval_us, late_us)
+        return (
+            values is not None and int.from_bytes(next(_checksums(values[None])), "little") == mark.checksum
+        )
+
+    def _follows(self, record: int, mark: Bookmark) -> bool:
+        """Whether each of its readings was taken after the bookmark's last."""
+        if mark.late_us is None or record == len(self):
+            return self.time_ms(record) > mark.time_ms
+        return self.first_us(record) > 1000 * mark.time_ms + mark.late_us
+
+    def first_us(self, record: int = 0) -> int:
+        """When its first reading was taken."""
+        return self.timeline.time_us(record) + int(self._earliest_us[record])
 
     def shares_zone(self, mark: Bookmark) -> bool:
         """Whether its own dates can be compared with the bookmark's."""
         return mark.zone is not None and self.zone(self.until(mark.taken_ms) - 1) == mark.zone
-
-    def steps_after(self, mark: Bookmark) -> range:
-        """By how many intervals it begins after the bookmark. Between two, both."""
-        steps = (self.time_ms(0) - mark.time_ms) / self.interval_ms
-        return range(math.floor(steps + _IN_STEP), math.ceil(steps - _IN_STEP) + 1)
 
     def _is_at(self, record: int, mark: Bookmark) -> bool:
         return self.time_ms(record) == mark.time_ms and self.zone(record) == mark.zone
 
     def _is_later_than(self, mark: Bookmark) -> bool:
         """A `start_time` proves nothing, as it may have been corrected or left as it was."""
-        return self.shares_zone(mark) and self.time_ms(0) > mark.time_ms
+        return self.shares_zone(mark) and self._follows(0, mark)

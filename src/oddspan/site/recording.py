@@ -7,7 +7,7 @@ sensors, so that a round's number stands for one record for as long as the log l
 import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from io import BytesIO
 from pathlib import Path
@@ -21,8 +21,10 @@ from oddspan.errors import UserError
 from oddspan.site.formats.cache import NoScratchError, cached
 from oddspan.site.formats.roster import Index, Roster, some
 from oddspan.site.formats.sources import CsvSource, ReadingsSource
-from oddspan.site.formats.spool import ANEW, Contents, ReadingsSpool, SpoolWriter
+from oddspan.site.formats.spool import ANEW, Contents, ReadingsSpool, RecordBlock, SpoolWriter
 from oddspan.site.formats.text import shown
+from oddspan.site.formats.timeline import Timeline
+from oddspan.site.formats.times import Times
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import USUAL_MARKERS, Channel, ReadingsSettings, SiteSettings
 from oddspan.site.values import Readings, no_readings
@@ -75,6 +77,15 @@ class RecordedSite(Protocol):
     def reads_by(self) -> ReadingsSettings: ...
 
 
+@dataclass(frozen=True)
+class _CutTimeline(Timeline):
+    until_us: int
+    """A later record belongs to no round."""
+
+    def rounds(self, times: Times) -> NDArray[np.int64]:
+        return np.where(times > self.until_us, -1, super().rounds(times))
+
+
 class Copy:
     """With `passed_over` None, every other name in the file is. Without `within`, it finds its own rounds.
 
@@ -125,6 +136,12 @@ class Copy:
     def values(self, names: Sequence[str]) -> Readings:
         return self.spool.readings([self.numbers.get(name, len(self.numbers)) for name in names])
 
+    def units(self, gauges: Gauges) -> dict[int, str]:
+        """By channel, the one that the file names."""
+        labels = {sensor: label for label, sensors in self.contents.units.items() for sensor in sensors}
+        sensors = zip(map(self.numbers.get, gauges.names), gauges.roster.channel_of.tolist(), strict=True)
+        return {channel: labels[n] for n, channel in sensors if channel != RELAY and n in labels}
+
 
 class Recording:
     """`own` are the folder's gauges, and `first` revision 0's. `own_copy` reads the file for the former."""
@@ -169,28 +186,31 @@ class Recording:
         copy = self._played_copy(gauges)
         return copy.values(names) if copy else no_readings(len(names))
 
-    def blocks(self, gauges: Gauges) -> Iterable[NDArray[np.float64]]:
-        """Their values in every record, some rows at a time."""
+    def blocks(self, gauges: Gauges) -> Iterable[RecordBlock]:
+        """Their readings in every record, some rows at a time."""
         if (copy := self._played_copy(gauges)) is None:
-            return [np.full((1, len(gauges.names)), np.nan)] * self.contents(gauges.settings.readings).rounds
+            shape, rounds = (1, len(gauges.names)), self.contents(gauges.settings.readings).rounds
+            return [RecordBlock(np.full(shape, np.nan), np.zeros(shape, np.int64))] * rounds
         return copy.spool.blocks(
             np.array([copy.numbers.get(name, len(copy.numbers)) for name in gauges.names])
         )
 
     def units(self, gauges: Gauges) -> dict[int, str]:
-        """By channel, the one that the file names."""
-        if (copy := self._played_copy(gauges)) is None:
-            return {}
-        labels = {sensor: label for label, sensors in copy.contents.units.items() for sensor in sensors}
-        sensors = zip(map(copy.numbers.get, gauges.names), gauges.roster.channel_of.tolist(), strict=True)
-        return {channel: labels[n] for n, channel in sensors if channel != RELAY and n in labels}
+        copy = self._played_copy(gauges)
+        return copy.units(gauges) if copy else {}
 
-    def nearest(self, gauges: Gauges, since_us: int) -> NDArray[np.float64] | None:
-        """What a round would take at this time since the first one's. None if that is no reading at all."""
+    def nearest(
+        self, gauges: Gauges, since_us: int, interval_us: int, late_us: int
+    ) -> NDArray[np.float64] | None:
+        """What a round of that interval would take at this time since the first one's, and up to so late.
+
+        None if that is no reading at all.
+        """
         contents = self.contents(gauges.settings.readings)
         if not contents.timeline:
             return None
-        timeline = replace(contents.timeline, start_us=contents.timeline.start_us + since_us)
+        start_us = contents.timeline.start_us + since_us
+        timeline = _CutTimeline(start_us, interval_us, start_us + late_us)
         try:
             copy = Copy(self._path, gauges, within=structs.replace(contents, rounds=1, timeline=timeline))
         except NoScratchError:
@@ -234,7 +254,7 @@ class Recording:
         try:
             copy = self._saved_copy(gauges, anew=False)
             blocks = copy.spool.blocks(np.array([copy.numbers[name] for name in names], np.int64))
-            return bool(np.any([~np.isnan(block).all(0) for block in blocks], axis=0).all())
+            return bool(np.any([~np.isnan(block.values).all(0) for block in blocks], axis=0).all())
         except UserError:
             return False
 

@@ -19,6 +19,7 @@ from oddspan.site.formats.cache import cached
 from oddspan.site.formats.roster import Index, read_roster, some
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.table import Table
+from oddspan.site.formats.units import unit_fault
 from oddspan.site.links import Links, hop_bytes
 from oddspan.site.model import FaultEvent, Site
 from oddspan.site.recording import Copy, Gauges, Recording
@@ -211,6 +212,7 @@ class TableSite(Site):
         self._require_learners()
         of_events, doubts = event_notices(path, self) if (path := self.paths.get("events.csv")) else ([], [])
         doubts = [*self._roster.doubts, *self._mesh("doubts")[0].tolist(), *doubts, *self._round_doubts()]
+        doubts += self._unit_doubts()
         if doubts and not self._lenient:
             raise UserError(doubts[0])
         notices = doubts + self._roster.notices + self._mesh_notices()
@@ -228,6 +230,11 @@ class TableSite(Site):
         if self.recording and self._roster.per_kelvin.any():
             raise UserError(f"{self.folder}: {NO_FILE}")
         return []
+
+    def _unit_doubts(self) -> list[str]:
+        units = self._copy.units(self.gauges) if self._readings_path and self.gauges else {}
+        faults = (unit_fault(self.channels[index], label, self.reads_by) for index, label in units.items())
+        return [f"{self.folder}: {fault}" for fault in faults if fault]
 
     def _round_doubts(self) -> list[str]:
         """Where a round could be as long as the records' interval, a round's number has two meanings."""

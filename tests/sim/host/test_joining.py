@@ -1,8 +1,9 @@
 """Where a readings file joins a log: what is played unasked, what is asked, and that the answers work."""
 
 from collections import Counter
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta, timezone
+from functools import reduce
 from itertools import product
 from unittest.mock import patch
 from zoneinfo import ZoneInfo
@@ -12,7 +13,7 @@ import pytest
 from msgspec import msgpack, structs
 
 from harness.downloads import DAY, STEP, Rig, answer, live, write_download
-from harness.known import cases, known_issue, symptom
+from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
@@ -194,24 +195,18 @@ def records_of(site):
     return [int(read(number)[0]) for number in range(site.rounds)]
 
 
-ASKS = known_issue("it is not known when a file's first record was taken, but only the time of its round")
-
-
-@pytest.mark.parametrize(
-    ("first", "last"), cases(product([0, 9, 10, 11, 30, 33, 34], [30, 31, 32]), ASKS, (33, 32))
-)
+@pytest.mark.parametrize(("first", "last"), [*product([0, 9, 10, 11, 30, 33, 34], [30, 31, 32])])
 def test_a_fast_logger_s_next_download_goes_on_unasked_wherever_the_files_are_cut(tmp_path, last, first):
     rig, (site, _) = Rig(), every_ten_seconds(range(last + 1))(tmp_path / "first")
     assert rig.place(site) is None
     rig.play(before := records_of(site), site.rounds)
     site, _ = every_ten_seconds(range(first, 62))(tmp_path / "second")
-    with symptom():
-        assert rig.place(site) is None
+    assert rig.place(site) is None
     rig.play(ids := records_of(site), site.rounds)
     assert rig.played() == before + [id for id in ids if id > before[-1]]
 
 
-@pytest.mark.parametrize("first", cases([0, 5, 10], ASKS, 10))
+@pytest.mark.parametrize("first", [0, 5, 10])
 def test_a_record_that_ended_a_download_between_rounds_does_not_stand_in_for_the_next(tmp_path, first):
     def hourly(hours):
         return file(
@@ -222,8 +217,7 @@ def test_a_record_that_ended_a_download_between_rounds_does_not_stand_in_for_the
     rig = Rig()
     for name, own in ("first", hours[:11]), ("second", hours[hours.index(first) :]):
         site, _ = hourly(own)(tmp_path / name)
-        with symptom() if name == "second" else nullcontext():
-            assert rig.place(site) is None
+        assert rig.place(site) is None
         rig.play(records_of(site), site.rounds)
     assert rig.played() == [round(60 * hour) for hour in hours]
 
@@ -452,36 +446,183 @@ def test_the_last_file_with_later_times_and_other_values_is_not_played_again(tmp
         assert question
 
 
-@known_issue("only the hosts keep how many readings each record had")
-def test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder(tmp_path):
+@pytest.mark.parametrize("judged", [True, False])
+def test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder(tmp_path, judged):
     rig = after(tmp_path, file(range(9), value=lacking(5)))
+    rig.tallies, (site, ids) = FileTallies(tmp_path), file(range(3, 20))(tmp_path / "second")
+    assert "lost their tally" in (rig.place(site) or "")
+    assert answer(rig, site, 0 if judged else 6)
+    rig.play(ids, len(ids))
+    assert rig.played() == [*range(9), *range(3 if judged else 9, 20)]
+
+
+def test_a_host_that_came_back_without_its_folder_asks_about_the_files_that_it_has_forgotten(tmp_path):
+    rig, (site, ids) = (
+        after(tmp_path, file(range(9), value=lacking(5))),
+        file(range(9, 12))(tmp_path / "next"),
+    )
+    rig.place(site)
+    rig.play(ids, 2)
+    rig.tallies = FileTallies(tmp_path)
+    assert rig.place(site) is None
+    assert rig.place(file(range(3, 20))(tmp_path / "last")[0])
+
+
+@pytest.mark.parametrize(("gaps", "first"), [([], 3), ([2], 3), ([5], 0), ([7], 8), (range(7), 9)])
+def test_a_lost_folder_costs_no_question_where_the_bookmark_shows_that_nothing_is_filled_in(
+    tmp_path, gaps, first
+):
+    rig = after(tmp_path, file(range(9), value=lacking(*gaps)))
+    rig.tallies = FileTallies(tmp_path)
+    assert rig.place(file(range(first, 20), value=lacking(*gaps))(tmp_path / "second")[0]) is None
+
+
+@known_issue("0.4.0 kept no record of which readings a file lacked")
+def test_filled_in_readings_are_asked_about_though_only_an_earlier_release_played_their_gap(tmp_path):
+    def as_it_was(records, record, bookmark=RecordBookmarks.bookmark):
+        return structs.replace(bookmark(records, record), late_us=None, steady_ms=None)
+
+    with patch.object(RecordBookmarks, "bookmark", as_it_was):
+        rig = after(tmp_path, file(range(9), value=lacking(5)))
     rig.tallies = FileTallies(tmp_path)
     question = rig.place(file(range(3, 20))(tmp_path / "second")[0])
     with symptom():
         assert question
 
 
-@known_issue("a file's interval is taken from that file alone")
 def test_a_download_of_one_record_keeps_the_interval_of_the_last(tmp_path):
     rig = after(tmp_path, file(range(9)))
-    assert rig.place(file([9])(tmp_path / "second")[0]) is None
-    interval_ms = rig.tallies.load(2).interval_ms
+    for ids, placings in ([9], 2), ([9], 2), ([10], 3), (range(10, 15), 3):
+        site, _ = file(ids)(tmp_path / "next")
+        assert "gap" not in joining(rig, History.begin(site)).unasked().note
+        assert rig.place(site) is None
+        rig.play(ids, len(ids))
+        ((_, dating),) = rig.download.placing.file.datings
+        assert (rig.download.number, dating.interval_s) == (placings, STEP.total_seconds())
+    assert rig.played() == [*range(15)]
+
+
+def with_gaps(folder, ids, gaps, every_s=600, sensors="ABC"):
+    """`gaps` has each column's records without a reading."""
+    rows = [
+        (DAY + timedelta(seconds=every_s * id), *("" if id in gaps.get(name, ()) else id for name in "ABCD"))
+        for id in ids
+    ]
+    return write_download(folder, "time", rows, 'ignore = ["C", "D"]', sensors)
+
+
+FILLED_IN = "lacking when their time was played. The first is record"
+
+
+def test_a_filled_in_reading_is_asked_about_though_its_record_has_lost_another(tmp_path):
+    rig = after(tmp_path, lambda folder: (with_gaps(folder, range(9), {"A": [5]}), range(9)))
+    assert f"{FILLED_IN} 2," in (rig.place(with_gaps(tmp_path, range(3, 20), {"B": [5]})) or "")
+
+
+@pytest.mark.parametrize("is_filled", [True, False])
+@pytest.mark.parametrize("second", [range(40, 60), range(42, 78, 6)], ids=["shifted", "slower"])
+def test_a_reading_that_is_filled_in_before_a_change_of_grid_is_asked_about(tmp_path, second, is_filled):
+    rig, gaps = Rig(), {"B": range(14, 17)}
+    for ids in range(40), second:
+        site = with_gaps(tmp_path, ids, gaps, 10)
+        assert rig.place(site) is None
+        rig.play(range(site.rounds), site.rounds)
+    question = rig.place(with_gaps(tmp_path, range(90), {} if is_filled else gaps, 10))
+    assert f"{FILLED_IN} 5," in (question or "") if is_filled else question is None
+
+
+@pytest.mark.parametrize("first", [0, 3, 6])
+def test_a_fast_logger_s_gap_in_the_last_played_row_costs_no_question(tmp_path, first):
+    rig = after(tmp_path, lambda folder: (with_gaps(folder, range(30), {"B": [29]}, 10), range(11)))
+    assert rig.place(with_gaps(tmp_path, range(first, 60), {"B": [29]}, 10)) is None
+
+
+@known_issue("each file has its own grid, and a round plays all of its readings or none")
+def test_a_download_on_a_shifted_grid_plays_no_single_reading_again(tmp_path):
+    rig, readings = Rig(), []
+    for ids in range(31), range(1, 60):
+        site = with_gaps(tmp_path, ids, {"B": [31]}, 10)
+        assert rig.place(site) is None
+        records = range(len(rig.stations.rounds) - rig.download.placing.first_round, site.rounds)
+        readings += [site.values([1])(record)[0] for record in records]
+        rig.play(range(site.rounds), site.rounds)
     with symptom():
-        assert interval_ms == 1000 * STEP.total_seconds()
+        assert readings.count(30) == 1
 
 
-def long_file(folder, rows):
-    """Of some of the rows of ten records. The sixth is stamped a second early."""
+def revised(rig, site):
+    """The log's history and then the site's sensors, beside the site's file."""
+    first, *later = rig.history.revisions
+    history = reduce(History.then, later, History.begin(site, first))
+    return history if history.has_folder(len(later)) else history.then(history.draft(site.files))
+
+
+@pytest.mark.parametrize("is_filled", [True, False])
+@pytest.mark.parametrize("sensors", ["ABCD", "AB"])
+def test_a_reading_that_is_filled_in_before_a_change_of_roster_is_asked_about(tmp_path, sensors, is_filled):
+    rig = after(tmp_path, lambda folder: (with_gaps(folder, range(9), {"A": [5]}), range(9)))
+    site = with_gaps(tmp_path / "second", ids := range(7, 14), {}, sensors=sensors + "E")
+    assert rig.place(site, revised(rig, site)) is None
+    rig.play(ids, len(ids))
+    site = with_gaps(tmp_path / "third", range(20), {"A": [] if is_filled else [5]}, sensors=sensors + "E")
+    question = rig.place(site, revised(rig, site))
+    assert f"{FILLED_IN} 5," in (question or "") if is_filled else question is None
+
+
+@pytest.mark.parametrize("first", [0, 1], ids=["grown", "overlapping"])
+@pytest.mark.parametrize("gap", [2, 6], ids=["before it came", "after"])
+def test_a_sensor_that_was_added_amid_a_file_is_asked_about_from_then_on(tmp_path, gap, first):
+    rig = Rig()
+    rig.place(with_gaps(tmp_path / "first", range(9), {"D": [gap]}))
+    rig.play(range(9), 4)
+    site = with_gaps(tmp_path / "second", range(first, 20), {}, sensors="ABCD")
+    rig.history = rig.history.then(rig.history.draft(site.files))
+    assert rig.download.follow(rig.history)
+    rig.play(range(9), 9)
+    question = rig.place(site, revised(rig, site))
+    assert f"{FILLED_IN} {gap - first}," in (question or "") if gap >= 4 else question is None
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("every_s", [1, 7, 10, 30, 600, 86_400])
+def test_sound_downloads_with_gaps_and_jitter_are_played_once_and_unasked(tmp_path, every_s, seed):
+    rng, rig, stop, taken = np.random.default_rng(seed), Rig(), 0, []
+    step = max(30 // every_s, 1)
+    jitter_s = rng.integers(-1, 2, 100 * step) * (every_s >= 600) * (seed % 2)
+    is_gap = rng.random((100 * step, 2)) < 0.3
+    stops = np.cumsum(rng.integers(6 * step, 12 * step, 5))
+    for each in stops if step > 1 else ():
+        is_gap[each - step : each + step] = False
+    for next_stop in stops:
+        first, stop = int(rng.choice([0, stop, rng.integers(max(stop - step, 1))])), next_stop
+        rows = [
+            (
+                DAY + timedelta(seconds=every_s * id + int(jitter_s[id])),
+                id,
+                *np.where(is_gap[id], "", str(id)),
+            )
+            for id in range(first, stop)
+        ]
+        site = write_download(tmp_path, "time", rows, f"interval_seconds = {max(every_s, 30)}")
+        assert rig.place(site) is None
+        rig.play(ids := records_of(site), site.rounds)
+        taken += [id for id in ids if not taken or id > taken[-1]]
+    assert rig.played() == taken and (step > 1 or taken == [*range(stop)])
+
+
+def long_file(folder, rows, early_s):
+    """Of some of the rows of ten records. The sixth is stamped early."""
     file(range(2))(folder)
-    stamps = (DAY + id * STEP - timedelta(seconds=id == 5) for id in range(10))
+    stamps = (DAY + id * STEP - timedelta(seconds=early_s * (id == 5)) for id in range(10))
     every = [f"{stamp:%F %T},{name},{id}\n" for id, stamp in enumerate(stamps) for name in "ABC"]
     (folder / "readings.csv").write_text("time,sensor,value\n" + "".join(every[rows]))
     return load_site(folder, lenient=True)
 
 
-def test_a_download_that_begins_inside_the_last_played_record_does_not_play_it_again(tmp_path):
-    rig = after(tmp_path, lambda folder: (long_file(folder, slice(18)), range(6)))
-    assert rig.place(long_file(tmp_path / "second", slice(16, None)))
+@pytest.mark.parametrize(("early_s", "stop"), [(1, None), (-1, None), (1, 18), (-1, 18)])
+def test_a_download_that_begins_inside_the_last_played_record_does_not_play_it_again(tmp_path, early_s, stop):
+    rig = after(tmp_path, lambda folder: (long_file(folder, slice(18), early_s), range(6)))
+    assert rig.place(long_file(tmp_path / "second", slice(16, stop), early_s))
 
 
 def test_a_record_of_which_a_download_had_only_a_part_is_not_taken_for_filled_in(tmp_path):
@@ -493,7 +634,6 @@ def test_a_record_of_which_a_download_had_only_a_part_is_not_taken_for_filled_in
     assert rig.played() == [*range(16)]
 
 
-@known_issue("a round on another grid can have more readings than either of the two that it straddles")
 def test_a_fast_logger_s_unchanged_gaps_are_not_taken_for_filled_in(tmp_path):
     def download(first, stop):
         gaps = lacking(17, 18, 19), lacking(20, 21, 22), int
@@ -501,21 +641,35 @@ def test_a_fast_logger_s_unchanged_gaps_are_not_taken_for_filled_in(tmp_path):
         return write_download(tmp_path / str(first), "time", rows)
 
     rig = after(tmp_path, lambda _: (download(0, 31), range(11)))
-    question = rig.place(download(4, 160))
-    with symptom():
-        assert question is None
+    assert rig.place(download(4, 160)) is None
 
 
-@known_issue("the last file's unit is accepted whether or not the channel has been revised since")
-def test_a_next_download_in_the_unit_that_its_channel_has_given_up_is_refused(tmp_path):
-    def download(ids, stated):
-        file(ids, unit=" (mm/m)")(tmp_path)
-        toml = tmp_path / "site.toml"
-        toml.write_text(toml.read_text().replace("top = 3", f'top = 3\nunit = "{stated}"'))
-        return load_site(tmp_path, lenient=True), ids
+@pytest.mark.parametrize("first", [9, 0], ids=["next", "grown"])
+def test_a_next_download_in_the_unit_that_its_channel_has_given_up_is_refused(tmp_path, first):
+    rig = after(tmp_path, lambda _: (in_units(tmp_path, range(9), "mm/m"), range(9)))
+    with pytest.raises(UserError, match="in mm/m, but it is in um/m"):
+        rig.place(in_units(tmp_path, range(first, 20), "um/m"))
 
-    rig, is_played = after(tmp_path, lambda _: download(range(9), "mm/m")), False
-    with suppress(UserError):
-        is_played = rig.place(download(range(9, 20), "um/m")[0]) is None
-    with symptom():
-        assert not is_played
+
+def in_units(folder, ids, stated, labels=("mm/m",) * 3):
+    file(ids, unit=" ({})")(folder)
+    toml, readings = folder / "site.toml", folder / "readings.csv"
+    toml.write_text(toml.read_text().replace("top = 3", f'top = 3\nunit = "{stated}"'))
+    readings.write_text(readings.read_text().format(*labels))
+    return load_site(folder, lenient=True)
+
+
+def test_a_first_file_in_another_unit_than_its_channel_is_refused(tmp_path):
+    with pytest.raises(UserError, match="in mm/m, but it is in um/m"):
+        Rig().place(in_units(tmp_path, range(9), "um/m"))
+    with pytest.raises(UserError, match="in mm/m, but it is in um/m"):
+        load_site(tmp_path).check()
+
+
+@pytest.mark.parametrize(
+    ("stated", "labels"),
+    [("um/m", ["microstrain"] * 3), ("um/m", "NSN"), ("degC", ["deg"] * 3), ("counts", ["mm/m"] * 3)],
+)
+def test_a_first_file_whose_labels_may_fit_its_channel_is_played(tmp_path, stated, labels):
+    assert Rig().place(in_units(tmp_path, range(9), stated, labels)) is None
+    load_site(tmp_path).check()

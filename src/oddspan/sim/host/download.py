@@ -31,6 +31,8 @@ class FilePlacement:
         """By revision, from that under which it was found to fit."""
         self._found: Placing | None = None
         """As a station told it."""
+        self._tallied: Joining | None = None
+        self._begun = 0
 
     def _stat(self) -> list[tuple[int, int]] | None:
         try:
@@ -49,7 +51,7 @@ class FilePlacement:
         """`rounds` are those that need bookmarks, each with its revision."""
         if not (placing := self.placing):
             return self._waiting if self.waits(history) else None
-        bookmarks = {}
+        bookmarks, self._begun = {}, max(self._begun, max(rounds, default=-1) + 1)
         for number, revision in rounds.items():
             records = self._records.get(revision) or next(iter(self._records.values()))
             if 0 <= (record := number - placing.first_round) < len(records):
@@ -73,9 +75,11 @@ class FilePlacement:
             self._records = {history.site.revision: self._checksums.of(history, end.placing.roster)}
             if joining.has_grown(end.placing):
                 history.unknown_names()
+                joining.require_units()
                 joining.require_temperatures(end.placing.first_round)
-            self.follow(history)
             joining.keep_tally(end.placing)
+            self._tallied = joining
+            self.follow(history)
             if self._note:
                 log.info("%s", self._note)
             return True
@@ -115,11 +119,16 @@ class FilePlacement:
         file = found.file if found.file.revision <= first else None  # A restore may have lost that revision.
         for site in history.sites[first:]:
             known[site.revision] = self._checksums.of(history.first(site.revision + 1), found.roster)
-            file = file_of(site, known[site.revision], found.first_round, file)
+            file = file_of(site, known[site.revision], found.first_round, found.file, file)
         assert file
         latest = known[history.site.revision]
         replaced = latest not in self._records.values() and self._stat() != self._on_disk
         if replaced or len(latest) != len(known[first]):
             return False
         self.placing, self._records = structs.replace(found, file=file), known
+        if self._tallied and self._stat() == self._on_disk:
+            joining = self._tallied.under(history, self._begun)
+            if not joining.reads_as(self._tallied):
+                joining.keep_tally(found)
+                self._tallied = joining
         return True

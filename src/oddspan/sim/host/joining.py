@@ -8,18 +8,16 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec import structs
-from numpy.typing import NDArray
 
 from oddspan.errors import UserError
 from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
-from oddspan.sim.host.tally import FileTallies, FileTally
+from oddspan.sim.host.tally import FileRows, FileTallies, FileTally
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks
-from oddspan.site.formats.units import differ, unit_of
+from oddspan.site.dating import Dating
+from oddspan.site.formats.units import unit_fault
 from oddspan.site.history import History
-from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.model import Site
-from oddspan.site.settings import how_to_add
 
 
 class ResumePoint(NamedTuple):
@@ -41,9 +39,19 @@ class Checksums:
         return self._known[key]
 
 
-def file_of(site: Site, records: RecordBookmarks, first_round: int, before: File | None = None) -> File:
+def _dating(site: Site, first_round: int, last: File | None) -> Dating:
+    """A single record shows no interval, so it keeps that of the `last` file."""
+    assert site.recording
+    dating, contents = site.file_dating, site.recording.contents(site.reads_by)
+    paced = last.datings[-1][1] if last and contents.inferred and contents.rounds == 1 else dating
+    return Dating(first_round, dating.start, paced.interval_s)
+
+
+def file_of(
+    site: Site, records: RecordBookmarks, first_round: int, last: File | None, before: File | None = None
+) -> File:
     """As that revision reads it. `before` is the same file when it was shorter, or under an earlier one."""
-    dating = structs.replace(site.file_dating, first_round=first_round)
+    dating = _dating(site, first_round, last)
     datings = before.datings if before else ()
     if not datings or datings[-1][1] != dating:
         datings = (*datings, (site.revision, dating))
@@ -59,6 +67,7 @@ class Joining:
         self._history, self._end, self._checksums, self._tallies = history, end, checksums, tallies
         self._mark = msgspec.msgpack.decode(end.bookmark, type=Bookmark) if end.bookmark else None
         self.dated = history.site.file_dating.start is not None
+        self._last_file = end.placing.file if end.placing else None
 
     @property
     def records(self) -> RecordBookmarks:
@@ -73,16 +82,29 @@ class Joining:
             site = site.previous
         return site.revision
 
+    @property
+    def _current(self) -> RecordBookmarks:
+        """For the sensors that are in use."""
+        return self._checksums.of(self._history, self._roster)
+
+    def under(self, history: History, rounds: int) -> "Joining":
+        """Later on, when so many rounds have begun."""
+        end = structs.replace(self._end, rounds=max(rounds, self._end.rounds))
+        return Joining(history, end, self._checksums, self._tallies)
+
     def is_placed(self) -> bool:
         """Whether the file is that of the log's last placing, with or without further records."""
         if (placing := self._end.placing) is None:
             return False
         records, file = self._checksums.of(self._history, placing.roster), placing.file
-        dating = structs.replace(self._history.site.file_dating, first_round=placing.first_round)
+        dating = _dating(self._history.site, placing.first_round, file)
         # A lone station may have played further records than the pair has heard of.
         if self._end.marked_by == placing.number and not self.has_played_part():
             return False
         if len(records) > file.records and not records.is_known_by(file.records):
+            return False
+        # The checksums lack the sensors that have been added since.
+        if len(records) > file.records and self._end.marked_by == placing.number and self._backfilled:
             return False
         return records.begins_with(file.records, file.checksum) and dating == file.datings[-1][1]
 
@@ -94,7 +116,9 @@ class Joining:
         """None if only the operator can say."""
         if self._mark:
             record = self.records.next_after(self._mark)
-            return None if record is None or self._backfilled else self.going_on_with(record)
+            if record is None or self._backfilled or self._is_unchecked(record):
+                return None
+            return self.going_on_with(record)
         if unmarked := self._end.unmarked:
             if record := next_at_another_interval(unmarked, self._history.site, self._end.rounds):
                 return self.going_on_with(record)
@@ -114,7 +138,8 @@ class Joining:
             )
         first_round, note = max(rounds, self._end.unbegun), "the readings are played from their first record"
         if self._mark and self.dated and (step_ms := self.records.time_ms(0) - self._mark.time_ms) > 0:
-            missing = max(int(step_ms // self.records.interval_ms) - 1, 0)
+            interval_ms = 1000 * _dating(self._history.site, 0, self._last_file).interval_s
+            missing = max(int(step_ms // interval_ms) - 1, 0)
             first_round = min(first_round, rounds + missing)
             if missing and self._mark.zone is not None:
                 note += f"; there is a gap from {_shown(self._mark.time_ms)} to {self._time_of(0)}"
@@ -148,30 +173,40 @@ class Joining:
     @cached_property
     def _tally(self) -> FileTally | None:
         """Of the file that the bookmark is from."""
-        return self._tallies.load(self._end.marked_by) if self._mark else None
+        mark = self._mark
+        if mark and (tally := self._tallies.load(self._end.marked_by)) and mark.count <= tally.own.stop:
+            return tally.timed(mark.count - 1, mark.time_ms)
+        return None
 
     @cached_property
-    def _played_counts(self) -> NDArray[np.uint32]:
-        """Of the readings in each interval up to the bookmark. Empty if this file's times are in doubt."""
-        mark, tally, records = self._mark, self._tally, self.records
-        if not (mark and tally) or tally.interval_ms != records.interval_ms:
-            return records.counts[:0]
-        in_doubt = records.next_after(mark) is None and (records.like(mark) or not records.shares_zone(mark))
-        return records.counts[:0] if in_doubt else tally.until(mark)
+    def _overlap(self) -> int | None:
+        """How many records lie in the time that has been played. None if the file's times are in doubt."""
+        if not (mark := self._mark):
+            return None
+        if (record := (records := self.records).next_after(mark)) is not None:
+            return record
+        return None if records.like(mark) or not records.shares_zone(mark) else records.until(mark.time_ms)
 
     @cached_property
     def _backfilled(self) -> list[int]:
-        """The records that would be passed over, though they have more readings than were played for them."""
-        played, records, mark = self._played_counts, self.records, self._mark
-        if not (mark and len(played)):
+        """The records that would be passed over, though they have readings that no round has had."""
+        if not (self._mark and self._tally and self._overlap):
             return []
-        stop, steps = records.next_after(mark), records.steps_after(mark)
-        passed = np.arange(
-            max(1 - len(played) - steps[0], 0), records.until(mark.time_ms) if stop is None else stop
-        )
-        had = np.max([played.take(len(played) - 1 + step + passed, mode="clip") for step in steps], axis=0)
-        found: list[int] = passed[records.counts[passed] > had].tolist()
-        return found
+        return self._tally.filled_in(self._mark, self._current, self._overlap)
+
+    @property
+    def _has_lost_tally(self) -> bool:
+        """0.4.0 kept none."""
+        return not self._tally and self._mark is not None and self._mark.steady_ms is not None
+
+    def _is_unchecked(self, stop: int) -> bool:
+        """Whether the records before `stop` could only be held against a tally that is lost."""
+        assert self._mark
+        if not stop or self.records.adds_nothing(stop, self._mark):
+            return False
+        if tally := self._tally:
+            return not tally.is_whole and self._current.first_us() < min(tally.since_us.values())
+        return self._has_lost_tally
 
     def _units(self) -> dict[int, str]:
         """By channel."""
@@ -180,34 +215,37 @@ class Joining:
         return site.recording.units(site.gauges.read_by(site.reads_by))
 
     def require_units(self) -> None:
-        """Raises UserError unless a next file has each channel in its own unit, or in that of the last."""
+        """Raises UserError if a new or grown file gives a channel in another unit than it has."""
         site, played = self._history.site, self._tally.units if self._tally else {}
-        for index, label in self._units().items() if self._mark else ():
-            channel = site.channels[index]
-            known = [*filter(unit_of, (played.get(site.lanes[index], ""), channel.unit))]
-            if known and all(differ(label, each) for each in known):
-                raise UserError(
-                    f"the readings file gives channel {channel.name} in {label}, but it has been in"
-                    f" {known[0]}, and no unit is converted; convert the file, or give the channel this unit,"
-                    " with settings and baselines to match; if only the label is wrong,"
-                    f" {how_to_add(site.reads_by, ignore_units=[label])}"
-                )
+        for index, label in self._units().items():
+            last = played.get(site.lanes[index], "")
+            if fault := unit_fault(site.channels[index], label, site.reads_by, last):
+                raise UserError(fault)
 
     def keep_tally(self, placing: Placing) -> None:
         """Of the file that is placed. The last one's stays until a round has this one's bookmark."""
-        records, earlier = self._checksums.of(self._history, placing.roster), b""
-        counts = records.counts.copy()
-        if self._mark and self._mark.roster == placing.roster and len(played := self._played_counts):
-            steps = records.steps_after(self._mark)
-            if len(steps) == 1 and 0 <= (count := len(played) - 1 + steps[0]) <= MAX_ROUNDS:
-                earlier = np.pad(played, (0, max(count - len(played), 0)))[:count].tobytes()
-                shared = played[count:][: len(counts)]
-                counts[: len(shared)] = np.maximum(counts[: len(shared)], shared)
-        kept = {self._end.marked_by: self._tally} if self._tally else {}
+        records, last, rows = self._current, self._tally, FileRows.of(self._current)
+        tally = self._tallies.load(placing.number)
+        if not (tally and tally.seal == placing.seal):
+            tally = self._first_tally(placing, rows)
+        tally = tally.timed(0, records.time_ms(0))
+        record = self._end.rounds - placing.first_round if tally.since_us else 0
+        now_us = max(records.timeline.time_us(record) - records.timeline.interval_us // 2, records.first_us())
         units = {self._history.site.lanes[index]: label for index, label in self._units().items()}
-        units = self._tally.units | units if self._tally else units
-        tally = FileTally(units, records.interval_ms, counts.tobytes(), earlier)
-        self._tallies.save(kept | {placing.number: tally})
+        since_us = {name: tally.since_us.get(name, now_us) for name in records.names}
+        tally = structs.replace(tally, units=tally.units | units, since_us=since_us, own=rows)
+        self._tallies.save(({self._end.marked_by: last} if last else {}) | {placing.number: tally})
+
+    def _first_tally(self, placing: Placing, rows: FileRows) -> FileTally:
+        mark, last = self._mark, self._tally
+        if not (mark and last and self._overlap is not None):
+            units, is_lost = last.units if last else {}, placing.rounds and self._has_lost_tally
+            return FileTally(placing.seal, units, {}, rows, is_whole=not is_lost)
+        repeated = min([max(self._overlap - 1, 0), *self._backfilled])
+        return structs.replace(last, seal=placing.seal, own=rows, earlier=last.until(mark), repeated=repeated)
+
+    def reads_as(self, other: "Joining") -> bool:
+        return self._current is other._current
 
     def has_grown(self, placing: Placing) -> bool:
         return len(self._checksums.of(self._history, placing.roster)) > placing.file.records
@@ -221,7 +259,7 @@ class Joining:
 
     def placing(self, first_round: int, stated: Stated) -> Placing:
         records = self._checksums.of(self._history, self._roster)
-        file = file_of(self._history.site, records, first_round)
+        file = file_of(self._history.site, records, first_round, self._last_file)
         return Placing(self._end.placings + 1, self._end.rounds, first_round, self._roster, stated, file)
 
     def question(self, command: Callable[[int], str]) -> str:
@@ -237,6 +275,8 @@ class Joining:
         if self._backfilled:
             cases.append((self._backfilled[0], "To judge them, by playing every record from there again"))
         if mark and (record := records.next_after(mark)) is not None:
+            if not cases:
+                return {record: "If none has been filled in", 0: "To play every record, some of them again"}
             return dict([*cases, (record, "To leave them unjudged")])
         if mark:
             played, alike = mark.count, records.like(mark)
@@ -267,6 +307,11 @@ class Joining:
             return (
                 f"{len(backfilled):,} of its records have readings that were lacking when their time"
                 f" was played. The first is {first}"
+            )
+        if record := self.records.next_after(self._mark):
+            return (
+                "the hosts have lost their tally of the played readings, so gaps may have been filled in"
+                f" among its first {record:,} records"
             )
         alike = len(self.records.like(self._mark))
         if alike == 1:

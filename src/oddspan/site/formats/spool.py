@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from datetime import datetime
 from functools import lru_cache
 from hashlib import sha256
-from typing import IO, Final
+from typing import IO, Final, NamedTuple
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -29,8 +29,8 @@ from oddspan.site.formats.sources import Batch, ReadingsSource, selecting
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
-from oddspan.site.formats.times import SECOND_US, as_datetime
-from oddspan.site.formats.units import require_one_unit, unit_of
+from oddspan.site.formats.times import SECOND_US, Times, as_datetime
+from oddspan.site.formats.units import known_units, require_one_unit
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
 from oddspan.site.values import Readings, in_range, to_steps
@@ -63,6 +63,14 @@ class Contents(Struct):
     """By how much its last record comes before the time of its round."""
     units: dict[str, list[int]] = {}
     """The sensors of each label that is known to be a unit."""
+
+
+class RecordBlock(NamedTuple):
+    """A row for each of some rounds."""
+
+    values: NDArray[np.float64]
+    offsets_us: Times
+    """How long after its round's time each reading was taken. It means nothing where there is none."""
 
 
 class ReadingsSpool:
@@ -101,14 +109,18 @@ class ReadingsSpool:
 
         return in_round
 
-    def blocks(self, sensors: NDArray[np.int64]) -> Iterator[NDArray[np.float64]]:
-        """Their values in every round, some rows at a time."""
+    def blocks(self, sensors: NDArray[np.int64]) -> Iterator[RecordBlock]:
+        """Their readings in every round, some rows at a time."""
         rounds, row_bytes = self.contents.rounds, self._sensors * self._cell.itemsize
         step, listed = max(1, _BLOCK_BYTES // row_bytes), sensors < self._sensors
         for first in range(0, rounds, step):
             data = self._file.read_at(first * row_bytes, min(step, rounds - first) * row_bytes)
-            values = values_of(np.frombuffer(data, self._cell)).reshape(-1, self._sensors)
-            yield np.where(listed, values.take(sensors, axis=1, mode="clip"), np.nan)
+            cells = np.frombuffer(data, self._cell).reshape(-1, self._sensors)
+            cells, timeline = cells.take(sensors, axis=1, mode="clip"), self.contents.timeline
+            yield RecordBlock(
+                np.where(listed, values_of(cells), np.nan),
+                timeline.offsets_at(cells["nearness"]) if timeline else np.zeros(cells.shape, np.int64),
+            )
 
 
 class SpoolWriter:
@@ -214,11 +226,8 @@ class SpoolWriter:
         contents = Contents(self._rounds, self._notices(), heard=bool(self._counts.any()))
         contents.passed, heard = self._source.sensors.passed, np.flatnonzero(self._counts)
         shared = ((n, label) for label in self._source.shared_units() for n in heard.tolist())
-        for sensor, label in [*self._source.units()] or shared:
-            contents.units.setdefault(label, []).append(sensor)
-        for label in [*contents.units]:
-            if not unit_of(label) or label in (self._stated.ignore_units or ()):
-                del contents.units[label]
+        labels = [*self._source.units()] or [*shared]
+        contents.units = known_units(labels, self._roster.channel_of.tolist(), self._stated)
         contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:
             raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {ANEW}")

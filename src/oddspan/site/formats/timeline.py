@@ -33,13 +33,25 @@ class Timeline:
         """Halfway goes to the earlier round. Halves to even would pair such records off."""
         return (times - self.start_us + (self.interval_us - 1) // 2) // self.interval_us
 
+    def time_us(self, round: int) -> int:
+        return self.start_us + round * self.interval_us
+
     def offsets(self, times: Times) -> Times:
         return times - self.start_us - self.rounds(times) * self.interval_us
 
     def nearness(self, times: Times) -> NDArray[np.uint32]:
         """Above 0, greater for a record that is nearer to its round, and equal only for the same time."""
-        offsets = self.offsets(times) // -(-self.interval_us // 2**31)
+        offsets = self.offsets(times) // self.grain_us
         return np.asarray(2**32 - 1 - 2 * np.abs(offsets) + (offsets < 0), np.uint32)
+
+    def offsets_at(self, nearness: NDArray[np.uint32]) -> Times:
+        """Undoes `nearness`, rounding down to a grain."""
+        distance = (~nearness).astype(np.int64)
+        return np.asarray(np.where(distance & 1, -distance, distance) // 2 * self.grain_us)
+
+    @property
+    def grain_us(self) -> int:
+        return -(-self.interval_us // 2**31)
 
 
 def lay_out(

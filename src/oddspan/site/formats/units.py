@@ -2,12 +2,12 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
-from oddspan.site.settings import ReadingsSettings, how_to_add
+from oddspan.site.settings import Channel, ReadingsSettings, how_to_add
 
 _SPELLINGS: Final = (
     r"(μ|u|micro)(ε|e|strain|m/m)",
@@ -20,6 +20,7 @@ _SPELLINGS: Final = (
 )
 """Each is one unit."""
 _SYMBOL: Final = re.compile(r"[mck]?(m|m/s2?|g|n|pa|bar|v|v/v|hz|rad)|in|psi")
+_LETTER: Final = re.compile("[A-Za-z]")
 _OTHER_SCALE: Final = re.compile(r"[\W_]*((°|º|deg(rees?)?)?[\W_]*(f|k|℉)|fahrenheit|kelvin)[\W_]*", re.I)
 
 
@@ -32,8 +33,9 @@ def unit_of(label: str) -> str | None:
 
 
 def differ(label: str, other: str) -> bool:
-    """Whether they are known to."""
-    return len({unit_of(label), unit_of(other)} - {None}) > 1
+    """Whether they are known to. A bare degree may be of either scale."""
+    units = {unit_of(label), unit_of(other)} - {None}
+    return len(units) > 1 and all(units != {unit_of("°"), unit_of(scale)} for scale in ("°C", "°F"))
 
 
 def is_other_than_celsius(label: str) -> bool:
@@ -49,6 +51,31 @@ def units_among(labels: Iterable[str], stated: ReadingsSettings) -> list[str]:
     own = [label for label in labels if label and label not in (stated.ignore_units or ())]
     known = [*filter(unit_of, own)]
     return [each for each in known if each[1:]] or known or [*filter(_OTHER_SCALE.fullmatch, own)] or own[:1]
+
+
+def known_units(
+    labels: Sequence[tuple[int, str]], channel_of: Sequence[int], stated: ReadingsSettings
+) -> dict[str, list[int]]:
+    """The sensors of each label that is a unit. In a channel that also has an `S`, an `N` is a place."""
+    labels = [each for each in labels if each[1] not in (stated.ignore_units or ())]
+    lettered = {channel_of[n] for n, label in labels if _LETTER.fullmatch(label) and not unit_of(label)}
+    units: dict[str, list[int]] = {}
+    for sensor, label in labels:
+        if unit_of(label) and not (_LETTER.fullmatch(label) and channel_of[sensor] in lettered):
+            units.setdefault(label, []).append(sensor)
+    return units
+
+
+def unit_fault(channel: Channel, label: str, stated: ReadingsSettings, last: str = "") -> str | None:
+    """Why a file cannot have that label. The `last` file's counts if the channel has no known unit."""
+    unit, verb = (channel.unit, "is") if unit_of(channel.unit) else (last, "has been")
+    if not differ(label, unit):
+        return None
+    return (
+        f"the readings file gives channel {channel.name} in {label}, but it {verb} in {unit}, and no unit is"
+        " converted; convert the file, or give the channel this unit, with settings and baselines to match;"
+        f" if only the label is wrong, {how_to_add(stated, ignore_units=[label])}"
+    )
 
 
 def require_one_unit(
