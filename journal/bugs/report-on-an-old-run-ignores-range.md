@@ -1,4 +1,4 @@
-# The report on a run of 0.4.0 ignores `range` (open)
+# The report on a run of 0.4.0 ignores `range`
 
 **Found by.** A model testing the fixes to downloads and baselines.
 
@@ -6,10 +6,11 @@
 
 **Cause.** Those results do not hold the ranges.
 
-**Fix.** None yet.
+**Fix.** A revision's `value_ranges` names every channel, with null for one that has no range. Where the results lack it, the report gives
+no figures for that channel, and says why.
 
-**Cost.** None.
+**Cost.** A report on a `run` or a station of 0.4.0 lacks these figures, even if the site has no ranges. The run can be repeated.
 
-**Test.** `test_no_catch_outside_the_range_is_promised_of_an_earlier_release_s_results` is expected to fail.
+**Test.** `test_no_catch_outside_the_range_is_promised_of_an_earlier_release_s_results`.
 
-**Attempts that failed.** None has been made.
+**Attempts that failed.** None.

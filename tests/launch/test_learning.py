@@ -1,5 +1,6 @@
 """Sensors learn their own baselines between two revisions, and `calibrate --from` writes them."""
 
+import json
 import shutil
 
 import numpy as np
@@ -115,11 +116,31 @@ def test_each_sensor_goes_by_its_own_last_period(tmp_path, capsys):
     assert "Earlier periods are passed over for the 1 with a baseline" in capsys.readouterr().out
 
 
+def as_of_0_4_0(out):
+    path, later = out / "revisions.jsonl", ("learning", "rebased", "value_ranges")
+    revisions = map(json.loads, path.read_text().splitlines())
+    path.write_text(
+        "".join(json.dumps({k: each[k] for k in each if k not in later}) + "\n" for each in revisions)
+    )
+
+
+def test_a_replaced_gauge_that_an_earlier_release_only_counted_does_not_get_the_old_one_s_line(tmp_path):
+    folder, out = tmp_path / "site", tmp_path / "out"
+    hangers = learning(folder, "all = true")
+    latest = shutil.copytree(folder, tmp_path / "latest")
+    edit_site(latest, latest, sensors=with_cells("zero", **{f"S{n}": 4000 for n in range(8)}))
+    shutil.copy(latest / "sensors.csv", folder / f"revisions/{CLOSED}")
+    backtest(load_site(folder), out, CLOSED + 10, lambda _: None)
+    as_of_0_4_0(out)
+    assert fitted(latest, out).zero[:9] == pytest.approx([*[4000] * 8, hangers.zero[8]], abs=1)
+
+
+@pytest.mark.parametrize("is_earlier", [False, True])
 @pytest.mark.parametrize(
     ("at", "kept"), [(5, False), (10, False), (250, True), (CLOSED, True), (CLOSED + 5, True)]
 )
 def test_a_gauge_that_was_replaced_since_its_period_opened_does_not_get_the_old_one_s_line(
-    tmp_path, capsys, at, kept
+    tmp_path, capsys, at, kept, is_earlier
 ):
     folder, out = tmp_path / "site", tmp_path / "out"
     hangers = learning(folder, "all = true", opened=10)
@@ -129,6 +150,8 @@ def test_a_gauge_that_was_replaced_since_its_period_opened_does_not_get_the_old_
     for revision in (each for each in (folder / "revisions").iterdir() if int(each.name) >= at):
         shutil.copy(latest / "sensors.csv", revision)
     backtest(load_site(folder), out, CLOSED + 10, lambda _: None)
+    if is_earlier:
+        as_of_0_4_0(out)
     assert fitted(latest, out).zero[7:9] == pytest.approx(
         [4000 if kept else hangers.zero[7], hangers.zero[8]], abs=1
     )

@@ -6,7 +6,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.sites import write_site
 from harness.web.reports import words
 from oddspan import Results
@@ -145,10 +144,8 @@ def test_a_wider_limit_brings_no_sensor_back(tmp_path, high, last, said):
     assert said in words(tmp_path / "out")
 
 
-@known_issue("the results of 0.4.0's `run` do not hold the channels' ranges")
 def test_no_catch_outside_the_range_is_promised_of_an_earlier_release_s_results(tmp_path):
     channels = {"strain": {"k": 2, "threshold": 200, "range": [-1000, 1000]}}
     results = Results(backtested(tmp_path, np.full((5, 20), 900.0), channels))
     (found,) = sensitivities(replace(results.revisions()[0], value_ranges={}), results.histograms(range(5)))
-    with symptom():
-        assert found.rise is None
+    assert found.rise is None and not found.known

@@ -236,8 +236,9 @@ class Revision:
     `channel_sensors` counts the sensors of each channel. It closed the period of learning of those that have
     `learned`, which are given by number. Each of `slow` is a range of sensors and the rounds between their
     due readings. `dead_limits` has the limits that lie outside their channel's range.
-    `value_ranges` has each channel's range less the median of its sensors' zeros.
+    `value_ranges` has each channel's range less the median of its sensors' zeros, or null without one.
     `learning` are those whose period is open under it, and it has changed the baselines of `rebased`.
+    In what 0.4.0 wrote, these three are empty.
     """
 
     revision: int
@@ -255,7 +256,7 @@ class Revision:
     learned: list[tuple[int, int]] = field(default_factory=list)
     slow: list[tuple[int, int, int]] = field(default_factory=list)
     dead_limits: dict[str, list[LimitName]] = field(default_factory=dict)
-    value_ranges: dict[str, tuple[float, float]] = field(default_factory=dict)
+    value_ranges: dict[str, tuple[float, float] | None] = field(default_factory=dict)
     learning: list[tuple[int, int]] = field(default_factory=list)
     rebased: list[tuple[int, int]] = field(default_factory=list)
 

@@ -230,7 +230,7 @@ class Views:
         }
 
     @cached_property
-    def value_ranges(self) -> dict[str, tuple[float, float]]:
+    def value_ranges(self) -> dict[str, tuple[float, float] | None]:
         return alarming.value_ranges(self._site)
 
     @cached_property

@@ -1,13 +1,15 @@
 """The lines that sensors have learned, as `calibrate --from` takes them from saved results."""
 
 import math
-from collections.abc import Iterable
-from dataclasses import astuple
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import astuple, replace
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.api.models import Revision
+from oddspan.api.models import Layout, Revision
 from oddspan.cli.text import listed
 from oddspan.errors import UserError
 from oddspan.log.decision import members
@@ -17,6 +19,9 @@ from oddspan.site.model import Site
 
 Figures = tuple[float | None, ...]
 
+_LEARNING: Final = re.compile(r"learning baselines: from (.+?) to (.+)")
+_REBASED: Final = re.compile(r"[\d,]+ sensors? with a new (?:zero|per_kelvin): (.+)")
+
 
 def learned_lines(results: Results, site: Site, channels: list[int]) -> tuple[NDArray[np.int64], Lines, str]:
     """The sensors of these channels whose period was closed last, their lines, and some words on those.
@@ -24,7 +29,7 @@ def learned_lines(results: Results, site: Site, channels: list[int]) -> tuple[ND
     An earlier period counts only for a sensor without a baseline, as another's gauge may have been replaced.
     So may one whose baseline a revision has changed since its period opened.
     """
-    closed_by, found, rebased = _periods(results)
+    closed_by, found, rebased = _periods(results, site)
     names, closings = np.array([*closed_by]), np.array([*closed_by.values()])
     sensors = site.named([*closed_by])
     asked = np.isin(sensors, np.flatnonzero(np.isin(site.channel_of, channels)))
@@ -46,19 +51,19 @@ def learned_lines(results: Results, site: Site, channels: list[int]) -> tuple[ND
         basis += f" Earlier periods are passed over for the {kept:,} with a baseline."
     if others := listed(sensors[chosen & np.isin(names, [*rebased])].tolist(), site.names):
         basis += (
-            "\nThe lines of these are passed over, as their baselines have changed since they began to learn,"
-            f" so they may be other gauges: {others}."
+            "\nThe lines of these are passed over, as a revision of baselines came after they began to"
+            f" learn, so they may be other gauges: {others}."
         )
     return sensors[chosen], lines, basis
 
 
-def _periods(results: Results) -> tuple[dict[str, int], dict[str, Figures], set[str]]:
+def _periods(results: Results, site: Site) -> tuple[dict[str, int], dict[str, Figures], set[str]]:
     """By sensor, the revision that closed its last period, and the line that it has reported since.
 
     And the sensors whose baseline has changed since that period opened.
     """
     revisions, closed_by, firsts = results.revisions(), dict[str, int](), dict[int, float]()
-    outdated, rebased = _rebased(revisions), set[str]()
+    outdated, rebased = _rebased(_completed(revisions, results, site)), set[str]()
     for closing in (each for each in revisions if each.learned):
         later = (each.round for each in revisions[closing.revision :] if each.round is not None)
         firsts[closing.revision] = next(later, math.inf)
@@ -75,6 +80,42 @@ def _periods(results: Results) -> tuple[dict[str, int], dict[str, Figures], set[
             if each.round >= firsts[closed_by.setdefault(line.sensor, latest)]:
                 found[line.sensor] = astuple(line)[1:]
     return closed_by, found, rebased
+
+
+def _completed(revisions: list[Revision], results: Results, site: Site) -> Iterator[Revision]:
+    """0.4.0 tells who is `learning` and `rebased` only in the words of its changes.
+
+    Where those name only the first few, any sensor with a baseline may be among the rest.
+    """
+    if revisions[0].value_ranges:
+        yield from revisions
+        return
+    sensors = np.arange(site.sensors)
+    based = {site.names[n] for n in sensors[(site.zeros(sensors) != 0) | (site.per_kelvin(sensors) != 0)]}
+    learners = next((found[1] for each in revisions for found in _lines(_LEARNING, each)), "")
+    for each in revisions:
+        learners = next((found[2] for found in _lines(_LEARNING, each)), learners)
+        layout, told = results.layout(each.revision), [f", {found[1]}" for found in _lines(_REBASED, each)]
+        named = zip(layout.numbers, layout.names, strict=True) if layout else ()
+        rebased = [
+            (number, number + 1)
+            for number, name in named
+            if any(f", {name} from " in line or (line.endswith(" more") and name in based) for line in told)
+        ]
+        yield replace(each, learning=_learning(learners, each, layout) if layout else [], rebased=rebased)
+
+
+def _lines(form: re.Pattern[str], revision: Revision) -> Iterator[re.Match[str]]:
+    return filter(None, map(form.fullmatch, revision.changes))
+
+
+def _learning(learners: str, revision: Revision, layout: Layout) -> list[tuple[int, int]]:
+    channels, words = [f"channel {each.name}" for each in revision.channels], f", {learners}, "
+    return [
+        (number, number + 1)
+        for number, name, channel in zip(layout.numbers, layout.names, layout.channel, strict=True)
+        if any(f", {each}, " in words for each in ("all sensors", channels[channel], name))
+    ]
 
 
 def _rebased(revisions: Iterable[Revision]) -> set[int]:

@@ -141,6 +141,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         others=_listed([case for case in found if not case.about_readings]),
         revisions=revisions,
         sensitivities=sensitivities(in_force, (e for e in histograms if e.revision == in_force.revision)),
+        value_ranges=in_force.value_ranges,
         subjects={each.alarm: each for each in events if each.change == "raised"},
         works=works_in(events, overview.works, rounds, service.start_s),
         outage=present.reason if present else None,

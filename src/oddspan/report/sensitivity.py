@@ -21,7 +21,7 @@ class Sensitivity(NamedTuple):
 
     channel: ChannelInfo
     known: bool
-    """Whether any of those rounds had its readings."""
+    """Whether any of those rounds had its readings, and the results tell its range."""
     fall: float | None = None
     rise: float | None = None
     common_fall: float | None = None
@@ -34,9 +34,11 @@ def sensitivities(revision: Revision, rounds: Iterable[Histograms]) -> list[Sens
     return [
         _of(
             channel,
-            revision.value_ranges.get(channel.name, (-np.inf, np.inf)),
+            revision.value_ranges[channel.name] or (-np.inf, np.inf),
             [buckets for each in exact if (buckets := each[channel.name].buckets)],
         )
+        if channel.name in revision.value_ranges
+        else Sensitivity(channel, False)
         for channel in revision.channels
     ]
 

@@ -70,9 +70,9 @@ def passable(site: Site, index: int, limits: Limits) -> Limits:
     return tuple(limit for limit in limits if any(limit.overshoot(end) > 0 for end in ends))
 
 
-def value_ranges(site: Site) -> dict[str, tuple[float, float]]:
-    """The values that a typical sensor can give, for each channel that has a `range`."""
-    found = {}
+def value_ranges(site: Site) -> dict[str, tuple[float, float] | None]:
+    """By channel, the values that a typical sensor can give. None without a `range`."""
+    found: dict[str, tuple[float, float] | None] = {each.name: None for each in site.channels}
     for index, each in enumerate(site.channels):
         if each.range and site.channel_sizes[each.name]:
             zero = float(np.median(site.zeros(_sensors_of(site, index))))

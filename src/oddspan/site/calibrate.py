@@ -1,7 +1,7 @@
 """Each sensor's baseline, from its line through sound readings, and the gauges to look at first."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
@@ -13,13 +13,14 @@ from scipy.special import stdtrit
 
 from oddspan.detect.exact import kth_gaps
 from oddspan.site import limits
-from oddspan.site.formats.roster import find_per_kelvin
+from oddspan.site.formats.roster import SAME_GAUGE, find_per_kelvin
 from oddspan.site.formats.table import Table
 from oddspan.site.formats.units import unit_of
 from oddspan.site.formats.writing import write_csv
 from oddspan.site.history import History
 from oddspan.site.lines import Floats, Lines, fit_lines, medians
 from oddspan.site.model import Channel, Site
+from oddspan.site.revised import RevisedSite
 from oddspan.site.settings import usual_k
 from oddspan.site.tune import days_read, edge_depth
 from oddspan.site.values import baselines
@@ -125,12 +126,41 @@ def stops_of(site: Site, sensors: Sensors, rounds: range) -> NDArray[np.int64]:
     def units(site: Site) -> NDArray[np.str_]:
         return np.array([unit_of(each.unit) or "" for each in site.channels])[site.channels_of(sensors)]
 
+    for number, marks in _same_gauges(site):
+        ended = np.array(marks)[sensors] == ""
+        stops[ended] = np.minimum(stops[ended], number)
     for revised, numbers in History.played(site).spells(range(rounds.stop))[1:]:
         was, now = units(site), units(revised)
-        converted = (was != now) & (was != "") & (now != "") & revised.measures(sensors)
-        ended = revised.subtracts_otherwise(site, sensors) | converted
+        ended = (was != now) & (was != "") & (now != "") & revised.measures(sensors)
         stops[ended] = np.minimum(stops[ended], numbers.start)
     return stops
+
+
+def _same_gauges(site: Site) -> Iterator[tuple[int, list[str]]]:
+    """For each table of baselines in `revisions/`, its round and a mark for each gauge that it leaves alone.
+
+    A fit overwrites the baseline that showed this, so the table that it writes keeps the marks.
+    """
+    sensors, table = np.arange(site.sensors), _table_of(site)
+    kept = [""] * site.sensors
+    if table.has(SAME_GAUGE):
+        kept = [cell for rows in table.batches(limits.MAX_SENSORS) for cell in rows.text(SAME_GAUGE)]
+    files, revised = site.files, site
+    for number, paths in site.script.items():
+        revised = RevisedSite(files := files.replacing(paths), revised, site)
+        if "sensors.csv" in paths and any(map(_table_of(revised).has, ("zero", "per_kelvin"))):
+            terms = zip(revised.zeros(sensors) + 0.0, revised.per_kelvin(sensors) + 0.0, strict=True)
+            marks = (f"(revisions/{number}: zero {zero} per_kelvin {slope})" for zero, slope in terms)
+            rows = zip(marks, kept, revised.subtracts_otherwise(site, sensors), strict=True)
+            yield number, [mark if mark in cell or not differs else "" for mark, cell, differs in rows]
+
+
+def _table_of(site: Site) -> Table:
+    table = Table(
+        site.files.held()["sensors.csv"], ["sensor", "channel", *"xyz"], site.settings.readings.encoding
+    )
+    find_per_kelvin(table)
+    return table
 
 
 def fits_of(site: Site, sensors: Sensors, lines: Lines, swing: Floats | None = None) -> list[Fit]:
@@ -195,8 +225,9 @@ def write_roster(site: Site, fits: list[Fit], path: Path) -> None:
     }
     for name, values in zip([*"xyz", "zero", "per_kelvin"], numbers, strict=True):
         columns[name] = [np.format_float_positional(each + 0.0, trim="-") for each in values]
-    table = Table(site.files.held()["sensors.csv"], ["sensor", "channel", *"xyz"], encoding)
-    find_per_kelvin(table)
+    if marks := [own for _, own in _same_gauges(site)]:
+        columns[SAME_GAUGE] = [" ".join(filter(None, own)) for own in zip(*marks, strict=True)]
+    table = _table_of(site)
     # A place in the table, or the heading of a new column. The order stays, as it tells units from records.
     places: list[int | str] = [*range(len(table.header))]
     end = max(at for at, heading in enumerate(table.headings) if heading in columns) + 1

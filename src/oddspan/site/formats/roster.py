@@ -26,6 +26,8 @@ SUGGEST_AMONG: Final = 100
 TOTALS: Final = ("total", "sum", "grand total")
 JOINERS: Final = re.compile("[\u200c\u200d]")
 """Invisible, but part of ordinary spelling in several scripts."""
+SAME_GAUGE: Final = "same_gauge"
+"""A column that only `calibrate` writes and reads."""
 _PER_KELVIN: Final = re.compile(r"^per[\W_]*kelvin(\s*[(\[].*)?$")
 _LIKE_PER_KELVIN: Final = re.compile(r"(per|/)[\W_]*(k|kel\w*|(°|deg\w*)[\W_]*c?)\b", re.IGNORECASE)
 
@@ -126,7 +128,7 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
     channel_of, baselines, positions = [], [], []
     sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"], encoding)
     find_per_kelvin(sensors)
-    notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"], also=["per_kelvin"])
+    notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"], also=["per_kelvin", SAME_GAUGE])
     for rows in sensors.batches(limits.MAX_SENSORS):
         _list_names(rows, "sensor", listed)
         channel_of.append(rows.look_up("channel", channel_named))
