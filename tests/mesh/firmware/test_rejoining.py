@@ -5,7 +5,6 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
 from harness.scenes import event, played, power, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.cargo import Topic
@@ -79,10 +78,7 @@ def test_a_mesh_that_has_rested_for_long_wakes_with_no_backlog_of_notes(tmp_path
     assert not any(Topic.TROUBLE in each for each in notes[182:])
 
 
-HALF_TOLD = known_issue("a start that few sensors were told of leaves the rest on the old schedule")
-
-
-@pytest.mark.parametrize("ahead", cases([12, 11, 10, 9], HALF_TOLD, 11))
+@pytest.mark.parametrize("ahead", [12, 11, 10, 9])
 def test_a_mesh_is_on_one_schedule_20_rounds_after_an_outage_that_cut_an_announcement(
     tmp_path, firmware, ahead
 ):
@@ -92,5 +88,4 @@ def test_a_mesh_is_on_one_schedule_20_rounds_after_an_outage_that_cut_an_announc
     events = power(site, [130], death, 0, "off") + power(site, [130], death + 12, 0, "on")
     played(site, *events, rounds=death + 12 + 20)
     held = {firmware[node].held.route.schedule for node in range(130)}
-    with symptom():
-        assert held == {firmware[130].shifts.ledger.current.name}
+    assert held == {firmware[130].shifts.ledger.current.name}

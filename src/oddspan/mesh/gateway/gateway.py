@@ -443,6 +443,9 @@ class Gateway:
         self._logkeeper.note_census(last_census(reported, shifts.ledger.census))
         ring = set(shifts.graph.neighbours(shifts.graph.root)) - collector.detoured
         shifts.estimates.note_heard(set(filter(collector.has_heard, ring)))
+        for report in collector.standing:
+            if counted := collector.aggregators.contributors(report.label):
+                shifts.note_report(report.label.schedule, collector.aggregators.of([report]), counted.sensors)
         self._read_notes()
         shifts.cuts.close_round(self.absences.lacking)
         self._earshot.close_round(collector.has_heard, self.absences.since)

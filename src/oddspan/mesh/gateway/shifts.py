@@ -326,6 +326,14 @@ class Shifts:
             failing = trouble.failures / max(1, trouble.rounds)
             self.estimates.note_trouble(positions[sensor], positions[route.seat.parent], failing)
 
+    def note_report(self, schedule: ScheduleId, aggregators: Set[int], sensors: Set[int]) -> None:
+        """Whole clusters can miss a start. Their old seats go on working, so only their labels show it."""
+        ledger, current = self.ledger, self.ledger.current
+        is_former = schedule[0] == self.graph.row and schedule[1] < current.name[1]
+        if is_former and not ledger.coming and not aggregators <= ledger.owed:
+            known = sensors & current.routes.keys() & self.graph.positions.keys()
+            ledger.owed |= {node for node in known if current.routes[node].schedule == current.name}
+
     def note_answers(self, helper: int, sensors: list[int], number: int) -> None:
         self.cuts.note_answers(edges := self.graph.edges_to(helper, sensors), number)
         self.estimates.note_sound(edges)
