@@ -88,6 +88,31 @@ def test_another_station_pages_for_a_leader_that_cannot_and_keeps_the_lead(tmp_p
     eventually(lambda: pager.saved() == {ALARM, "outlier-6-5"})
 
 
+def test_another_station_tells_of_a_standstill_for_a_leader_that_cannot_and_keeps_the_lead(
+    tmp_path, pager, processes, monkeypatch
+):
+    """It does keep the lead if it alone has the gateways."""
+    monkeypatch.setattr(stalls, "FAILING_S", 0)
+    cluster = Cluster(small_site(tmp_path), tmp_path, 2, **pager.options())
+    processes.callback(cluster.close)
+    (cut := processes.enter_context(pagers.Line(pager.line.url))).cut = True
+    cluster.options[0] = dataclasses.replace(cluster.options[0], **pager.options(cut.url))
+    leader, other = cluster.backends
+    other.stalls = {"rounds": "no running gateway reaches this station"}
+    cluster.start(0)
+    cluster.start(1)
+    cluster.save(outliers=[4], times=3)
+    eventually(lambda: pager.saved() == {ALARM})
+    assert not pager.calling()
+    for _ in range(2):
+        leader.stalls = {"rounds": "the logger has stopped"}
+        eventually(lambda: pager.calling() == {"b"})
+        assert b"the logger has stopped" in pager.line.sent
+        leader.stalls = {}
+        cluster.save()
+        eventually(lambda: not pager.calling())
+
+
 @pytest.mark.parametrize("restarted", [False, True])
 def test_a_page_under_another_id_than_the_logs_ends_with_its_alarm(tmp_path, pager, restarted):
     with served(site := small_site(tmp_path), tmp_path, stations=2, **pager.options()) as cluster:

@@ -671,6 +671,20 @@ def test_a_call_for_help_is_taken_back_though_a_restore_has_lost_the_one_before(
         assert told(hook, "saving_again") == told(hook, "not_saving")
 
 
+def test_a_folder_that_is_rolled_back_amid_a_standstill_takes_its_call_for_help_back(
+    tmp_path, hook, impatient
+):
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.backends[0].stalls = {"rounds": "the logger has stopped"}
+        eventually(lambda: told(hook, "not_saving") and cluster.backends[0].notes_named("calling_"))
+        cluster.stop(0)
+        shutil.rmtree(cluster.options[0].folder)
+        cluster.backends[0].stalls = {}
+        cluster.start(0)
+        cluster.save()
+        eventually(lambda: told(hook, "saving_again") == told(hook, "not_saving"))
+
+
 @known_issue("a folder that is rolled back unawares forgets its open not_saving")
 def test_a_folder_that_is_rolled_back_to_before_a_call_for_help_takes_that_back(tmp_path, hook, impatient):
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:

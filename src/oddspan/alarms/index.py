@@ -235,7 +235,7 @@ class AlarmIndex(Episodes):
 
     def _overrule(self) -> None:
         """The judge takes over the saved alarms, and keeps its own counts."""
-        own, panel = self.memory.panel, Panel(self.tracker)
+        own, panel = self.memory.panel, Panel(self.tracker, restored=self.memory.panel.restored)
         for alarm in self.open_alarms():
             panel.restate(alarm)
             if alarm.shelf:

@@ -58,6 +58,8 @@ class Panel(Struct, omit_defaults=True):
     """The tags and acts of shelves that an earlier release let outlast a reset. The next round ends them."""
     unpaged: dict[str, Rise] = field(default_factory=dict)
     """By id, further rises that it had found, and that the saved events lack. They go as `unraised` do."""
+    restored: tuple[int, int] | None = None
+    """From how many rounds and notes the log went on after its last loss."""
 
     def apply(self, event: StoredEvent) -> list[StoredAlarm]:
         """Returns the alarms that the event changes, its own first."""
@@ -133,7 +135,8 @@ class Panel(Struct, omit_defaults=True):
         self.paged = {name: round for name, round in self.paged.items() if round > decision.round}
         freed = [alarm for tag in self._run_out(site) for alarm in self._with_tag(tag) if alarm.shelf]
         events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
-        return events + self._events_of(step) + self._unmute(freed, None)
+        events += self._events_of(step) + self._unmute(freed, None)
+        return events + self._raise_restored_absences()
 
     def take_late(
         self, decision: Decision, site: Site, find: Find, note: int = 0, latest: Site | None = None
@@ -232,16 +235,12 @@ class Panel(Struct, omit_defaults=True):
 
         So older shelves end, and the next listings of an older alarm are a second failure.
         """
+        self.restored = rounds, notes
         older = sorted(tag for tag, shelf in self.shelves.items() if shelf.act < notes)
         freed = [alarm for tag in older for alarm in self._with_tag(tag) if alarm.shelf]
         events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
         for alarm in map(self.alarms.__getitem__, self.tracker.latches):
-            rose = alarm.escalation[0] if alarm.escalation else alarm.origin.alarm.raised
-            if (
-                rose < rounds
-                and not alarm.shelf
-                and (alarm.acknowledged is None or alarm.acknowledged < notes)
-            ):
+            if self._is_restored(alarm):
                 self.once_seen.add(alarm.id)
                 self.tracker.rearm(alarm.origin.alarm)
         return events + self._unmute(freed, note)
@@ -249,6 +248,19 @@ class Panel(Struct, omit_defaults=True):
     @property
     def _round(self) -> int:
         return self.tracker.round
+
+    def _is_restored(self, alarm: StoredAlarm) -> bool:
+        """It is from before the last loss, and has neither risen nor been set aside since."""
+        rounds, notes = self.restored or (0, 0)
+        rose = alarm.escalation[0] if alarm.escalation else alarm.origin.alarm.raised
+        is_seen = alarm.shelf or (alarm.acknowledged is not None and alarm.acknowledged >= notes)
+        return rose < rounds and not is_seen
+
+    def _raise_restored_absences(self) -> list[StoredEvent]:
+        """Their sensors may have come back and failed again in what was lost, under an alarm that is gone."""
+        alarms = [self.alarms[str(name)] for name in self.tracker.unexcused()] if self.restored else []
+        restored = filter(self._is_restored, alarms)
+        return [self._raise(each.last_rise._replace(escalated=True)) for each in restored]
 
     def _ended_since(self, rise: Rise) -> list[tuple[AlarmId, Ranges]]:
         """Those of its kind that have ended after its round."""

@@ -201,7 +201,7 @@ class Tracker(Struct, omit_defaults=True):
                 adopted.latest, adopted.course = case.latest, case.course if is_own else adopted.course
             if latch:
                 self.latches[alarm.id] = structs.replace(latch, announced=alarm.announced)
-            if alarm.escalation and not is_own:
+            if alarm.escalation and name.kind in LATCHED and not is_own:
                 round, rise = alarm.escalation
                 self.latches[alarm.id].worsened = LogPlace(round, notes - 1 if rise.late else None)
         self.endings = {
@@ -243,6 +243,14 @@ class Tracker(Struct, omit_defaults=True):
                 if timer and timer.alarm and (is_off or not timer.rounds or timer.alarm.raised == self.round)
             )
         return found
+
+    def unexcused(self) -> list[AlarmId]:
+        """The shared ones with a sensor that is neither back, nor absent for works."""
+        return [
+            alarm
+            for alarm, sensors in self.wanting().items()
+            if alarm.kind in REPORTED or without(sensors, self.excused_sensors)
+        ]
 
     def listed(self, kind: RunKind) -> list[tuple[int, int, int]]:
         return self.runs.listed(kind)

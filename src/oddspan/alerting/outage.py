@@ -2,7 +2,8 @@
 
 The log holds the numbers of each station's outages that have ended, and the id has the next. An empty file,
 which needs no room on a full disk, carries an open one over a restart. A station whose folder was replaced
-has lost that file, so it ends the next number whether or not that was used.
+has lost that file, so it ends the next number whether or not that was used. A folder can also go back
+unawares, so the log gets an open one too, whenever it can be written.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ _MARK: Final = re.compile(r"not-saving-([0-9]+)(?:-([0-9]+))?")
 """Its number and its first round. In 0.4.0 the round was the number."""
 
 
-class _Ended(Struct, frozen=True, array_like=True, tag="saving"):
+class _OutageNote(Struct, frozen=True, array_like=True, tag="saving"):
     """A note that only its id gives meaning to."""
 
 
@@ -42,7 +43,7 @@ class OutageNotices:
 
     async def run(self) -> None:
         """Does what needs the log, as a station that cannot read it must still call for help."""
-        pager, known, was_replaced = self._pager, None, False
+        pager, known, was_replaced, noted = self._pager, None, False, set[int]()
         while True:
             status = pager.watch.status
             with suppress(Unavailable, StoreError):
@@ -53,9 +54,14 @@ class OutageNotices:
                         was_replaced, self._open[logged] = True, pager.watch.rounds
                         self._inherited.add(logged)
                         await self._mark(logged)
+                    if is_paired:
+                        await self._recall(self._next)
                     known = now
+                if self._is_told and pager.is_paired and (number := max(self._open)) not in noted:
+                    await pager.save(msgspec.msgpack.encode(_OutageNote()), self._call_id(number))
+                    noted.add(number)
                 if self._ended and pager.is_paired:
-                    await pager.save(msgspec.msgpack.encode(_Ended()), self._note_id(self._ended[0]))
+                    await pager.save(msgspec.msgpack.encode(_OutageNote()), self._note_id(self._ended[0]))
                     await asyncio.to_thread(self._unmark, self._ended.pop(0))
             await pager.pause(status)
 
@@ -86,6 +92,15 @@ class OutageNotices:
     def _note_id(self, number: int | None = None) -> str:
         """They sort by number. No station's name has an underscore."""
         return f"saving_{self._station}_" + ("" if number is None else f"{number:012}")
+
+    def _call_id(self, number: int) -> str:
+        return f"calling_{self._station}_{number}"
+
+    async def _recall(self, number: int) -> None:
+        note = await asyncio.to_thread(self._pager.backend.note, self._call_id(number))
+        if note and number == self._next and number not in self._open:
+            self._open[number] = note.rounds_before
+            self._inherited.add(number)
 
     def _next_in_log(self) -> int:
         backend = self._pager.backend

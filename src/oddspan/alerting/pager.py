@@ -10,6 +10,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Final, TypeVar
 
+import msgspec
+from msgspec import Struct
+
+from oddspan.alarms.findings import decoded
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.views import AlarmViews
 from oddspan.alerting import indexer
@@ -28,6 +32,15 @@ DISK_TIMEOUT_S: Final = 1.0
 ASK_TIMEOUT_S: Final = 30.0
 STAGGER: Final = 0.2
 """Each station after the leader waits longer by this share, so that two seldom stand in at once."""
+
+
+class _UntoldStandstill(Struct, frozen=True, array_like=True, tag="standstill"):
+    """The leader gets no rounds, and cannot tell anybody. Its id has the term and the last round."""
+
+    cause: str
+
+
+_STANDSTILL: Final = msgspec.msgpack.Decoder(_UntoldStandstill)
 
 
 class Pager:
@@ -51,6 +64,8 @@ class Pager:
         self._has_webhook = options.webhook is not None
         self._judged_rounds: int | None = None
         """How many were saved when its alarms were last abreast of the log, or when it first had a log."""
+        self._untold: dict[str, str] = {}
+        """The cause in the last `_UntoldStandstill`, by its id."""
 
     @property
     def is_paired(self) -> bool:
@@ -70,7 +85,8 @@ class Pager:
     def is_troubled(self) -> bool:
         """No rounds are being saved, as far as it knows, though perhaps not for long yet."""
         status = self.watch.status
-        return not status.saving or self._unable.is_waiting or "rounds" in status.stalls
+        has_stopped = "rounds" in status.stalls or _standstill_id(status) in self._untold
+        return not status.saving or self._unable.is_waiting or has_stopped
 
     @property
     def outage(self) -> str | None:
@@ -88,8 +104,9 @@ class Pager:
         has_moved = self.watch.rounds != rounds or not (self.is_troubled or is_inherited)
         return self.is_paired and has_moved and not (self.outage or self._early.kept)
 
-    async def run(self) -> None:
-        await together(self._follow_status(), self._hand_over())
+    async def run(self, is_mute: Callable[[], bool]) -> None:
+        """It `is_mute` while it cannot reach its webhook, or any of its Alertmanagers."""
+        await together(self._follow_status(), self._hand_over(), self._share_standstill(is_mute))
 
     async def pause(self, status: Status, most_s: float = float("inf")) -> None:
         """Until the status is no longer that one, and at most for a tick."""
@@ -140,7 +157,7 @@ class Pager:
             self._unable.begin("it has no pair")
         elif not status.pending or self._saved != before:  # A pair that saves nothing ends no outage.
             self._unable.end()
-        if self.leads and (cause := status.stalls.get("rounds")):
+        if cause := status.stalls.get("rounds") if self.leads else self._untold.get(_standstill_id(status)):
             self._standstill.blame(cause)
         else:
             self._standstill.end()
@@ -149,6 +166,20 @@ class Pager:
             self.watch.changed.fire()
         if self.indexer.has_caught_up or (self._judged_rounds is None and status.last_saved is not None):
             self._judged_rounds = self.watch.rounds
+
+    async def _share_standstill(self, is_mute: Callable[[], bool]) -> None:
+        """Only the leader knows that rounds have stopped. If it alone has gateways, it cannot give way."""
+        known = None
+        while True:
+            name = _standstill_id(status := self.watch.status)
+            with suppress(Unavailable, StoreError):
+                if self.is_paired and known != (name, status.notes):
+                    note = await asyncio.to_thread(self.backend.note, name)
+                    untold = decoded(_STANDSTILL, note.body) if note else None
+                    known, self._untold = (name, status.notes), {name: untold.cause} if untold else {}
+                elif self.leads and (cause := self._standstill.stall) and is_mute() and not self._untold:
+                    await self.save(msgspec.msgpack.encode(_UntoldStandstill(cause)), name)
+            await self.pause(status)
 
     async def _hand_over(self) -> None:
         """Tells the log what went ahead, once it has the verdicts. In a rebuild there is more to come."""
@@ -192,3 +223,8 @@ class PagingTurn:
     def _place(self) -> int:
         status = self._pager.watch.status
         return sorted(self._pager.stations, key=lambda name: name != status.leader).index(status.name)
+
+
+def _standstill_id(status: Status) -> str:
+    """A further round ends the standstill, and another leader judges for itself."""
+    return f"standstill_{status.term}_{status.last_saved}"

@@ -41,7 +41,7 @@ class Alerting:
     async def run(self) -> None:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._tell_wanted()]
         if senders := [each.run() for each in (self.webhook, *self.alertmanagers) if each]:
-            parts += [self._pager.run(), *senders]
+            parts += [self._pager.run(self.stalls.is_mute), *senders]
         await together(*parts, self.fetching.run(), self._tell_of_losses())
 
     async def _tell_of_losses(self) -> None:

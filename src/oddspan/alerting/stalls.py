@@ -51,18 +51,27 @@ class Stalls:
         while True:
             if self._webhook:
                 self._follow(self._webhook, time.monotonic())
-            stalls = self._of_the_web()
-            # Another leader would fare no better with a receiver that asks for a pause, or that chooses.
-            if self._webhook and (self._webhook.paused or self._webhook.bypassing):
-                stalls.pop("webhook", None)
-            self._backend.set_fit(not (stalls or self._hides_standstill))
+            is_unfit = self._indexer.stalled or self._misses_the_webhook or self._hides_standstill
+            self._backend.set_fit(not is_unfit)
             await asyncio.sleep(StatusWatch.TICK_S)
+
+    def is_mute(self) -> bool:
+        return self._reaches_no_alertmanager or self._misses_the_webhook
+
+    @property
+    def _misses_the_webhook(self) -> bool:
+        """Another station would fare no better with a receiver that asks for a pause, or that chooses."""
+        is_heard = self._webhook and (self._webhook.paused or self._webhook.bypassing)
+        return "webhook" in self._of_the_web() and not is_heard
+
+    @property
+    def _reaches_no_alertmanager(self) -> bool:
+        return bool(self._alertmanagers) and all(each.stall for each in self._alertmanagers)
 
     @property
     def _hides_standstill(self) -> bool:
-        """Only a leader tells that rounds have stopped, so it should be one that reaches an Alertmanager."""
-        is_mute = bool(self._alertmanagers) and all(each.stall for each in self._alertmanagers)
-        return is_mute and "rounds" in self._watch.status.stalls
+        """A leader is first to tell that rounds have stopped, so it should reach an Alertmanager."""
+        return self._reaches_no_alertmanager and "rounds" in self._watch.status.stalls
 
     def _follow(self, webhook: Webhook, now_s: float) -> None:
         (deliveries, failures), self._counts = self._counts, (webhook.deliveries, webhook.failures)
