@@ -16,7 +16,7 @@ from harness.web.fake import START, Cluster, decide, served
 from harness.web.helpers import answered, eventually, get, small_site
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
-from oddspan.alerting import indexer, receiver, stalls
+from oddspan.alerting import alertmanager, indexer, receiver, stalls
 from oddspan.api.backend import LateVerdict
 from oddspan.mesh.battery import LOW_PARTS
 
@@ -446,3 +446,30 @@ def test_a_pager_that_cannot_be_reached_shows_in_the_status_until_it_can(tmp_pat
         assert get(url)["stalls"].keys() <= {"webhook"}
         pager.line.cut = False
         eventually(lambda: pager.saved() == {ALARM} and not get(url)["warning"])
+
+
+def test_a_flood_reaches_alertmanager_though_no_pause_between_rounds_is_long_enough_to_read_it(
+    tmp_path, processes, monkeypatch
+):
+    def read_for_a_round(index, *arguments):
+        firing.append(len(pager.open()))
+        cluster.save(outliers=flood)
+        return listed(index, *arguments)
+
+    def judge_slowly(*arguments):
+        time.sleep(2 * indexer.PATIENCE_S)
+        advance(*arguments)
+
+    pager, flood, firing = pagers.ByAlertmanager(processes, tmp_path), range(7), []
+    listed, advance = AlarmIndex.listed, AlarmIndex.advance
+    monkeypatch.setattr(alertmanager, "_AT_ONCE", 2)
+    monkeypatch.setattr(indexer, "PATIENCE_S", 0.05)
+    pager.line.cut = True
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=flood, times=3)
+        eventually(lambda: answered(f"{cluster.urls[0]}/api/alarms")["counts"]["new"] == len(flood))
+        monkeypatch.setattr(AlarmIndex, "listed", read_for_a_round)
+        monkeypatch.setattr(AlarmIndex, "advance", judge_slowly)
+        pager.line.cut = False
+        eventually(lambda: len(pager.open()) == len(flood))
+    assert firing[:4] == [0, 2, 4, 6]

@@ -11,6 +11,7 @@ All times are by the Alertmanager's clock, as that decides whether an alert has 
 import asyncio
 import sys
 import time
+from collections.abc import AsyncIterator
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -146,7 +147,8 @@ class Alertmanager:
         self._calls = calls or self._calls
         for find in self._unacknowledged, self._ahead:
             with suppress(Unavailable, StoreError):
-                await self._fire([each for each in await find() if each.identity not in self._told])
+                async for part in find():
+                    await self._fire([each for each in part if each.identity not in self._told])
 
     async def _reconcile(self) -> None:
         """What is firing is read first, so that the log that it is held against is at least as new."""
@@ -154,9 +156,11 @@ class Alertmanager:
         reply = await self._receiver.get(f"{_ALERTS}?{query}")
         firing = {each.identity: each for each in msgspec.json.decode(reply.body, type=list[Alert])}
         await self._catch_up()
-        wanted = {each.identity: each for each in (*await self._unacknowledged(), *self._not_saving())}
-        self._told = dict.fromkeys(firing.keys() & wanted, self._now - RENEWAL)
-        await self._fire([each for key, each in wanted.items() if not self._is_fresh(firing.get(key), each)])
+        self._told = {key: when for key, when in self._told.items() if key in firing}
+        wanted = await self._renew(self._not_saving(), firing)
+        async for part in self._unacknowledged():
+            wanted |= await self._renew(part, firing)
+        self._told = {key: when for key, when in self._told.items() if key in wanted}
         others = [each for key, each in firing.items() if key not in wanted]
         calls = [each for each in (wanted | firing).values() if each.labels.get("alertname") == NOT_SAVING]
         own = list(filter(self._is_own, calls))
@@ -166,6 +170,13 @@ class Alertmanager:
         for start in range(0, len(others), _AT_ONCE):
             over = partial(self._over, others[start : start + _AT_ONCE], len(calls) > len(answered))
             await self._resolve(await self._pager.ask(over))
+
+    async def _renew(self, alerts: list[Alert], firing: dict[Identity, Alert]) -> dict[Identity, Alert]:
+        """Sends those that are not firing as they should. Returns them all."""
+        wanted = {each.identity: each for each in alerts}
+        self._told |= dict.fromkeys(wanted.keys() & firing.keys(), self._now - RENEWAL)
+        await self._fire([each for key, each in wanted.items() if not self._is_fresh(firing.get(key), each)])
+        return wanted
 
     def _is_fresh(self, held: Alert | None, alert: Alert) -> bool:
         """Every post of an alert could revive it, should another station have just resolved it."""
@@ -185,19 +196,21 @@ class Alertmanager:
         except TimeoutError:
             raise Unavailable("this station may be behind the others") from None
 
-    async def _unacknowledged(self) -> list[Alert]:
+    async def _unacknowledged(self) -> AsyncIterator[list[Alert]]:
+        """A flood can take longer to read than a round lasts, so once begun it waits for each new one."""
+
         def page(after: str, index: AlarmIndex) -> list[Alert]:
             alarms = map(views.alarm, index.listed("new", 0, _AT_ONCE, after))
             return [alert_of(each, cluster, self._dashboard) for each in alarms]
 
-        views, cluster, found = self._pager.views.of(self._pager.backend.site), self._cluster, list[Alert]()
-        while more := await self._pager.ask(partial(page, found[-1].labels["alarm"] if found else "")):
-            found += more
-        return found
+        views, cluster, last = self._pager.views.of(self._pager.backend.site), self._cluster, ""
+        while part := await self._pager.ask(partial(page, last), is_patient=bool(last)):
+            yield part
+            last = part[-1].labels["alarm"]
 
-    async def _ahead(self) -> list[Alert]:
+    async def _ahead(self) -> AsyncIterator[list[Alert]]:
         cluster, rises = self._cluster, (each.change for each in await self._pager.ahead())
-        return [alert_of(each, cluster, self._dashboard) for each in rises if not each.shelved]
+        yield [alert_of(each, cluster, self._dashboard) for each in rises if not each.shelved]
 
     def _not_saving(self) -> list[Alert]:
         pager, station = self._pager, self._pager.watch.status.name

@@ -133,9 +133,13 @@ class AlarmIndexer:
         return self._opened and not self._indexing.is_waiting
 
     async def ask(
-        self, question: Callable[[AlarmIndex], T], yielding: bool = False, settled: bool = True
+        self,
+        question: Callable[[AlarmIndex], T],
+        yielding: bool = False,
+        settled: bool = True,
+        is_patient: bool = False,
     ) -> T:
-        """Asks an index that has judged all that is saved so far.
+        """Asks an index that has judged all that is saved so far. One who `is_patient` sets their own limit.
 
         If `settled`, the findings are saved too, unless the station cannot save. Those that are `yielding`
         reach its thread one at a time, so no other work waits for more than one.
@@ -147,7 +151,7 @@ class AlarmIndexer:
             return self._opened and sum(place) >= rounds + notes
 
         try:
-            async with asyncio.timeout(PATIENCE_S):
+            async with asyncio.timeout(None if is_patient else PATIENCE_S):
                 while not is_ready():
                     await self._advanced.wait()
         except TimeoutError:

@@ -115,12 +115,12 @@ class Pager:
                 if status == self.watch.status:
                     await self.watch.changed.wait()
 
-    async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
+    async def ask(self, question: Callable[[AlarmIndex], T], is_patient: bool = False) -> T:
         """An index that is rebuilt or hangs holds up nothing else that must be told."""
         with suppress(TimeoutError):
             async with asyncio.timeout(ASK_TIMEOUT_S):
                 if not self.indexer.behind:
-                    return await self.indexer.ask(question)
+                    return await self.indexer.ask(question, is_patient=is_patient)
         raise Unavailable("its alarms are behind its log")
 
     async def ahead(self) -> list[Ahead]:
