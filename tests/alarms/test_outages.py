@@ -1,5 +1,6 @@
 """Whatever fails, somebody is paged: with the webhook alone, and with a real Alertmanager alone."""
 
+import asyncio
 import dataclasses
 import re
 import shutil
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from harness.web import pagers
 from harness.web.alarms import ALARM, post
-from harness.web.fake import START, Cluster, decide, served
+from harness.web.fake import START, Cluster, FakeBackend, decide, served
 from harness.web.helpers import answered, eventually, get, small_site
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
@@ -473,3 +474,27 @@ def test_a_flood_reaches_alertmanager_though_no_pause_between_rounds_is_long_eno
         pager.line.cut = False
         eventually(lambda: len(pager.open()) == len(flood))
     assert firing[:4] == [0, 2, 4, 6]
+
+
+def test_an_alarm_is_paged_however_slowly_the_pair_says_how_much_is_saved(tmp_path, pager, monkeypatch):
+    monkeypatch.setattr(alertmanager, "CATCH_UP_S", 0.1)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.backends[0].most_saved = lambda: asyncio.sleep(3600)
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: pager.saved() == {ALARM})
+
+
+def test_alarms_are_paged_though_each_round_s_events_are_saved_only_after_the_next(
+    tmp_path, pager, monkeypatch
+):
+    async def submit_slowly(backend, *note):
+        cluster.save(charges=[(5, cluster.tip.rounds % 2 * LOW_PARTS)])
+        await asyncio.sleep(0.3)
+        await submit(backend, *note)
+
+    submit = FakeBackend.submit
+    monkeypatch.setattr(indexer, "PATIENCE_S", 0.1)
+    monkeypatch.setattr(FakeBackend, "submit", submit_slowly)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: ALARM in pager.paged())

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alerting.alerts import NAME, Alert, Identity, alert_of, outcome_of
-from oddspan.alerting.indexer import PATIENCE_S, Delay
+from oddspan.alerting.indexer import Delay
 from oddspan.alerting.pager import Pager, PagingTurn
 from oddspan.alerting.receiver import Receiver, Undelivered, in_batches
 from oddspan.api.backend import Unavailable
@@ -34,6 +34,8 @@ from oddspan.runtime.trouble import Trouble
 
 REFRESH_S: Final = 60.0
 RETRY_S: Final = 5.0
+CATCH_UP_S: Final = 15.0
+"""A pair with a slow disk takes seconds to say how much is saved."""
 LASTING: Final = timedelta(days=7)
 """An alert that expired while the stations were down would be announced as resolved."""
 RENEWAL: Final = timedelta(hours=1)
@@ -155,7 +157,8 @@ class Alertmanager:
         query = urlencode({"filter": f'log=~"{self._pager.watch.status.log}|none"'})
         reply = await self._receiver.get(f"{_ALERTS}?{query}")
         firing = {each.identity: each for each in msgspec.json.decode(reply.body, type=list[Alert])}
-        await self._catch_up()
+        if not await self._catches_up():
+            return await self._add()
         self._told = {key: when for key, when in self._told.items() if key in firing}
         wanted = await self._renew(self._not_saving(), firing)
         async for part in self._unacknowledged():
@@ -184,17 +187,18 @@ class Alertmanager:
             held and held.ends_at and held.ends_at > self._now + LASTING and _says(held) == _says(alert)
         )
 
-    async def _catch_up(self) -> None:
+    async def _catches_up(self) -> bool:
         """A station that was paused takes itself for up to date."""
         watch = self._pager.watch
         try:
-            async with asyncio.timeout(PATIENCE_S):
+            async with asyncio.timeout(CATCH_UP_S):
                 rounds = await self._pager.backend.most_saved()
                 watch.refresh()
                 while watch.rounds < rounds:
                     await watch.changed.wait()
         except TimeoutError:
-            raise Unavailable("this station may be behind the others") from None
+            return False
+        return True
 
     async def _unacknowledged(self) -> AsyncIterator[list[Alert]]:
         """A flood can take longer to read than a round lasts, so once begun it waits for each new one."""

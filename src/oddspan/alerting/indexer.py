@@ -144,6 +144,21 @@ class AlarmIndexer:
         If `settled`, the findings are saved too, unless the station cannot save. Those that are `yielding`
         reach its thread one at a time, so no other work waits for more than one.
         """
+        await self.ready(settled, is_patient)
+        try:
+            async with self._yielding if yielding else nullcontext():
+                return await self._use(question)
+        except _DAMAGE as error:
+            self._damage = error
+            self._watch.changed.fire()
+            raise Unavailable(f"the alarms are being worked out again, as {error}") from error
+        except Unavailable:
+            self._place = await self._use(_Place.of)  # The histories may have to be filed again.
+            self._watch.changed.fire()
+            raise
+
+    async def ready(self, settled: bool, is_patient: bool) -> None:
+        """Waits as `ask` does."""
         rounds, notes = self._watch.rounds, self._watch.status.notes
 
         def is_ready() -> bool:
@@ -158,17 +173,6 @@ class AlarmIndexer:
             raise Unavailable(
                 f"alarms are known for {self._place.settled[0]:,} of {rounds:,} rounds so far"
             ) from None
-        try:
-            async with self._yielding if yielding else nullcontext():
-                return await self._use(question)
-        except _DAMAGE as error:
-            self._damage = error
-            self._watch.changed.fire()
-            raise Unavailable(f"the alarms are being worked out again, as {error}") from error
-        except Unavailable:
-            self._place = await self._use(_Place.of)  # The histories may have to be filed again.
-            self._watch.changed.fire()
-            raise
 
     async def run(self) -> None:
         try:

@@ -116,11 +116,15 @@ class Pager:
                     await self.watch.changed.wait()
 
     async def ask(self, question: Callable[[AlarmIndex], T], is_patient: bool = False) -> T:
-        """An index that is rebuilt or hangs holds up nothing else that must be told."""
+        """An index that is rebuilt or hangs holds up nothing else that must be told, unless it `is_patient`.
+
+        Findings that a pair is saving are awaited, as with a slow disk there may always be some.
+        """
         with suppress(TimeoutError):
             async with asyncio.timeout(ASK_TIMEOUT_S):
                 if not self.indexer.behind:
-                    return await self.indexer.ask(question, is_patient=is_patient)
+                    await self.indexer.ready(settled=False, is_patient=is_patient)
+                    return await self.indexer.ask(question, is_patient=True)
         raise Unavailable("its alarms are behind its log")
 
     async def ahead(self) -> list[Ahead]:
