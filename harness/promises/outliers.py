@@ -41,6 +41,7 @@ class Growth:
         self.sensor, self.number, self.truth, self.streak, self.revised = sensor, number, truth, 0, False
         self.value, self.distance, self.certain = entry
         self.size, self.baseline, self.is_worse = self.distance, self.value, False
+        self.is_starting = False
 
     def _revise(self, new, value):
         old, sensor = self.truth, self.sensor
@@ -60,6 +61,7 @@ class Growth:
             self.baseline, self.size, self.streak = *entry[:2], 0
         if has_risen:
             (self.value, self.distance, self.certain), self.revised = entry, False
+        self.is_starting = self.streak > 0
 
     def doubled(self, entry, number, truth):
         (value, distance, certain), d = entry, truth.d(self.sensor)
@@ -77,9 +79,12 @@ class Growth:
         grown = int(max(distance - self.size, abs(value - self.baseline)))
         self.is_worse = grown >= max(self.size, 4 * d)
         self.streak = max(self.streak + (1 if self.is_worse else -1 / 2), 0)
+        self.is_starting &= self.streak > 0
         if self.streak < truth.alarms["on_rounds"]:
             return False
         self.size, self.baseline, self.streak = self.size + grown, value, 0
+        if self.is_starting:
+            self.begin_anew(entry, True)
         return True
 
 

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from harness.hangers import acknowledge_all
 from harness.web.fake import Log, decide
 from harness.web.helpers import small_site
 from oddspan.alarms.events import AlarmId, Rise, StoredReading
@@ -49,3 +50,15 @@ def test_a_late_proof_of_the_listing_that_paged_is_no_news_after_a_new_resolutio
     for tick in range(3):
         events += panel.take_late(at(first, tick, 1001), first, {}.get, latest=log.site)
     assert values(events) == [5001]
+
+
+@pytest.mark.parametrize("is_seen", [False, True], ids=["new", "acknowledged"])
+def test_a_second_spell_grows_from_what_its_first_page_showed(tmp_path, is_seen):
+    site, panel, events = small_site(tmp_path), Panel(), []
+    course = [(-6000, 10_000)] * 3 + [None] * 10 + [(-6000, 10_000)] + [(4600, 600)] * 6
+    course += [(16_000, 12_000)] * 3
+    for tick, each in enumerate(course):
+        events += panel.take_round(decide(site, tick, {4: each} if each else []), site)
+        if is_seen:
+            acknowledge_all(panel)
+    assert values(events) == [-6000, 4600, 16_000]

@@ -348,3 +348,7 @@ def test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logg
 @pytest.mark.parametrize("seed", [200051, 200067, 200122, 200135, 200146, 200203, 200285, 200287, 200308])
 def test_damage_that_swings_between_two_values_rises_in_whatever_order_its_records_come(tmp_path, seed):
     assert LateAlarms(tmp_path, seed, swinging=True).breaches() == []
+
+
+def test_growth_in_a_spell_that_began_before_its_alarm_was_acknowledged_rises(tmp_path):
+    assert LateAlarms(tmp_path, 730698).breaches() == []

@@ -4,7 +4,8 @@
 2. It has grown to its present distance or, if that is more, by its value's move that is too fast for heat.
    A distance that is not certain counts only as far as the sensor's own move explains it.
 3. Once it has doubled, and grown by 4 d, in `on_rounds` listings, it is raised again at that size. As in
-   `tracks.py`, a listing that shows less takes back half of one.
+   `tracks.py`, a listing that shows less takes back half of one. If that count was running when a new spell
+   became due, the rise is that spell's first, and its size is its distance.
 4. What a revision adds to its value or its distance is no growth, and hides none.
 5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
 
@@ -113,6 +114,8 @@ class Stride(Struct, array_like=True):
     is_told: bool = False
     """A page has shown it, or as much."""
     is_shown: bool = False
+    is_starting: bool = False
+    """Its count has run since its spell was due."""
 
     @property
     def certain(self) -> bool:
@@ -131,7 +134,7 @@ class Stride(Struct, array_like=True):
 
     @property
     def state(self) -> object:
-        return self.size, self.baseline, self.score, self.footing
+        return self.size, self.baseline, self.score, self.footing, self.is_starting
 
 
 class Course(Struct, array_like=True):
@@ -289,6 +292,7 @@ class Course(Struct, array_like=True):
         creep = self.terms.threshold * (own.instant - earlier.instant) / CREEP_ROUNDS
         own.baseline = earlier.baseline + min(max(own.value - earlier.baseline, -creep), creep)
         own.size, own.score, own.footing, own.rises = earlier.size, earlier.score, earlier.footing, False
+        own.is_starting, is_starting = earlier.is_starting, own.is_start or earlier.is_starting
         if not own.listing:
             return
         footing = Footing(own.value, own.distance, own.certain, own.revision)
@@ -304,10 +308,11 @@ class Course(Struct, array_like=True):
         if is_worse and own.score >= ABSENCES_TO_FORGET * on_rounds:
             own.size, own.baseline, own.score, own.rises = own.size + growth, own.value, 0, True
         own.rises |= own.is_start and (own.has_paged or not own.size)
-        is_anew = own.rises if own.is_start else own.has_paged and not own.size
+        is_anew = own.rises if is_starting else own.has_paged and not own.size
         if is_anew or (own.is_start and own.distance < own.size and not is_worse):
             own.size, own.baseline, own.score = max(int(own.distance), 1), own.value, 0
             own.footing = footing if is_anew else own.footing
+        own.is_starting = is_starting and bool(own.score)
 
     def _trail(self) -> list[Stride]:
         """Without one, it goes on from where it stands."""
