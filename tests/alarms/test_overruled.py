@@ -5,11 +5,13 @@ from msgspec.structs import replace
 
 from harness.sites import random_site
 from harness.web.fake import Log, decide_exactly, save_findings
+from harness.web.helpers import small_site
 from oddspan.alarms import index
-from oddspan.alarms.findings import Findings
+from oddspan.alarms.findings import Findings, LogPosition, as_notes
 from oddspan.alarms.latch import UNHEEDED
 from oddspan.alarms.notes import Act, Pin, encode_note
 from oddspan.alarms.panel import Panel
+from oddspan.alarms.rules import Tracker
 
 SENSORS = 20
 CHANNELS = {"outlier": {"k": 3, "threshold": 50}, "limit": {"high": 90}}
@@ -125,3 +127,37 @@ def test_a_second_failure_pages_after_a_shelf_that_ran_out_under_other_rules(tmp
         act(log, first.alarm, rounds=5)
         play(log, 0, 12)
     assert [each.alarm for each in play(log, 110, 15)] == [first.alarm]
+
+
+def save_a_checkpoint_without_counts(log):
+    """As a station of 0.4.0 does, each time that the saved events have overruled it."""
+    found = save_findings(log)
+    memory = replace(found.memory, panel=Panel(Tracker(log.tip.rounds)))
+    log.save_note(*as_notes(Findings(found.progress.filed.mark, memory.mark, [], memory.checkpoint())))
+
+
+@pytest.mark.parametrize(
+    ("alarm", "made_up"),
+    [
+        ("outlier-4-2", {"outliers": [4]}),
+        ("unreached-9", {"unreached": [(4, 5)]}),
+        ("no_reading-9", {"no_reading": [(4, 5)]}),
+    ],
+)
+def test_a_station_of_the_last_release_that_keeps_being_overruled_delays_no_alarm(tmp_path, alarm, made_up):
+    log = Log(small_site(tmp_path))
+    save_more_findings(log)
+    for _ in range(6):
+        log.save(**made_up, times=2)
+        if not save_findings(log).open_alarms():
+            save_a_checkpoint_without_counts(log)
+    assert [each.id for each in save_findings(log).open_alarms()] == [alarm]
+
+
+@pytest.mark.parametrize("kind", ["unreached", "no_reading"])
+def test_an_absence_that_the_saved_events_lack_rises_in_the_next_round(tmp_path, kind):
+    log = Log(small_site(tmp_path))
+    log.save(**{kind: [(4, 5)]}, times=10)
+    log.save_note(*as_notes(Findings(LogPosition(), LogPosition(log.tip.rounds, log.tip.notes), [])))
+    log.save(**{kind: [(4, 5)]}, times=3)
+    assert [each.id for each in save_findings(log).open_alarms()] == [f"{kind}-10"]

@@ -77,6 +77,8 @@ class Findings(Struct, frozen=True, array_like=True, omit_defaults=True, tag=20)
     sequence: int | None = None
     delivered: int | None = None
     """How far an earlier release had numbered its deliveries, and how far they were accepted."""
+    keeps_counts: bool = False
+    """Its release keeps its counts when the saved events overrule it. That of 0.4.0 begins them anew."""
 
 
 class FindingsPart(Struct, frozen=True, array_like=True, tag=21):

@@ -30,7 +30,7 @@ from oddspan.site.history import History
 CHECKPOINT_ROUNDS: Final = 2880
 """A start without a snapshot judges up to so many rounds. Fewer make the log grow faster."""
 
-_VERSION: Final = 40
+_VERSION: Final = 41
 _NOTES_AT_ONCE: Final = 2048
 _FILED_AT_ONCE: Final = 64
 """Rounds of the histories. A question about alarms waits for one such batch."""
@@ -67,7 +67,7 @@ class AlarmIndex(Episodes):
             db.close()
             raise Untrusted("it was made for another site or other delays")
         super().__init__(db, known, progress)
-        self._ledger = ledger.FindingTables(db, progress.filed)
+        self._ledger = ledger.FindingTables(db, progress.filed, CHECKPOINT_ROUNDS)
         self._conversion = conversion
         self.converted: Findings | None = None
         """Until the log has them. They are filed at once, as an earlier release has served them already."""
@@ -153,7 +153,7 @@ class AlarmIndex(Episodes):
     def _findings(self, checkpoint: bool) -> Findings:
         found = [msgspec.Raw(msgspec.msgpack.encode(each.finding)) for each in self.progress.unsaved]
         memory = self.memory.checkpoint() if checkpoint else None
-        return Findings(self.progress.filed.mark, self.memory.mark, found, memory)
+        return Findings(self.progress.filed.mark, self.memory.mark, found, memory, keeps_counts=checkpoint)
 
     def _file(self, findings: Findings) -> None:
         self._ledger.take(findings)
@@ -170,7 +170,7 @@ class AlarmIndex(Episodes):
             findings = self._ledger.take_note(note)
             if filed.blocked:
                 break
-            if findings and findings.checkpoint and findings.end == filed.mark:
+            if findings and filed.checkpoint == (findings.end, findings.checkpoint):
                 self.progress.overruled = False
             if findings and self.converted:
                 if findings.end != self.converted.end:

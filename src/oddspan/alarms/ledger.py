@@ -75,7 +75,8 @@ class Filed(Struct):
 
 
 class FindingTables:
-    def __init__(self, db: sqlite3.Connection, filed: Filed) -> None:
+    def __init__(self, db: sqlite3.Connection, filed: Filed, checkpoint_rounds: int) -> None:
+        self._checkpoint_rounds = checkpoint_rounds
         self._db = db
         self._filed = filed
         self._events: list[tuple[object, ...]] = []
@@ -111,7 +112,7 @@ class FindingTables:
             number += self._file(_FINDING.decode(body), number + 1)
         filed.sequence += SPACING * (findings.end.events - number)
         filed.mark = findings.end
-        if findings.checkpoint:
+        if findings.checkpoint and not self._lacks_counts(findings):
             filed.checkpoint = findings.end, findings.checkpoint
         if findings.sequence is not None:
             filed.sequence, filed.numbered = findings.sequence, findings.delivered is not None
@@ -139,6 +140,12 @@ class FindingTables:
         )
         db.commit()
         self._events, self._acts, self._named, self._alarms, self._members = [], [], {}, {}, []
+
+    def _lacks_counts(self, findings: Findings) -> bool:
+        """0.4.0 saves a checkpoint before it is due only in a conversion, or once it has been overruled."""
+        since = self._filed.checkpoint[0].rounds if self._filed.checkpoint else 0
+        is_early = findings.end.rounds - since < self._checkpoint_rounds
+        return is_early and not findings.keeps_counts and findings.start != LogPosition()
 
     def _file(self, finding: Finding, first: int) -> int:
         """Returns how many events it has."""

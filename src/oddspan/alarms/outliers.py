@@ -144,7 +144,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         for sensor in sorted(overruled & self.unproved & self.cases.keys() - self.disproved):
             if not self.tracks.is_founded(sensor):
                 self.disproved.add(sensor)
-                self.tracks.retract(sensor)
+                self.tracks.retract([(sensor, sensor + 1)])
                 news.disproved.append(self.cases[sensor].alarm)
         values = {} if decision.status == "refused" else values_in_roster(decision, site)
         for sensor in sorted(

@@ -179,7 +179,7 @@ class Tracker(Struct, omit_defaults=True):
     def take_over(self, alarms: list[tuple[StoredAlarm, bool]], site: Site, notes: int) -> None:
         """These are the active alarms, whatever it has found. Each says if it found their last rise too.
 
-        It keeps its counts, but what it has told in vain counts from nothing.
+        It keeps its counts. What it has told in vain counts from nothing, but for an absence that lasts.
         """
         cases, incidents, latches, timers = (
             self.outliers.cases,
@@ -213,7 +213,9 @@ class Tracker(Struct, omit_defaults=True):
             tracks.untell(without(everyone, self.limits.alarmed.get(limit, [])))
         self.limits.swings.untell(without(everyone, union(*self.limits.alarmed.values())))
         for kind, tracks in self.tracks.items():
-            tracks.untell(without(everyone, sensors_of(self.timers.get(kind, []))))
+            unalarmed = without(everyone, sensors_of(self.timers.get(kind, [])))
+            tracks.retract(common(unalarmed, sensors_of(each for each in tracks.lasting() if not each[2])))
+            tracks.untell(unalarmed)
 
     def unalarmed(self, rise: Rise, site: Site) -> Ranges:
         """Those of its sensors that have no active alarm of its kind. A shared one loses the retired."""

@@ -270,9 +270,9 @@ class Tracks(Struct, omit_defaults=True):
                 start, stop, track, [s for s in spells if s.told and (s.stop is None or not lasting)]
             )
 
-    def retract(self, sensor: int) -> None:
-        """What was told of it was false. Its presences stay, as later verdicts may yet prove some."""
-        for start, stop, track in take_out(self.awake, [(sensor, sensor + 1)]):
+    def retract(self, sensors: Ranges) -> None:
+        """What was told of them does not count. Their presences stay, and can make them due again."""
+        for start, stop, track in take_out(self.awake, sensors):
             put_in(self.awake, [(start, stop, track.untold())])
 
     def unsay(self, sensor: int, instant: int) -> None:
