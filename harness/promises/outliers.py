@@ -41,7 +41,7 @@ class Growth:
         self.sensor, self.number, self.truth, self.streak, self.revised = sensor, number, truth, 0, False
         self.value, self.distance, self.certain = entry
         self.size, self.baseline, self.is_worse = self.distance, self.value, False
-        self.is_starting = False
+        self.paged = math.inf
 
     def _revise(self, new, value):
         old, sensor = self.truth, self.sensor
@@ -54,14 +54,13 @@ class Growth:
         else:
             scale, self.baseline, self.value = new.d(sensor) / old.d(sensor), value, value
         self.size, self.distance = round(self.size * scale), self.distance * scale
-        self.truth, self.revised = new, is_comparable
+        self.truth, self.revised, self.paged = new, is_comparable, self.paged * scale
 
     def begin_anew(self, entry, has_risen):
         if has_risen or (entry[1] < self.size and not self.is_worse):
             self.baseline, self.size, self.streak = *entry[:2], 0
         if has_risen:
-            (self.value, self.distance, self.certain), self.revised = entry, False
-        self.is_starting = self.streak > 0
+            (self.value, self.distance, self.certain), self.revised, self.paged = entry, False, math.inf
 
     def doubled(self, entry, number, truth):
         (value, distance, certain), d = entry, truth.d(self.sensor)
@@ -70,21 +69,21 @@ class Growth:
         moved = abs(value - self.value)
         if certain:
             self.size = self.size if self.certain else min(self.size, int(distance + moved))
-            self.size += max(0, int(distance - (self.distance + moved))) * self.revised
+            added = max(0, int(distance - (self.distance + moved))) * self.revised
+            self.size, self.paged = self.size + added, self.paged + added
             self.value, self.distance, self.certain, self.revised = value, distance, True, False
         else:
             distance = min(distance, self.distance + moved)
         reach, self.number = d * max(number - self.number, 0) / 4, number
         self.baseline += np.clip(value - self.baseline, -reach, reach)
         grown = int(max(distance - self.size, abs(value - self.baseline)))
-        self.is_worse = grown >= max(self.size, 4 * d)
+        grown *= grown >= max(self.size, 4 * d)
+        self.is_worse = grown > 0 or distance >= self.paged + max(self.paged, 4 * d)
         self.streak = max(self.streak + (1 if self.is_worse else -1 / 2), 0)
-        self.is_starting &= self.streak > 0
         if self.streak < truth.alarms["on_rounds"]:
             return False
-        self.size, self.baseline, self.streak = self.size + grown, value, 0
-        if self.is_starting:
-            self.begin_anew(entry, True)
+        self.size, self.baseline, self.streak = max(self.size + grown, int(distance)), value, 0
+        self.paged = int(distance) if int(distance) < self.size else math.inf
         return True
 
 

@@ -62,3 +62,20 @@ def test_a_second_spell_grows_from_what_its_first_page_showed(tmp_path, is_seen)
         if is_seen:
             acknowledge_all(panel)
     assert values(events) == [-6000, 4600, 16_000]
+
+
+def test_a_distance_doubles_from_the_one_that_was_paged_and_further_swings_page_nobody(tmp_path):
+    site, panel, events = small_site(tmp_path), Panel(), []
+    for tick, each in enumerate(([(-6000, 10_000)] * 4 + [(5000, 1000)] * 4) * 10):
+        events += panel.take_round(decide(site, tick, {4: each}), site)
+    assert values(events) == [-6000, 5000, -6000]
+
+
+@pytest.mark.parametrize(("then", "paged"), [([100], []), ([100, 9000], [13_000]), ([9000], [13_000])])
+def test_a_first_page_that_shows_a_slight_listing_hides_no_worse_ones_that_go_on(tmp_path, then, paged):
+    site, panel = small_site(tmp_path), Panel()
+    course = enumerate([9000, 9000, 100, *then * 9])
+    assert values(e for tick, each in course for e in panel.take_round(at(site, tick, each), site)) == [
+        4100,
+        *paged,
+    ]

@@ -350,5 +350,6 @@ def test_damage_that_swings_between_two_values_rises_in_whatever_order_its_recor
     assert LateAlarms(tmp_path, seed, swinging=True).breaches() == []
 
 
-def test_growth_in_a_spell_that_began_before_its_alarm_was_acknowledged_rises(tmp_path):
-    assert LateAlarms(tmp_path, 730698).breaches() == []
+@pytest.mark.parametrize("seed", [730698, 731451])
+def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
+    assert LateAlarms(tmp_path, seed).breaches() == []

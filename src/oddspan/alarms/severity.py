@@ -4,8 +4,8 @@
 2. It has grown to its present distance or, if that is more, by its value's move that is too fast for heat.
    A distance that is not certain counts only as far as the sensor's own move explains it.
 3. Once it has doubled, and grown by 4 d, in `on_rounds` listings, it is raised again at that size. As in
-   `tracks.py`, a listing that shows less takes back half of one. If that count was running when a new spell
-   became due, the rise is that spell's first, and its size is its distance.
+   `tracks.py`, a listing that shows less takes back half of one. The same goes for the distance that its
+   last rise showed, which after a move can be far below its size.
 4. What a revision adds to its value or its distance is no growth, and hides none.
 5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
 
@@ -114,8 +114,8 @@ class Stride(Struct, array_like=True):
     is_told: bool = False
     """A page has shown it, or as much."""
     is_shown: bool = False
-    is_starting: bool = False
-    """Its count has run since its spell was due."""
+    risen_at: int = 0
+    """The distance of the last rise, if that was less than its size."""
 
     @property
     def certain(self) -> bool:
@@ -134,7 +134,7 @@ class Stride(Struct, array_like=True):
 
     @property
     def state(self) -> object:
-        return self.size, self.baseline, self.score, self.footing, self.is_starting
+        return self.size, self.baseline, self.score, self.footing, self.risen_at
 
 
 class Course(Struct, array_like=True):
@@ -292,7 +292,7 @@ class Course(Struct, array_like=True):
         creep = self.terms.threshold * (own.instant - earlier.instant) / CREEP_ROUNDS
         own.baseline = earlier.baseline + min(max(own.value - earlier.baseline, -creep), creep)
         own.size, own.score, own.footing, own.rises = earlier.size, earlier.score, earlier.footing, False
-        own.is_starting, is_starting = earlier.is_starting, own.is_start or earlier.is_starting
+        own.risen_at = earlier.risen_at
         if not own.listing:
             return
         footing = Footing(own.value, own.distance, own.certain, own.revision)
@@ -300,19 +300,24 @@ class Course(Struct, array_like=True):
             if not old.certain:
                 own.size = min(own.size, int(own.distance + abs(own.value - old.value)))
             if self.unit_since <= old.revision < own.revision:
-                own.size += int(own.distance - own.trusted)
+                own.size += (added := int(own.distance - own.trusted))
+                own.risen_at += own.risen_at and added
         own.footing = footing if own.certain else old
         growth = int(max(own.trusted - own.size, abs(own.value - own.baseline)))
-        is_worse = bool(own.size) and growth >= max(own.size, self._least)
+        has_grown = bool(own.size) and growth >= max(own.size, self._least)
+        is_further = bool(own.risen_at) and own.trusted - own.risen_at >= max(own.risen_at, self._least)
+        is_worse = has_grown or is_further
         own.score = max(own.score + (ABSENCES_TO_FORGET if is_worse else -1), 0)
         if is_worse and own.score >= ABSENCES_TO_FORGET * on_rounds:
-            own.size, own.baseline, own.score, own.rises = own.size + growth, own.value, 0, True
+            own.size = max(own.size + growth * has_grown, distance := max(int(own.trusted), 1))
+            own.risen_at = distance if distance < own.size else 0
+            own.baseline, own.score, own.rises = own.value, 0, True
         own.rises |= own.is_start and (own.has_paged or not own.size)
-        is_anew = own.rises if is_starting else own.has_paged and not own.size
+        is_anew = own.rises if own.is_start else own.has_paged and not own.size
         if is_anew or (own.is_start and own.distance < own.size and not is_worse):
             own.size, own.baseline, own.score = max(int(own.distance), 1), own.value, 0
-            own.footing = footing if is_anew else own.footing
-        own.is_starting = is_starting and bool(own.score)
+        if is_anew:
+            own.footing, own.risen_at = footing, 0
 
     def _trail(self) -> list[Stride]:
         """Without one, it goes on from where it stands."""
@@ -342,6 +347,7 @@ class Course(Struct, array_like=True):
             each.baseline, each.value = each.baseline * gain + jump, each.value * gain + jump
             each.size, each.distance = each.size and max(round(each.size * scale), 1), each.distance * scale
         for stride in self.trail:
+            stride.risen_at = math.ceil(stride.risen_at * scale)
             if old := stride.footing:
                 stride.footing = old._replace(value=old.value * gain + jump, distance=old.distance * scale)
         self.terms, self.unit_since = new, self.unit_since if gain else new.revision
