@@ -3,12 +3,13 @@
 import re
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from harness.sites import with_cells
+from harness.sites import random_site, with_cells
 from harness.web import dashboard
 from harness.web.dashboard import alarms, send_note, served
-from harness.web.fake import decide_exactly
+from harness.web.fake import as_watched, decide_exactly
 from harness.web.helpers import small_site
 from oddspan.log.values import Value
 from oddspan.site.load import load_site
@@ -156,3 +157,29 @@ def test_a_revision_takes_no_mark_away_and_makes_none_untrue(tmp_path, visit, ed
         cluster.edit(**edit)
         cluster.save(values=[Value(4, latest, 1)], times=10)
         expect(review(visit(cluster.urls[0])).locator(".not-back")).to_contain_text(mark)
+
+
+@pytest.mark.parametrize(
+    ("edit", "latest", "marks"),
+    [
+        ({"sensors": with_cells("zero", S4="100")}, 0, ["Its baseline or unit has changed"]),
+        ({"sensors": with_cells("zero", S4="1")}, 0, []),
+        ({"toml": {"high = 90": "high = 200"}}, 100, ["Its value has not come back"]),
+    ],
+)
+def test_a_limit_alarm_is_marked_if_only_a_revision_has_put_it_within_the_limits(
+    tmp_path, visit, edit, latest, marks
+):
+    def play(value, rounds):
+        for _ in range(rounds):
+            made = decide_exactly(cluster.site, cluster.tip.rounds, steps := [0] * 4 + [value] + [0] * 5)
+            cluster.save(replace(as_watched(cluster.site, made, steps, {4}), revision=cluster.site.revision))
+
+    site = random_site(tmp_path / "site", sensors=10, channels={"cables": {"high": 90}})
+    with served(site, tmp_path) as cluster:
+        play(100, 3)
+        cluster.edit(**edit)
+        play(latest, 10)
+        row = review(visit(cluster.urls[0]))
+        expect(row.get_by_role("checkbox")).to_be_checked(checked=not marks)
+        expect(row.locator(".not-back")).to_contain_text(marks)

@@ -19,16 +19,20 @@ function moved({ values }, since = "raised") {
   return latest.value + latest.zero - (then.value + then.zero);
 }
 
+const isWithin = (value, { limits, resolution }) =>
+  Object.entries(limits).every(([name, at]) => (name.startsWith("low") ? at - value : value - at) < resolution / 2);
+
 /**
  * Why it is not known to be back, if so. Back is within a threshold of its reading before the alarm or, without that,
- * a threshold or more from the one that raised it.
+ * a threshold or more from the one that raised it. For a limit alarm, it is within the limits that it passed.
  */
 function markOf(alarm) {
   const { before, raised, latest } = alarm.values ?? {};
   const d = latest?.settings.threshold ?? alarm.settings?.threshold;
-  const then = before ?? raised;
-  if (!d || !then || latest.time === then.time || alarm.disproved || alarm.kind === "limit") return null;
-  const isBack = (by) => by !== null && Math.abs(by) < d === Boolean(before);
+  const [then, isLimit] = [before ?? raised, alarm.kind === "limit"];
+  if (!(d || isLimit) || !then || latest.time === then.time || alarm.disproved) return null;
+  const isBack = (by) =>
+    by !== null && (isLimit ? isWithin(then.value + by, then.settings) : Math.abs(by) < d === Boolean(before));
   if (isBack(moved(alarm, before ? "before" : "raised"))) return null;
   return latest.settings.unit !== then.settings.unit || isBack(latest.value - then.value)
     ? "Its baseline or unit has changed, which can hide damage"
