@@ -433,6 +433,35 @@ def test_members_that_fail_alike_page_however_they_come(tmp_path, how):
     assert len(Played(tmp_path, rows, seen=[10], edits=edits).changes("raised")) == 2
 
 
+REVISED = {
+    "another top": {"toml": {"threshold =": "top = 7\nthreshold ="}},
+    "another's zero": new_zeros(1, [40]),
+    "its own zero": new_zeros(30, [SLACK]),
+}
+
+
+@pytest.mark.parametrize("when", [60, 108])
+@pytest.mark.parametrize("edit", REVISED)
+def test_members_that_creep_to_an_alarmed_one_page_across_a_revision(tmp_path, edit, when):
+    rows = slack(140)
+    rows[:, OTHERS] = np.interp(np.arange(140), (20, 123), (6060, 4000))[:, None]
+    played = Played(tmp_path, rows, seen=[10], edits={when: REVISED[edit], 111: new_zeros(1, [41])})
+    assert len(played.changes("raised")) == 2 and "alike" in played.active[SLACK].reason
+
+
+def test_members_that_fail_alike_in_the_first_round_of_a_revision_that_changes_no_distance_page(tmp_path):
+    rows = slack()
+    rows[20:, FIVE] = 4000
+    assert len(Played(tmp_path, rows, seen=[10], edits={20: REVISED["another top"]}).changes("raised")) == 2
+
+
+def test_zeros_that_bring_others_nearer_do_not_make_a_later_repair_page(tmp_path):
+    rows = slack()
+    rows[40:, SLACK] = 4300
+    played = Played(tmp_path, rows, seen=[10], edits={20: new_zeros(1750, OTHERS)})
+    assert (played.changes("raised"), played.resettable) == ([(7, SLACK)], {SLACK: True})
+
+
 def test_twins_whose_gauges_read_again_have_not_failed_alike(tmp_path):
     site, panel = small_site(tmp_path), Panel()
     for number in range(20):

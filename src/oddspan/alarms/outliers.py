@@ -9,6 +9,7 @@ Members that fail to where an alarmed one reads are never listed, as they end it
 ends because others have come to its sensor counts as a relapse.
 """
 
+from functools import lru_cache
 from itertools import islice
 from typing import Final, NamedTuple
 
@@ -25,7 +26,7 @@ from oddspan.api.views import values_in_roster
 from oddspan.detect.exact import StepOutlier
 from oddspan.log.decision import LACKS_RECORDS, Decision, members, ranges
 from oddspan.log.values import Value
-from oddspan.site.model import Site
+from oddspan.site.model import Site, ranges_of
 
 DISPROVED: Final = "a fuller verdict has disproved the listings that raised it"
 JOINED: Final = "others have come to read like it, and may have failed alike"
@@ -236,8 +237,10 @@ class OutlierAlarms(Struct, omit_defaults=True):
         first, final = case.ended
         if not (last := course.last_listed(final.__eq__)) or not last.after:
             return
+        if site.revision < max(last.after.revision, course.terms.revision):
+            return  # The next round has those revisions.
         listings = [each for each in course.trail if each.listing and first <= each.instant <= final]
-        case.is_joined = _is_joined(listings, last.after, course.terms, at.chronology, site.alarms.on_rounds)
+        case.is_joined = _is_joined(listings, last.after, case, site, at.chronology)
         if case.is_joined and heed.has_set_aside(case.alarm):
             news.rises.append(_rise_again(case, last, at))
         elif case.is_joined:
@@ -425,18 +428,28 @@ def _is_near(sample: StoredSample, value: int, sensor: int, site: Site) -> bool:
 
 
 def _is_joined(
-    listings: list[Stride], after: Unlisting, terms: Terms, chronology: Chronology, on_rounds: int
+    listings: list[Stride], after: Unlisting, case: OutlierCase, site: Site, chronology: Chronology
 ) -> bool:
     """Whether others have come d/2 nearer, and more than it has moved, since any listing of the spell.
 
     Traffic moves others as far as it. So less than 4 d must exceed its swings in `on_rounds` listings there.
+    What a revision of its channel did to the distance does not count.
     """
-    if not (own := [each for each in listings if each.revision == after.revision == terms.revision]):
+
+    def is_revised(one: int, other: int) -> bool:
+        old, new, sensor = _under(site, one), _under(site, other), case.alarm.sensor
+        return one != other and not _reads_alike(old, old.channel_of[sensor], new, new.channel_of[sensor])
+
+    terms, on_rounds = case.course.terms, site.alarms.on_rounds
+    own = [each for each in listings if each.revision >= case.course.unit_since]
+    if not own or is_revised(own[-1].revision, after.revision) or is_revised(terms.revision, after.revision):
         return False
     if without(chronology.read_at(after.instant), union(*(chronology.read_at(each.instant) for each in own))):
         return False  # It may only have lacked its twins.
-    distance = terms.threshold if after.distance is None else after.distance
-    for at, since in enumerate(own):
+    distance: float = terms.threshold if after.distance is None else after.distance
+    for at, since in reversed([*enumerate(own)]):
+        if at + 1 < len(own) and is_revised(since.revision, own[at + 1].revision):
+            distance += since.trusted - own[at + 1].trusted
         around = own[max(at - on_rounds + 1, 0) : at + on_rounds] + own[-on_rounds:]
         fall, moved = since.trusted - distance, abs(after.value - since.value)
         if fall - moved < LEAST_GROWTH * terms.threshold:
@@ -444,6 +457,18 @@ def _is_joined(
         if fall - moved >= max(moved, terms.threshold / 2):
             return True
     return False
+
+
+@lru_cache(256)
+def _reads_alike(old: Site, old_channel: int, new: Site, new_channel: int) -> bool:
+    """Whether the same readings give that channel the same outliers under both."""
+
+    def terms(site: Site, index: int) -> object:
+        sensors = [*members(common(ranges_of(site.channel_of == index), site.measuring))]
+        channel = site.channels[index]
+        return channel.k, channel.threshold_steps, channel.unit, sensors, site.gauging(sensors).tolist()
+
+    return terms(old, old_channel) == terms(new, new_channel)
 
 
 def _release(sensor: int, site: Site) -> str | None:

@@ -253,7 +253,7 @@ class Course(Struct, array_like=True):
         """Whether its last but one adds nothing, whatever may come before the row."""
         first, *_, own, last = row
         is_peak = all(each is own or each.trusted < own.trusted for each in row)
-        if own.counts or own.after or is_peak:
+        if own.counts or own.after or is_peak or first.revision != last.revision:
             return False
         if last.instant - first.instant != sum(each.skipped + 1 for each in row[1:]):
             return False
