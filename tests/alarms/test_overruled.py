@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.sites import random_site
-from harness.web.fake import Log, decide_exactly, save_findings
+from harness.web.fake import START, Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
 from oddspan.alarms import index
 from oddspan.alarms.findings import Findings, LogPosition, as_notes
@@ -161,3 +161,25 @@ def test_an_absence_that_the_saved_events_lack_rises_in_the_next_round(tmp_path,
     log.save_note(*as_notes(Findings(LogPosition(), LogPosition(log.tip.rounds, log.tip.notes), [])))
     log.save(**{kind: [(4, 5)]}, times=3)
     assert [each.id for each in save_findings(log).open_alarms()] == [f"{kind}-10"]
+
+
+@pytest.mark.parametrize("first_tick", [0, 500])
+def test_a_backlog_from_before_the_last_release_s_checkpoint_raises_only_what_its_rounds_lacked(
+    tmp_path, monkeypatch, first_tick
+):
+    def verdict(number, **made_up):
+        time_ms = 1000 * (int(START.timestamp()) + 30 * number)
+        return replace(decide(log.site, first_tick + number, **made_up), clock=7, time_ms=time_ms)
+
+    log = Log(small_site(tmp_path))
+    for number in range(20):
+        damage = {"outliers": [4], "unreached": [(6, 7)]} if 2 <= number < 6 else {}
+        log.save(verdict(number, **damage).numbered(number))
+    save_findings(log)
+    act(log, "outlier-4-4", reset=True)
+    log.save(verdict(20).numbered(20))
+    save_a_checkpoint_without_counts(log)
+    monkeypatch.setattr(index, "CHECKPOINT_ROUNDS", 21)
+    for number in range(2, 6):
+        log.save_late(verdict(number, outliers=[4, 6]))
+    assert [each.id for each in save_findings(log).open_alarms()] == ["outlier-6-20"]

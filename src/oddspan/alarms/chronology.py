@@ -98,6 +98,11 @@ class Chronology(Struct, omit_defaults=True):
             instant, late, own, earlier, (decision.rivals or site.roster) * is_rival, set_back, self
         )
 
+    def has_met(self, late: Decision, site: Site) -> bool:
+        """Whether it has had any verdict on that one's instant."""
+        instant = self._place(late, site, True)
+        return value_at(instant, self.spans) is not None or is_among(instant, self.forgotten)
+
     def _rounds_until(self, decision: Decision, site: Site) -> int | None:
         """From the last round, if both have a time."""
         if decision.time_ms is None or self.newest_ms is None:

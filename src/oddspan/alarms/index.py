@@ -213,7 +213,7 @@ class AlarmIndex(Episodes):
         judge = AlarmJudge(self.memory, self.progress.unsaved, self, self._history)
         for record in first_records(log, range(mark.rounds, rounds), range(mark.notes, notes)):
             if isinstance(record, Note):
-                judge.take_note(record)
+                judge.take_note(record, log)
                 continue
             decision = Decision.decode(record.body, explained=False)
             judge.take_round(decision)

@@ -16,6 +16,7 @@ from oddspan.alarms.events import Rise, Shelf, StoredAction, StoredAlarm, Stored
 from oddspan.alarms.findings import ActionOutcome, Finding, LogPosition, Paged, Started, WorksEvent, decoded
 from oddspan.alarms.notes import Act, Action, EndWorks, Pin, PlanWorks
 from oddspan.alarms.panel import Find, Panel
+from oddspan.alarms.reading import ReadableLog, round_beside
 from oddspan.alarms.stretches import is_among
 from oddspan.alarms.works import Booking
 from oddspan.api.models import WorksKind
@@ -142,7 +143,7 @@ class AlarmJudge:
             memory.charges[sensor] = last.then(*report) if last else ChargeReport(sensor, *report)
         self._go_past(Finding(events), rounds=1)
 
-    def take_note(self, note: Note) -> None:
+    def take_note(self, note: Note, log: ReadableLog) -> None:
         if note.id == revision_id(self._memory.saved_revision + 1):
             self._memory.saved_revision += 1
         if is_placeholder(note) and (body := self._facts.act_in(note.number)):
@@ -151,6 +152,7 @@ class AlarmJudge:
         if is_late(note):
             verdict = verdict_of(note)
             site = self._history.sites[verdict.revision]
+            self._recall_round(verdict, site, log)
             finding = Finding(self._panel.take_late(verdict, site, self._finder(), note.number, self._site))
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
@@ -159,6 +161,14 @@ class AlarmJudge:
         else:
             finding = self._take_act(note, content) if content else Finding()
         self._go_past(finding, notes=1)
+
+    def _recall_round(self, late: Decision, site: Site, log: ReadableLog) -> None:
+        """What its round has read counts once, also if that came before an earlier release's checkpoint."""
+        tracker = self._panel.tracker
+        if late.status == "refused" or tracker.has_met(late, site):
+            return
+        if round := round_beside(log, late, self._memory.mark.rounds):
+            tracker.chronology.take(round, self._history.sites[round.revision], late=True)
 
     def _go_past(self, finding: Finding, rounds: int = 0, notes: int = 0) -> None:
         before = self._memory.mark

@@ -1,11 +1,13 @@
 """Reads the log's rounds and notes in their one order, a batch at a time."""
 
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from heapq import merge
 from itertools import accumulate
 from typing import Final, Protocol, TypeVar
 
 from oddspan.api.backend import Unavailable
+from oddspan.log.decision import Decision, time_of
 from oddspan.log.record import LogRecord, Note, RoundRecord
 
 T = TypeVar("T")
@@ -40,6 +42,20 @@ def first_records(log: ReadableLog, rounds: range, notes: range) -> Iterator[Log
         entries = first_rounds(log, rounds)
     due: Iterator[LogRecord] = (note for note in batch if note.rounds_before <= rounds.start + len(entries))
     return iter(merge(due, entries, key=_place))
+
+
+def round_beside(log: ReadableLog, late: Decision, rounds: int) -> Decision | None:
+    """The one of the first so many that has this late verdict's name, and about its time."""
+
+    def body(number: int) -> bytes:
+        return _some(log.rounds(number, 1))[0].body
+
+    def decisions(*numbers: int) -> Iterator[Decision]:
+        return (Decision.decode(body(each), explained=False) for each in numbers if 0 <= each < rounds)
+
+    place = bisect_left(range(rounds), late.time_ms or 0, key=lambda number: time_of(body(number)) or 0)
+    numbers = [late.tick - each.tick_offset for each in decisions(place - 1, place)]
+    return next((each for each in decisions(*numbers) if each.name == late.name), None)
 
 
 def _place(record: LogRecord) -> int:

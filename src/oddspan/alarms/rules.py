@@ -126,6 +126,12 @@ class Tracker(Struct, omit_defaults=True):
             ]
         return step
 
+    def has_met(self, late: Decision, site: Site) -> bool:
+        """Whether it knows of a verdict on that one's instant. The checkpoints of 0.4.0 tell of none."""
+        if self.chronology.newest is None:
+            self._begin(self.rounds - 1)
+        return self.chronology.has_met(late, site)
+
     def now(self, alarm: StoredAlarm) -> StoredAlarm:
         """The alarm with what changes without an event: its values, and whether it can be reset."""
         if (latch := self.latches.get(alarm.id)) is None:
