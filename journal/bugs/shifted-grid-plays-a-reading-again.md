@@ -1,4 +1,4 @@
-# A download on a shifted grid can play one reading again (open)
+# A download on a shifted grid can play one reading again
 
 **Found by.** A model fixing downloads.
 
@@ -7,12 +7,12 @@ one gauge's cell was empty. That round took the gauge's reading of 300 s again. 
 
 **Cause.** Each file has its own grid, and a round plays all of its readings or none.
 
-**Fix.** None yet. The first new round would have to leave out single readings, on every host and after each restart, so the placing must
-hold their time.
+**Fix.** A host leaves out of the first new round each reading that has the played value and is no later than the played record. It keeps
+those sensors' names in its tally.
 
-**Cost.** None.
+**Cost.** Those sensors have no reading in that round.
 
-**Test.** `test_a_download_on_a_shifted_grid_plays_no_single_reading_again` is expected to fail.
+**Test.** `test_a_download_on_a_shifted_grid_plays_no_single_reading_again` and
+`test_a_reading_that_two_downloads_put_in_different_rounds_is_judged_once`.
 
-**Attempts that failed.** None was built. Passing over that round would lose the other sensors' readings, and a question has no right
-answer.
+**Attempts that failed.** None.

@@ -214,6 +214,15 @@ def test_every_record_of_three_downloads_is_played_once_at_its_time(site, up_to,
     assert [*map(date_of, rounds)] == judged(site, rounds) == records
 
 
+def test_a_reading_that_two_downloads_put_in_different_rounds_is_judged_once(site, up_to):
+    records, path = times(DAY, 17, 10), site.folder / "readings.csv"
+    for part in records[:10], records[1:]:
+        download(site, part)
+        path.write_text(path.read_text().replace(",100100.0,1,", ",,2,"))
+        rounds = up_to(part[-1])
+    assert [time for time in judged(site, rounds) if time >= DAY] == records[:10:3] + records[13::3]
+
+
 def test_the_first_new_record_of_a_download_is_judged(site, up_to):
     for count in 2, 4:
         download(site, records := times(DAY, count))

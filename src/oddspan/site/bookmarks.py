@@ -7,9 +7,11 @@ case the operator is asked.
 
 import zlib
 from bisect import bisect_right
+from collections import deque
 from collections.abc import Iterator
 from functools import lru_cache, partial
 from hashlib import sha256
+from itertools import compress
 from typing import Annotated, Final
 
 import numpy as np
@@ -174,9 +176,25 @@ class RecordBookmarks:
             return None
         return later if self._gives(mark, mark.time_ms, mark.late_us) else None
 
+    def repeats(self, record: int, mark: Bookmark) -> list[str]:
+        """The sensors whose reading in this record was played in the bookmark's, on another grid."""
+        if mark.late_us is None or record == len(self) or self._follows(record, mark):
+            return []
+        for time_ms, late_us in (mark.taken_ms, self.timeline.interval_us), (mark.time_ms, mark.late_us):
+            if self._gives(mark, time_ms, late_us):
+                played = self._round_at(1000 * time_ms, late_us)
+                own_us = self.timeline.time_us(record)
+                ((_, times),) = deque(self.taken(record + 1), maxlen=1)
+                is_same = self._round_at(own_us, self.timeline.interval_us) == played
+                return [*compress(self.names, is_same & (times[-1] <= 1000 * mark.time_ms + mark.late_us))]
+        return []
+
+    def _round_at(self, time_us: int, late_us: int) -> NDArray[np.float64] | None:
+        return self._nearest(time_us - self.timeline.start_us, self.timeline.interval_us, late_us)
+
     def _gives(self, mark: Bookmark, time_ms: int, late_us: int) -> bool:
         """Whether a round at that time would have the bookmark's values."""
-        values = self._nearest(round(1000 * (time_ms - self._start_ms)), self.timeline.interval_us, late_us)
+        values = self._round_at(1000 * time_ms, late_us)
         return (
             values is not None and int.from_bytes(next(_checksums(values[None])), "little") == mark.checksum
         )

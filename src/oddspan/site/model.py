@@ -9,7 +9,7 @@ import hashlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
@@ -89,6 +89,8 @@ class InLog:
 
     first_round: int = 0
     """The round that plays the first record. A host sets it once its file is placed."""
+    spent: dict[int, tuple[str, ...]] = field(default_factory=dict)
+    """By round, the sensors whose reading in it has been played from the last file. A host sets this too."""
     datings: Sequence[tuple[int, Dating]] = ()
     """Each with the revision from which it holds. A station sets them from the hosts' placing."""
     lacks_temperatures: bool = False
@@ -393,6 +395,11 @@ class Site(ABC):
         if self.relays:
             return lambda number: np.where(of == RELAY, np.nan, in_range(values(number), channels, of))
         return lambda number: in_range(values(number), channels, of)
+
+    def _unspent(self, nodes: ArrayLike, records: Readings) -> Readings:
+        values = self._in_rounds(records)
+        spent = {number: np.isin(nodes, self.named(names)) for number, names in self.in_log.spent.items()}
+        return lambda n: np.where(spent[n], np.nan, values(n)) if n in spent else values(n)
 
     def _sensor_names(self, nodes: NDArray[np.int64]) -> list[str]:
         """Empty for a gateway, or a retired sensor."""

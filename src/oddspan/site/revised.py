@@ -454,7 +454,7 @@ class RevisedSite(Site):
             return self._listed.values(nodes)
         names = self._sensor_names(nodes)
         if self.recording and self.gauges:
-            values = self._in_rounds(self.recording.values(self.gauges.read_by(self.reads_by), names))
+            values = self._unspent(nodes, self.recording.values(self.gauges.read_by(self.reads_by), names))
         else:
             values = self._source.values(self._source.named(names))
         return self._in_range(nodes, values)

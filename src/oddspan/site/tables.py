@@ -162,7 +162,7 @@ class TableSite(Site):
     def values(self, nodes: ArrayLike) -> Readings:
         if not self._readings_path:
             return no_readings(len(np.asarray(nodes)))
-        return self._in_range(nodes, self._in_rounds(self._copy.spool.readings(nodes)))
+        return self._in_range(nodes, self._unspent(nodes, self._copy.spool.readings(nodes)))
 
     def positions(self, nodes: ArrayLike) -> NDArray[np.float64]:
         return self._roster.positions[np.asarray(nodes, np.int64)]

@@ -537,17 +537,21 @@ def test_a_fast_logger_s_gap_in_the_last_played_row_costs_no_question(tmp_path, 
     assert rig.place(with_gaps(tmp_path, range(first, 60), {"B": [29]}, 10)) is None
 
 
-@known_issue("each file has its own grid, and a round plays all of its readings or none")
-def test_a_download_on_a_shifted_grid_plays_no_single_reading_again(tmp_path):
-    rig, readings = Rig(), []
-    for ids in range(31), range(1, 60):
-        site = with_gaps(tmp_path, ids, {"B": [31]}, 10)
+def rest_of_b(rig, site):
+    """What a host plays for the sensor B in the rounds that are yet to come."""
+    site.in_log.first_round, site.in_log.spent = rig.download.placing.first_round, rig.download.spent
+    read = site.values([1])
+    return [read(number)[0] for number in range(len(rig.stations.rounds), site.rounds)]
+
+
+@pytest.mark.parametrize("starts", [1, 2])
+@pytest.mark.parametrize(("gap", "first"), [(31, np.nan), (30, 31), (32, 31)])
+def test_a_download_on_a_shifted_grid_plays_no_single_reading_again(tmp_path, gap, first, starts):
+    rig = after(tmp_path, lambda folder: (with_gaps(folder, range(31), {"B": [gap]}, 10), range(11)))
+    for _ in range(starts):
+        site = with_gaps(tmp_path, range(1, 38), {"B": [gap]}, 10)
         assert rig.place(site) is None
-        records = range(len(rig.stations.rounds) - rig.download.placing.first_round, site.rounds)
-        readings += [site.values([1])(record)[0] for record in records]
-        rig.play(range(site.rounds), site.rounds)
-    with symptom():
-        assert readings.count(30) == 1
+    np.testing.assert_array_equal(rest_of_b(rig, site), [first, 34, 37])
 
 
 def revised(rig, site):

@@ -23,6 +23,8 @@ class FilePlacement:
 
     def __init__(self, local: Site, stated: Stated, tallies: FileTallies) -> None:
         self.placing: Placing | None = None
+        self.spent: dict[int, tuple[str, ...]] = {}
+        """As in `InLog`."""
         self._stated, self._checksums, self._tallies = stated, Checksums(), tallies
         self._paths = [path for name, path in local.paths.items() if name in RECORDED]
         self._on_disk = self._stat()
@@ -77,7 +79,8 @@ class FilePlacement:
                 history.unknown_names()
                 joining.require_units()
                 joining.require_temperatures(end.placing.first_round)
-            joining.keep_tally(end.placing)
+            spent = joining.keep_tally(end.placing).spent
+            self.spent = {end.placing.rounds: spent} if spent else {}
             self._tallied = joining
             self.follow(history)
             if self._note:

@@ -222,12 +222,12 @@ class Joining:
             if fault := unit_fault(site.channels[index], label, site.reads_by, last):
                 raise UserError(fault)
 
-    def keep_tally(self, placing: Placing) -> None:
+    def keep_tally(self, placing: Placing) -> FileTally:
         """Of the file that is placed. The last one's stays until a round has this one's bookmark."""
         records, last, rows = self._current, self._tally, FileRows.of(self._current)
         tally = self._tallies.load(placing.number)
         if not (tally and tally.seal == placing.seal):
-            tally = self._first_tally(placing, rows)
+            tally = structs.replace(self._first_tally(placing, rows), spent=self._spent(placing))
         tally = tally.timed(0, records.time_ms(0))
         record = self._end.rounds - placing.first_round if tally.since_us else 0
         now_us = max(records.timeline.time_us(record) - records.timeline.interval_us // 2, records.first_us())
@@ -235,6 +235,14 @@ class Joining:
         since_us = {name: tally.since_us.get(name, now_us) for name in records.names}
         tally = structs.replace(tally, units=tally.units | units, since_us=since_us, own=rows)
         self._tallies.save(({self._end.marked_by: last} if last else {}) | {placing.number: tally})
+        return tally
+
+    def _spent(self, placing: Placing) -> tuple[str, ...]:
+        """An operator who names another record has it played whole."""
+        mark, record = self._mark, placing.rounds - placing.first_round
+        if not mark or self._end.marked_by == placing.number or record != self.records.next_after(mark):
+            return ()
+        return tuple(self.records.repeats(record, mark))
 
     def _first_tally(self, placing: Placing, rows: FileRows) -> FileTally:
         mark, last = self._mark, self._tally

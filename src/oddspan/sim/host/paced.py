@@ -337,8 +337,10 @@ class PacedHost(Host):
             if await asyncio.to_thread(download.seek, self._history, ends):
                 self._report_due_s = -math.inf
         if download.placing:
-            self._stale |= in_log.first_round != download.placing.first_round
-            in_log.first_round = download.placing.first_round
+            self._stale |= (
+                in_log.first_round != download.placing.first_round or in_log.spent != download.spent
+            )
+            in_log.first_round, in_log.spent = download.placing.first_round, download.spent
             await self._follow_revisions(starting=True)
             self._tell_neighbours(self._border.neighbours)
 

@@ -88,6 +88,8 @@ class FileTally(Struct, frozen=True):
     """So many of its first records add nothing to the earlier files."""
     is_whole: bool = True
     """False if the tally of those files was lost."""
+    spent: tuple[str, ...] = ()
+    """The sensors whose reading in its first new record has been played from the last file."""
 
     def timed(self, record: int, time_ms: int) -> Self:
         """With that record at that time, as a revision may have dated the file anew."""
