@@ -537,6 +537,15 @@ def test_a_fast_logger_s_gap_in_the_last_played_row_costs_no_question(tmp_path, 
     assert rig.place(with_gaps(tmp_path, range(first, 60), {"B": [29]}, 10)) is None
 
 
+@known_issue("the rest of a played round is judged only by playing all of it again")
+def test_a_download_that_completes_the_last_played_round_goes_on_unasked(tmp_path):
+    rig = after(tmp_path, lambda folder: (with_gaps(folder, range(31), {"B": [29, 30]}, 10), range(11)))
+    question = rig.place(with_gaps(tmp_path, range(60), {"B": [29, 30]}, 10))
+    assert question is None or f"{FILLED_IN} 10," in question
+    with symptom():
+        assert question is None
+
+
 def rest_of_b(rig, site):
     """What a host plays for the sensor B in the rounds that are yet to come."""
     site.in_log.first_round, site.in_log.spent = rig.download.placing.first_round, rig.download.spent
