@@ -19,7 +19,7 @@ from harness.feed_trials import Trial
 def failure(seed):
     logging.disable()
     with TemporaryDirectory() as first, TemporaryDirectory() as second:
-        trial = Trial(seed, Path(first), works=seed % 4 > 0)
+        trial = Trial(seed, Path(first), works=seed % 4 > 0, setbacks=seed % 3 > 0)
         try:
             trial.play()
             damage(seed, Path(second))

@@ -6,8 +6,13 @@ logger's faults change nothing for another's records. The stations and the broke
 
 With `works`, revisions also retire sensors, move the `range`, give all sensors new zeros, and give a channel
 of their own to sensors in another unit.
+
+With `setbacks`, the feed also runs on a restored log, and under a revision that mends nothing, before the
+operator saves what was lost. Its folder may come back as an old copy, and it may be restarted as it reads
+the log. Messages that lay ahead are sent again once their time is near.
 """
 
+import json
 import random
 import re
 from collections import defaultdict
@@ -45,9 +50,10 @@ def _site(folder, zeros, round_s, low, channels):
 
 
 class Trial:
-    def __init__(self, seed, folder, dated=True, works=False):
+    def __init__(self, seed, folder, dated=True, works=False, setbacks=False):
+        self._setbacks, self._resent = setbacks and random.Random(f"setbacks {seed}"), defaultdict(list)
         self._dated, self._works = dated, works and random.Random(f"works {seed}")
-        self._low = self._highest_low = 0
+        self._low = 0
         self._channels = dict.fromkeys(UNITS, "mV") if works else {}
         self._draw, self._folder = (draw := random.Random(seed)), folder
         self._is_autumn = draw.random() < 0.25
@@ -69,19 +75,39 @@ class Trial:
             x for x in self._unlisted if not any(x in y.sensors and "toa5" in repr(y) for y in self.loggers)
         ]
         self._zeros |= dict.fromkeys(self._channels, 0)
-        self._zeros_since = {0: dict(self._zeros)}
         self._listed = self._zeros.keys() - self._unlisted
+        self._has_begun, self._restored_s, self._forgotten_s = False, 0, 0
+        self._meant = []
+        """Each site that the operator has meant, whatever the log has kept: since when, and its terms."""
         self.truth, self._unfit = {}, 0
         """By sensor and raw value in steps, the record's time."""
 
-    def _next_site(self):
+    def _site(self, zeros, low, channels):
         self._sites += 1
-        zeros = {name: self._zeros[name] for name in self._listed}
-        return _site(self._folder / f"site-{self._sites}", zeros, self._round_s, self._low, self._channels)
+        return _site(self._folder / f"site-{self._sites}", zeros, self._round_s, low, channels)
+
+    def _next_site(self, since_s=0):
+        terms = {name: self._zeros[name] for name in self._listed}, self._low, self._channels
+        self._meant.append((since_s, *terms))
+        return self._site(*terms)
 
     def _revise(self):
-        self._zeros_since[self.bench.now_s] = dict(self._zeros)
-        self.bench.revise(self._next_site(), dated=self._dated)
+        """One from before the first round counts for all."""
+        self.bench.revise(self._next_site(self.bench.now_s * self._has_begun), dated=self._dated)
+
+    def _settle(self):
+        for _ in range(2):
+            self._has_begun |= bool(self.bench.run())
+            self.bench.save()
+
+    def _free_what_waits(self):
+        """While the status asks for lost terms, the operator saves earlier ones, each for an instant."""
+        for _, zeros, low, _ in self._meant[:] if self.bench.losses else ():
+            if "that a restore has lost" in self.bench.warning:
+                zeros = {name: zeros.get(name, self._zeros[name]) for name in self._listed}
+                self.bench.revise(self._site(zeros, low, self._channels), dated=self._dated)
+                self._revise()
+                self._settle()
 
     def _values(self, logger, record):
         """No two are alike. The first shows its logger's decimal mark, and all do if it may be forgotten."""
@@ -122,7 +148,7 @@ class Trial:
                 x: (draw.randrange(8, 30), draw.choice([0, 0, 20, 30, 70]) * may_step) for x in self.loggers
             }
             bench.run()
-            backup, down_until = bench.backup(), 0
+            backup, down_until, self._snapshot = bench.backup(), 0, bench.snapshot()
             for record in range(RECORDS):
                 is_last = record == RECORDS - 1
                 for logger in self.loggers:
@@ -144,9 +170,11 @@ class Trial:
                     continue
                 if record == down_until or draw.random() < 0.1:
                     bench.restart()
+                if self._setbacks:
+                    self._send_ahead(record)
                 bench.hear(*self._queue)
                 self._queue.clear()
-                bench.run(self._round_s)
+                self._has_begun |= bool(bench.run(self._round_s))
                 for logger in self.loggers:
                     logger.is_seen = logger.has_record
                 if draw.random() < 0.7:
@@ -158,7 +186,16 @@ class Trial:
             for _ in range(3):
                 bench.run(4 * self._round_s)
                 bench.save()
+                self._free_what_waits()
             self._check()
+
+    def _send_ahead(self, record):
+        self._queue += self._resent.pop(record, [])
+        if record and self._setbacks.random() < 0.1:
+            false = dict.fromkeys(self.loggers[0].sensors, 333.333)
+            text = json.dumps({"time": round(self._start_s) + (record + 14) * self._round_s} | false)
+            for queue in self._queue, self._resent[record + 14]:
+                queue.append(("bridge/ahead", text))
 
     def _work(self, record, waiting, is_last):
         """Two further loggers write their units, and the site may be revised, even while the feed is down."""
@@ -175,7 +212,6 @@ class Trial:
             self._listed -= {*hangers[draw.randrange(3, len(hangers)) :][: draw.choice([1, 4])]}
         elif kind == 1:
             self._low = draw.choice(LOWS)
-            self._highest_low = max(self._highest_low, self._low)
         elif kind == 2:
             self._zeros = {name: zero + 2000 for name, zero in self._zeros.items()}
             self._listed |= {self._unlisted.pop()} if self._unlisted else set()
@@ -197,18 +233,51 @@ class Trial:
             return bench.backup()
         elif 0.16 < chance < 0.2:
             bench.restore(backup)
+            self._restored_s = bench.now_s
             if draw.random() < 0.5:
                 bench.restart()
+            if self._setbacks:
+                self._dawdle()
             self._revise()  # The operator saves the lost revisions again, as one.
         elif chance > 0.93 and self._loses_folder:
             bench.run(60)
             bench.now_s -= 60
             bench.save()
-            bench.lose_folder()
+            self._free_what_waits()
+            if bench.losses:  # A verdict under a later revision waits until its round is saved.
+                self._settle()
+            self._lose_folder()
             bench.run()
-            self._unfit = 0
+            self._unfit, self._snapshot = 0, bench.snapshot()
+            self._resent.clear()
             return bench.backup()
+        elif self._setbacks and self._setbacks.random() < 0.2:
+            self._snapshot = bench.snapshot()
         return backup
+
+    def _dawdle(self):
+        if self._setbacks.random() < 0.7:
+            self._settle()
+        if self._setbacks.random() < 0.5:
+            self.bench.revise(self.bench.history.site, dated=self._dated)
+            self._settle()
+
+    def _lose_folder(self):
+        bench, draw, self._forgotten_s = self.bench, self._setbacks, self._restored_s
+        bench.lose_folder(self._snapshot if draw and draw.random() < 0.6 else None)
+        if draw and draw.random() < 0.5:
+            for _ in range(draw.randint(1, 3)):
+                bench.feed.follow(bench.history, bench.voice, bench.now_s)
+            bench.restart()
+
+    def _meant_for(self, name, time_s):
+        """The site of that time. Later ones count too, if it lacks the sensor's unit or they bear no date."""
+        first = max(n for n, each in enumerate(self._meant) if each[0] < time_s)
+        _, zeros, _, channels = self._meant[first]
+        if name not in zeros and name not in self._listed:  # The log may have lost its retirement.
+            return self._meant
+        is_settled = self._dated and name in zeros and channels.get(name) == UNITS.get(name)
+        return self._meant[first : first + 1 if is_settled else None]
 
     def _taker(self, name, revision):
         """The site under the first revision from that one on that has the sensor, and its unit."""
@@ -221,12 +290,17 @@ class Trial:
 
     def _is_due(self, name, raw, revisions):
         """Whether a verdict must have that reading, and whether one may."""
-        at, answers = self.truth[name, raw], []
+        at, answers, is_sure = self.truth[name, raw], [], True
         for time_ms in [x for x in revisions if abs(at - x / 1000) <= self._round_s / 2] or [min(revisions)]:
             site = self._taker(name, revisions[time_ms])
             answers.append(site and (name in UNITS or raw >= (site.channels[0].range or [0])[0] * PER_UNIT))
-        # The log may have lost the revision whose range it was outside of.
-        is_sure = name in UNITS or not self.bench.losses or raw >= self._highest_low * PER_UNIT
+            if self.bench.losses and site and name not in self._listed:  # Nobody gives it a lost zero again.
+                meant = self._meant_for(name, time_ms / 1000)
+                is_sure &= all(
+                    zeros.get(name) == site.zeros([site.number(name)])[0] for _, zeros, *_ in meant
+                )
+            if self.bench.losses and name not in UNITS:  # The log may have lost the range of its time.
+                answers += [raw >= low * PER_UNIT for _, _, low, _ in self._meant_for(name, time_ms / 1000)]
         return all(answers) and is_sure, any(answers)
 
     def _check(self):
@@ -248,9 +322,13 @@ class Trial:
                 assert zero == named.zeros([sensor])[0], f"{name}'s {raw} is not under its verdict's zero"
                 site = self._taker(name, revisions.get(verdict.time_ms, verdict.revision))
                 zeros = [site.zeros([sensor])[0]]
-                if bench.losses and self._works:  # A restore may have lost the revision of its time.
-                    since_s = max(each for each in self._zeros_since if each < verdict.time_ms / 1000)
-                    zeros.append(self._zeros_since[since_s][name])
+                if bench.losses:
+                    # Neither the log nor the spool knows of a lost zero, once the folder has been lost too.
+                    zeros *= (
+                        verdict.time_ms / 1000 <= self._forgotten_s
+                        and zeros_used.get((name, raw), zero) == zero
+                    )
+                    zeros += [own.get(name) for _, own, *_ in self._meant_for(name, verdict.time_ms / 1000)]
                 assert zero in zeros, f"{name}'s {raw} is under another round's zero"
                 assert zeros_used.setdefault((name, raw), zero) == zero or bench.losses
                 found.add((name, raw))

@@ -36,5 +36,5 @@ A record's time is what its logger says. [A slow clock](bugs/slow-loggers-new-ga
 
 ## Cost
 
-An added sensor's backlog gives a late verdict for each round. If the same revision gave its channel new baselines, limits or a new `range`, those earlier readings have no others to be compared with, and meet only the limits.
+An added sensor's backlog gives a late verdict for each round. If the same revision gave its channel new baselines or limits, those earlier readings have no others to be compared with, and meet only the limits.
 A backlog from before a sensor's retirement is parsed twice. Rounds whose readings wait for a revision stay in the spool until it comes, or `--from` passes them over.

@@ -10,7 +10,7 @@
 
 **Cost.** About 60 bytes for each record that lay ahead.
 
-**Still open.** Smaller records, and messages that are sent anew, go by their own arrival. For a small one, no rule can be right. A logger that was an hour fast wrote `13:00,H4,400` at noon, and has been corrected.
+**Still open.** Smaller records go by their own arrival. For a small one, no rule can be right. A logger that was an hour fast wrote `13:00,H4,400` at noon, and has been corrected.
 At 13:00 a new file has that very line. That is a repeat if the logger uploads old lines again, and a true reading if a slack H4 still reads 400. The files are the same, and holding the line would hide the damage.
 `test_a_single_reading_that_was_dated_ahead_does_not_come_true_in_a_later_upload` is expected to fail.
 

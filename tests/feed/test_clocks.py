@@ -1,11 +1,12 @@
 """A logger whose clock is wrong, or repeats an hour, puts no record in the place of another."""
 
+import json
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
 import pytest
 
-from harness.feeds import append, readings, wired_site
+from harness.feeds import Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
 from oddspan.log.decision import ranges
 from oddspan.site.load import load_site
@@ -289,3 +290,70 @@ def test_a_single_reading_that_was_dated_ahead_does_not_come_true_in_a_later_upl
     verdicts = bench.run(15)
     with symptom():
         assert verdicts == []
+
+
+@pytest.mark.parametrize("dated", [False, True])
+@pytest.mark.parametrize("sensors", [7, 9])
+def test_a_wide_record_keeps_its_hour_of_autumn_through_a_change_of_the_roster(
+    begin, path, tmp_path, sensors, dated
+):
+    bench, _ = begin(path.parent, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    logger = Logger(wired_site(tmp_path / "all", max(sensors, 8), 600), AUTUMN_S)
+    for record in range(20):
+        lines = (local(logger, n, long=False) for n in range(max(0, record - 7), record + 1))
+        path.with_name(f"{record:02}.csv").write_text(logger.header + "".join(lines))
+        bench.run(600)
+        bench.save()
+        if record == 10:
+            bench.revise(wired_site(tmp_path / "revised", sensors, 600, BERLIN), dated)
+    assert len(bench.rounds) == 20
+    for each, _ in bench.saved:
+        assert readings(each)[:7] == logger.values(round(each.time_ms / 1000 - AUTUMN_S) // 600)[:7]
+
+
+def message(logger, record, form):
+    stamp, values = logger.stamp(record), dict(zip(logger.names, logger.values(record), strict=True))
+    return "pier", {
+        "table": logger.header + logger.lines([record]),
+        "wide": json.dumps({"time": stamp} | values),
+        "array": json.dumps([{"time": stamp, "sensor": x, "value": values[x]} for x in values]),
+        "lines": "".join(f"{name},{value},{stamp}\n" for name, value in values.items()),
+    }[form]
+
+
+@pytest.mark.parametrize("form", ["table", "wide", "array", "lines"])
+def test_a_message_that_was_dated_ahead_does_not_come_true_when_it_is_sent_again(begin, form):
+    bench, logger = begin()
+    topic, text = message(logger, 99, form)
+    false = topic, text.replace(logger.stamp(99), logger.stamp(12))
+    bench.hear(false, ("deck", f"H1,5,{logger.stamp(12)}"))
+    assert bench.run(360) == []
+    bench.restart()
+    bench.hear(false, message(logger, 12, form))
+    assert [*map(readings, bench.run(100))] == [logger.values(12)] and "lies ahead" in bench.warning
+
+
+@pytest.mark.parametrize("form", ["table", "wide"])
+def test_a_message_that_a_slow_clock_held_is_judged_once_though_it_is_sent_again(begin, form):
+    bench, logger = begin()
+    bench.hear(message(logger, 20, form))
+    assert bench.run() == []
+    bench.set_clock(600)
+    bench.hear(message(logger, 20, form))
+    assert [*map(readings, bench.run(15))] == [logger.values(20)]
+
+
+@pytest.mark.parametrize("back_s", [600, 3600])
+def test_a_feed_whose_clock_alone_is_set_back_tells_of_the_standstill(begin, path, back_s):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    bench.set_clock(-back_s)
+    bench.station_lead_s = back_s
+    for record in range(1, 14):
+        assert bench.run(30) == []
+        append(path, logger.lines([record]))
+    assert "clock is behind" in (bench.feed.standstill or "")
+    bench.set_clock(back_s)
+    bench.station_lead_s = 0
+    assert len(bench.run(1)) == 13 and not bench.feed.standstill

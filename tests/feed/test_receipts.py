@@ -97,6 +97,7 @@ def test_a_station_finds_the_late_verdicts_that_a_feed_asks_for(tmp_path):
         (key, body and verdict_digest(Decision.decode(body))) for key, body in intake.receipt.recalled.late
     ]
     assert found == [(digests[0], digests[0]), (digests[1], b"")]
+    assert intake.receipt.last_late == digests[0]
     stations.kill(*"abc")
 
 
@@ -127,6 +128,19 @@ def test_a_leader_that_saves_nothing_holds_up_no_verdict_for_long(begin, path, m
     assert own.room == 0
     monkeypatch.setattr(link, "STALLED_S", 0)
     assert own.room > 0
+
+
+def test_the_beats_of_a_feed_that_hangs_tell_of_a_standstill(begin, monkeypatch):
+    (bench, _), sent, clock = begin(), [], SimpleNamespace(monotonic=lambda: 0)
+    monkeypatch.setattr(link, "time", clock)
+    monkeypatch.setattr(link, "Uplink", lambda *given: SimpleNamespace(send=sent.append, beat=given[-1]))
+    own = link.FeedLink(SimpleNamespace(peer_name=str), bench.history.site, bench.spool, lambda: None)
+    own.uplink.beat()
+    clock.monotonic = lambda: 60
+    own.uplink.beat()
+    own.deliver(None, None, None)
+    own.uplink.beat()
+    assert [bool(each.fed.standstill) for each in sent] == [False, True, False]
 
 
 def test_a_feed_that_starts_beside_a_lone_station_takes_up_the_revisions_that_it_has_kept(

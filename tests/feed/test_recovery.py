@@ -544,7 +544,7 @@ def test_a_backlog_in_two_units_goes_by_the_revision_that_has_each(begin, path, 
     assert deliver(8, "um/m") == [] and "compares different units" in bench.warning
 
 
-@pytest.mark.parametrize("zeros", [[100, 200], [300]], ids=["each again", "another"])
+@pytest.mark.parametrize("zeros", [[100, 200], [200], [300]], ids=["each again", "the last", "another"])
 def test_readings_wait_for_the_zeros_that_a_restore_has_lost(between_batches, path, tmp_path, zeros):
     def revise(zero):
         site = wired_site(tmp_path / f"{zero}", columns={"zero": 0})
@@ -564,8 +564,9 @@ def test_readings_wait_for_the_zeros_that_a_restore_has_lost(between_batches, pa
     for zero in zeros:
         revise(zero)
         saved(bench)
-    wanted = [less(logger, n, zeros[-(n > 2)])[7] for n in (2, 3, 4)]
-    assert [readings(each)[7] for each in bench.late] == wanted and "(H8)" not in bench.warning
+    wanted = [less(logger, n, zeros[-(n > 2)])[7] for n in (2, 3, 4) if n > 2 or 100 in zeros]
+    assert [readings(each)[7] for each in bench.late] == wanted
+    assert ("(H8)" in bench.warning) == (100 not in zeros)  # Record 2 is of the gauge before.
 
 
 def test_an_old_copy_of_the_folder_judges_no_record_again(begin, path, tmp_path):
@@ -622,3 +623,347 @@ def test_from_drops_what_the_spool_knows_of_earlier_records_that_lay_ahead(begin
     bench.close()
     bench, _ = begin(since=logger.stamp(30))
     assert bench.spool.db.execute("SELECT count(*) FROM ahead").fetchone() == (1,)
+
+
+def revise(bench, tmp_path, zero=0, more=""):
+    """With that zero for H8."""
+    folder = tmp_path / f"revised-{bench.losses}-{len(bench.history.sites)}"
+    site = wired_site(folder, more=more, columns={"zero": 0})
+    bench.revise(edited(site, r"(H8,.*,)0", rf"\g<1>{zero}"), dated=True)
+
+
+def zeros_of_h8(bench, logger):
+    """By record, the zero of each saved verdict that has H8's reading."""
+    found = [(round(x.time_ms / 1000 - logger.start_s) // 30, values_of(x).get(7)) for x, _ in bench.saved]
+    return sorted((record, logger.values(record)[7] - own.value) for record, own in found if own)
+
+
+def test_a_revision_that_has_no_newer_zero_frees_no_reading_that_waits(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    append(path, logger.lines([1]))
+    backup = bench.backup()
+    for zero in 100, 200:
+        revise(bench, tmp_path, zero)
+    append(path, logger.lines([2]))
+    saved(bench, 30)
+    bench.restore(backup)
+    for record, zero in enumerate([0, 100, 200, 0], 3):
+        saved(bench, 0)
+        assert ("(H8)" in bench.warning) == (record < 6)
+        revise(bench, tmp_path, zero, "high = 5000")
+        append(path, logger.lines([record]))
+        saved(bench, 30)
+    assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0), (2, 200), (3, 200), (4, 200), (5, 200), (6, 0)]
+
+
+def test_a_from_after_the_restore_gives_up_the_lost_zeros(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    backup = bench.backup()
+    revise(bench, tmp_path, 200)
+    saved(bench, 0)
+    bench.restore(backup)
+    saved(bench, 0)
+    for records, covered in ([1, 2], 7), ([3], 8):
+        bench.restart(since=logger.stamp(records[0]))
+        append(path, logger.lines(records))
+        assert saved(bench, 30)[-1].covered == covered
+
+
+def test_a_restore_finds_the_zeros_of_the_eras_that_a_spool_has_learnt_from_the_log(begin, path, tmp_path):
+    bench, logger = begin()
+    backup = bench.backup()
+    for record in range(3):
+        append(path, logger.header + logger.lines([record]))
+        saved(bench, 0)
+        revise(bench, tmp_path, 200, f"high = {5000 + record}")
+        bench.now_s += 30
+    with bench.spool.transaction():
+        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+        bench.spool.db.execute("DELETE FROM baselines")
+    bench.restart()
+    saved(bench, 0)
+    bench.restore(backup)
+    saved(bench, 0)
+    assert zeros_of_h8(bench, logger) == [(0, 0)]
+
+
+def test_a_reading_that_only_a_lost_range_admits_waits_for_that(begin, path, tmp_path):
+    bench, logger = begin(more="range = [0, 700]")
+    logger = Logger(bench.history.site, logger.start_s, overloads=[1, 2])
+    append(path, logger.header + logger.lines([0]))
+    saved(bench)
+    backup = bench.backup()
+    revise(bench, tmp_path, more="range = [0, 2000]")
+    append(path, logger.lines([1]))
+    saved(bench, 30)
+    bench.restore(backup)
+    append(path, logger.lines([2, 3]))
+    assert [each.covered for each in saved(bench, 60)] == [7, 7, 8]
+    for more in "range = [0, 700]\nhigh = 650", "range = [0, 1000]":
+        revise(bench, tmp_path, more=more)
+        saved(bench)
+    assert [readings(each) for each in bench.late] == [logger.values(n) for n in (1, 2)]
+
+
+def test_an_old_folder_that_has_missed_only_late_verdicts_judges_no_record_again(begin, path):
+    bench, logger = begin(path.parent)
+    append(path, long(logger, [0], range(4)))
+    saved(bench)
+    snapshot = bench.snapshot()
+    bench.hear(("south", long(logger, [0], [4, 5])))
+    append(path.with_name("tower.csv"), long(logger, [0], [6, 7]))
+    assert len(saved(bench)) == 1
+    bench.lose_folder(snapshot)
+    assert saved(bench) == []
+
+
+def test_a_feed_s_own_late_verdicts_do_not_make_it_read_the_log(begin, path):
+    bench, logger = begin(at=2)
+    for text in logger.header + logger.lines([-1, 1]), logger.lines([0]), set_back(logger, 2):
+        append(path, text)
+        assert saved(bench, 20)
+        bench.restart()
+        assert bench.feed.follow(bench.history, bench.voice, bench.now_s)
+
+
+@pytest.mark.parametrize("record", [2, 99])
+def test_an_old_folder_from_before_the_clock_was_set_back_judges_no_record_again(
+    begin, path, tmp_path, record
+):
+    bench, logger = begin(at=100)
+    append(path, logger.header + logger.lines([100]))
+    saved(bench, 0)
+    snapshot = bench.snapshot()
+    bench.set_clock(-2970)
+    append(path, logger.lines([0, 1]))
+    assert len(saved(bench)) == 2
+    bench.lose_folder(snapshot)
+    bench.now_s += 30 * (record - 2)
+    assert saved(bench, 0) == []
+    revise(bench, tmp_path, 200)
+    append(path, logger.lines([record]))
+    saved(bench, 30)
+    assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0), (record, 200), (100, 0)]
+
+
+@pytest.mark.parametrize("upset", ["restart", "revision"])
+def test_a_new_folder_that_is_upset_as_it_reads_the_log_gives_a_backlog_no_new_zero(
+    begin, path, tmp_path, upset
+):
+    bench, logger = begin(path.parent, at=19)
+    for records in range(20), range(20, 22):
+        append(path, long(logger, records, range(4)))
+        saved(bench)
+        revise(bench, tmp_path, records.stop)
+    bench.lose_folder()
+    for _ in range(2):
+        assert not bench.feed.follow(bench.history, bench.voice, bench.now_s)
+    bench.restart() if upset == "restart" else revise(bench, tmp_path, 300)
+    append(path.with_name("south.csv"), long(logger, [0], [7]))
+    saved(bench)
+    assert zeros_of_h8(bench, logger) == [(0, 0)]
+
+
+@pytest.mark.parametrize("slow_s", [200, 3600])
+def test_a_feed_s_slow_clock_gives_a_backlog_no_new_zero(between_batches, path, tmp_path, slow_s):
+    bench, logger = between_batches
+    revise(bench, tmp_path, 200)
+    bench.set_clock(-slow_s)
+    bench.station_lead_s = slow_s
+    append(path, logger.lines([1, 2]))
+    saved(bench, 30)
+    bench.set_clock(slow_s)
+    bench.station_lead_s = 0
+    saved(bench)
+    assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0), (2, 200)]
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+@pytest.mark.parametrize(("pace", "still"), [(10, 20), (1, 200)])
+def test_a_lost_folder_reports_a_gauge_that_stuck_long_before(begin, path, pace, still, is_old):
+    bench, logger = begin(at=1000)
+    bench.run()
+    snapshot, values = (
+        bench.snapshot(),
+        [*(logger.values(n)[7] for n in range(40)), *[600] * (still + 120 // pace)],
+    )
+    lines = [
+        f"{logger.stamp(n)},600,{'' if n % pace else values[n // pace]}\n" for n in range(pace * len(values))
+    ]
+    append(path, "time,H7,H8\n" + "".join(lines[:-120]))
+    saved(bench)
+    bench.lose_folder(snapshot if is_old else None)
+    append(path, "".join(lines[-120:]))
+    assert {sensor for each in bench.run(15) for sensor, stuck in each.motions if stuck} == {7}
+
+
+def test_a_new_zero_just_after_a_restore_does_not_reach_back_to_the_lost_rounds(begin, path, tmp_path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([0]))
+    saved(bench)
+    backup = bench.backup()
+    revise(bench, tmp_path, more="high = 5000")
+    append(path, logger.lines([1]))
+    saved(bench, 30)
+    bench.restore(backup)
+    revise(bench, tmp_path, 200)
+    append(path, logger.lines([2]))
+    saved(bench, 30)
+    assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0), (2, 200)]
+
+
+def test_a_new_folder_after_a_restore_gives_no_reading_its_outdated_zero(begin, path, tmp_path):
+    bench, logger = begin(path.parent)
+    append(path, long(logger, [0]))
+    saved(bench)
+    backup = bench.backup()
+    revise(bench, tmp_path, 200)
+    append(path, long(logger, [1], range(4, 8)))
+    saved(bench, 30)
+    bench.restore(backup)
+    saved(bench)
+    revise(bench, tmp_path, 200)
+    saved(bench)
+    bench.lose_folder()
+    append(path.with_name("south.csv"), long(logger, [1], range(4)))
+    assert saved(bench) and zeros_of_h8(bench, logger) == [(0, 0), (1, 200)]
+
+
+def test_readings_wait_for_their_sensor_s_return_that_a_restore_has_lost(begin, path, tmp_path):
+    bench, logger = begin()
+    bench.revise(wired_site(tmp_path / "retired", 7))
+    backup, site = bench.backup(), wired_site(tmp_path / "back")
+    bench.revise(site)
+    append(path, logger.header + logger.lines([0]))
+    saved(bench)
+    bench.restore(backup)
+    assert saved(bench)[0].covered == 7 and "(H8)" in bench.warning
+    bench.revise(site, dated=True)
+    assert [*map(readings, saved(bench))] == [logger.values(0)]
+
+
+def test_what_an_ignored_gauge_logged_is_not_judged_once_it_is_back(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(wired_site(tmp_path / "retired", 7, more='[readings]\nignore = ["H8"]'), dated=True)
+    append(path, logger.lines([1, 2]))
+    saved(bench, 30)
+    revise(bench, tmp_path)
+    path.write_text("\n" + path.read_text() + logger.lines([3]))
+    saved(bench, 30)
+    assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0), (3, 0)] and "H8" not in bench.warning
+
+
+@pytest.mark.parametrize("meanwhile", [Bench.restart, Bench.lose_folder])
+def test_a_late_verdict_from_before_a_standstill_has_its_round_s_name(begin, path, meanwhile):
+    bench, logger = begin(path.parent, at=2000)
+    append(path, long(logger, [0, 1, 2000], range(4)))
+    saved(bench)
+    meanwhile(bench)
+    append(path.with_name("south.csv"), long(logger, [1], range(4, 8)))
+    saved(bench)
+    assert [each.name for each in bench.late] == [bench.rounds[1].name]
+
+
+def toa5(logger):
+    count = len(logger.names)
+    return f"TOA5,Pier\nTIMESTAMP,{','.join(logger.names)}\nTS{',ue' * count}\n{',Smp' * count}\n"
+
+
+def test_a_field_s_backlog_stays_with_its_sensor_once_another_has_its_full_name(
+    between_batches, path, tmp_path
+):
+    bench, logger = between_batches
+    bench.revise(edited(wired_site(tmp_path / "revised"), "H8", "Pier.H8"), dated=True)
+    path.write_text(toa5(logger) + logger.lines([1, 2]))
+    assert [(each.revision, each.covered) for each in saved(bench, 40) + saved(bench)] == [(0, 8), (1, 8)]
+
+
+@pytest.mark.parametrize("is_toa5", [False, True])
+@pytest.mark.parametrize(("name", "was_lost"), [("H9", False), ("Tower", True)])
+def test_the_only_logger_s_column_for_a_sensor_that_the_site_lacks_is_held(
+    begin, path, tmp_path, name, was_lost, is_toa5
+):
+    bench, logger = begin()
+    backup, site = bench.backup(), edited(wired_site(tmp_path / "revised", 9), "H9", name)
+    logger = Logger(site, logger.start_s)
+    if was_lost:
+        bench.revise(site)
+        bench.run()
+        bench.restore(backup)
+    append(path, (toa5(logger) if is_toa5 else logger.header) + logger.lines([0]))
+    assert saved(bench)[0].covered == 8 and name in bench.warning
+    bench.revise(site, dated=True)
+    assert [*map(readings, saved(bench))] == [logger.values(0)] and "kept" not in bench.warning
+
+
+def test_a_held_sensor_s_wide_temperatures_are_held_too(begin, path, tmp_path):
+    bench, logger = begin(temperatures=(str(warmth := tmp_path / "warmth.csv"),))
+    append(path, f"{long(logger, [0])}{logger.stamp(0)},H9,700\n")
+    append(warmth, f"{logger.header.strip()},H9\n{logger.stamp(0)}{',20' * 9}\n")
+    saved(bench)
+    bench.revise(wired_site(tmp_path / "revised", 9, columns={"per_kelvin": 5}), dated=True)
+    assert [*map(readings, saved(bench))] == [[600]]
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+def test_a_new_logger_keeps_its_header_through_rotations_while_its_lines_are_held(
+    begin, path, tmp_path, is_long
+):
+    bench, logger = begin(at=5)
+    for record in range(6):
+        if record == 4:
+            bench.revise(wired_site(tmp_path / "revised", 9))
+        header = ("time,sensor,value\n" if is_long else "time,H9\n") * (not record)
+        append(path, f"{header}{logger.stamp(record)},{'H9,' * is_long}{600 + record}\n")
+        saved(bench)
+        path.rename(path.with_name(f"{path.name}.{record}"))
+    assert [readings(each) for each, _ in bench.saved] == [[600 + n] for n in range(6)]
+
+
+@pytest.mark.parametrize("header", ["time,201,202,203", "Timestamp,201,202,203"])
+@pytest.mark.parametrize("begins_a_file", [False, True])
+def test_a_header_of_unknown_numbers_ends_the_table_before(begin, path, tmp_path, header, begins_a_file):
+    bench, logger = begin(at=1)
+    append(path, f"time,H6,H7,H8\n{logger.stamp(0)},601,602,603\n")
+    saved(bench)
+    path.write_text(path.read_text() * (not begins_a_file) + f"{header}\n{logger.stamp(1)},701,702,703\n")
+    assert saved(bench) == []
+    bench.revise(edited(wired_site(tmp_path / "revised"), "H([123])", r"20\1"))
+    assert [*map(readings, saved(bench))] == [[701, 702, 703]]
+
+
+def test_an_old_range_blanks_no_reading_that_came_before_its_round_s_revision(begin, path, tmp_path):
+    bench, logger = begin(path.parent, more="range = [0, 800]")
+    append(path, f"{long(logger, [0])}{logger.stamp(1)},H8,900\n{logger.stamp(1)},H7,5000\n")
+    saved(bench, 10)
+    bench.restart()
+    revise(bench, tmp_path, more="range = [0, 2000]")
+    append(path, long(logger, [1], range(6)))
+    (verdict,) = saved(bench, 40)
+    assert (readings(verdict), verdict.no_reading) == ([*logger.values(1)[:6], 900], [(6, 7)])
+
+
+@known_issue("the reading is judged at once, as waiting would hide it from the other queries")
+def test_a_reading_beyond_a_lost_limit_is_listed_once_that_is_saved_again(begin, path, tmp_path):
+    bench, logger = begin()
+    backup = bench.backup()
+    revise(bench, tmp_path, more="high = 100")
+    append(path, logger.header + logger.lines([0]))
+    assert saved(bench)[0].channels[0].beyond
+    bench.restore(backup)
+    assert [*map(readings, saved(bench))] == [logger.values(0)]
+    revise(bench, tmp_path, more="high = 100")
+    saved(bench)
+    with symptom():
+        assert any(each.channels[0].beyond for each, _ in bench.saved)
+
+
+@known_issue("nothing tells its column from one such as the battery's, which must not hold every line")
+def test_a_column_of_an_unlike_name_is_judged_once_its_sensor_is_added(begin, path, tmp_path):
+    bench, logger = begin()
+    append(path, f"{logger.header.strip()},Tower\n{logger.lines([0]).strip()},900\n")
+    assert saved(bench)[0].covered == 8
+    bench.revise(edited(wired_site(tmp_path / "revised", 9), "H9", "Tower"), dated=True)
+    verdicts = saved(bench)
+    with symptom():
+        assert verdicts

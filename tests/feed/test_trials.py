@@ -38,6 +38,11 @@ def test_each_reading_goes_by_one_revision_amid_new_rosters_ranges_and_channels(
     Trial(seed, tmp_path, works=True).play()
 
 
+@pytest.mark.parametrize("seed", [3200000 + n for n in (9, 30, 35, 66, 285, 317)])
+def test_each_reading_keeps_its_zero_amid_slow_restores_and_old_folders(tmp_path, seed):
+    Trial(seed, tmp_path, works=True, setbacks=True).play()
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_path, seed):
     damage(seed, tmp_path)

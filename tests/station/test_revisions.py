@@ -1,6 +1,7 @@
 """Revisions in the replicated log."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from oddspan.errors import UserError
 from oddspan.log import revisions as records
 from oddspan.log.decision import Decision, dated, refused, revision_of, time_of
 from oddspan.site.load import load_site
+from oddspan.station.backend import StationBackend
 from oddspan.station.revisions import Revisions
 
 
@@ -110,3 +112,11 @@ def test_a_round_keeps_its_revision_when_it_is_dated(revision):
     body = dated(decision.encode(), 12345)
     assert (revision_of(decision.encode()), revision_of(body), time_of(body)) == (revision, revision, 12345)
     assert Decision.decode(body) == replace(decision, time_ms=12345)
+
+
+def test_a_station_s_slow_clock_does_not_date_a_revision(site):
+    stations, each = started(site)
+    pair = SimpleNamespace(replica_node=stations.machines["b"].replica_node, revisions=each["b"])
+    StationBackend(pair, None, clocks=SimpleNamespace(error_s=lambda: -3600))
+    before_s, future = time.time() + 3600, each["b"].propose(with_threshold(site, 50), 0, "")
+    assert stations.run_until(future.done, 30) and future.result().saved_ms >= int(1000 * before_s)

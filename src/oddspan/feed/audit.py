@@ -7,7 +7,7 @@ round, and judges all that it has and the log lacks.
 import numpy as np
 
 from oddspan.feed.cells import RoundRecords, packed
-from oddspan.feed.spool import Era, FeedSpool, FeedState
+from oddspan.feed.spool import Era, FeedSpool
 from oddspan.port.fed import LogEntry, LogPage
 from oddspan.port.messages import Saved
 from oddspan.port.names import merged
@@ -16,9 +16,19 @@ from oddspan.site.history import History
 
 def begin(spool: FeedSpool, last_loss: int) -> None:
     """Unsaved verdicts are dropped, as they are made again unless the log turns out to have them."""
-    for table in "outbox", "late", "logged", "logged_late":
+    for table in "outbox", "late", "clocks", "logged", "logged_late", "logged_under":
         spool.db.execute(f"DELETE FROM {table}")
     spool.state.asks, spool.state.last_loss = (0, 0), last_loss
+
+
+def begin_outrun(spool: FeedSpool, cells: RoundRecords, last: Saved) -> None:
+    """For an old copy of a spool. Only the log knows the eras since, and if the clock has been set back."""
+    state, place = spool.state, _place(cells, last[1])
+    spool.db.execute("UPDATE rounds SET unheard = x'' WHERE place BETWEEN ? AND ?", (state.head or 0, place))
+    state.head, state.reached, state.uncharted = None, 0, None
+    state.newest = min(state.newest, place)
+    state.newest_us = min(state.newest_us, 1000 * last[1])
+    begin(spool, state.last_loss)
 
 
 def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage, last: Saved | None) -> None:
@@ -27,8 +37,9 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
     if last and state.phase_us is None:
         state.phase_us = 1000 * last[1] % cells.round_us
     for entry in *page.rounds, *page.late:
-        if entry.time_ms is not None and entry.lacking is not None:
+        if entry.time_ms is not None:
             _cover(spool, cells, history, entry, _place(cells, entry.time_ms))
+    _note_clocks(spool, cells, page)
     if not state.reached:
         # A spool that has judged rounds knows their eras, and those of the rounds that the log has lost.
         state.eras = _with_eras(state.eras if page.asked[0] else [], cells, history, page)
@@ -39,21 +50,29 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
         state.eras = [(min(first, place), x) for first, x in state.eras[:begun]] + state.eras[begun:]
     db.executemany("INSERT OR IGNORE INTO logged_late VALUES (?)", [(each.digest,) for each in page.late])
     late = [(_place(cells, each.time_ms or 0), each.digest) for each in page.late]
+    # A verdict that this spool has not made may have told of any record without a reading.
+    foreign = "NOT EXISTS (SELECT 1 FROM late WHERE place = ?1 AND verdict = ?2)"
+    db.executemany(f"UPDATE rounds SET unheard = x'' WHERE place = ?1 AND {foreign}", late)
     db.executemany("INSERT OR IGNORE INTO late VALUES (?, ?)", late)
     state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
     if not (page.rounds or page.late):
         _end(spool, cells, last)
-        # The rounds of a lost revision are judged again under the latest, and their late records must be too.
-        state.eras = [(place, x if x in history.digests else history.digests[-1]) for place, x in state.eras]
 
 
-def chart(state: FeedState, cells: RoundRecords, history: History, page: LogPage) -> None:
+def chart(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage) -> None:
     """Learns the eras before the spool's own. Only late verdicts on those rounds wait for it."""
+    _note_clocks(spool, cells, page)
+    state = spool.state
     assert state.uncharted
     read, first = state.uncharted
     earlier = _with_eras([each for each in state.eras if each[0] < first], cells, history, page)
     state.eras = [x for x in earlier if x[0] < first] + [x for x in state.eras if x[0] >= first]
     state.uncharted = (read + len(page.rounds), first) if page.rounds else None
+
+
+def _note_clocks(spool: FeedSpool, cells: RoundRecords, page: LogPage) -> None:
+    for last in {each.name.clock: each for each in page.rounds if each.time_ms}.values():
+        spool.note_round(last.name, _place(cells, last.time_ms or 0))
 
 
 def _digest(history: History, entry: LogEntry) -> bytes:
@@ -66,9 +85,14 @@ def _place(cells: RoundRecords, time_ms: int) -> int:
 
 def _cover(spool: FeedSpool, cells: RoundRecords, history: History, entry: LogEntry, place: int) -> None:
     site = history.sites[min(entry.revision, history.site.revision)]
-    covered = site.measures(np.arange(site.sensors)).copy()
+    covered = site.measures(np.arange(site.sensors)) & (entry.lacking is not None)
     for start, stop in entry.lacking or ():
         covered[start:stop] = False
+    spool.db.execute(
+        "INSERT INTO logged_under VALUES (?, ?, ?)", (place, site.revision, packed(cells.spread(covered)))
+    )
+    if entry.lacking is None:
+        return
     (bits,) = spool.db.execute("SELECT covered FROM logged WHERE place = ?", (place,)).fetchone() or (b"",)
     row = place, packed(cells.spread(covered) | cells.unpacked(bits))
     spool.db.execute("REPLACE INTO logged VALUES (?, ?)", row)
@@ -104,5 +128,7 @@ def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:
     db.execute(f"DELETE {lost} AND length(sensors)")
     unsaved = "came_s IS NULL AND coalesce(verdict, x'') NOT IN (SELECT verdict FROM logged_late)"
     db.execute(f"UPDATE rivals SET came_s = 0 WHERE {unsaved}")
+    mixed = "SELECT place FROM logged_under GROUP BY place HAVING min(revision) < max(revision)"
+    db.execute(f"DELETE FROM logged_under WHERE place NOT IN ({mixed})")
     for table in "logged", "logged_late":
         db.execute(f"DELETE FROM {table}")

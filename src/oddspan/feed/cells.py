@@ -39,6 +39,8 @@ class Taken(NamedTuple):
     values: NDArray[np.float64]
     labels: NDArray[np.uint16]
     """Of their units, as `Units` codes them."""
+    blanked: NDArray[np.float64]
+    """Each value that its revision has made no reading, and NaN for all others."""
 
 
 @dataclass
@@ -133,6 +135,7 @@ class RoundRecords:
         places, new = self.timeline.rounds(times), np.zeros(len(times), _CELL)
         new["offset_s"], new["value"] = self.timeline.offsets(times) / SECOND_US, values
         new["label"] = taken.labels[wanted]
+        self._keep_blanked(Taken._make(each[wanted] for each in taken), places)
         own, rows = np.unique(places, return_inverse=True)
         size, gaps_us = STEP_CELLS // self.width + 1, rivals.gaps_us(times, sensors, self._last_us[layer])
         # A fast logger's record comes soon after the one before, or with the very same time.
@@ -146,6 +149,21 @@ class RoundRecords:
             )
             self._set_aside(rounds, layer, came, now_s)
             self._merge(rounds, layer, came, now_s)
+
+    def _keep_blanked(self, taken: Taken, places: NDArray[np.int64]) -> None:
+        """Until a round is judged, a further revision may yet become its own."""
+        own = ~np.isnan(taken.blanked) & (places >= (self._state.head or 0))
+        fields = places, taken.times, self.columns[taken.sensors], taken.blanked, taken.labels
+        rows = zip(*(each[own].tolist() for each in fields), strict=True)
+        self._spool.db.executemany("INSERT OR IGNORE INTO blanked VALUES (?, ?, ?, ?, ?)", rows)
+
+    def blanked(self) -> Taken:
+        """Of the rounds that are yet to be judged, with the values that they came with."""
+        sql = "SELECT time_us, sensor, value, label FROM blanked WHERE place >= ? ORDER BY rowid"
+        rows = np.array(self._spool.db.execute(sql, (self._state.head or 0,)).fetchall(), "i8,i8,f8,u2")
+        numbers = self.spread(np.arange(len(self.columns)) + 1) - 1
+        times, columns, values, labels = (rows[f"f{n}"][numbers[rows["f1"]] >= 0] for n in range(4))
+        return Taken(times, numbers[columns], values, labels, values)
 
     def _set_aside(self, rounds: list[OpenRound], layer: int, came: _Arrivals, now_s: float) -> None:
         """Files the values that lose their round to one of another time, as rivals or as spares."""
@@ -255,6 +273,7 @@ class RoundRecords:
 
     def prune(self) -> None:
         """Which readings were covered is kept for good."""
+        self._spool.db.execute("DELETE FROM blanked WHERE place < ?", (self._state.head or 0,))
         kept = KEPT_BYTES // (self.width * len(Layer) * _STORED.itemsize)
         sql = "UPDATE rounds INDEXED BY kept SET cells = NULL, labels = x'' WHERE cells IS NOT NULL"
         sql += " AND opened_s IS NULL AND place NOT IN (SELECT place FROM unlisted)"

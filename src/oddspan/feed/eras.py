@@ -8,6 +8,7 @@
 3. Such a verdict has the round's other readings too, but for those that it would measure otherwise.
 """
 
+import sys
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
@@ -44,19 +45,24 @@ class Gauging:
             pace[start:stop] = rounds
         self.site, self._judge, self._columns = site, CentralJudge(site), cells.columns[: site.sensors]
         self.in_use, self.pace = cells.spread(site.measures(sensors)), cells.spread(pace)
+        self.ignored = np.isin(cells.names, site.settings.readings.ignore or [""]) & ~self.in_use
         self._channels = cells.spread(site.channel_of)
         _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, site.gauging(sensors))
         self._scales = [
-            (lane, each.resolution, unit_of(each.unit), each.range, each.limits)
+            (lane, each.resolution, unit_of(each.unit), each.limits)
             for lane, each in zip(site.lanes, site.channels, strict=True)
         ]
 
-    def measures_as(self, other: "Gauging") -> Chosen:
-        """The sensors whose values mean the same under both."""
+    def measures_as(self, other: "Gauging", values: NDArray[np.float64]) -> Chosen:
+        """The sensors for which these values mean the same under both."""
         twins = [other._scales.index(each) if each in other._scales else UNTAKEN for each in self._scales]
         alike = np.array([*twins, UNTAKEN])[self._channels] == other._channels
         alike &= (self._zeros == other._zeros) & (self.per_kelvin == other.per_kelvin)
+        alike &= self._blanks(values) == other._blanks(values)
         return np.asarray(alike & self.in_use & other.in_use)
+
+    def _blanks(self, values: NDArray[np.float64]) -> Chosen:
+        return np.isnan(in_range(values, self.site.channels, self._channels))
 
     def steps(self, this: OpenRound) -> NDArray[np.float64]:
         values, celsius = this.cells["value"].T
@@ -95,19 +101,22 @@ class Hearing(NamedTuple):
 
 
 class Eras:
-    """Under one history. A revision that it lacks was lost in a restore, and the latest stands in for it."""
+    """Under one history. A revision that it lacks was lost in a restore."""
 
     def __init__(self, spool: FeedSpool, history: History, cells: RoundRecords, now_s: float) -> None:
         self._state, self._cells, self.units = spool.state, cells, Units(spool, history)
         self.sites, self.digests = history.sites, history.digests
+        self.names = {*history.site.names}
+        """Of all sensors that the site has had."""
+        self.lost_names = {*cells.names} - self.names
         self._saved_ms = [each.saved_ms or 0 for each in history.revisions]
         self._numbers = {digest: number for number, digest in enumerate(history.digests)}
         self._gauging = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
         self.latest = self._gauging(history.site.revision)
         self._taking: dict[int, tuple[int, Chosen]] = {}
-        self._lost = LostBaselines(spool, history, cells)
+        self.lost = LostBaselines(spool, history, cells, now_s)
         self.begin(now_s)
-        self._lost.keep()
+        self.lost.keep()
 
     def begin(self, now_s: float) -> None:
         """Gives the further revisions their eras. Before the first round, only the latest counts."""
@@ -116,12 +125,28 @@ class Eras:
         if first and last and not state.eras:
             state.uncharted = 0, first
         state.eras = [each for each in state.eras if each[0] < first] or [(first, self.digests[-1])]
-        for number in range(self._numbers.get(state.eras[-1][1], last - 1) + 1, last + 1):
+        place, digest = state.eras[-1]
+        is_lost = digest not in self._numbers
+        kept = self.lost.stand_ins(place)[0] if is_lost else self._numbers[digest]
+        for number in range(min(kept + 1, last) if is_lost else kept + 1, last + 1):
             # It was saved before the feed first heard of it, whatever the station's clock says.
             saved_us, digest = 1000 * min(self._saved_ms[number], round(1000 * now_s)), self.digests[number]
             place = (saved_us - self._cells.time_us(0)) // self._cells.round_us + 1
             first = max(first, min(place, starts.get(digest, place)))
             state.eras.append((first, digest))
+            if number == kept:
+                state.stand_ins.append((first, digest))
+
+    def replace_lost(self) -> None:
+        """The rounds of a lost revision are judged again under another, and so are their late records."""
+        state, number = self._state, len(self.digests) - 1
+        for index, (place, digest) in reversed([*enumerate(state.eras)]):
+            if digest in self._numbers:
+                number = self._numbers[digest]
+            else:
+                number = min(number, self.lost.stand_ins(place)[-1])
+                state.eras[index] = place, self.digests[number]
+                state.stand_ins.append(state.eras[index])
 
     def _number(self, place: int) -> int:
         eras = self._state.eras
@@ -150,23 +175,36 @@ class Eras:
             self._taking[revision] = units.changes, np.column_stack([*map(self._cells.spread, own)])
         return self._taking[revision][1]
 
-    def _takers(self, places: Ints, columns: Ints, labels: NDArray[np.uint16]) -> Ints:
+    def _takers(
+        self, places: Ints, columns: Ints, values: NDArray[np.float64], labels: NDArray[np.uint16]
+    ) -> Ints:
         """The revision that each reading goes by."""
         firsts, takers = self._revisions(places), np.full(len(columns), UNTAKEN)
         for revision in range(firsts.min(initial=len(self.sites)), len(self.sites)):
             if not (left := takers == UNTAKEN).any():
                 break
-            left &= ~self._lost.bar(revision, places, columns)
+            left &= ~self.lost.bar(revision, places, columns, values)
             takers[left & (firsts <= revision) & self._takes(revision)[columns, labels]] = revision
         return takers
 
+    def awaited(self) -> Chosen:
+        """The sensors for which the latest revision lacks what a restore has lost."""
+        columns = np.arange(width := self._cells.width)
+        places, values = np.full(width, sys.maxsize), np.full(width, np.nan)
+        return self.lost.bar(self.latest.site.revision, places, columns, values)
+
     def in_range(self, taken: Taken) -> NDArray[np.float64]:
-        """Its values, with NaN for each that is outside the `range` of the revision that it goes by."""
-        times, sensors, values, labels = taken
-        takers, values = (
-            self._takers(self._cells.timeline.rounds(times), self._cells.columns[sensors], labels),
-            values.copy(),
-        )
+        """Its values, with NaN for each that is outside the `range` of the revision that it goes by.
+
+        So too if its sensor was in `ignore` at its time, as it makes no difference when it is read.
+        """
+        times, sensors, values, labels, _ = taken
+        places, columns = self._cells.timeline.rounds(times), self._cells.columns[sensors]
+        firsts, takers = self._revisions(places), self._takers(places, columns, values, labels)
+        values = values.copy()
+        for revision in np.unique(firsts[takers > firsts]).tolist():
+            ignored = (firsts == revision) & self._gauging(revision).ignored[columns]
+            values[ignored & ~self.lost.bar(revision, places, columns, values)] = np.nan
         for revision in np.unique(takers[takers != UNTAKEN]).tolist():
             site, own = self.sites[revision], takers == revision
             values[own] = in_range(values[own], site.channels, site.channels_of(sensors[own]))
@@ -177,10 +215,11 @@ class Eras:
         first, records = self.at(this.place), this.cells[:, 0]
         number, read = first.site.revision, np.flatnonzero(~np.isnan(records["value"]))
         takers = np.where(first.in_use, number, UNTAKEN)
-        takers[read] = self._takers(np.full(len(read), this.place), read, records["label"][read])
+        values, labels = records["value"][read], records["label"][read]
+        takers[read] = self._takers(np.full(len(read), this.place), read, values, labels)
         found = [Hearing(first, this.only(takers == number), takers == number)]
         for revision in sorted({*takers[takers > number].tolist()}):
             gauging, own = self._gauging(revision), takers == revision
-            peers = [each.own & gauging.measures_as(each.gauging) for each in found]
+            peers = [each.own & gauging.measures_as(each.gauging, records["value"]) for each in found]
             found.append(Hearing(gauging, this.only(own | np.any(peers, axis=0)), own))
         return found

@@ -22,6 +22,7 @@ OPENING_CHARS: Final = 1 << 17
 """An opening ends with either, once it has the lines that the site's `first_row` asks for, and ten more."""
 KEPT_HEADS: Final = 256
 LIKE_A_RECORD: Final = re.compile(r"\d:\d\d|\d{8}|^\W*\d|[,;\t|] *-?\d[\d.]*\s*$")
+_A_STAMP: Final = re.compile(r"\d:\d\d|\d{8}")
 _OF_A_HEADER: Final = re.compile(r"time|date|stamp|epoch|\bts?\b", re.IGNORECASE)
 _OF_A_CUT: Final = re.compile(r"[\0\x1a]|(^|[,;\t])\W*\d")
 _TIDY: Final = f"""
@@ -43,6 +44,8 @@ class HeadedLines(NamedTuple):
     row: int
     made: bool = False
     """Its head is that of `messages.py`, to which no setting of a file's layout applies."""
+    starts: tuple[int, ...] = ()
+    """Of made lines, the row with which each message begins."""
 
 
 class Heads:
@@ -114,20 +117,33 @@ class Heads:
     def _has_head(self, piece: Piece, before: HeadedLines, opening: list[str]) -> bool:
         """It has none if a record of the table before comes first, or after nothing but remarks."""
         source = self.any_source(piece, before)
-        if isinstance(source, str) or logger_format(self.layouts[piece.layer].held(opening[:1])):
+        if logger_format(self.layouts[piece.layer].held(opening[:1])):
             return True
+        if isinstance(source, str):  # That head must be handed on, as a revision may make it readable.
+            first = next(filter(LIKE_A_RECORD.search, opening), None)
+            goes_on = first is None or _shape(first) in map(
+                _shape, filter(_A_STAMP.search, before.opening[1:])
+            )
+            return not goes_on or any(
+                self._is_header(piece, line, opening)
+                for line in opening[: opening.index(first) if first else None]
+            )
         width = max(source.columns.read) + 1
         for line in opening:
             if _rearranges(source, line):
                 return True
             if len(cells := source.cells(line)) >= width and source.is_dated(cells):
                 return False
-            if not source.has_a_reading(line) and self._is_header(piece, line, opening):
+            is_alike = _is_alike(source, line, cells)
+            if not source.has_a_reading(line) and self._is_header(piece, line, opening, is_alike):
                 return True
         return any(LIKE_A_RECORD.search(line) and len(source.cells(line)) < 2 for line in opening[1:])
 
-    def _is_header(self, piece: Piece, line: str, opening: list[str]) -> bool:
-        """A header is as wide as the records below it, and has names where they have numbers."""
+    def _is_header(self, piece: Piece, line: str, opening: list[str], is_alike: bool = False) -> bool:
+        """A header is as wide as the records below it, and has names where they have numbers.
+
+        If it `is_alike` the one before, its names may be numbers.
+        """
         rows = {mark: split_row([line], mark)[0] for mark in SEPARATORS}
         mark = max(rows, key=lambda each: (sum(map(of_a_record, rows[each])), len(rows[each])))
         cells, below = rows[mark], opening[opening.index(line) + 1 :][:20]
@@ -135,7 +151,8 @@ class Heads:
         widths = [max((n for n, cell in enumerate(row, 1) if cell.strip()), default=0) for row in records]
         if self._names_sensors(piece, cells):
             return 2 * len(cells) > min(widths, default=0)
-        return len(cells) >= max(2, min(widths, default=0)) and 2 * sum(map(of_a_record, cells)) < len(cells)
+        has_names = is_alike or 2 * sum(map(of_a_record, cells)) < len(cells)
+        return len(cells) >= max(2, min(widths, default=0)) and has_names
 
     def _names_sensors(self, piece: Piece, cells: list[str]) -> bool:
         return header_rank(cells, self.layouts[piece.layer].sensors, ReadingsSettings())[:1] == (True,)
@@ -197,6 +214,12 @@ class Heads:
         widths = [[line.count(source.separator) for line in each[size:][:1]] for each in (opening, known)]
         is_record = all(map(LIKE_A_RECORD.search, opening[size:][:1]))
         return opening[:size] == known[:size] and is_record and widths[0] == widths[1]
+
+
+def _shape(line: str) -> tuple[str, list[int]]:
+    """Of a record: how it goes up to its time, and how wide it is."""
+    start = line[: found.end()] if (found := _A_STAMP.search(line)) else ""
+    return re.sub(r"\d+", "0", start), [*map(line.count, SEPARATORS)]
 
 
 def _is_alike(source: LiveSource, line: str, cells: list[str]) -> bool:

@@ -28,6 +28,8 @@ WINDOW: Final = 4
 STALLED_S: Final = 10.0
 """Stations that save nothing for so long do not save, whatever they say."""
 REPEAT_S: Final = 2.0
+HUNG_S: Final = 20.0
+_HUNG: Final = "the feed is held up; its disk or one of its sources may not answer"
 
 
 class FeedLink:
@@ -39,7 +41,7 @@ class FeedLink:
         """When a verdict was last saved, or none was unsaved."""
         self._sent: dict[str, tuple[int, float]] = {}
         """By station, the first verdict of the last batch, and when that went."""
-        self._beat = self._report()
+        self._beat, self._delivered_s = self._report(), time.monotonic()
         handler = Handler(StationToGateway, self._receive, lambda _: self._send_beat(), self._forget)
         self.uplink = Uplink(cluster, cluster.peer_name(0), site.round_slots, handler, self._send_beat)
 
@@ -95,7 +97,8 @@ class FeedLink:
         self._fed = Fed(
             before.start, first, [], standstill, warning, state.question, from_ms, late, state.last_loss
         )
-        self._beat, now_s = self._report(), time.monotonic()
+        self._beat = self._report()
+        self._delivered_s = now_s = time.monotonic()
         if (self._fed.asks, from_ms, late) != (before.asks, before.recalls, before.recalls_late):
             self._send_beat()
         for station, receipt in receipts.items():
@@ -121,7 +124,10 @@ class FeedLink:
 
     def _send_beat(self) -> None:
         """On the uplink's thread, so that a long step is not taken for the feed's death."""
-        self.uplink.send(self._beat)
+        beat = self._beat
+        if beat.fed and time.monotonic() - self._delivered_s > HUNG_S:
+            beat = structs.replace(beat, fed=structs.replace(beat.fed, standstill=_HUNG))
+        self.uplink.send(beat)
 
     def _receive(self, station: str, reply: StationToGateway) -> None:
         client = self._client

@@ -10,6 +10,7 @@ import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, timedelta, tzinfo
+from functools import cached_property
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -20,6 +21,7 @@ from oddspan.errors import UserError
 from oddspan.feed.ahead import AheadRecords, DatedLines
 from oddspan.feed.cells import Taken
 from oddspan.feed.eras import Eras
+from oddspan.feed.notices import gist_of
 from oddspan.feed.repeated_hour import NO_BEARINGS, Bearings, bearings_of
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.spool import Habits
@@ -88,7 +90,7 @@ class Task(NamedTuple):
     bearings: Bearings = NO_BEARINGS
     """If they have been held."""
     ahead: AheadRecords | None = None
-    """For a file's lines that are read for the first time."""
+    """For lines that are read for the first time."""
 
 
 class NeedsHabits(Exception):
@@ -132,7 +134,7 @@ class LiveLayout:
         warn: Callable[[str], None],
         shares_warmth: Callable[[], bool],
     ) -> None:
-        (gauges, self.numbers, self.needs_warmth), self.eras = roster, eras
+        (gauges, self.numbers, self.needs_warmth, self.turns), self.eras = roster, eras
         self.gauges = as_thermometers(gauges) if temperatures else gauges
         self.temperatures, self.warn, self.stated = temperatures, warn, self.gauges.settings.readings
         self.shares_warmth = shares_warmth
@@ -144,6 +146,15 @@ class LiveLayout:
 
     def index(self) -> Index:
         return Index(self.gauges.names, "sensor", "sensors.csv", lambda name: True, self.others)
+
+    @cached_property
+    def _gists(self) -> set[str]:
+        return {*map(gist_of, self.eras.names)}
+
+    def awaits(self, name: str) -> bool:
+        """Whether a revision is likely to add it: a restore has lost it, or only its figures are new."""
+        is_new = name not in self.eras.names and (gist := gist_of(name)) != name and gist in self._gists
+        return is_new or name in self.eras.lost_names
 
     def held(self, lines: Sequence[str]) -> HeldFile:
         return HeldFile.of(self.name, "".join(lines).encode("utf-8-sig"))
@@ -175,7 +186,7 @@ class LiveSource(CsvSource):
             own = {"time_format": stated.time_format, "uneven_rows": None}
             stated = structs.replace(stated, **dict.fromkeys(LAYOUT) | own)
         elif self._kind:
-            opening, stated, logger = _as_a_table(self._kind, opening, sensors, stated)
+            opening, stated, logger = _as_a_table(self._kind, opening, layout)
         if thermometer:
             stated = thermometer._of_its_thermometer(stated)
         super().__init__(layout.held(opening), sensors, stated)
@@ -200,7 +211,7 @@ class LiveSource(CsvSource):
             if not (self.columns.long or column in self.columns.read) and temperature_unit(cell) is not None
         ]
         """The columns of a wide file that are headed as its sensors' temperature."""
-        self._unread = dict(self._unread_columns())
+        self._unread = dict(self._awaited_columns(logger)) | dict(self._unread_columns())
         self._checked: object = None
         self._labels = np.zeros(len(layout.numbers), np.uint16)
         value, is_shared = self.columns.values[0], self.columns.long and not self.columns.units
@@ -219,6 +230,23 @@ class LiveSource(CsvSource):
         own = {key: getattr(self.stated, key) for key in LAYOUT} | {"header_row": self._table.header_row}
         headings[column + 1] = f"{name} ({unit})" if unit else name
         return structs.replace(stated, **own | {"headings": headings})
+
+    def _awaited_columns(self, logger: Sequence[str]) -> Iterator[tuple[int, str]]:
+        """Those of a wide table that are headed like a further sensor, each with the words for that."""
+        layout, read = (
+            self._layout,
+            {*self.columns.read, *(n - 1 for n in self._layout.stated.headings or ())},
+        )
+        for column, own in enumerate(map(str.strip, self.own_header)):
+            if not (self.columns.long or self._sharers is not None or column in read):
+                names = (
+                    field_names(logger[0], logger[1], own)
+                    if logger
+                    else [own, _BRACKETED.sub("", own).strip()]
+                )
+                if (name := next(filter(layout.awaits, names), None)) and layout.others.isdisjoint(names):
+                    cure = how_to_add(self.stated, ignore=[name])
+                    yield column, f"{self.sensors.why_not(name)}; to pass it over, {cure}"
 
     def _unread_columns(self) -> Iterator[tuple[int, str]]:
         """Those of a wide table that may be a sensor's, each with the words for that."""
@@ -336,12 +364,9 @@ class LiveSource(CsvSource):
             own = np.concatenate([batch.stamps for batch in batches])
             first_us, second_us = stamps.first[own], stamps.second[own]
             ahead = first_us > task.now_us + AHEAD_US
+            texts = [lines[n - row] for n in rows.tolist()]
             if task.ahead:
-                dated = DatedLines(
-                    first_us,
-                    [lines[n - row] for n in rows.tolist()],
-                    [self.header[n] for n in self.columns.values],
-                )
+                dated = DatedLines(first_us, texts, rows, [self.header[n] for n in self.columns.values])
                 if repeats := task.ahead.repeats(dated, ahead):
                     return self._read(_without(lines, row, {*rows[repeats].tolist()}), row, task)
                 task.ahead.keep(dated, ahead)
@@ -358,7 +383,7 @@ class LiveSource(CsvSource):
                 (first_us, second_us),
                 task.now_us,
                 AHEAD_US,
-                self.columns.long,
+                None if self.columns.long else texts,
                 row <= self.head_lines + 1,
                 task.bearings,
             )
@@ -455,11 +480,15 @@ class LiveSource(CsvSource):
         rows, known = np.nonzero(sensors >= 0)[0], sensors >= 0
         sensors, values = sensors[known], markers.blanked(values[known])
         values = np.where(np.isfinite(values) & ~((values == LONG_NAN) & bool(self._kind)), values, np.nan)
-        taken = Taken(times[rows], self._layout.numbers[sensors], values, self._labels[sensors])
+        taken = Taken(times[rows], self._layout.numbers[sensors], values, self._labels[sensors], values)
         if self._layout.temperatures:
             values = in_range(values, settings.channels, roster.channel_of[sensors])
         else:
             values = self._layout.eras.in_range(taken)
+        is_blanked = np.isnan(values) & ~np.isin(taken.values.round(3), self.stated.doubted)
+        taken = taken._replace(
+            blanked=np.where(is_blanked & (not self._layout.temperatures), taken.values, np.nan)
+        )
         markers.see(values, sensors, lines := np.asarray(batch.rows)[rows])
         for marker, channel in (
             markers.in_doubt() if np.isin(values.round(3), self.stated.doubted).any() else ()
@@ -499,7 +528,7 @@ def _recent_unit(cells: list[str], now_us: int) -> str | None:
 
 
 def _as_a_table(
-    kind: str, opening: list[str], sensors: Index, stated: ReadingsSettings
+    kind: str, opening: list[str], layout: LiveLayout
 ) -> tuple[list[str], ReadingsSettings, Sequence[str]]:
     """A Campbell file without its title, the settings that read it, and its logger, which cuts no row."""
     if kind.startswith("TOB"):
@@ -510,8 +539,12 @@ def _as_a_table(
     if top is None:
         raise UserError(f"this {kind} file has no field TIMESTAMP")
     logger, headings = logger_of(next(filter(any, rows))), {}
+    stated, names = layout.stated, layout.gauges.names
     for column, cell in enumerate(rows[top], 1):
-        names = (each for each in field_names(*logger, cell.strip()) if sensors.get(each) is not None)
-        headings[column] = "time" if heading(cell) in CLOCKS else next(names, "")
+        found = {each: layout.sensors.get(each) for each in field_names(*logger, cell.strip())}
+        turns = {each: layout.turns[names[row]] for each, row in found.items() if row is not None}
+        headings[column] = (
+            "time" if heading(cell) in CLOCKS else max(turns, key=turns.__getitem__, default="")
+        )
     own = {"header_row": top + 1, "headings": headings | (stated.headings or {}), "uneven_rows": "cut"}
     return ["\n"] * top + opening[top:], structs.replace(stated, **dict.fromkeys(LAYOUT) | own), logger

@@ -1,11 +1,17 @@
-"""The baselines and channels of the revisions that a restore has lost.
+"""The channels, baselines and ranges of the revisions that a restore has lost.
 
-The gauges are still those of the lost revision. So a revision from before the loss takes none of their
-readings for which it has another baseline or channel. Those wait until the operator saves one.
+The gauges are still those of the lost revision. Where a revision from before the loss gives one other terms,
+those are *outdated*. They stay so in further revisions, until one has the lost terms or new ones. But no
+baseline stands in for one that a further lost revision had replaced, as that may have been another gauge's.
+No reading is taken under an outdated channel or baseline. Nor is one that the lost range admits blanked by an
+outdated one, or by any if it is from that revision's own era.
 """
 
+import sys
 import zlib
 from functools import lru_cache
+from itertools import pairwise
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -14,56 +20,158 @@ from numpy.typing import NDArray
 from oddspan.feed.cells import RoundRecords
 from oddspan.feed.spool import Era, FeedSpool
 from oddspan.feed.units import KEPT_REVISIONS
+from oddspan.site.formats.times import SECOND_US
 from oddspan.site.history import History
+from oddspan.site.values import in_range
+
+Ints = NDArray[np.int64]
+Terms = NDArray[np.float64]
+"""By column: whether it measures, its lane, its zero and slope, and the ends of its range."""
+_KINDS: Final = [0, 2, 4]
+"""The first rows of the channel, the baseline and the range."""
 
 
 class _Setback(Struct):
     eras: list[Era]
-    """Of the lost revisions. The last has no end."""
+    """Of the lost revisions."""
     digests: list[bytes]
     """Of all revisions before the loss."""
+    noticed_us: int = 0
+    """A `--from` after this time gives those revisions up."""
+    end: int | None = None
+    """Where the first era after the loss begins."""
+
+
+class _Lack(NamedTuple):
+    """How a revision differs from a lost one."""
+
+    outdated: NDArray[np.bool_]
+    """By kind and column."""
+    replaced: NDArray[np.bool_]
+    """By column, whether its baseline is a later one, and no substitute for the lost one."""
+    lost: Terms
 
 
 class LostBaselines:
     """Under one history. Make it before the eras are changed for that, and have it `keep` them after."""
 
-    def __init__(self, spool: FeedSpool, history: History, cells: RoundRecords) -> None:
+    def __init__(self, spool: FeedSpool, history: History, cells: RoundRecords, now_s: float) -> None:
         self._spool, self._history, self._cells = spool, history, cells
-        self._setbacks = spool.recall("setbacks", list[_Setback]) or []
+        setbacks = spool.recall("setbacks", list[_Setback]) or []
+        self._setbacks = [each for each in setbacks if each.noticed_us >= spool.since_us]
         known = spool.recall("digests", list[bytes]) or []
         lost = {*known}.difference(history.digests)
-        if eras := [each for each in spool.state.eras if each[1] in lost]:
-            self._setbacks.append(_Setback(eras, known))
-            spool.remember("setbacks", self._setbacks)
+        if eras := [
+            each for each in spool.state.eras if each[1] in lost and each not in spool.state.stand_ins
+        ]:
+            self._setbacks.append(_Setback(eras, known, round(now_s * SECOND_US)))
         spool.remember("digests", history.digests)
-        self._unlike = lru_cache(KEPT_REVISIONS**2)(self._compare)
+        self._eras = sorted(
+            (first, index, era)
+            for index, each in enumerate(self._setbacks)
+            for era, (first, _) in enumerate(each.eras)
+        )
+        self._outdated = lru_cache(KEPT_REVISIONS**2)(self._compare)
+
+    def end_by(self, place: int) -> None:
+        """An old copy of a spool cannot tell which further revisions there have been from there on."""
+        for each in self._setbacks:
+            each.end = place if each.end is None else min(each.end, place)
+        self._spool.remember("setbacks", self._setbacks)
 
     def keep(self) -> None:
-        db, digests = self._spool.db, self._history.digests
+        """The terms of each era's revision, as a restore may lose that."""
+        db, state, digests = self._spool.db, self._spool.state, self._history.digests
+        for setback in (each for each in self._setbacks if each.end is None):
+            own = (x[0] for x in state.eras if x[1] in digests and x not in state.stand_ins)
+            setback.end = min((first for first in own if first >= setback.eras[-1][0]), default=None)
+        self._spool.remember("setbacks", self._setbacks)
         kept = {digest for (digest,) in db.execute("SELECT digest FROM baselines")}
-        for digest in {digest for _, digest in self._spool.state.eras}.intersection(digests) - kept:
-            body = zlib.compress(self._terms(digests.index(digest)).astype("<f8").tobytes())
-            db.execute("INSERT INTO baselines VALUES (?, ?)", (digest, body))
+        for digest in {digest for _, digest in state.eras}.intersection(digests) - kept:
+            terms = self._terms(digests.index(digest))
+            row = digest, zlib.compress(terms.astype("<f8").tobytes()), len(terms)
+            db.execute("INSERT INTO baselines VALUES (?, ?, ?)", row)
 
-    def _terms(self, revision: int) -> NDArray[np.float64]:
-        """By column: whether it measures, and its lane, zero and slope."""
+    def _terms(self, revision: int) -> Terms:
         site = self._history.sites[revision]
-        rows = site.measures(sensors := np.arange(site.sensors)), *site.gauging(sensors)[:3]
-        return np.array([*map(self._cells.spread, rows)])
+        ranges = [*(channel.range for channel in site.channels), None]
+        ends = np.array([each or (-np.inf, np.inf) for each in ranges])[site.channel_of].T
+        rows = site.measures(sensors := np.arange(site.sensors)), *site.gauging(sensors)[:3], *ends
+        terms = np.array([*map(self._cells.spread, rows)])
+        return np.where(terms[0] > 0, terms, np.nan)
 
-    def _compare(self, revision: int, digest: bytes) -> NDArray[np.bool_]:
-        unlike = np.zeros(self._cells.width, bool)
-        for (body,) in self._spool.db.execute("SELECT body FROM baselines WHERE digest = ?", (digest,)):
-            then = np.frombuffer(zlib.decompress(body), "<f8").reshape(4, -1)
-            width = then.shape[1]
-            unlike[:width] = (then[0] > 0) & (then != self._terms(revision)[:, :width]).any(axis=0)
-        return unlike
+    def _kept(self, digest: bytes) -> Terms:
+        terms = np.full((2 * len(_KINDS), self._cells.width), np.nan)
+        for body, rows in self._spool.db.execute(
+            "SELECT body, terms FROM baselines WHERE digest = ?", (digest,)
+        ):
+            kept = np.frombuffer(zlib.decompress(body), "<f8").reshape(rows, -1)
+            terms[:rows, : kept.shape[1]] = kept
+        return terms
 
-    def bar(self, revision: int, places: NDArray[np.int64], columns: NDArray[np.int64]) -> NDArray[np.bool_]:
+    def _last_common(self, setback: _Setback, revision: int) -> int:
+        return max(len({*self._history.digests[: revision + 1]}.intersection(setback.digests)) - 1, 0)
+
+    def stand_ins(self, place: int) -> range:
+        """For that round's lost revision: the last before the loss, and those that stray no further."""
+        last = self._history.site.revision
+        if not (begun := [each for each in self._eras if each[0] <= place]):
+            return range(last, last + 1)
+        _, index, era = begun[-1]
+        then, first = (
+            self._kept(self._setbacks[index].eras[era][1]),
+            self._last_common(self._setbacks[-1], last),
+        )
+        matches = (_same(self._terms(revision), then) & (then[0] > 0) for revision in range(first, last + 1))
+        strays = (n for n, (before, own) in enumerate(pairwise(matches), first + 1) if (before > own).any())
+        return range(first, next(strays, last + 1))
+
+    def _compare(self, revision: int, index: int, era: int) -> _Lack:
+        setback = self._setbacks[index]
+        *earlier, then = (self._kept(digest) for _, digest in setback.eras[: era + 1])
+        first = self._last_common(setback, revision)
+        before, outdated = self._terms(first), np.tile(then[0] > 0, (len(_KINDS), 1))
+        for terms in map(self._terms, range(first, revision + 1)):
+            is_old = np.any([_same(terms, each) for each in (before, *earlier)], axis=0)
+            before = np.where(
+                np.repeat(outdated, 2, axis=0), terms, before
+            )  # It ends as the terms that mend it.
+            outdated &= is_old & ~_same(terms, then)
+            if not outdated.any():
+                break
+        own, last = self._terms(revision), self._kept(self._setbacks[-1].eras[-1][1])
+        fits = _same(own, then) | (_same(own, before) & _same(then, last))
+        return _Lack(outdated, (then[0] > 0) & ~fits[1], then)
+
+    def bar(
+        self, revision: int, places: Ints, columns: Ints, values: NDArray[np.float64]
+    ) -> NDArray[np.bool_]:
         """Which of these readings that revision must not take."""
-        barred = np.zeros(len(columns), bool)
-        for setback in (each for each in self._setbacks if self._history.digests[revision] in each.digests):
-            eras = np.searchsorted([first for first, _ in setback.eras], places, "right") - 1
-            for era in np.unique(eras[eras >= 0]).tolist():
-                barred |= (eras == era) & self._unlike(revision, setback.eras[era][1])[columns]
+        barred, site = self._taken_later(revision, places, columns), self._history.sites[revision]
+        latest = np.searchsorted([first for first, _, _ in self._eras], places, "right") - 1
+        for number, (first, index, era) in enumerate(self._eras):
+            setback = self._setbacks[index]
+            within = (latest == number) & (places < (sys.maxsize if setback.end is None else setback.end))
+            if not (since := places >= first if era == len(setback.eras) - 1 else within).any():
+                continue
+            outdated, replaced, (*_, low, high) = self._outdated(revision, index, era)
+            channel, baseline, narrow = outdated[:, columns] & since
+            if (narrow := narrow | within).any():
+                narrow &= (low[columns] <= values) & (values <= high[columns])
+                channels = self._cells.spread(site.channel_of)[columns]
+                narrow &= np.isnan(in_range(values, site.channels, channels))
+            barred |= channel | baseline | narrow | (replaced[columns] & within)
         return barred
+
+    def _taken_later(self, revision: int, places: Ints, columns: Ints) -> NDArray[np.bool_]:
+        """Those that the log has only under later revisions. A new spool knows only that of a loss."""
+        found, span = np.zeros(len(columns), bool), (int(places.min()), int(places.max()))
+        sql = "SELECT * FROM logged_under WHERE place BETWEEN ? AND ? ORDER BY revision DESC"
+        for place, under, bits in self._spool.db.execute(sql, span):
+            found[(places == place) & self._cells.unpacked(bits)[columns]] = under > revision
+        return found
+
+
+def _same(terms: Terms, other: Terms) -> NDArray[np.bool_]:
+    """By kind and column."""
+    return np.logical_and.reduceat((terms == other) | (np.isnan(terms) & np.isnan(other)), _KINDS)

@@ -15,7 +15,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, lru_cache
-from itertools import count, groupby
+from itertools import count, groupby, pairwise
 from operator import itemgetter
 from typing import Final, NamedTuple
 
@@ -42,7 +42,7 @@ from oddspan.feed.messages import MadeLine, parts_of
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.repeated_hour import Bearing, Bearings, Trail
 from oddspan.feed.rosters import LiveRosters
-from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Habits, Layer, Piece
+from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Habits, Layer, Piece, draw_id
 from oddspan.feed.units import KEPT_REVISIONS
 from oddspan.site.formats.text import as_text
 
@@ -253,8 +253,9 @@ class PieceReader:
         perusal: _Perusal,
     ) -> list[_Left]:
         task, left = Task(piece.origin, None, self._now_us, _columns(piece), _bearings(piece)), []
-        if self._stage == Stage.NEW and piece.stream not in (MESSAGE, RECORDS):
-            task = task._replace(ahead=AheadRecords(self._db, f"{piece.stream} {piece.row // FILE_ROWS}"))
+        if self._stage == Stage.NEW:
+            number = draw_id() if piece.stream == MESSAGE else piece.row // FILE_ROWS
+            task = task._replace(ahead=AheadRecords(self._db, f"{piece.stream} {number}", table.starts))
         for found in self._found(source, piece, layer, table, task, alone) if table.lines else ():
             if isinstance(found, Refused):
                 cause = re.sub(r", row \d+", "", found.cause, count=1) if table.made else found.cause
@@ -337,7 +338,8 @@ class PieceReader:
             self._hold(part, run.cause, len(run.rows))
 
     def _records(self, header: str, rows: list[tuple[Piece, str]], alone: bool) -> None:
-        first, table = rows[0][0], HeadedLines((header,), 1, [line for _, line in rows], 2, made=True)
+        starts = tuple(row for row, (last, this) in enumerate(pairwise(rows), 3) if last[0] is not this[0])
+        first, table = rows[0][0], HeadedLines((header,), 1, [line for _, line in rows], 2, True, starts)
         origin = first.origin + " and other topics" * any(each.origin != first.origin for each, _ in rows)
         for layer, run in _runs(self._read(first._replace(origin=origin), table, alone)):
             by_piece = defaultdict(list)

@@ -33,7 +33,7 @@ from oddspan.feed.rounds import Rounds
 from oddspan.feed.sources import FeedOptions, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.net.config import Cluster
-from oddspan.port.messages import Saved, StationToGateway
+from oddspan.port.messages import StationToGateway
 from oddspan.port.names import Names
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import run_process
@@ -81,6 +81,9 @@ class Feed:
         self._booted_s: float | None = None
         """When this machine started, by its clock. That changes only if the clock is set."""
         self._station_s: float | None = None
+        self._heard_s = 0.0
+        """When it last heard of the revisions, by the later of its own clock and the station's."""
+        self._last_late = b""
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
 
@@ -88,6 +91,8 @@ class Feed:
     def standstill(self) -> str | None:
         if self._spool.state.asks:
             return "the feed is reading the log, which needs a leader that runs its release or a later one"
+        if self._digest and self._rounds.is_stalled:
+            return "the feed's clock is behind its last round, and it gets no record that it can use"
         return "no record has reached the feed yet" if self._spool.state.phase_us is None else None
 
     @property
@@ -143,24 +148,21 @@ class Feed:
         if not (state.log or voice.leads):  # Only a leader knows what the log holds.
             return False
         self._mind_clock(now_s, voice.wall_s)
+        self._heard_s = max(now_s, voice.wall_s or 0)
         with self._spool.transaction():
             if not state.log:
                 state.log, state.last_loss = voice.log, voice.last_loss
                 state.asks = (0, 0) if voice.saved else None
             if digest != self._digest:
                 self._revise(history, now_s)
-            if voice.digest and voice.saved and not state.asks and self._has_missed(voice.saved):
-                audit.begin(self._spool, state.last_loss)
+            if voice.digest and voice.saved and not (state.asks or self._spool.knows_round(voice.saved[0])):
+                self._rounds.eras.lost.end_by(state.reached)
+                audit.begin_outrun(self._spool, self._rounds.cells, voice.saved)
             if voice.leads and voice.digest == digest:
-                self._compare(history, voice, now_s)
+                self._compare(history, voice)
         if voice.receipt and voice.receipt.recalled:
             self._rounds.recall.take(voice.receipt.recalled)
         return not state.asks
-
-    def _has_missed(self, last: Saved) -> bool:
-        """Whether the log has gone on without this spool, which is then an old copy."""
-        state, (name, time_ms) = self._spool.state, last
-        return not state.knows(name) and time_ms >= self._rounds.cells.time_us(state.head or 0) // 1000
 
     def _revise(self, history: History, now_s: float) -> None:
         if not self._digest:
@@ -169,13 +171,15 @@ class Feed:
         self._digest = history.digests[-1]
         state, saved_ms = self._spool.state, history.revisions[-1].saved_ms or 0
         knew_eras = bool(state.eras)
-        self._chart(history, now_s)
+        self._chart(history)
         if state.head and not knew_eras and 1000 * saved_ms >= self._rounds.cells.time_us(state.head):
             audit.begin(self._spool, state.last_loss)  # Only the log knows which revision 0.4.0 had.
+        elif state.asks:
+            audit.begin(self._spool, state.last_loss)  # The eras that it had read have just been dropped.
         self._held.again()
 
-    def _chart(self, history: History, now_s: float) -> None:
-        self._rounds.revise(history, now_s)
+    def _chart(self, history: History) -> None:
+        self._rounds.revise(history, self._heard_s)
         eras = self._rounds.eras
         self._pieces = PieceReader(self._spool, eras, self.notices, self._held, self._lacks_warmth)
 
@@ -188,22 +192,28 @@ class Feed:
     def _lacks_warmth(self) -> bool:
         return not (self._options.temperatures or any(each.has_temperatures for each in self._files))
 
-    def _compare(self, history: History, voice: StationToGateway, now_s: float) -> None:
-        """With a leader's log, which a restore may have robbed of verdicts or of their revisions."""
+    def _compare(self, history: History, voice: StationToGateway) -> None:
+        """With a leader's log, which may have lost verdicts or their revisions, or gone on without it."""
         spool, lost = self._spool, voice.last_loss != self._spool.state.last_loss
         if self._vouched != self._digest:
             used = spool.db.execute("SELECT DISTINCT digest FROM outbox")
             self._vouched, lost = self._digest, lost or any(each not in history.digests for (each,) in used)
-        if lost:
+        missed = False
+        if voice.receipt and voice.receipt.last_late not in (b"", self._last_late):
+            self._last_late = voice.receipt.last_late
+            missed = not (spool.state.asks or spool.knows_late(self._last_late))
+        if lost or missed:
             audit.begin(spool, voice.last_loss)
         page = voice.receipt and voice.receipt.page
         if not (page and (page.asked, page.last_loss) == (spool.state.question, voice.last_loss)):
             return
         if not spool.state.asks:
-            return audit.chart(spool.state, self._rounds.cells, history, page)
+            audit.chart(spool, self._rounds.cells, history, page)
+            return self._rounds.eras.lost.keep()
         audit.take(spool, self._rounds.cells, history, page, voice.saved)
         if not spool.state.asks:
-            self._chart(history, now_s)
+            self._rounds.eras.replace_lost()
+            self._chart(history)
 
     def read(self, now_s: float) -> bool:
         """Returns whether more records wait. New ones go before those that have been held."""

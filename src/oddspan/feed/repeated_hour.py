@@ -21,6 +21,8 @@ KEPT_ROWS: Final = 8
 """Of each time in a long file."""
 LEAST_VALUES: Final = 3
 """Fewer may well be the same in both hours."""
+_LINE: Final = -2
+"""For the checksum of a wide row's text, by which it is known though another roster reads other columns."""
 _KEPT_US: Final = 30 * 86_400 * SECOND_US
 
 
@@ -50,7 +52,7 @@ class Trail(Struct, frozen=True):
 
     last_us: int | None = None
     firsts: dict[int, dict[int, int]] = {}
-    """Checksums of the first hour's rows, by their time and their last sensor."""
+    """Checksums of the first hour's rows, by their time and their last sensor, or _LINE."""
 
     def continued(
         self,
@@ -58,11 +60,14 @@ class Trail(Struct, frozen=True):
         meanings: tuple[Times, Times],
         now_us: int,
         slack_us: int,
-        long: bool,
+        wide: Sequence[str] | None,
         anew: bool,
         bearings: Bearings,
     ) -> tuple[Times, "Trail"]:
-        """With each row's time. Clocks may differ by `slack_us`. If `anew`, these rows begin a file."""
+        """With each row's time. Clocks may differ by `slack_us`. If `anew`, these rows begin a file.
+
+        `wide` has the rows' lines, unless they are a long table's.
+        """
         (first, second), times = meanings, meanings[0].copy()
         if not len(doubtful := np.flatnonzero(first != second)):
             is_past = times[-1] - max(self.firsts, default=0) > _KEPT_US
@@ -76,6 +81,9 @@ class Trail(Struct, frozen=True):
         firsts, width = dict(self.firsts), batches[0].values.shape[1]
         for time_us, group in groupby(doubtful.tolist(), lambda index: int(first[index])):
             run, earlier = list(group), self.firsts.get(time_us, {})
+            texts = {index: zlib.crc32(wide[index].strip().encode()) for index in run} if wide else {}
+            for index in (index for index, crc in texts.items() if crc == earlier.get(_LINE)):
+                rows[index] = max(earlier.items())
             same = [earlier[sensor] == crc for sensor, crc in map(rows.__getitem__, run) if sensor in earlier]
             is_repeat = anew and all(same) and len(same) * width >= LEAST_VALUES
             own = firsts[time_us] = dict(firsts.get(time_us, {}))
@@ -89,10 +97,12 @@ class Trail(Struct, frozen=True):
                 elif before_us is None:
                     is_later = now_us - second[index] <= slack_us
                 else:
-                    is_later = time_us <= before_us - slack_us * long
+                    is_later = time_us <= before_us - slack_us * (wide is None)
                 is_later |= own.get(sensor, crc) != crc
                 if is_later and not is_repeat and second[index] <= now_us + slack_us:
                     times[index] = second[index]
                 elif sensor >= 0 and len(own) < KEPT_ROWS:
                     own.setdefault(sensor, crc)
+                    if wide:
+                        own.setdefault(_LINE, texts[index])
         return times, Trail(int(times[-1]), firsts)

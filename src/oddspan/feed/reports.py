@@ -45,13 +45,16 @@ class GaugeReports:
         self._site, self._is_current = site, False
 
     def _catch_up(self) -> None:
-        """With the last readings that the log covers, which a new or old folder has not seen judged."""
+        """With the readings that the log covers, which a new or old folder has not seen judged."""
         assert self._wired
         memory = self._wired.memory
         self._wired = WiredSensors(WiredMemory(memory.sensors, memory.motions))
         self._wired.revise(self._site, self._roster[:0])  # They may be from before a period of learning.
-        sql = "SELECT place FROM rounds WHERE cells IS NOT NULL AND place < ? ORDER BY place DESC LIMIT ?"
-        for (place,) in sorted(self._spool.db.execute(sql, (self._spool.state.head or 0, TURN_ROUNDS))):
+        db, head = self._spool.db, self._spool.state.head or 0
+        sql = "SELECT place FROM rounds WHERE cells IS NOT NULL AND place < ?"
+        recent = db.execute(f"{sql} ORDER BY place DESC LIMIT ?", (head, TURN_ROUNDS))
+        unseen = db.execute(f"{sql} AND place > ?", (head, int(self._places.max())))
+        for (place,) in sorted({*recent, *unseen}):
             self._take((this := self._cells.load(place)).only(this.covered))
         self._wired = WiredSensors(structs.replace(self._wired.memory, learners=memory.learners))
         self._wired.revise(self._site, self._roster)

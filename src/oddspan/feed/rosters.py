@@ -22,6 +22,8 @@ class LiveRoster(NamedTuple):
     numbers: NDArray[np.int64]
     """Of its sensors."""
     needs_warmth: bool
+    turns: dict[str, int]
+    """By name, the earliest roster that has it. Of two that fit a column, the earlier takes it."""
 
 
 class LiveRosters:
@@ -39,7 +41,8 @@ class LiveRosters:
 
     def roster(self, index: int) -> LiveRoster:
         sites, sensors = self._lasts[: index + 1], dict[str, tuple[int, int]]()
-        for site in sites:
+        turns = dict[str, int]()
+        for turn, site in enumerate(sites):
             assert site.gauges
             names = site.gauges.names
             numbers, listed = [*map(site.number, names)], Index(names, "sensor", "sensors.csv")
@@ -47,11 +50,12 @@ class LiveRosters:
             later = {name: own for name, own in sensors.items() if listed.get(name) is None}
             own = zip(numbers, site.lanes_of(numbers).tolist(), strict=True)
             sensors = dict(zip(names, own, strict=True)) | later
+            turns |= dict.fromkeys(names, turn)
         latest = sites[0].gauges
         assert latest
         (chosen, lanes), none = np.array([*sensors.values()]).T, np.zeros(len(sensors))
         roster = replace(latest.roster, names=[*sensors], channel_of=lanes, zero=none, per_kelvin=none)
-        return LiveRoster(latest._replace(roster=roster), chosen, any(map(_needs_warmth, sites)))
+        return LiveRoster(latest._replace(roster=roster), chosen, any(map(_needs_warmth, sites)), turns)
 
 
 def _needs_warmth(site: Site) -> bool:

@@ -20,13 +20,13 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.feed import rivals
-from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, packed
+from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, Taken, packed
 from oddspan.feed.eras import Eras, Hearing
 from oddspan.feed.live import AHEAD_US
 from oddspan.feed.notices import Notices
 from oddspan.feed.recall import Recall
 from oddspan.feed.reports import GaugeReports
-from oddspan.feed.spool import FeedSpool, draw_id
+from oddspan.feed.spool import FeedSpool, Layer, draw_id
 from oddspan.feed.unlisted import Unlisted
 from oddspan.log.decision import Decision, refused
 from oddspan.log.late import verdict_digest
@@ -60,6 +60,8 @@ class Rounds:
         self._left_at = spool.state.head
         """The head at its start, until it has judged the rounds of its absence."""
         self._gaps: list[int] = []
+        self.is_stalled = False
+        """No record comes, but by this machine's clock no round is due that it could refuse."""
 
     def revise(self, history: History, now_s: float) -> None:
         """Call this before anything else too."""
@@ -67,7 +69,10 @@ class Rounds:
         self._reports.save()
         self.cells.revise(site)
         self.eras = Eras(self._spool, history, self.cells, now_s)
-        self._unlisted.revise(site, self.eras.latest.in_use)
+        blanked = self.cells.blanked()
+        fits = ~np.isnan(self.eras.in_range(blanked))
+        self.cells.take(Layer.READINGS, Taken._make(each[fits] for each in blanked), self.cells.news_s)
+        self._unlisted.revise(site, self.eras.latest.in_use, self.eras.awaited())
         self._reports.revise(site)
         valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
         self._valued = np.pad(valued, (0, self.cells.width - len(valued)))
@@ -138,8 +143,7 @@ class Rounds:
             closing.append((this, hearings[:count], hearings[count:]))
         for (own, seconds), decision in zip(due, self._verdicts([each for each, _ in due]), strict=True):
             this, decision = own.records, self._with_rivals(decision, seconds & own.own)
-            digest = verdict_digest(self._send(this.place, self._reports.added(this, decision)))
-            self._spool.db.execute("INSERT OR IGNORE INTO late VALUES (?, ?)", (this.place, digest))
+            digest = self._send_late(this.place, self._reports.added(this, decision))
             if (blanks := _new_blanks(own)).any():
                 self._note_blanks(this.place, digest, blanks)
             if decision.revision == self.eras.at(this.place).site.revision:
@@ -180,7 +184,7 @@ class Rounds:
             hearings = [each for each in hearings if (each.own & whose).any()]
             for each, decision in zip(hearings, self._verdicts(hearings), strict=True):
                 self._mind_cold(each)
-                digest = verdict_digest(self._send(due.place, self._with_rivals(decision, each.own & whose)))
+                digest = self._send_late(due.place, self._with_rivals(decision, each.own & whose))
                 whose &= ~each.own
             self._unlisted.keep(due.place, whose)
             due.judged(db, digest)
@@ -291,7 +295,7 @@ class Rounds:
             )
 
     def _mind_silence(self, now_s: float) -> None:
-        site, head = self._site, self._state.head
+        site, head, self.is_stalled = self._site, self._state.head, False
         if (
             head is None
             or now_s - self.cells.news_s < site.alarms.unreached_rounds * site.round_seconds + self._late_s
@@ -301,6 +305,7 @@ class Rounds:
             round((now_s - self._late_s) * SECOND_US) - self.cells.time_us(0)
         ) // self.cells.round_us + 1
         sql = "SELECT 1 FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL AND place >= ?"
+        self.is_stalled = now_s * SECOND_US < self.cells.time_us(head - 1)
         if overdue > head and not self._spool.db.execute(sql, (head,)).fetchone():
             self._refuse_until(max(head, overdue - site.alarms.unreached_rounds))
             self._refuse_until(overdue)
@@ -315,14 +320,21 @@ class Rounds:
             self._send(place, structs.replace(refusal, unreached=site.roster, revision=site.revision))
         self._advance(stop)
 
+    def _send_late(self, place: int, decision: Decision) -> bytes:
+        """Returns its digest."""
+        digest = verdict_digest(self._send(place, decision))
+        self._spool.db.execute("INSERT OR IGNORE INTO late VALUES (?, ?)", (place, digest))
+        return digest
+
     def _send(self, place: int, decision: Decision) -> Decision:
         """A verdict is late in the log if its tick has passed, or if its clock follows no other."""
         state, after = self._state, Names()
         name = RoundName(state.clock, place - state.origin)
         if name.tick < 0:
-            name = RoundName(state.name, place)
+            name = self._spool.name_at(place) or RoundName(state.name, place)
         else:
             state.known = merged(state.known, [*self._known, name])
+            self._spool.note_round(name, place)
             after = tuple(sorted(each for each in state.known if each.clock not in (name.clock, state.name)))
         time_ms = self.cells.time_us(place) // 1000
         named = structs.replace(decision, round=name.tick, clock=name.clock, after=after, time_ms=time_ms)

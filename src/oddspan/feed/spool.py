@@ -108,6 +108,15 @@ _SCHEMAS: Final = (
     CREATE TABLE late (place INTEGER, verdict BLOB, UNIQUE (place, verdict));
     CREATE TABLE blanks (place INTEGER, verdict BLOB, sensors BLOB, PRIMARY KEY (place, verdict));
     """,
+    """
+    ALTER TABLE baselines ADD terms INTEGER DEFAULT 4;
+    CREATE TABLE clocks (clock INTEGER PRIMARY KEY, tick INTEGER, origin INTEGER);
+    CREATE TABLE logged_under (place INTEGER, revision INTEGER, covered BLOB);
+    CREATE TABLE blanked (
+        place INTEGER, time_us INTEGER, sensor INTEGER, value REAL, label INTEGER, UNIQUE (place, sensor)
+    );
+    CREATE INDEX logged_at ON logged_under (place);
+    """,
 )
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
@@ -192,6 +201,8 @@ class FeedState(Struct):
     reached: int = 0
     """The furthest that the head has been. A restore takes the head back."""
     eras: list[Era] = []
+    stand_ins: list[Era] = []
+    """Those of them whose own revision has been lost."""
     uncharted: tuple[int, int] | None = None
     """0.4.0 kept no eras. Until the log has told them: how many rounds are read, and where its own begin."""
     newest: int = 0
@@ -205,10 +216,6 @@ class FeedState(Struct):
     """As 0.4.0 left them, by a checksum of the header."""
     habits_until_us: int | None = None
     sessions: list[Session] = []
-
-    def knows(self, name: RoundName) -> bool:
-        """Whether it has made that round, or read the log up to it."""
-        return any(clock == name.clock and tick >= name.tick for clock, tick in self.known)
 
     @property
     def question(self) -> tuple[int, int] | None:
@@ -255,6 +262,31 @@ class FeedSpool:
 
     def add(self, piece: Piece) -> None:
         self.db.execute(_ADD, (*piece._replace(boot=self.boot, uptime_us=self.uptime_us), self.now_us))
+
+    def note_round(self, name: RoundName, place: int) -> None:
+        """For good, as `state.known` has only the last few clocks."""
+        sql = "INSERT INTO clocks VALUES (?1, ?2, ?3) ON CONFLICT (clock) DO UPDATE SET tick = max(tick, ?2)"
+        self.db.execute(sql, (*name, place - name.tick))
+
+    def name_at(self, place: int) -> RoundName | None:
+        """That of the round which it has made there, or read of."""
+        sql = (
+            "SELECT clock, ?1 - origin FROM clocks WHERE ?1 - origin BETWEEN 0 AND tick ORDER BY origin DESC"
+        )
+        return next(map(RoundName._make, self.db.execute(sql, (place,))), None)
+
+    def knows_round(self, name: RoundName) -> bool:
+        """Whether it has made that round, or read the log up to it."""
+        known = (
+            *self.state.known,
+            *self.db.execute("SELECT clock, tick FROM clocks WHERE clock = ?", (name.clock,)),
+        )
+        return any(clock == name.clock and tick >= name.tick for clock, tick in known)
+
+    def knows_late(self, digest: bytes) -> bool:
+        """Whether it has made that late verdict, or read of it."""
+        sql = "SELECT 1 FROM late WHERE verdict = ? ORDER BY rowid DESC LIMIT 1"
+        return bool(self.db.execute(sql, (digest,)).fetchone())
 
     def recall(self, name: str, kind: type[_Kept]) -> _Kept | None:
         """Of what is too large for `state`, which each transaction encodes."""

@@ -14,12 +14,13 @@ class Unlisted:
     def __init__(self, spool: FeedSpool, cells: RoundRecords, notices: Notices) -> None:
         self._db, self._since_us, self._cells, self._notices = spool.db, spool.since_us, cells, notices
 
-    def revise(self, site: Site, in_use: NDArray[np.bool_]) -> None:
+    def revise(self, site: Site, in_use: NDArray[np.bool_], awaited: NDArray[np.bool_]) -> None:
         """Reopens the rounds that have any of these columns. Call this before anything else too."""
         db, self._waiting, self._in_use = self._db, np.zeros_like(in_use), in_use
         self._lost = np.ones_like(in_use)
-        """No revision has had them, so they have not been retired."""
+        """A restore has taken them out, and no operator."""
         self._lost[self._cells.columns] = False
+        self._lost |= awaited & ~in_use
         self._ignored = np.isin(self._cells.names, site.settings.readings.ignore or [""])
         for place, bits in db.execute("SELECT place, sensors FROM unlisted").fetchall():
             own = self._cells.unpacked(bits) & (self._cells.time_us(place) >= self._since_us)
@@ -43,9 +44,12 @@ class Unlisted:
             self._waiting |= columns
 
     def _tell(self) -> None:
+        lost = (
+            "the baseline, channel or range that a restore has lost (--from with a later time gives that up)"
+        )
         for cure, whose in (
             ("adds their sensors again", self._lost & ~self._ignored),
-            ("gives them the baselines that a restore has lost, or a channel of their unit", self._in_use),
+            (f"gives them {lost}, or a channel of their unit", self._in_use),
         ):
             names = (own := self._waiting & whose).any() and some(self._cells.names, own)
             text = f"readings wait for a revision that {cure}; sensors: {names}"

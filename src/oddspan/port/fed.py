@@ -83,3 +83,5 @@ class Receipt(Struct, frozen=True, omit_defaults=True):
     """The sensors whose values a round must keep."""
     page: LogPage | None = None
     recalled: Recalled | None = None
+    last_late: bytes = b""
+    """The digest of the log's last late verdict as this feed came. A spool that lacks it is an old copy."""

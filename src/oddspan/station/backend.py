@@ -85,6 +85,7 @@ class StationBackend:
         self._lender = lender or Lender(())
         self._clocks = clocks or PeerClocks(())
         self._clocks.shown_error_s = lambda: desk.clock_error_s()
+        pair.revisions.clock_error_s = self._clocks.error_s
         self._pair = pair
         self._replica_node = pair.replica_node
         self._desk = desk

@@ -264,7 +264,7 @@ class Desk:
             reply.saved, reply.sent_ms = self.era.last, int(1000 * now_s)
             self.peers.due.update(self.intake.owed(self._conductor.wanted))
             reply.receipt = self.intake.receipt
-            reply.wall_s = self.era.wall_s if self.intake.fed else None
+            reply.wall_s = self.era.wall_s - self.intake.clock_error_s if self.intake.fed else None
         else:
             self._follow_placing()
             self.peers.due.update(self.placer.owed())

@@ -156,6 +156,7 @@ class DeskThread(Worker):
                     self._sight(peer, report, arrived_s, arrived_wall_s)
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
+        desk.intake.clock_error_s = self._pair.revisions.clock_error_s() if desk.intake.fed else 0
         desk.intake.answer(replica_node.reader, status)
         desk.peers.connected = len(self._connected)
         decisions, make_replies = desk.judge(steady_s())

@@ -14,6 +14,7 @@ from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
 from oddspan.log.late import LATE, late_id, verdict_of
 from oddspan.log.reader import StoreReader
+from oddspan.log.record import Note
 from oddspan.log.status import ReplicaStatus
 from oddspan.port.fed import Fed, LogEntry, LogPage, Recalled, Receipt
 from oddspan.station.config_sync import ConfigSync
@@ -27,6 +28,10 @@ RECALLED_BYTES: Final = 1 << 18
 def entry_of(decision: Decision, digest: bytes = b"") -> LogEntry:
     lacking = [*decision.unreached, *decision.no_reading] if decision.covered else None
     return LogEntry(decision.name, decision.time_ms, decision.revision, lacking, digest)
+
+
+def _digest_of(late: Note) -> bytes:
+    return bytes.fromhex(late.id.removeprefix(LATE))
 
 
 def _bounded(entries: Iterable[LogEntry]) -> list[LogEntry]:
@@ -52,10 +57,14 @@ class Intake:
         self.fed: Fed | None = None
         """The last report, while a feed is connected. Any thread may read it."""
         self.receipt: Receipt | None = None
+        self.clock_error_s = 0.0
+        """How far this machine's clock is ahead of the other stations'. A feed may share it."""
         self._config, self._peer, self._wanted = config, 0, 0
         self._page: LogPage | None = None
         self._recalled: Recalled | None = None
         self._recalls: tuple[int, list[bytes]] | None = None
+        self._sought: tuple[int, int | None] | None = None
+        self._last_late = b""
         self._offered: deque[Future[bool]] = deque()
         self._taken: list[tuple[Decision, int | None]] = []
         """These two are the unsaved verdicts just before the wanted one."""
@@ -78,7 +87,7 @@ class Intake:
     def drop(self, peer: int) -> None:
         if peer == self._peer:
             self._forget()
-            self.fed = self.receipt = None
+            self.fed = self.receipt = self._sought = None
 
     def tend(self, offer: Callable[[Decision, int | None], Future[bool]]) -> bool:
         """`offer` is that of `Receipts`. Returns whether it was called."""
@@ -91,6 +100,14 @@ class Intake:
         with suppress(StoreError):
             self._read_page(reader, status)
             self._recall(reader, status)
+            self._find_last_late(reader, status)
+
+    def _find_last_late(self, reader: StoreReader, status: ReplicaStatus) -> None:
+        """Once for each connection and each duty, as it takes a look at every late verdict's id."""
+        if self.fed and self._sought != (key := (self.fed.start, status.duty and status.duty.term)):
+            self._sought, self._last_late = key, b""
+            for note in reader.late(max(status.late - 1, 0), 1):
+                self._last_late = _digest_of(note)
 
     def _recall(self, reader: StoreReader, status: ReplicaStatus) -> None:
         if self.fed is None or (asked_ms := self.fed.recalls) is None:
@@ -116,8 +133,7 @@ class Intake:
         if asked and leads and not (status.pending or self._offered or self._taken):
             rounds = (Decision.decode(each.body, False) for each in reader.rounds(asked[0], PAGE_ENTRIES))
             late = (
-                entry_of(verdict_of(each), bytes.fromhex(each.id.removeprefix(LATE)))
-                for each in reader.late(asked[1], PAGE_ENTRIES)
+                entry_of(verdict_of(each), _digest_of(each)) for each in reader.late(asked[1], PAGE_ENTRIES)
             )
             self._page = LogPage(asked, status.last_loss, _bounded(map(entry_of, rounds)), _bounded(late))
 
@@ -132,7 +148,9 @@ class Intake:
                 self._forget()
         before, unsaved = self.receipt, self._wanted - len(self._offered) - len(self._taken)
         watched = wanted.sensors if wanted else ()
-        self.receipt = Receipt(self.fed.start, self._wanted, unsaved, watched, self._page, self._recalled)
+        self.receipt = Receipt(
+            self.fed.start, self._wanted, unsaved, watched, self._page, self._recalled, self._last_late
+        )
         return [self._peer] * (self.receipt != before)
 
     def _forget(self) -> None:

@@ -3,6 +3,7 @@
 import logging
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from typing import Final
@@ -38,6 +39,8 @@ class Revisions:
         """When it was last tended, the log could not be read, and may have had more."""
         self.warning: str | None = None
         """That the folder has edits which no revision holds, or the cluster file too few gateways."""
+        self.clock_error_s: Callable[[], float] = lambda: 0
+        """How far this machine's clock is ahead of the other stations'."""
         self._node, self._cluster = node, cluster
         self._notes = 0
         self._lock = threading.Lock()
@@ -73,7 +76,7 @@ class Revisions:
         revision = structs.replace(history.draft(files, comment), operator=operator)
         if not revision.changes:
             raise UserError(f"nothing differs from revision {base}")
-        return self._save(_dated(revision), bar)
+        return self._save(self._dated(revision), bar)
 
     def tend(self, horizon: int, folder_as: int | None = None) -> History | None:
         """Propose what is due, and return the history if rounds may be judged under it.
@@ -103,7 +106,7 @@ class Revisions:
             return history.revisions[0]
         if self.saved <= (folder_as or 0):
             self._require_playable()
-            return _dated(history.draft(history.folder_files(), AT_A_START))
+            return self._dated(history.draft(history.folder_files(), AT_A_START))
         if next(history.unplayed(), horizon) < horizon and not self._faulty_script:
             try:
                 self._require_playable()
@@ -123,6 +126,9 @@ class Revisions:
     def _require_playable(self) -> None:
         if (cluster := self._cluster) and not (cluster.gateways or follows_revisions(cluster.protocol)):
             raise UserError(f"this cluster plays the protocol {cluster.protocol}, which follows no revisions")
+
+    def _dated(self, revision: SiteRevision) -> SiteRevision:
+        return structs.replace(revision, saved_ms=round(1000 * (time.time() - self.clock_error_s())))
 
     def _save(self, revision: SiteRevision, bar: str | None = None) -> Future[SiteRevision]:
         outcome: Future[SiteRevision] = Future()
@@ -151,10 +157,6 @@ class Revisions:
 
         submit(0)
         return outcome
-
-
-def _dated(revision: SiteRevision) -> SiteRevision:
-    return structs.replace(revision, saved_ms=round(1000 * time.time()))
 
 
 def _conflict(winner: SiteRevision) -> Conflict:
