@@ -1,12 +1,14 @@
 """A restore may have lost a reset or the end of a shelf, so no older action hides live damage."""
 
 import pytest
+from msgspec.structs import replace
 
 from harness.sites import random_site
 from harness.web import pagers
 from harness.web.alarms import post, states
-from harness.web.fake import decide_exactly, served
-from harness.web.helpers import answered, eventually, small_site
+from harness.web.fake import START, decide, decide_exactly, served
+from harness.web.helpers import answered, eventually, http, small_site
+from oddspan.alerting import pager as paging
 from oddspan.mesh.battery import LOW_PARTS
 
 pager, impatient = pagers.pager, pagers.impatient
@@ -103,3 +105,53 @@ def test_a_restore_leaves_sensors_that_are_back_and_absences_that_were_seen_sinc
         eventually(lambda: states(cluster.urls[0])["unreached-9"] == "new")
         cluster.save(unreached=[(0, 3)], times=12)
         assert rises(cluster)[4:] == ["unreached-9"]
+
+
+def test_a_restore_ends_the_older_works_that_are_under_way_and_no_others(tmp_path):
+    def plan(sensor, **period):
+        url = f"{cluster.urls[0]}/api/works"
+        eventually(lambda: http.post(url, json={"sensors": [sensor], "seconds": 86_400, **period}).is_success)
+
+    def works():
+        return {each["id"]: each["state"] for each in answered(f"{cluster.urls[0]}/api/works")}
+
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save()
+        plan("S4")
+        plan("S5", start="2027-03-02T08:50Z")
+        cluster.save(unreached=[(4, 5)], times=12)
+        kept = cluster.tip
+        plan("S6")
+        accept_loss(cluster, kept)
+        eventually(lambda: works() == {1: "over", 2: "planned", 3: "active"})
+        cluster.save(unreached=[(4, 5), (6, 7)], times=40)
+        assert [each["sensors"]["names"] for each in answered(f"{cluster.urls[0]}/api/alarms")["alarms"]] == [
+            ["S4"]
+        ]
+        eventually(lambda: cluster.backends[0].note("went-on-7"))
+        accept_loss(cluster, kept)
+        act(cluster, "acknowledge", "unreached-22")
+        assert works() == {1: "over", 2: "active", 3: "active"}
+
+
+@pytest.mark.parametrize("judged_again", [True, False], ids=["judged again", "lost for good"])
+def test_damage_that_was_paged_during_a_restore_rises_in_its_own_round(
+    tmp_path, pager, monkeypatch, judged_again
+):
+    def verdict(number, tick):
+        made_up = decide(cluster.site, number, [4] * (tick >= 40))
+        return replace(made_up, time_ms=1000 * (int(START.timestamp()) + 30 * tick))
+
+    monkeypatch.setattr(paging, "REPLAY_S", 3600 if judged_again else 0.1)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(verdict(0, 0))
+        cluster.pending, cluster.saving = [verdict(number, 50 + number) for number in (1, 2, 3)], False
+        eventually(lambda: pager.paged() == {"outlier-4-3"})
+        cluster.pending, cluster.saving = [], True
+        for number in range(1, 54 if judged_again else 1):
+            cluster.save(verdict(number, number))
+            answered(f"{cluster.urls[0]}/api/alarms")
+        eventually(lambda: not pager.calling())
+        events = [(each["change"], each["alarm"]) for each in answered(f"{cluster.urls[0]}/api/events")]
+    in_its_round = [("raised", "outlier-4-42"), ("merged", "outlier-4-3")]
+    assert events == (in_its_round if judged_again else [("raised", "outlier-4-3")])

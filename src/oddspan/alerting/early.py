@@ -28,6 +28,8 @@ class EarlyPage(NamedTuple):
     """Its numbers mean nothing without that revision, which a restore can lose."""
     fallback: tuple[Rise, bytes] | None = None
     """The same two under the last revision of its station's log, if its own was only borrowed."""
+    time_ms: int | None = None
+    """Of the pending round that raised it."""
 
     @classmethod
     def of(cls, rise: Rise, history: History, logged: History) -> Self:

@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import Final, TypeVar
 
 import msgspec
@@ -30,6 +31,8 @@ T = TypeVar("T")
 
 DISK_TIMEOUT_S: Final = 1.0
 ASK_TIMEOUT_S: Final = 30.0
+REPLAY_S: Final = 60.0
+"""After a restore, a feed gets so long to begin judging the lost rounds again, and to go on with that."""
 STAGGER: Final = 0.2
 """Each station after the leader waits longer by this share, so that two seldom stand in at once."""
 
@@ -191,10 +194,25 @@ class Pager:
             status, paths = self.watch.status, list(self._early.kept)
             if paths and self.is_paired and not (status.pending or self.indexer.behind):
                 with suppress(Unavailable, StoreError):
+                    await self._await_replay(paths)
                     history = await asyncio.to_thread(self.backend.history)
                     for note in await asyncio.to_thread(self._early.notes, paths, history):
                         await self.save(note)
                     await self._early.forget(paths)
+            await self.pause(status)
+
+    async def _await_replay(self, paths: list[Path]) -> None:
+        """While a log that is behind these pages gains on them. They would rise in a round long before."""
+        pages = (page for path in paths for page in self._early.kept[path])
+        paged_ms = max(page.time_ms or 0 for page in pages)
+        rounds, until_s = self.watch.rounds, time.monotonic() + REPLAY_S
+        while time.monotonic() < until_s and (last := (status := self.watch.status).last_saved) is not None:
+            if (await asyncio.to_thread(self.backend.time_ms, last) or paged_ms) >= paged_ms:
+                return
+            if not self.is_paired:
+                raise Unavailable("this station has lost its pair")
+            if last - rounds > 2 * REPLAY_S / self.backend.site.round_seconds:
+                rounds, until_s = last, time.monotonic() + REPLAY_S
             await self.pause(status)
 
 

@@ -1,13 +1,16 @@
 """The parts that keep one station's alarms. The HTTP interface only asks them."""
 
 import asyncio
+import time
 from bisect import bisect_left
 from contextlib import suppress
+from typing import Final
 
 import msgspec
 
 from oddspan.alarms.findings import Started
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.notes import EndWorks, encode_note
 from oddspan.alarms.views import AlarmViews
 from oddspan.alerting.alertmanager import Alertmanager
 from oddspan.alerting.fetching import Fetching
@@ -22,10 +25,12 @@ from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
 from oddspan.runtime.process import together
 
+_RESTORED: Final = "A restore may have lost their end. Plan them again if they go on."
+
 
 class Alerting:
     def __init__(self, backend: Backend, options: WebOptions) -> None:
-        self._backend = backend
+        self._backend, self._is_real_time = backend, options.real_time
         self.watch = StatusWatch(backend)
         self.times = Times(backend, lambda: self.watch.rounds)
         self.views = AlarmViews(backend.site, self.times, backend.history)
@@ -37,6 +42,11 @@ class Alerting:
         dashboard = options.stations.get(self.watch.status.name, "")
         self.alertmanagers = [Alertmanager(url, dashboard, self._pager) for url in options.alertmanagers]
         self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook, self.alertmanagers)
+
+    def true_ms(self, wall_s: float) -> int | None:
+        """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""
+        is_true = self._is_real_time and self._backend.site.start is None
+        return 1000 * int(wall_s - self._backend.clock_error_s()) if is_true else None
 
     async def run(self) -> None:
         parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._tell_wanted()]
@@ -52,10 +62,29 @@ class Alerting:
                 with suppress(Unavailable, StoreError):
                     mark, records = await asyncio.to_thread(self._backend.kept_at_loss)
                     notes = await asyncio.to_thread(self._notes_among, records)
+                    if not await asyncio.to_thread(self._backend.note, f"went-on-{mark}"):
+                        await self._end_works(mark, notes)
                     note = Started(self.watch.status.name, None, True, (records - notes, notes))
                     await self._pager.save(msgspec.msgpack.encode(note), f"went-on-{mark}")
                     told = mark
             await self._pager.pause(self.watch.status)
+
+    async def _end_works(self, mark: int, notes: int) -> None:
+        """Those that were planned within so many notes, and are under way. An early end may be lost."""
+
+        def under_way(index: AlarmIndex) -> list[int]:
+            older = (
+                each for each in index.memory.works.values() if (index.first_with(each.nonce) or 0) < notes
+            )
+            return [
+                each.id
+                for each in self.views.works(index, older, self.true_ms(time.time()))
+                if each.state == "active"
+            ]
+
+        for works in await self._pager.ask(under_way):
+            name = f"works-after-{mark}-{works}"
+            await self._pager.save(encode_note(EndWorks(name.encode(), works, "", _RESTORED)), name)
 
     def _notes_among(self, records: int) -> int:
         """How many of the log's first so many records are notes."""

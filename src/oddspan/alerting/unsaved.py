@@ -315,6 +315,7 @@ def _ahead(
         if event.change == "raised":
             change, rise = views.change(NumberedEvent(0, event, None)), event.rise
             when = views.pending_time(pending) if pending else change.time
-            page = EarlyPage.of(rise, history, logged)
+            time_ms = pending.time_ms if pending and not rise.late else None
+            page = EarlyPage.of(rise, history, logged)._replace(time_ms=time_ms)
             found.append(Ahead(replace(change, change="unsaved_raised", time=when), page))
     return found

@@ -92,9 +92,7 @@ class WebService:
         )
 
     def now_ms(self) -> int | None:
-        """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""
-        true = self.options.real_time and self.backend.site.start is None
-        return 1000 * int(wall_s() - self.backend.clock_error_s()) if true else None
+        return self.alerting.true_ms(wall_s())
 
     def require_serving(self) -> None:
         self.watch.refresh()
