@@ -1,5 +1,8 @@
 """A station whose disk hangs goes on judging, but no gateway obeys it while another conducts."""
 
+import pytest
+
+from harness.known import cases, known_issue, symptom
 from harness.log.wired import wired
 
 
@@ -35,3 +38,21 @@ def test_what_a_hung_leader_alone_has_judged_is_saved_once_its_disk_answers(tmp_
         cluster.run(60)
         saved = {each.name for each in cluster.stations.decisions() if each.status == "complete"}
         assert saved >= {name for _, name, _ in cluster.taken[:-1]}
+
+
+HUNG = known_issue("only the thread that waits for the disk puts verdicts in the queue that pages read")
+
+
+@pytest.mark.parametrize("hung_s", cases([0, 600], HUNG, 600))
+def test_a_lone_station_has_its_verdicts_ready_for_paging_though_its_disk_hangs(tmp_path, hung_s):
+    with wired(tmp_path, 1) as cluster:
+        cluster.run(12)
+        stations, left = cluster.stations, cluster.stations.leader()
+        stations.kill(*set("abc") - {left})
+        cluster.run(10)
+        before, taken = stations.status(left).pending, len(cluster.taken)
+        stations.machines[left].busy_until_s = stations.now_s + hung_s
+        cluster.run(60)
+        assert len(cluster.taken) > taken + 2
+        with symptom():
+            assert stations.status(left).pending > before + 2

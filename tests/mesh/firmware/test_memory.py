@@ -13,6 +13,7 @@ import pytest
 from harness.known import cases, known_issue, symptom
 from harness.scenes import event, played, power, schedule_of, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
+from harness.workloads import WORKLOADS
 from oddspan.detect.bits import Writer
 from oddspan.mesh.collect import cargo as cargoes
 from oddspan.mesh.collect import values
@@ -193,6 +194,18 @@ def test_a_sensors_state_fits_while_every_sensor_gets_a_new_zero(tmp_path):
 
 def test_a_hubs_state_fits_through_a_census_and_a_schedule(tmp_path):
     assert_fits(site_with_hubs(tmp_path, 1200, 16))
+
+
+@known_issue("no rule bounds the summary that an aggregator makes of its own members")
+def test_an_aggregators_state_fits_with_64_channels_that_are_beyond_their_limits(tmp_path):
+    query = {"k": 3, "threshold": 5, "top": 20, "low_low": -5, "low": 0, "high": 100, "high_high": 200}
+    readings = WORKLOADS["4 modes"](np.random.default_rng(0), 6000, 34)[2][:1]
+    channels = {f"c{row}": query for row in range(64)}
+    site = random_site(tmp_path, "disc", 6000, degree=60, channels=channels, readings=readings)
+    peak, _ = peak_bytes(site, verdicts=unchecked)
+    assert peak < 2 * STATE_BYTES
+    with symptom():
+        assert peak < LIMIT_BYTES
 
 
 def test_an_aggregators_state_fits_under_packed(tmp_path):
