@@ -9,7 +9,8 @@
 | A leader's restart resolved `OddspanNotSaving` while the feed was dead | A start knows of no standstill, and only the webhook allowed for that | `Pager.has_ended` decides for both, and the alert bears its count of `rounds` |
 | After the site was renamed, the alert fired for a week | A station knew its own alert by the site's name | It goes by the log |
 
-Saving the open call in the log was no option, as a station that calls for help can seldom save.
+A leader that calls because no rounds come can still save. So an open call also goes in the log whenever its station has a pair, which outlasts any rollback of the folder.
+`test_a_folder_that_is_rolled_back_amid_a_standstill_takes_its_call_for_help_back` shows that.
 
 **Cost.** A replaced station may send `saving_again` for an id that was never used.
 
@@ -17,8 +18,10 @@ Saving the open call in the log was no option, as a station that calls for help 
 
 | case | the only fix | why it is worse |
 |---|---|---|
-| The folder goes back to a snapshot, and no other station knows of a start since | A `saving_again` after every such start | Each ordinary restart would send an id that was never used. A receiver that refuses one would get it for ever |
+| The folder goes back to a snapshot, the station has been alone since its call, and no other knows of a start since | A `saving_again` after every such start | Each ordinary restart would send an id that was never used. A receiver that refuses one would get it for ever |
 | A restore loses the folder, and the log's count of ended outages too | One id for all of a station's outages | A receiver that drops repeats by their id would drop the next outage's page |
+
+A station acts only on what is left, so it must send the same in both histories. In the first case it is therefore wrong in one of them. In the second, any number of outages may have been lost, so no finite list of unique ids is sure to have the open one.
 
 **Test.** `test_a_call_for_help_is_taken_back_after_a_restart`, `test_a_restart_takes_back_no_call_for_help_before_a_round_is_saved` and
 `test_a_call_for_help_ends_though_the_site_was_renamed_meanwhile`.

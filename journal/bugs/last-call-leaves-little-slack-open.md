@@ -9,7 +9,7 @@ Three real stations whose syncs each took 0.25 s had a gateway that was always m
 
 **Cost.** At such a station, a repair has up to 2.4 s less.
 
-**What stays open.** The first two rounds that a station judges while it is slow have only 0.6 s.
+**What stays open.** The first two rounds that a station judges while it is slow have only 0.6 s. No rule can keep the first of them on time in every case: the verdict is due before the slow save shows, and that save can outlast any slack.
 
 **Attempts that failed** to give every round more. Each broke a fault test. The first two gave the station 1.5 s. The others moved the meshes' deadline.
 

@@ -12,7 +12,7 @@
 
 **Test.** `tests/alarms/test_sheaves.py`.
 
-**Attempts that failed.** SQLite's temporary database would bound all the tables with one argument, but it was given up before, as it checks nothing.
+**Attempts that failed.** SQLite's temporary database would bound all the tables with one argument, but it was given up before, as it checks nothing. Leaving the bodies of events and alarms out, to be read from the log, took 800 events from 256 bytes each only to 164. The rest is the columns and indexes by which they are found.
 
 **What stays open.** Events and closed alarms are still kept in memory, at about 270 bytes for each event on one sensor. So 100 such events a day take 30 MB in three years. Paging reads those tables, so they cannot wait for a disk or be filed again at leisure, and sheaves do not fit them. Checked volumes of closed alarms were designed, and not built. An action on an old id would make every station read its disk on the thread that pages, and a lost volume would stop the alarms for a rebuild. Actions and works would still stay in memory. `test_alarms_that_have_ended_do_not_make_a_stations_index_grow` is expected to fail.
 

@@ -12,6 +12,5 @@ The next listings of an older `outlier` or `limit` alarm count as a second failu
 
 **Cost.** After `--accept-loss`, all damage that is still listed pages once, and shelves must be made again. For a loss that 0.4.0 accepted, that happens at the upgrade,
 unless the alarm has risen or been handled since. Each such rise fetches its sensor's history, within the usual budget.
-An acknowledged absence does not page again.
 
 **Test.** `test_damage_behind_an_alarm_from_before_a_restore_pages_once` and `test_a_restore_leaves_mended_damage_and_later_actions_in_peace`.

@@ -201,7 +201,7 @@ class StationSource:
             while page := self._page(
                 client, "alarms", AlarmList, after=found[-1].id if found else "", limit=_PAGE
             ).alarms:
-                if found and page[0].id <= found[-1].id:
+                if found and min(each.id for each in page) <= found[-1].id:
                     raise httpx.HTTPError("it runs an earlier version; export the alarms from its folder")
                 found += page
         found.sort(key=lambda each: (_LISTED_STATES.index(each.state), -each.raised_round))

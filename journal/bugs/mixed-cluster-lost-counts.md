@@ -1,0 +1,13 @@
+# During a rolling upgrade, alarms came late or never
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** With one station upgraded and two on 0.4.0, seven of ten dead gauges raised no alarm.
+
+**Cause.** The two releases often find different events. A station of 0.4.0 that is overruled begins every count anew, and saves that as a checkpoint, from which this release then went on. An absence whose rise was overruled also counted from nothing.
+
+**Fix.** This release marks its own checkpoints. It passes over one of 0.4.0 that came before it was due, unless that is a conversion's. An overruled absence that lasts rises in the next round.
+
+**Cost.** A start may judge more rounds again, up to the usual 2,880. The index is rebuilt once.
+
+**Test.** `test_a_station_of_the_last_release_that_keeps_being_overruled_delays_no_alarm` and `test_an_absence_that_the_saved_events_lack_rises_in_the_next_round`.
