@@ -19,5 +19,8 @@ The next version compared only the first and last listings, and so missed member
 **Test.** `test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm`, and `test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing`.
 
 **What stays open.** The rule needs the sensor to be watched. On a mesh, which only bounds an ordinary sensor's distance, it needs a listing of 1.5 d or more.
-Once more than k members read alike, a further one changes no list and no watched value. The marked test's 70 verdicts were compared with those of a site where it stays sound. They differ only in the explanation, which has no value of that member. A sound member that a load brings there gives the very same readings, so no rule on distances can page the one and spare the other.
+Once more than k members read alike, a further one changes no list and no watched value. The marked test's 70 verdicts were compared with those of a site where it stays sound. They differ only in the explanation, where one band counts 7 readings in place of 6. A sound member that a load brings there gives the very same readings, so no rule on distances can page the one and spare the other.
 Limits do. `test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm` is expected to fail.
+
+That count was then followed on two meshes of 600 sensors under slow heat. With six failed members and no further one it wandered between 2 and 6, and some rounds had no such band, so a rule on its rise pages falsely every few rounds.
+Only a new maximum told the seventh member apart. Such a rule was not built: one sound crowd that passes through the band would page, and then blind it.
