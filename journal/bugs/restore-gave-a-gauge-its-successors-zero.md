@@ -13,4 +13,4 @@ The trials had allowed the successor's zero. They now require that of the readin
 
 **Cost.** Those readings stay in the spool, and named in the status, until their baseline is saved again or `--from` passes them over.
 
-**Tests.** `test_readings_wait_for_the_zeros_that_a_restore_has_lost`, `test_a_new_zero_just_after_a_restore_does_not_reach_back_to_the_lost_rounds`.
+**Tests.** `test_readings_wait_for_the_zeros_that_a_restore_has_lost`, `test_a_new_zero_just_after_a_restore_does_not_reach_back_to_the_lost_rounds`, `test_a_zero_that_was_saved_again_at_once_is_awaited_after_a_second_restore`.

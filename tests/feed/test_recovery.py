@@ -967,3 +967,22 @@ def test_a_column_of_an_unlike_name_is_judged_once_its_sensor_is_added(begin, pa
     verdicts = saved(bench)
     with symptom():
         assert verdicts
+
+
+def test_a_zero_that_was_saved_again_at_once_is_awaited_after_a_second_restore(begin, path, tmp_path):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([0]))
+    saved(bench)
+    backup = bench.backup()
+    for record, zero in (1, 200), (2, 210):
+        bench.restore(backup)
+        revise(bench, tmp_path, zero)
+        append(path, logger.lines([record]))
+        saved(bench, 30)
+    revise(bench, tmp_path, 400)
+    saved(bench, 0)
+    bench.restore(backup)
+    revise(bench, tmp_path, 400)
+    saved(bench, 0)
+    saved(bench, 0)
+    assert zeros_of_h8(bench, logger) == [(0, 0)] and "(H8)" in bench.warning

@@ -126,15 +126,17 @@ class Eras:
             state.uncharted = 0, first
         state.eras = [each for each in state.eras if each[0] < first] or [(first, self.digests[-1])]
         place, digest = state.eras[-1]
-        is_lost = digest not in self._numbers
-        kept = self.lost.stand_ins(place)[0] if is_lost else self._numbers[digest]
-        for number in range(min(kept + 1, last) if is_lost else kept + 1, last + 1):
+        begun = self._numbers.get(digest)
+        is_own = begun is not None and (place, digest) not in state.stand_ins
+        kept = last if is_own else self.lost.stand_ins(place)[0]
+        # A new revision that stands in for a lost one has an era of its own too, as it may be lost in turn.
+        for number in range(min(kept + 1, last) if begun is None else begun + (begun <= kept), last + 1):
             # It was saved before the feed first heard of it, whatever the station's clock says.
             saved_us, digest = 1000 * min(self._saved_ms[number], round(1000 * now_s)), self.digests[number]
             place = (saved_us - self._cells.time_us(0)) // self._cells.round_us + 1
             first = max(first, min(place, starts.get(digest, place)))
             state.eras.append((first, digest))
-            if number == kept:
+            if begun is None and number == kept:
                 state.stand_ins.append((first, digest))
 
     def replace_lost(self) -> None:
