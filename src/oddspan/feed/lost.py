@@ -156,11 +156,12 @@ class LostBaselines:
                 continue
             outdated, replaced, (*_, low, high) = self._outdated(revision, index, era)
             channel, baseline, narrow = outdated[:, columns] & since
-            if (narrow := narrow | within).any():
-                narrow &= (low[columns] <= values) & (values <= high[columns])
-                channels = self._cells.spread(site.channel_of)[columns]
-                narrow &= np.isnan(in_range(values, site.channels, channels))
-            barred |= channel | baseline | narrow | (replaced[columns] & within)
+            blank = np.isnan(in_range(values, site.channels, self._cells.spread(site.channel_of)[columns]))
+            admitted = (low[columns] <= values) & (values <= high[columns])
+            # What both ranges blank needs no baseline.
+            void = blank & ((values < low[columns]) | (values > high[columns]))
+            barred |= (channel | baseline | (replaced[columns] & within)) & ~void
+            barred |= (narrow | within) & blank & admitted
         return barred
 
     def _taken_later(self, revision: int, places: Ints, columns: Ints) -> NDArray[np.bool_]:
