@@ -69,8 +69,9 @@ class Growth:
         moved = abs(value - self.value)
         if certain:
             self.size = self.size if self.certain else min(self.size, int(distance + moved))
-            added = max(0, int(distance - (self.distance + moved))) * self.revised
-            self.size, self.paged = self.size + added, self.paged + added
+            explained = np.clip(distance, self.distance - moved, self.distance + moved)
+            added = int(distance - explained) * self.revised
+            self.size, self.paged = max(self.size + added, 1), max(self.paged + added, 1)
             self.value, self.distance, self.certain, self.revised = value, distance, True, False
         else:
             distance = min(distance, self.distance + moved)

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all
+from harness.sites import with_cells
 from harness.web.fake import Log, decide
 from harness.web.helpers import small_site
 from oddspan.alarms.events import AlarmId, Rise, StoredReading
@@ -79,3 +80,16 @@ def test_a_first_page_that_shows_a_slight_listing_hides_no_worse_ones_that_go_on
         4100,
         *paged,
     ]
+
+
+@pytest.mark.parametrize(("grown", "pages"), [(0, 1), (3000, 2)])
+def test_a_revision_that_lowers_a_distance_hides_no_later_growth(tmp_path, grown, pages):
+    first, panel, events = (log := Log(small_site(tmp_path))).site, Panel(), []
+    for tick in range(3):
+        events += panel.take_round(decide(first, tick, {4: (24_000, 20_000)}), first)
+    log.edit(sensors=with_cells("zero", S6="1"))
+    for tick in range(1001):
+        more = grown * tick // 1000
+        made_up = decide(log.site, 3 + tick, {4: (24_000 + more, 2000 + more)})
+        events += panel.take_round(replace(made_up, revision=1), log.site)
+    assert len(values(events)) == pages

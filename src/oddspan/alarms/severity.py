@@ -6,7 +6,7 @@
 3. Once it has doubled, and grown by 4 d, in `on_rounds` listings, it is raised again at that size. As in
    `tracks.py`, a listing that shows less takes back half of one. The same goes for the distance that its
    last rise showed, which after a move can be far below its size.
-4. What a revision adds to its value or its distance is no growth, and hides none.
+4. What a revision does to its value or its distance is no growth, and hides none.
 5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
 
 The value counts because a failing member can pass other members' readings, and its distance then shrinks.
@@ -300,8 +300,9 @@ class Course(Struct, array_like=True):
             if not old.certain:
                 own.size = min(own.size, int(own.distance + abs(own.value - old.value)))
             if self.unit_since <= old.revision < own.revision:
-                own.size += (added := int(own.distance - own.trusted))
-                own.risen_at += own.risen_at and added
+                added = int(own.distance - max(own.trusted, old.distance - abs(own.value - old.value)))
+                own.size = max(own.size + added, 1)
+                own.risen_at = own.risen_at and max(own.risen_at + added, 1)
         own.footing = footing if own.certain else old
         growth = int(max(own.trusted - own.size, abs(own.value - own.baseline)))
         has_grown = bool(own.size) and growth >= max(own.size, self._least)
