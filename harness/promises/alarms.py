@@ -165,6 +165,8 @@ def _from_rounds(history, truth):
         while revision < round["revision"] and revision + 1 in truth.under:
             revision += 1
             outliers.revise(truth, truth := truth.under[revision])
+        if number in history.events["kept rounds"]:
+            outliers.restore()
         evidence = _evidence(round, truth)
         if round["status"] == "refused":
             outliers.hold(number)
@@ -184,7 +186,17 @@ def _from_rounds(history, truth):
             elif event["alarm"] not in found and event["kind"] == "outlier":
                 entry = in_steps(event["reading"], truth)
                 outliers.open(event["alarm"], Episode(number, 1, between=True), entry, truth)
+    for kept in history.events["kept rounds"]:
+        _raise_restored_absences(history, found, kept)
     return found, shared, len(numbers)
+
+
+def _raise_restored_absences(history, found, kept):
+    """Each that is from the `kept` rounds may rise once more."""
+    for event in late_alarms.served(history):
+        episode, is_absence = found.get(event["alarm"]), not event["alarm"].startswith("outlier")
+        if episode and is_absence and event["change"] == "raised" and episode.raised < kept <= event["round"]:
+            episode.escalations = episode.escalations or [event["round"]]
 
 
 def episodes(history, truth):

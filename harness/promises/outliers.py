@@ -104,6 +104,8 @@ class Case:
     listings: list = field(default_factory=list)
     """Each with the truth of then, until others have raised it by joining it."""
     is_joined: bool = False
+    is_restored: bool = False
+    """It is from before a restore, and has not risen since."""
 
     def has_company(self, number, truth):
         """Whether, by the true values, others have come half a threshold nearer since one of those."""
@@ -116,6 +118,7 @@ class Case:
     def rise(self, number):
         self.episode.escalations.append(number)
         self.owes_hidden, self.acknowledged, self.muted = True, False, self.shelved
+        self.is_restored = False
 
 
 class Outliers:
@@ -150,6 +153,9 @@ class Outliers:
                     case.relapse += 1
                 if has_grown or (is_due and trusted and (case.acknowledged or case.shelved)):
                     case.rise(number)
+                elif case.is_restored and (sensor, number) in self.rises:
+                    case.rise(number)
+                    is_due = True
                 if is_due and trusted:
                     case.episode.relapses.append(number)
                     case.relapse = None
@@ -180,6 +186,11 @@ class Outliers:
                 case.episode.resettable.add(number)
                 case.episode.hidden += [number] * case.owes_hidden
                 case.owes_hidden, case.relapse = False, case.relapse or 0
+
+    def restore(self):
+        """Each alarm may rise once more. No round says when the log heard of it, so the `rises` tell."""
+        for case in self.cases.values():
+            case.is_restored = True
 
     def hold(self, number):
         """A refused round changes nothing."""

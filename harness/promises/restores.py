@@ -5,6 +5,7 @@ the loss and one from then on. Each is judged by itself, and the rules here join
 """
 
 from collections import Counter
+from itertools import count, takewhile
 
 from harness.promises.alarms import paged
 from harness.promises.events import SHARED, as_served
@@ -13,10 +14,12 @@ from harness.promises.webhook import handled
 
 
 def carry_over(before, after):
-    """Tells the later record which actions and pages were sent before it began."""
+    """Tells the later record which actions and pages were sent before it began, and how many rounds it kept."""
     for kind in "act", "shelving", "resetting":
         after.events[kind][:0] = before.events[kind]
     after.events["paged before"] = [*paged(before)]
+    kept = takewhile(lambda n: n in before.rounds and before.rounds[n] == after.rounds.get(n), count())
+    after.events["kept rounds"] = [len([*kept])]
 
 
 def breaches(before, after, backup_s):
