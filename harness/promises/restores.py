@@ -14,7 +14,7 @@ from harness.promises.webhook import handled
 
 
 def carry_over(before, after):
-    """Tells the later record which actions and pages were sent before it began, and how many rounds it kept."""
+    """Tells the later record which actions and pages were sent before it began, and the rounds kept."""
     for kind in "act", "shelving", "resetting":
         after.events[kind][:0] = before.events[kind]
     after.events["paged before"] = [*paged(before)]

@@ -7,7 +7,8 @@
 **Cause.** The two releases often find different events. A station of 0.4.0 that is overruled begins every count anew, and saves that as a checkpoint, from which this release then went on. An absence whose rise was overruled also counted from nothing.
 
 **Fix.** This release marks its own checkpoints. It passes over one of 0.4.0 that came before it was due, unless that is a conversion's. An overruled absence that lasts rises in the next round.
+A model testing that fix found that absences still failed to clear, and so hid a second failure. An overruled station now keeps its counts of good rounds, and repeats a clearing that the saved events lack.
 
 **Cost.** A start may judge more rounds again, up to the usual 2,880. The index is rebuilt once.
 
-**Test.** `test_a_station_of_the_last_release_that_keeps_being_overruled_delays_no_alarm` and `test_an_absence_that_the_saved_events_lack_rises_in_the_next_round`.
+**Test.** `test_a_station_of_the_last_release_that_keeps_being_overruled_delays_no_alarm`, `test_an_absence_whose_end_the_saved_events_lack_hides_no_second_one` and `test_an_absence_that_the_saved_events_lack_rises_in_the_next_round`.

@@ -183,3 +183,19 @@ def test_a_backlog_from_before_the_last_release_s_checkpoint_raises_only_what_it
     for number in range(2, 6):
         log.save_late(verdict(number, outliers=[4, 6]))
     assert [each.id for each in save_findings(log).open_alarms()] == ["outlier-6-20"]
+
+
+@pytest.mark.parametrize(("good_rounds", "bad_rounds"), [(6, 0), (12, 0), (12, 12)])
+def test_an_absence_whose_end_the_saved_events_lack_hides_no_second_one(tmp_path, good_rounds, bad_rounds):
+    log, dead = Log(small_site(tmp_path)), {"no_reading": [(4, 5)]}
+    log.save(**dead, times=10)
+    start = save_findings(log).progress.filed.mark
+    log.save(outliers=[6], times=good_rounds)
+    log.save(**dead, times=bad_rounds)
+    log.save_note(*as_notes(Findings(start, start._replace(rounds=log.tip.rounds, notes=log.tip.notes), [])))
+    log.save(times=12 - good_rounds)
+    log.save(**dead, times=12)
+    assert [each.state for each in save_findings(log).open_alarms() if "no_reading" in each.id] == [
+        "returned",
+        "new",
+    ]

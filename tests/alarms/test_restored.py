@@ -155,3 +155,18 @@ def test_damage_that_was_paged_during_a_restore_rises_in_its_own_round(
         events = [(each["change"], each["alarm"]) for each in answered(f"{cluster.urls[0]}/api/events")]
     in_its_round = [("raised", "outlier-4-42"), ("merged", "outlier-4-3")]
     assert events == (in_its_round if judged_again else [("raised", "outlier-4-3")])
+
+
+@pytest.mark.parametrize("alarm", ["unreached-9", "no_reading-9"])
+def test_a_restored_absence_rises_only_by_a_verdict_and_no_older_view_covers_that(tmp_path, alarm):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(**ABSENCES[alarm], times=10)
+        accept_loss(cluster, cluster.tip)
+        eventually(lambda: cluster.backends[0].note("went-on-7"))
+        cluster.save(status="refused", times=3)
+        cluster.save(times=3)
+        assert rises(cluster) == [alarm]
+        cluster.save(**ABSENCES[alarm])
+        assert rises(cluster) == [alarm] * 2
+        answers = (post(cluster.urls[0], "acknowledge", alarm, round=seen) for seen in (15, 16))
+        assert [each.status_code for each in answers] == [409, 200]

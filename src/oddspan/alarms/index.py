@@ -13,6 +13,7 @@ from typing import Final, Protocol
 import msgspec
 
 from oddspan.alarms import histories, ledger, snapshot
+from oddspan.alarms.absences import COUNTED
 from oddspan.alarms.episodes import Episodes, IndexProgress
 from oddspan.alarms.events import Rise
 from oddspan.alarms.findings import Findings, LogPosition
@@ -241,6 +242,9 @@ class AlarmIndex(Episodes):
             if alarm.shelf:
                 moved = own.shelves.get(alarm.tag, alarm.shelf)
                 panel.shelves[alarm.tag] = moved if moved.act == alarm.shelf.act else alarm.shelf
+        over = {*own.uncleared, *(name for name, _, _ in own.ended if name.kind in COUNTED)}
+        active = (each.origin.alarm for each in panel.alarms.values() if each.cleared is None)
+        panel.uncleared = [name for name in active if name in over]
         panel.ended, panel.unraised = own.ended, self._unraised(own)
         if panel.unraised:
             panel.ended = []

@@ -60,6 +60,8 @@ class Panel(Struct, omit_defaults=True):
     """By id, further rises that it had found, and that the saved events lack. They go as `unraised` do."""
     restored: tuple[int, int] | None = None
     """From how many rounds and notes the log went on after its last loss."""
+    uncleared: list[AlarmId] = field(default_factory=list)
+    """Absences that it had cleared, and that the saved events have not. They clear with the next round."""
 
     def apply(self, event: StoredEvent) -> list[StoredAlarm]:
         """Returns the alarms that the event changes, its own first."""
@@ -119,7 +121,8 @@ class Panel(Struct, omit_defaults=True):
         self.tracker.rounds, self.tracker.revision = rounds, site.revision
         # A sensor that was back may have left one shared alarm, and have raised a later one.
         alarms = sorted(map(as_due, self.alarms.values()), key=lambda each: -each.origin.alarm.raised)
-        self.tracker.take_over([(each, is_own(each)) for each in alarms if each.cleared is None], site, notes)
+        active = (each for each in alarms if each.cleared is None and each.origin.alarm not in self.uncleared)
+        self.tracker.take_over([(each, is_own(each)) for each in active], site, notes)
         self.paged |= {each.id: each.origin.alarm.raised for each in alarms}
 
     def now(self, alarm: StoredAlarm) -> StoredAlarm:
@@ -132,11 +135,13 @@ class Panel(Struct, omit_defaults=True):
     def take_round(self, decision: Decision, site: Site) -> list[StoredEvent]:
         """`site` is under the decision's revision."""
         step = self.tracker.take(decision, site, self._heed(self.paged.__contains__))
+        step.cleared.update(dict.fromkeys(self.uncleared))
+        self.uncleared = []
         self.paged = {name: round for name, round in self.paged.items() if round > decision.round}
         freed = [alarm for tag in self._run_out(site) for alarm in self._with_tag(tag) if alarm.shelf]
         events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
         events += self._events_of(step) + self._unmute(freed, None)
-        return events + self._raise_restored_absences()
+        return events + self._raise_restored_absences(decision)
 
     def take_late(
         self, decision: Decision, site: Site, find: Find, note: int = 0, latest: Site | None = None
@@ -256,10 +261,10 @@ class Panel(Struct, omit_defaults=True):
         is_seen = alarm.shelf or (alarm.acknowledged is not None and alarm.acknowledged >= notes)
         return rose < rounds and not is_seen
 
-    def _raise_restored_absences(self) -> list[StoredEvent]:
+    def _raise_restored_absences(self, decision: Decision) -> list[StoredEvent]:
         """Their sensors may have come back and failed again in what was lost, under an alarm that is gone."""
-        alarms = [self.alarms[str(name)] for name in self.tracker.unexcused()] if self.restored else []
-        restored = filter(self._is_restored, alarms)
+        names = self.tracker.unexcused(decision) if self.restored else []
+        restored = filter(self._is_restored, [self.alarms[str(name)] for name in names])
         return [self._raise(each.last_rise._replace(escalated=True)) for each in restored]
 
     def _ended_since(self, rise: Rise) -> list[tuple[AlarmId, Ranges]]:
@@ -365,7 +370,8 @@ class Panel(Struct, omit_defaults=True):
             )
             return None if is_harmless else "has already ended"
         latch = self.tracker.latches.get(alarm.id)
-        if latch and latch.worsened and seen.misses(latch.worsened):
+        worsened = latch.worsened if latch else alarm.escalation and LogPlace(alarm.escalation[0])
+        if worsened and seen.misses(worsened):
             return "was raised again, or failed again, after you saw it; look at it once more"
         if not act.reset:
             return None

@@ -193,7 +193,8 @@ class Tracker(Struct, omit_defaults=True):
             self.latches,
             self._shared(),
         )
-        kept = {kind: [each for each in own if not each[2].alarm] for kind, own in self.timers.items()}
+        names = {None, *(alarm.origin.alarm for alarm, _ in alarms)}
+        kept = {kind: [each for each in own if each[2].alarm in names] for kind, own in self.timers.items()}
         self.outliers.cases, self.limits.incidents, self.latches, self.timers = {}, {}, {}, kept
         self.outliers.disproved = set()
         for alarm, is_own in alarms:
@@ -201,7 +202,7 @@ class Tracker(Struct, omit_defaults=True):
             if name.kind not in LATCHED and name not in timers:
                 self.adopt(alarm, site)
             else:
-                self._follow(alarm, site, timers.get(name, []), incidents.get(alarm.id))
+                self._follow(alarm, site, [], incidents.get(alarm.id))
             if latch and (case := cases.get(name.sensor)):
                 adopted = self.outliers.cases[name.sensor]
                 adopted.latest, adopted.course = case.latest, case.course if is_own else adopted.course
@@ -252,12 +253,13 @@ class Tracker(Struct, omit_defaults=True):
             )
         return found
 
-    def unexcused(self) -> list[AlarmId]:
-        """The shared ones with a sensor that is neither back, nor absent for works."""
+    def unexcused(self, decision: Decision) -> list[AlarmId]:
+        """The shared ones with a sensor that this, the last round, shows neither back nor out of service."""
+        listed = {"unreached": decision.unreached, "no_reading": decision.no_reading}
         return [
             alarm
-            for alarm, sensors in self.wanting().items()
-            if alarm.kind in REPORTED or without(sensors, self.excused_sensors)
+            for alarm, sensors in (self.wanting() if decision.status != "refused" else {}).items()
+            if alarm.kind in REPORTED or without(common(sensors, listed[alarm.kind]), self.excused_sensors)
         ]
 
     def listed(self, kind: RunKind) -> list[tuple[int, int, int]]:
