@@ -19,6 +19,10 @@ again, in new rounds.
 overlap lies within that span, or if the file begins with all that was played. Otherwise it asks, also about a sound download with gaps.
 The test is `test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder`.
 
+**After 0.4.0.** A file that has the last played record in its old place, but not the bookmark's running checksum, is asked about. So is one
+in which a value was only mended. Going by the file's start alone failed, as it asked about a fast logger's sound file. The test is
+`test_a_grown_file_that_only_an_earlier_release_played_is_asked_about_if_filled_in`.
+
 **Still open.** 0.4.0 kept neither. Its bookmark shows a host only the last record and a checksum of the whole file, so an overlap that lacks
 the file's start looks the same with or without an earlier gap. A question would stop every such site at its upgrade. The rounds themselves
 could tell, but no message brings them to a host. The known issue is

@@ -12,6 +12,8 @@ round has judged, or lacks the played record.
 
 **Cost.** None.
 
-**Test.** `test_a_download_that_completes_the_last_played_round_goes_on_unasked` is expected to fail.
+**Test.** `test_a_download_that_completes_the_last_played_round_goes_on_unasked` is expected to fail. So is
+`test_a_file_of_staggered_loggers_that_has_only_grown_goes_on_unasked`, where each scan straddles two rounds and so every download is asked about.
 
-**Attempts that failed.** None was built.
+**Attempts that failed.** None was built. A round of only the new readings would judge part of a channel by itself, which
+[lists sound gauges as outliers](one-scan-was-split-into-rounds.md).

@@ -241,3 +241,11 @@ def test_tuned_limits_do_not_outlast_baselines_of_the_same_kind(tmp_path, tuned)
     tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
     assert "high_high = 9000, which --out keeps" in tuned(rounds=10)[0]
     assert "It raises no alarm" in tuned()[0] and "9000 " not in toml.read_text()
+
+
+@known_issue("readings alone cannot tell a sound gauge's far zero from damage")
+def test_a_sound_gauge_whose_zero_stands_apart_is_not_flagged_without_a_sound_period(tmp_path, tuned):
+    write(tmp_path, noise(2 * DAY, 3) / 10 + np.random.default_rng(103).normal(0, 5, len(NAMES)))
+    said = tuned()[1]
+    with symptom():
+        assert "It flags D6" not in said

@@ -272,6 +272,7 @@ def tune(
         print(f"Suggestions go by the sound rounds {sound[0]:,} to {sound[-1]:,}: {hours:,.1f} hours.")
     else:
         print("Slight damage that was there from the start passes for healthy, and lifts the suggestion.")
+        print("A sound sensor that always stands apart passes for damaged, and its alarm for a true one.")
         print("If you know when the structure was sound, say so with --sound-from and --sound-to.")
     if site.thermometers and "compensated" not in site.values_are:
         print(

@@ -35,6 +35,7 @@ def answer_for(
         if not joining.is_placed():
             _require_own_settings(history, joining, end)
             joining.require_units()
+            joining.require_interval()
             first_round, stated = _answer(joining, named, tell)
             joining.require_temperatures(first_round)
         elif end.placing and joining.has_grown(end.placing):

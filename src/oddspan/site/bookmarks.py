@@ -8,7 +8,7 @@ case the operator is asked.
 import zlib
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import lru_cache, partial
 from hashlib import sha256
 from itertools import compress
@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 from oddspan.site.formats.timeline import Timeline
 from oddspan.site.formats.times import Times
 from oddspan.site.model import Site
+from oddspan.site.values import in_range, no_readings
 
 _CHECKSUM_BYTES: Final = 8
 
@@ -58,6 +59,27 @@ def _checksums(block: NDArray[np.float64]) -> Iterator[bytes]:
         yield sha256(values).digest()[:_CHECKSUM_BYTES]
 
 
+def _usable(site: Site, names: Sequence[str]) -> Callable[[int, NDArray[np.float64]], NDArray[np.bool_]]:
+    """Which values, in the rows from some record on, are in range and have any temperature that they need."""
+    assert site.recording and site.gauges
+    gauges, contents = site.gauges.read_by(site.reads_by), site.recording.contents(site.reads_by)
+    listed = {name: sensor for sensor, name in enumerate(gauges.names)}
+    sensors = np.array([listed.get(name, -1) for name in names])
+    heated = np.flatnonzero((sensors >= 0) & (gauges.roster.per_kelvin[sensors] != 0))
+    celsius = no_readings(len(heated))
+    if site.thermometers and len(heated):
+        celsius = site.thermometers.values(gauges, contents, [names[each] for each in heated.tolist()])
+
+    def usable(first: int, values: NDArray[np.float64]) -> NDArray[np.bool_]:
+        valid = in_range(values, gauges.settings.channels, gauges.roster.channel_of[sensors])
+        found = ~np.isnan(np.where(sensors >= 0, valid, values))
+        for row in range(len(values) if len(heated) else 0):
+            found[row, heated] &= ~np.isnan(celsius(first + row))
+        return np.asarray(found)
+
+    return usable
+
+
 class RecordBookmarks:
     """The bookmark of every record of a site's file, for the sensors of the revision `roster`.
 
@@ -68,6 +90,7 @@ class RecordBookmarks:
         assert site.recording and roster.gauges
         contents, dating = site.recording.contents(site.reads_by), site.file_dating
         self.roster, self._zones = roster.revision, contents.zones
+        self._has_spare_values = contents.has_spare_values
         self._temperatures = site.thermometers.fingerprint() if site.thermometers else None
         self._start_ms = 1000 * dating.start.timestamp() if dating.start else 0
         self.interval_ms = 1000 * dating.interval_s
@@ -77,7 +100,9 @@ class RecordBookmarks:
         self.timeline = Timeline(round(1000 * self._start_ms), round(1000 * self.interval_ms))
         checksums, running, so_far = bytearray(), bytearray(), sha256()
         heard, earliest, latest, step_us = [], [], [], self.timeline.interval_us
+        usable, judged = _usable(site, self.names), []
         for values, offsets_us in self._blocks():
+            judged.append(np.packbits(usable(len(checksums) // _CHECKSUM_BYTES, values), axis=1))
             heard.append(np.packbits(has := ~np.isnan(values), axis=1))
             earliest.append(has.any(1) * offsets_us.min(1, where=has, initial=step_us))
             latest.append(has.any(1) * offsets_us.max(1, where=has, initial=-step_us))
@@ -91,7 +116,11 @@ class RecordBookmarks:
         self._changes = np.flatnonzero(np.append(True, (rows[1:] != rows[:-1]).any(1)))
         """The records that have readings of other sensors than the one before."""
         self.heard = zlib.compress(np.ascontiguousarray(rows).data, 1)
-        """A row for each record, with a bit for each sensor that has a reading in it."""
+        """A row for each record, with a bit for each sensor that has a value in it."""
+        self.unusable = zlib.compress((rows & ~np.concatenate(judged)).tobytes(), 1)
+        """Likewise, for the values that are no reading: out of range, or without their temperature."""
+        self.shows_interval = bool((np.bitwise_or.accumulate(rows)[:-1] & rows[1:]).any())
+        """Whether any sensor has two values."""
 
     def __len__(self) -> int:
         return len(self._checksums)
@@ -125,6 +154,12 @@ class RecordBookmarks:
             heard = ~np.isnan(values[:count])
             yield heard, rounds_us[:, None] + np.where(heard, offsets_us[:count], 0)
             first += count
+
+    def takes_same_rows_as(self, grid: Timeline) -> bool:
+        """Rounds at other times take other rows of a fast logger's file."""
+        own = self.timeline
+        is_same = grid.interval_us == own.interval_us and not (grid.start_us - own.start_us) % own.interval_us
+        return is_same or not self._has_spare_values
 
     def adds_nothing(self, stop: int, mark: Bookmark) -> bool:
         """Whether the bookmark alone shows that no reading was filled in before `stop`, which follows it."""

@@ -477,14 +477,19 @@ def test_a_lost_folder_costs_no_question_where_the_bookmark_shows_that_nothing_i
     assert rig.place(file(range(first, 20), value=lacking(*gaps))(tmp_path / "second")[0]) is None
 
 
-@known_issue("0.4.0 kept no record of which readings a file lacked")
-def test_filled_in_readings_are_asked_about_though_only_an_earlier_release_played_their_gap(tmp_path):
+def after_an_earlier_release(folder, write=None):
     def as_it_was(records, record, bookmark=RecordBookmarks.bookmark):
         return structs.replace(bookmark(records, record), late_us=None, steady_ms=None)
 
     with patch.object(RecordBookmarks, "bookmark", as_it_was):
-        rig = after(tmp_path, file(range(9), value=lacking(5)))
-    rig.tallies = FileTallies(tmp_path)
+        rig = after(folder, write or file(range(9), value=lacking(5)))
+    rig.tallies = FileTallies(folder)
+    return rig
+
+
+@known_issue("0.4.0 kept no record of which readings a file lacked")
+def test_filled_in_readings_are_asked_about_though_only_an_earlier_release_played_their_gap(tmp_path):
+    rig = after_an_earlier_release(tmp_path)
     question = rig.place(file(range(3, 20))(tmp_path / "second")[0])
     with symptom():
         assert question
@@ -686,3 +691,179 @@ def test_a_first_file_in_another_unit_than_its_channel_is_refused(tmp_path):
 def test_a_first_file_whose_labels_may_fit_its_channel_is_played(tmp_path, stated, labels):
     assert Rig().place(in_units(tmp_path, range(9), stated, labels)) is None
     load_site(tmp_path).check()
+
+
+@pytest.mark.parametrize(
+    ("stated", "label"),
+    [
+        *[("mV", "µV"), ("mrad", "urad"), ("microstrain", "mm/mm"), ("mm", "inch"), ("mg", "µg")],
+        *[("MPa", "GPa"), ("MPa", "ksi"), ("kPa", "N/mm²"), ("kN", "kips"), ("mm", "ft"), ("deg", "mdeg")],
+        *[("g", "m s-2"), ("microstrains", "mV/V"), ("micron", "mm")],
+    ],
+)
+def test_a_file_in_another_common_unit_is_refused(tmp_path, stated, label):
+    in_units(tmp_path, range(9), stated, [label] * 3)
+    with pytest.raises(UserError, match="no unit is converted"):
+        load_site(tmp_path).check()
+
+
+@known_issue("letter case is not trusted, and a lone letter may be a place")
+@pytest.mark.parametrize(("stated", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K")])
+def test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of(tmp_path, stated, label):
+    notices = in_units(tmp_path, range(9), stated, [label] * 3).check()
+    with symptom():
+        assert any(f"in {label}," in each for each in notices)
+
+
+@pytest.mark.parametrize(
+    ("stated", "labels"),
+    [
+        ("microstrain", ["in", "out", "in"]),
+        ("microstrain", ["N", "NE", "SW"]),
+        ("microstrain", ["uStr", "µin/in", "microstrains"]),
+        ("MPa", ["N/mm²", "N/mm^2", "MPA"]),
+        ("mbar", ["hPa"] * 3),
+        ("µV", ["uV"] * 3),
+        ("in", ["inch", "inches", "in"]),
+        ("m/s²", ["m s-2", "m s⁻²", "m/s^2"]),
+    ],
+)
+def test_places_and_other_spellings_are_not_taken_for_other_units(tmp_path, stated, labels):
+    in_units(tmp_path, range(9), stated, labels)
+    assert not any("no unit is converted" in each for each in load_site(tmp_path).check())
+
+
+def test_a_row_of_sides_above_a_row_of_units_is_not_taken_for_newtons(tmp_path):
+    in_units(tmp_path, range(9), "microstrain")
+    rows = "".join(f"{plain(id)},{id},0,0\n" for id in range(9))
+    (tmp_path / "readings.csv").write_text(f"time,A,B,C\nside,N,N,N\nunit,uStr,uStr,uStr\n{rows}")
+    assert not any("converted" in each for each in load_site(tmp_path).check())
+
+
+def caught_up(folder):
+    """A log that has played the records 4 to 7 after 8 to 11."""
+    rig = Rig()
+    for first in 0, 8, 4:
+        site, ids = file(range(first, first + 4))(folder)
+        assert bool(rig.place(site)) == (first == 4)
+        assert first != 4 or answer(rig, site, 0)
+        rig.play(ids, len(ids))
+    return rig
+
+
+@pytest.mark.parametrize("first", [0, 4, 6, 8, 10, 11])
+def test_records_from_before_a_late_download_are_not_played_again_unasked(tmp_path, first):
+    rig, (site, ids) = caught_up(tmp_path), file(range(first, 15))(tmp_path)
+    assert "an earlier file has played" in (rig.place(site) or "")
+    assert answer(rig, site, ids.index(12))
+    rig.play(ids, len(ids))
+    for ids in range(13, 18), range(18, 22), range(25):
+        assert rig.place(file(ids)(tmp_path)[0]) is None
+        rig.play(ids, len(ids))
+    assert sorted(rig.played()) == [*range(25)]
+
+
+def test_new_records_after_a_late_download_go_on_unasked_and_with_no_gap(tmp_path):
+    rig, (site, ids) = caught_up(tmp_path), file(range(12, 16))(tmp_path)
+    assert "gap" not in joining(rig, History.begin(site)).unasked().note
+    assert rig.place(site) is None
+    rig.play(ids, len(ids))
+    assert sorted(rig.played()) == [*range(16)]
+
+
+def compensated(folder, ids, cold=(), railed=(), every_s=600):
+    """A lacks its temperature in the records `cold`, and is out of range in those that are `railed`."""
+    stamps = {id: DAY + timedelta(seconds=every_s * id) for id in ids}
+    file(ids, stamps.get, value=lambda id: 12345 if id in railed else id)(folder)
+    toml = folder / "site.toml"
+    toml.write_text(toml.read_text().replace("top = 3", "top = 3\nrange = [-3000, 3000]"))
+    listed = "".join(
+        f"{name},strain,{5 + place},0,0,{int(name == 'A')}\n" for place, name in enumerate("ABC")
+    )
+    (folder / "sensors.csv").write_text(f"sensor,channel,x,y,z,per_kelvin\n{listed}")
+    rows = "".join(f"{stamps[id]},{'' if id in cold else 10},10\n" for id in ids)
+    (folder / "temperatures.csv").write_text(f"time,A,B\n{rows}")
+    return load_site(folder, lenient=True), ids
+
+
+@pytest.mark.parametrize("first", [0, 2], ids=["grown", "overlapping"])
+@pytest.mark.parametrize("gap", ["cold", "railed"])
+def test_a_filled_in_temperature_or_railed_cell_is_asked_about(tmp_path, gap, first):
+    rig = after(tmp_path, lambda folder: compensated(folder, range(9), **{gap: [3, 4]}))
+    assert f"{FILLED_IN} {3 - first}," in (rig.place(compensated(tmp_path, range(first, 14))[0]) or "")
+
+
+def test_a_restart_beside_mended_temperatures_does_not_make_their_readings_count_as_played(tmp_path):
+    rig = after(tmp_path, lambda folder: compensated(folder, range(9), cold=[3]))
+    assert rig.place(compensated(tmp_path, range(9))[0]) is None
+    assert f"{FILLED_IN} 3," in (rig.place(compensated(tmp_path, range(14))[0]) or "")
+
+
+@pytest.mark.parametrize("every_s", [10, 30, 600])
+@pytest.mark.parametrize("first", [0, 1, 2])
+def test_downloads_that_lack_the_same_temperatures_and_values_go_on_unasked(tmp_path, every_s, first):
+    rig, taken = Rig(), []
+    for ids in range(20), range(first, 40), range(40, 60), range(5, 80), range(5, 99):
+        site, _ = compensated(tmp_path, ids, [6, 13, 14, 33, 50], [9, 16, 27, 28, 46], every_s)
+        assert rig.place(site) is None
+        taken += [(own := [*range(1000 * ids.stop, 1000 * ids.stop + site.rounds)])[-1]]
+        rig.play(ids if every_s > 10 else own, site.rounds)
+    assert rig.played() == [*range(99)] if every_s > 10 else {*taken} <= {*rig.played()}
+
+
+def staggered(folder, ids, every_s, settings):
+    """C is stamped 20 s after the others."""
+    scans, later = ((DAY + timedelta(seconds=every_s * id), id) for id in ids), timedelta(seconds=20)
+    rows = [row for time, id in scans for row in ((time, id, id, ""), (time + later, "", "", id))]
+    return write_download(folder, "time", rows, settings)
+
+
+def test_one_record_of_staggered_loggers_is_not_split_into_rounds(tmp_path):
+    def download(ids, settings=""):
+        return staggered(tmp_path, ids, 600, settings), ids
+
+    rig = after(tmp_path, lambda _: download(range(6)))
+    with pytest.raises(UserError, match="interval_seconds = 600"):
+        rig.place(download([6])[0])
+    for ids in [6], range(5, 11):
+        assert rig.place(download(ids, "interval_seconds = 600")[0]) is None
+        rig.play(ids, len(ids))
+    assert rig.played() == [*range(11)]
+
+
+@known_issue("the tally does not say which of a round's rows was played")
+def test_a_fast_logger_s_filled_in_temperatures_are_asked_about_on_a_shifted_grid(tmp_path):
+    rig = after(tmp_path, lambda folder: (compensated(folder, range(31), range(8, 20), (), 10)[0], range(11)))
+    question = rig.place(compensated(tmp_path, range(1, 60), every_s=10)[0])
+    with symptom():
+        assert question
+
+
+@pytest.mark.parametrize(("first", "gaps"), [(0, []), (0, [5]), (3, [5]), (9, [])])
+def test_a_grown_file_that_only_an_earlier_release_played_is_asked_about_if_filled_in(tmp_path, first, gaps):
+    rig = after_an_earlier_release(tmp_path)
+    question = rig.place(site := file(ids := range(first, 20), value=lacking(*gaps))(tmp_path / "second")[0])
+    assert bool(question) == (not first and not gaps)
+    assert not question or answer(rig, site, 9)
+    rig.play(ids, len(ids))
+    assert rig.place(file(ids := range(25), value=lacking(*gaps))(tmp_path / "second")[0]) is None
+    rig.play(ids, len(ids))
+    assert rig.played() == [*ids]
+
+
+@known_issue("the rest of a played round is judged only by playing all of it again")
+def test_a_file_of_staggered_loggers_that_has_only_grown_goes_on_unasked(tmp_path):
+    rig = after(tmp_path, lambda folder: (staggered(folder, range(6), 30, "interval_seconds = 30"), range(7)))
+    question = rig.place(staggered(tmp_path, range(12), 30, "interval_seconds = 30"))
+    assert question is None or f"{FILLED_IN} 6," in question
+    with symptom():
+        assert question is None
+
+
+@pytest.mark.parametrize("stop", [30, 31, 32])
+def test_a_fast_logger_s_grown_file_goes_on_unasked_after_an_earlier_release(tmp_path, stop):
+    def first(folder):
+        return (site := every_ten_seconds(range(stop))(folder)[0]), records_of(site)
+
+    rig = after_an_earlier_release(tmp_path, first)
+    assert rig.place(every_ten_seconds(range(60))(tmp_path / "second")[0]) is None

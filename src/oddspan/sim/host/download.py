@@ -101,6 +101,7 @@ class FilePlacement:
             )
         if place:
             joining.require_units()
+            joining.require_interval()
             joining.require_temperatures(place.first_round)
             self._note = place.note
             return Waiting(offer=joining.placing(place.first_round, stated))

@@ -18,6 +18,7 @@ from oddspan.site.dating import Dating
 from oddspan.site.formats.units import unit_fault
 from oddspan.site.history import History
 from oddspan.site.model import Site
+from oddspan.site.settings import how_to_set
 
 
 class ResumePoint(NamedTuple):
@@ -104,7 +105,8 @@ class Joining:
         if len(records) > file.records and not records.is_known_by(file.records):
             return False
         # The checksums lack the sensors that have been added since.
-        if len(records) > file.records and self._end.marked_by == placing.number and self._backfilled:
+        has_grown = len(records) > file.records and self._end.marked_by == placing.number
+        if has_grown and (self._backfilled or self._played_ahead(file.records)):
             return False
         return records.begins_with(file.records, file.checksum) and dating == file.datings[-1][1]
 
@@ -116,7 +118,7 @@ class Joining:
         """None if only the operator can say."""
         if self._mark:
             record = self.records.next_after(self._mark)
-            if record is None or self._backfilled or self._is_unchecked(record):
+            if record is None or self._backfilled or self._played_ahead(record) or self._is_unchecked(record):
                 return None
             return self.going_on_with(record)
         if unmarked := self._end.unmarked:
@@ -141,8 +143,10 @@ class Joining:
             interval_ms = 1000 * _dating(self._history.site, 0, self._last_file).interval_s
             missing = max(int(step_ms // interval_ms) - 1, 0)
             first_round = min(first_round, rounds + missing)
-            if missing and self._mark.zone is not None:
-                note += f"; there is a gap from {_shown(self._mark.time_ms)} to {self._time_of(0)}"
+            first_ms = self.records.time_ms(0)
+            last_ms = max([self._mark.time_ms, *(self._tally.last_ms_until(first_ms) if self._tally else ())])
+            if first_ms - last_ms >= 2 * interval_ms and self._mark.zone is not None:
+                note += f"; there is a gap from {_shown(last_ms)} to {self._time_of(0)}"
         return ResumePoint(first_round, note)
 
     def require_temperatures(self, first_round: int) -> None:
@@ -194,6 +198,12 @@ class Joining:
             return []
         return self._tally.filled_in(self._mark, self._current, self._overlap)
 
+    def _played_ahead(self, first: int) -> list[int]:
+        """The records from `first` whose times were played before the log went back to earlier ones."""
+        if not (self._mark and self._tally and self.records.shares_zone(self._mark)):
+            return []
+        return self._tally.played_ahead(self._mark, self._current, first)
+
     @property
     def _has_lost_tally(self) -> bool:
         """0.4.0 kept none."""
@@ -206,7 +216,10 @@ class Joining:
             return False
         if tally := self._tally:
             return not tally.is_whole and self._current.first_us() < min(tally.since_us.values())
-        return self._has_lost_tally
+        # With the last played record in its old place, the running checksum shows that another has changed.
+        last = self._mark.count - 1
+        in_place = last in self.records.like(self._mark) and self.records.time_ms(last) == self._mark.time_ms
+        return self._has_lost_tally or in_place
 
     def _units(self) -> dict[int, str]:
         """By channel."""
@@ -222,6 +235,19 @@ class Joining:
             if fault := unit_fault(site.channels[index], label, site.reads_by, last):
                 raise UserError(fault)
 
+    def require_interval(self) -> None:
+        """Raises UserError if a new file's only scan would be split, for want of the last one's interval."""
+        site, last = self._history.site, self._last_file
+        assert site.recording
+        if not (last and site.recording.contents(site.reads_by).inferred) or self.records.shows_interval:
+            return
+        interval_s = last.datings[-1][1].interval_s
+        if len(self.records) > 1 and interval_s > site.file_dating.interval_s:
+            raise UserError(
+                "the readings file has only one reading of each sensor, so it shows no interval, and they"
+                f" would be judged apart; download more records, or {how_to_set(interval_seconds=interval_s)}"
+            )
+
     def keep_tally(self, placing: Placing) -> FileTally:
         """Of the file that is placed. The last one's stays until a round has this one's bookmark."""
         records, last, rows = self._current, self._tally, FileRows.of(self._current)
@@ -233,6 +259,7 @@ class Joining:
         now_us = max(records.timeline.time_us(record) - records.timeline.interval_us // 2, records.first_us())
         units = {self._history.site.lanes[index]: label for index, label in self._units().items()}
         since_us = {name: tally.since_us.get(name, now_us) for name in records.names}
+        rows = rows.as_played(tally.own, self._end.rounds - placing.first_round)
         tally = structs.replace(tally, units=tally.units | units, since_us=since_us, own=rows)
         self._tallies.save(({self._end.marked_by: last} if last else {}) | {placing.number: tally})
         return tally
@@ -283,6 +310,9 @@ class Joining:
         if self._backfilled:
             cases.append((self._backfilled[0], "To judge them, by playing every record from there again"))
         if mark and (record := records.next_after(mark)) is not None:
+            if ahead := self._played_ahead(record):
+                again = record, "To go on after the last file, and play those times again"
+                return dict([*cases, (ahead[-1] + 1, "To pass over all up to the last played time"), again])
             if not cases:
                 return {record: "If none has been filled in", 0: "To play every record, some of them again"}
             return dict([*cases, (record, "To leave them unjudged")])
@@ -316,11 +346,16 @@ class Joining:
                 f"{len(backfilled):,} of its records have readings that were lacking when their time"
                 f" was played. The first is {first}"
             )
-        if record := self.records.next_after(self._mark):
+        record = self.records.next_after(self._mark)
+        if record is not None and (ahead := self._played_ahead(record)):
             return (
-                "the hosts have lost their tally of the played readings, so gaps may have been filled in"
-                f" among its first {record:,} records"
+                f"an earlier file has played the times of {len(ahead):,} of its records."
+                f" The first is record {ahead[0]}, of {self._time_of(ahead[0])}"
             )
+        if record:
+            lost = "the hosts have lost their tally of the played readings"
+            cause = lost if self._has_lost_tally else "values that an earlier release played have changed"
+            return f"{cause}, so gaps may have been filled in among its first {record:,} records"
         alike = len(self.records.like(self._mark))
         if alike == 1:
             return "the file has the last played values under another time or zone"

@@ -2,7 +2,7 @@
 
 import logging
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
@@ -31,29 +31,45 @@ class FileRows(Struct, frozen=True):
     stop: int
     names: bytes
     heard: bytes
-    """As in `RecordBookmarks`. These two are compressed."""
+    unusable: bytes = b""
+    """As in `RecordBookmarks`. These three are compressed."""
 
     @classmethod
     def of(cls, records: RecordBookmarks) -> Self:
         names = zlib.compress(msgspec.msgpack.encode(records.names))
-        return cls(records.timeline, 0, len(records), names, records.heard)
+        return cls(records.timeline, 0, len(records), names, records.heard, records.unusable)
 
     def bits(self) -> NDArray[np.uint8]:
-        return np.frombuffer(zlib.decompress(self.heard), np.uint8).reshape(self.stop - self.first, -1)
+        """Two tables: `heard` and `unusable`."""
+        heard = zlib.decompress(self.heard)
+        unusable = zlib.decompress(self.unusable) if self.unusable else bytes(len(heard))
+        return np.frombuffer(heard + unusable, np.uint8).reshape(2, self.stop - self.first, -1)
+
+    def _with(self, first: int, bits: NDArray[np.uint8]) -> Self:
+        heard, unusable = (zlib.compress(each.tobytes()) for each in bits)
+        return structs.replace(self, first=first, stop=first + bits.shape[1], heard=heard, unusable=unusable)
 
     def cut(self, first: int, stop: int) -> Self:
-        heard = zlib.compress(self.bits()[first - self.first : stop - self.first].tobytes())
-        return structs.replace(self, first=first, stop=stop, heard=heard)
+        return self._with(first, self.bits()[:, first - self.first : stop - self.first])
+
+    def as_played(self, before: Self, count: int) -> Self:
+        """What was unusable when so many records were played is not made good by reading them again."""
+        if before.names != self.names or (count := min(count, before.stop, self.stop)) <= 0:
+            return self
+        bits = self.bits().copy()
+        bits[1, :count] = before.bits()[1, :count]
+        return self._with(0, bits)
 
     def moved(self, by_us: int) -> Self:
         return structs.replace(self, timeline=replace(self.timeline, start_us=self.timeline.start_us + by_us))
 
 
 class _RowFinder:
-    """Looks up these sensors in a file's rows, which it unpacks only if it must."""
+    """Looks up the sensors of these records in a file's rows, which it unpacks only if it must."""
 
-    def __init__(self, rows: FileRows, names: Sequence[str]) -> None:
-        self._rows, self._names = rows, names
+    def __init__(self, rows: FileRows, records: RecordBookmarks) -> None:
+        self._rows, self._names = rows, records.names
+        self._same_rows = records.takes_same_rows_as(rows.timeline)
 
     @cached_property
     def _unpacked(self) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
@@ -62,15 +78,31 @@ class _RowFinder:
         return self._rows.bits(), np.array([columns.get(name, -1) for name in self._names])
 
     def had(self, times: Times) -> NDArray[np.bool_]:
-        """Whether each sensor had a reading in the record to which that time belongs."""
+        """Whether each sensor had a reading in the record to which that time belongs.
+
+        A sound row beside an unusable one fills nothing in, so that counts as had where the rows may differ.
+        """
         rows = self._rows
         earliest, latest = rows.timeline.rounds(np.array([times[0].min(), times[-1].max()]))
         if latest < rows.first or earliest >= rows.stop:
             return np.zeros(1, bool)
         (bits, columns), records = self._unpacked, rows.timeline.rounds(times) - rows.first
-        kept = records.clip(0, len(bits) - 1)
-        is_set = bits[kept, columns // 8] & (128 >> columns % 8) > 0
-        return np.asarray(is_set & (kept == records) & (columns >= 0))
+        kept = records.clip(0, bits.shape[1] - 1)
+        heard, unusable = bits[:, kept, columns // 8] & (128 >> columns % 8) > 0
+        return np.asarray(heard & ~(unusable & self._same_rows) & (kept == records) & (columns >= 0))
+
+
+def _held_against(
+    played: Sequence[FileRows], records: RecordBookmarks, stop: int
+) -> Iterator[tuple[NDArray[np.bool_], NDArray[np.bool_], Times]]:
+    """Some rows at a time: where the records have a reading, where a played file had one, and the times."""
+    finders, unusable = [_RowFinder(each, records) for each in played], FileRows.of(records).bits()[1]
+    for heard, times in records.taken(stop):
+        had = np.zeros_like(heard)
+        for finder in finders:
+            had |= finder.had(times)
+        own, unusable = np.split(unusable, [len(heard)])
+        yield heard & (np.unpackbits(own, axis=1, count=heard.shape[1]) == 0), had, times
 
 
 class FileTally(Struct, frozen=True):
@@ -106,15 +138,26 @@ class FileTally(Struct, frozen=True):
 
     def filled_in(self, mark: Bookmark, records: RecordBookmarks, stop: int) -> list[int]:
         """Those of the records before `stop` that have a reading which no played file had."""
-        finders = [_RowFinder(each, records.names) for each in self.until(mark)]
         since_us = np.array([self.since_us.get(name, np.iinfo(np.int64).max) for name in records.names])
         found = [np.zeros(0, bool)]
-        for heard, times in records.taken(stop):
-            new = heard & (times >= since_us)
-            for finder in finders:
-                new &= ~finder.had(times)
-            found.append(np.asarray(new.any(1)))
+        for readings, had, times in _held_against(self.until(mark), records, stop):
+            found.append(np.asarray((readings & ~had & (times >= since_us)).any(1)))
         return [*map(int, np.flatnonzero(np.concatenate(found)))]
+
+    def played_ahead(self, mark: Bookmark, records: RecordBookmarks, first: int) -> list[int]:
+        """Those of the records from `first` that a file had which was played before the bookmark's own."""
+        now_us = np.array(1000 * mark.time_ms)
+        if not (ahead := [each for each in self.earlier if each.timeline.rounds(now_us) < each.stop - 1]):
+            return []
+        found = [(readings & had).any(1) for readings, had, _ in _held_against(ahead, records, len(records))]
+        return [first + int(each) for each in np.flatnonzero(np.concatenate(found)[first:])]
+
+    def last_ms_until(self, time_ms: int) -> list[int]:
+        """For each earlier file that had begun by then, the last time until then that it has played."""
+        spans = (
+            (each.timeline.time_us(each.first), each.timeline.time_us(each.stop - 1)) for each in self.earlier
+        )
+        return [min(last // 1000, time_ms) for first, last in spans if first // 1000 <= time_ms]
 
 
 class FileTallies:

@@ -63,6 +63,8 @@ class Contents(Struct):
     """By how much its last record comes before the time of its round."""
     units: dict[str, list[int]] = {}
     """The sensors of each label that is known to be a unit."""
+    has_spare_values: bool = False
+    """Whether any value is passed over for one that is nearer to its round."""
 
 
 class RecordBlock(NamedTuple):
@@ -228,6 +230,7 @@ class SpoolWriter:
         shared = ((n, label) for label in self._source.shared_units() for n in heard.tolist())
         labels = [*self._source.units()] or [*shared]
         contents.units = known_units(labels, self._roster.channel_of.tolist(), self._stated)
+        contents.has_spare_values = bool(self._cells.passed_over)
         contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:
             raise UserError(f"{self._source.path}: its readings fall outside the log's rounds; {ANEW}")

@@ -10,26 +10,32 @@ from oddspan.errors import UserError
 from oddspan.site.settings import Channel, ReadingsSettings, how_to_add
 
 _SPELLINGS: Final = (
-    r"(μ|u|micro)(ε|e|strain|m/m)",
-    r"(m|milli)(ε|strain|m/m)",
-    r"ε|m/m",
-    r"[μu]m",
+    r"(μ|u|micro)(ε|e|str|strains?|m/m|in/in)",
+    r"(m|milli)(ε|strains?|m/m)",
+    r"ε|m/m|mm/mm|in/in",
+    r"[μu]m|microns?",
+    r"in|inch(es)?",
+    r"m/s2|ms\u2212?2",
+    r"mpa|n/mm2",
+    r"kpa|kn/m2",
+    r"hpa|mbar",
+    r"kips?",
+    *(f"[μu]{each}" for each in ("v", "v/v", "rad", "m/s")),
     r"(°|deg)c",
     r"(°|deg)f",
     r"°|deg(rees?)?",
 )
 """Each is one unit."""
-_SYMBOL: Final = re.compile(r"[mck]?(m|m/s2?|g|n|pa|bar|v|v/v|hz|rad)|in|psi")
-_LETTER: Final = re.compile("[A-Za-z]")
+_SYMBOL: Final = re.compile(r"[mck]?(m|m/s2?|g|n|pa|bar|v|v/v|hz|rad)|μg|ft|gpa|psi|ksi|lbf|mdeg")
+_MAY_BE_A_PLACE: Final = re.compile("[a-z]|in|ft", re.I)
 _OTHER_SCALE: Final = re.compile(r"[\W_]*((°|º|deg(rees?)?)?[\W_]*(f|k|℉)|fahrenheit|kelvin)[\W_]*", re.I)
 
 
 def unit_of(label: str) -> str | None:
     """None for a label that may be another spelling, or no unit at all, as in `H1 (north)`."""
     text = re.sub(r"[\s_^()\[\]-]", "", unicodedata.normalize("NFKC", label).casefold())
-    if _SYMBOL.fullmatch(text):
-        return text
-    return next((each for each in _SPELLINGS if re.fullmatch(each, text)), None)
+    symbol = text if _SYMBOL.fullmatch(text) else None
+    return next((each for each in _SPELLINGS if re.fullmatch(each, text)), symbol)
 
 
 def differ(label: str, other: str) -> bool:
@@ -56,12 +62,12 @@ def units_among(labels: Iterable[str], stated: ReadingsSettings) -> list[str]:
 def known_units(
     labels: Sequence[tuple[int, str]], channel_of: Sequence[int], stated: ReadingsSettings
 ) -> dict[str, list[int]]:
-    """The sensors of each label that is a unit. In a channel that also has an `S`, an `N` is a place."""
+    """The sensors of each label that is a unit. Beside one that is none, `N` and `in` are places."""
     labels = [each for each in labels if each[1] not in (stated.ignore_units or ())]
-    lettered = {channel_of[n] for n, label in labels if _LETTER.fullmatch(label) and not unit_of(label)}
+    with_places = {channel_of[n] for n, label in labels if label and not unit_of(label)}
     units: dict[str, list[int]] = {}
     for sensor, label in labels:
-        if unit_of(label) and not (_LETTER.fullmatch(label) and channel_of[sensor] in lettered):
+        if unit_of(label) and not (_MAY_BE_A_PLACE.fullmatch(label) and channel_of[sensor] in with_places):
             units.setdefault(label, []).append(sensor)
     return units
 

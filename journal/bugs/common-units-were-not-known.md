@@ -1,0 +1,16 @@
+# A download in a common other unit was played
+
+**Found by.** A model testing downloads.
+
+**How it showed.** A channel in mV took a file in µV without a word. The same went for µrad, mm/mm, inch, GPa, kips and others.
+
+**Cause.** Those labels were not known to be units.
+
+**Fix.** They are now, and so are other spellings of one unit, such as N/mm² for MPa.
+
+**Cost.** A file or a feed that mixes these in one channel is now refused.
+
+**Test.** `test_a_file_in_another_common_unit_is_refused`. MN for mN, a lone `t` or `K`, and rarer units stay open, in
+`test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of`.
+
+**Attempts that failed.** None.
