@@ -846,7 +846,8 @@ def test_a_grown_file_that_only_an_earlier_release_played_is_asked_about_if_fill
     assert bool(question) == (not first and not gaps)
     assert not question or answer(rig, site, 9)
     rig.play(ids, len(ids))
-    assert rig.place(file(ids := range(25), value=lacking(*gaps))(tmp_path / "second")[0]) is None
+    ids = range(25)
+    assert rig.place(file(ids, value=lacking(*gaps))(tmp_path / "second")[0]) is None
     rig.play(ids, len(ids))
     assert rig.played() == [*ids]
 
