@@ -33,7 +33,7 @@ def test_each_record_of_unlike_loggers_is_judged_once_or_held(tmp_path, seed, da
     Trial(seed, tmp_path, dated).play()
 
 
-@pytest.mark.parametrize("seed", [*range(41, 81, 2), 600059, 610011, 710349])
+@pytest.mark.parametrize("seed", [*range(41, 81, 2), 600059, 610011, 710349, 3300297])
 def test_each_reading_goes_by_one_revision_amid_new_rosters_ranges_and_channels(tmp_path, seed):
     Trial(seed, tmp_path, works=True).play()
 

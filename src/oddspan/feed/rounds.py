@@ -184,7 +184,8 @@ class Rounds:
             hearings = [each for each in hearings if (each.own & whose).any()]
             for each, decision in zip(hearings, self._verdicts(hearings), strict=True):
                 self._mind_cold(each)
-                digest = self._send_late(due.place, self._with_rivals(decision, each.own & whose))
+                if (each.judged & whose).any():
+                    digest = self._send_late(due.place, self._with_rivals(decision, each.own & whose))
                 whose &= ~each.own
             self._unlisted.keep(due.place, whose)
             due.judged(db, digest)
