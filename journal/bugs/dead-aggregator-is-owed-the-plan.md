@@ -5,7 +5,7 @@
 **How it showed.** After a death in round 42, the plan was sent again in each of rounds 42 to 52, and relays waited in 45 and 46. A death in
 round 46 causes neither. The test had been eased until it accepted this.
 
-**Cause.** Not traced. The gateway seems to owe the dead aggregator the plan until a mend takes it out of the trunk.
+**Cause.** The gateway sends its plan for as long as any aggregator lacks it, also one that is unheard. The relays wait because [a parent awaits a moved child](half-a-mend-cut-the-trunk.md) until its mend is confirmed.
 
 **Fix.** Open.
 
@@ -13,4 +13,4 @@ round 46 causes neither. The test had been eased until it accepted this.
 
 **Test.** `test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round` has its first bounds again, as a known issue.
 
-**Attempts that failed.** None was made.
+**Attempts that failed.** The gateway left out each aggregator that a report had got round. The plan still went in three of six rounds, and the waits stayed, so that was not kept.

@@ -8,7 +8,7 @@
 | A wrong survey | About 120 values reach their aggregator after its report has left, or leave its cluster. They go a dozen hops by name, where each lost try costs a sweep. The trunk's mends were still unconfirmed six rounds later | Eight settings of the spares lost 4,300 to 8,200 readings in place of 3,346. Proven ways alone lost 2,624. Not tried: handing what is left to the trunk, which is awake until the last call |
 | A relay that dies in a round's first seconds | It has confirmed its children's values, so they have dropped them | Nothing. The children would have to keep their values, and listen in each round for a request that can go round the dead relay |
 | Dead hubs | Their children's values go a dozen hops by name. Each try at a dead hub or over a rough link costs a sweep, and the sweeps run out | Only the spares, with which the test still failed |
-| A summary longer than a relay's memory | With 6,000 sensors, 40 channels and a query that lists nearly all, each of three rounds covered 4,031. One relay was seen to refuse a fragment for want of room. With one channel, 3,000 lost nothing | It is reproduced, and no fix was tried. A relay would have to pass a report on in parts |
+| A summary longer than a relay's memory | With 6,000 sensors, 40 channels and a query that lists nearly all, each of three rounds covered 4,031. One relay was seen to refuse a fragment for want of room. With one channel, 3,000 lost nothing | Relays passed on unmerged whatever was over 2,400 bytes. The many parts then left the trunk and ran out of time: four rounds covered 375 to 4,269 |
 
 **Tests.** `test_a_dead_zone_that_moves_costs_only_the_sensors_in_it`, `test_a_wrong_survey_costs_no_round_after_the_census_one_sensor_in_a_hundred`,
 `test_a_dead_relay_costs_only_its_own_reading`, `test_dead_hubs_cost_only_their_own_readings_from_two_rounds_on` and `test_a_query_that_lists_most_of_a_large_mesh_costs_no_reading`.

@@ -14,3 +14,6 @@ These causes were grown trees', which [are gone](../one-firmware.md). The presen
 
 **Tests.** Still expected to fail, for the causes that their marks give: `test_the_mesh_covers_nine_sensors_in_ten_between_a_storms_worst_bursts`,
 and one case of `test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report`.
+
+**Tried for that case.** The gateway waits for the dead aggregator until the round is over, and its new answers then fit no earlier ones. Asking every query again in a round's last possible pass made that round exact.
+But a run with it failed `test_a_chain_of_100_hops_loses_no_reading_without_a_fault` and the test of a sensor's memory with a very low threshold. It was not kept.

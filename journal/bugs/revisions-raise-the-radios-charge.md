@@ -14,4 +14,14 @@ so the gateway ends the shift after 30 rounds. Nearly all of the extra charge is
 
 **Test.** `test_many_small_revisions_leave_the_radios_charge_as_it_was`, as a known issue.
 
-**Attempts that failed.** None was made.
+**Attempts that failed.** These are on 6,000 sensors, over rounds 35 to 130. The aim is at most 2% more than without revisions, which is 266 µC.
+
+| run | mean radio charge in µC | highest |
+|---|---|---|
+| No revisions | 260.7 | 1,514 |
+| 24 revisions | 284.4 | 1,676 |
+| The same, and long labels never end a shift | 274.7 | 1,762 |
+| The same, and a label's versions take two bytes, which no real code can do | 271.2 | 1,452 |
+
+So no better list or label can reach the aim. The first measured schedule waits for the letters, and so more of its cost falls into those rounds.
+Sending it first would keep revised sensors out for longer. Once the shifts have changed, the rounds take 9.1% of raw with or without the revisions.

@@ -1,8 +1,8 @@
 # On a wrong survey, sound sensors answer a snapshot late
 
-**Partly fixed.** Two of four causes are gone.
+**Mostly fixed.**
 
-**Found by** `test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes`, which is still expected to fail. A model traced it.
+**Found by** `test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes`, one of whose seeds is still expected to fail. A model traced it.
 
 **How it showed.** 298 of 1,200 sensors had not answered after ten minutes.
 
@@ -20,4 +20,6 @@
 `test_long_notes_do_not_wait_for_ever_at_a_relay_that_calls_keep_busy` shows it.
 
 The snapshot as a whole has hardly gained by that, or by [the retries of parcels](last-letters-lag-after-a-storm.md). On six seeds, 305 sensors had not answered after ten minutes before both,
-150 with the retries alone, and 229 with both. Single seeds range from 0 to 130. Five of the six still fail.
+150 with the retries alone, and 229 with both. Single seeds range from 0 to 130. Five of the six still failed.
+
+The notes then still [went only one hop in a round](long-notes-crept-up-the-trunk.md). With that fixed, the fourth cause is left.

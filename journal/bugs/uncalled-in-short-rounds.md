@@ -9,4 +9,4 @@
 **Fix.** Where the timetable leaves a call no time to arrive, it is enough that the parent has taken the report. The four seeds now lose nothing.
 
 **Open.** No new plan reaches those aggregators. The same test's disc of 100 lacks two thirds of its sensors for another cause: the timetable gives the cells 16 slots, and keeps 32 for a trunk that this mesh does not have.
-No other timetable was tried. In rounds of 3 s, two such discs lose nothing.
+Seven other timetables were tried, with 25 to 45 slots for the cells. The best covered 98 of 100 on average, but none made over 16 of 40 rounds `complete`, and none was kept. In rounds of 3 s, two such discs lose nothing.

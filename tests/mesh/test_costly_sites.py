@@ -45,11 +45,9 @@ def test_forty_channels_lose_no_reading_in_a_deep_mesh(tmp_path):
     assert not any(routes[node].spine for node in unreached(decisions[1]))
 
 
-@known_issue("long reports from a deep mesh can come after the gateway has stopped waiting")
 def test_forty_channels_lose_no_reading_through_a_change_of_tree(tmp_path):
     site = forty_channels(tmp_path, 32)
-    with symptom():
-        assert coverage(site, played(site).decisions[2:]) >= 0.99
+    assert coverage(site, played(site).decisions[2:]) >= 0.99
 
 
 @known_issue("the installed schedule follows a wrong survey until the first measured one starts")

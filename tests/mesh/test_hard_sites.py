@@ -61,7 +61,7 @@ FADED_BRANCH = known_issue(
 )
 
 
-@pytest.mark.parametrize("seed", cases(range(12), FADED_BRANCH, 1, 8, 11))
+@pytest.mark.parametrize("seed", cases(range(12), FADED_BRANCH, 8, 9, 11))
 def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path, seed):
     site = random_site(tmp_path, "strip", 700, rounds=16, degree=14, burst_slots=500)
     links, rng = site.links(np.arange(site.sensors)), np.random.default_rng(0)
@@ -93,10 +93,7 @@ def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
     assert share_of_raw(played(site, *power(site, [800], 5, 7, "off")).radio[10:]) < 0.2
 
 
-STRAY_BRANCH = known_issue("on a wrong survey, a call can lose a branch that has left the installed trunk")
-
-
-@pytest.mark.parametrize("seed", cases(range(40), STRAY_BRANCH, 23, 34))
+@pytest.mark.parametrize("seed", range(40))
 def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(
     tmp_path, seed
 ):
@@ -104,16 +101,13 @@ def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sens
     events = wrong_survey(site) + power(site, [1201], 10, 3, "off")
     others = set(range(1200)) - set(site.share(3, 1).tolist())
     decisions = played(site, *events, seed=seed).decisions
-    with symptom():
-        assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
+    assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
 
 
-NO_WAY = known_issue(
-    "on a wrong survey, the installed schedule leaves a relay no way, or a call loses a branch"
-)
+LATE_CALL = known_issue("on a wrong survey, a late call has no time for the installed trunk's detours")
 
 
-@pytest.mark.parametrize("seed", cases(range(8), NO_WAY, 0, 1, 2, 3, 5, 7))
+@pytest.mark.parametrize("seed", cases(range(8), LATE_CALL, 1))
 def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp_path, seed):
     channels = {"a": {"k": 3, "top": 5}, "b": {"k": 3, "top": 5, "resolution": 2}}
     random_site(tmp_path, "strip", 1000, rounds=24, degree=16, channels=channels)

@@ -84,8 +84,13 @@ class Reporter:
     def has_turn(self, number: int) -> bool:
         return not (number - self._node) % self._turns
 
-    def report(self, revised_uc: float = 0, motion: int = Motion.UNKNOWN) -> Steps[int | None]:
-        """Call this in its turn. Returns its report, if it has anything to tell."""
+    def report(
+        self, revised_uc: float = 0, motion: int = Motion.UNKNOWN, metered_uc: int = 0
+    ) -> Steps[int | None]:
+        """Call this in its turn. Returns its report, if it has anything to tell.
+
+        `metered_uc` is the charge that its meter last read, which it does long before the first turn.
+        """
         age, self._age = self._age, min(self._age + self._turns, _ECHO_ROUNDS.stop)
         is_echo = self._age in _ECHO_ROUNDS and self._age.bit_length() > age.bit_length()
         if motion not in (Motion.UNKNOWN, self._motion):
@@ -94,7 +99,7 @@ class Reporter:
         if revised_uc not in (0, self._capacity_uc):
             self._capacity_uc, self._owed = revised_uc, _NEWS_REPORTS
         before, self._spent_uc = self._spent_uc, (yield (CHARGE,))
-        if self._spent_uc < before or self._low(self._spent_uc) > self._low(before):
+        if self._spent_uc < (before or metered_uc) or self._low(self._spent_uc) > self._low(before):
             self._owed = _NEWS_REPORTS
         if self._low(self._spent_uc) != self._low(before):
             self._age = 0

@@ -224,7 +224,8 @@ class Sensor:
             if heard and self._battery.has_turn(link.round):
                 held.is_lively = yield LIVELY, held.is_lively
                 motion = yield (MOTION,)
-                if (code := (yield from self._battery.report(revised_uc, motion))) is not None:
+                code = yield from self._battery.report(revised_uc, motion, held.meter.spent_uc)
+                if code is not None:
                     self._notes[Topic.CHARGE, link.node] = code.to_bytes(2)
             if learner := held.learner:
                 self._memory.history_bytes = self._recorder.size + len(learner.readings) + len(learner.hours)

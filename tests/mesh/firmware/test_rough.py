@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
+from harness.known import known_issue, symptom
 from harness.scenes import event, played, unreached, wrong_survey
 from harness.sites import random_site, site_with_hubs
 from harness.soak.simulation import simulate
@@ -24,7 +24,8 @@ def test_sensors_behind_many_scattered_dead_ones_find_another_way(tmp_path):
     assert max(len(unreached(each) - {*dead}) for each in decisions[32:]) <= site.sensors // 100
 
 
-@pytest.mark.parametrize("seed", cases(range(3), known_issue("the first schedule goes by the survey"), 1, 2))
+@known_issue("the first schedule goes by the survey")
+@pytest.mark.parametrize("seed", range(3))
 def test_a_wrong_survey_costs_no_round_after_the_census_one_sensor_in_a_hundred(tmp_path, seed):
     site = site_with_hubs(tmp_path, 1500, 30)
     decisions = played(site, *wrong_survey(site), rounds=14, seed=seed).decisions

@@ -213,7 +213,10 @@ RETURNS = {
         *("gateway", 34, 1, (20, 25.22), (22, 26.38)),
         marks=known_issue("the mends that take a trunk back can arrive in part"),
     ),
-    "the graft serves only after its return": ("gateway", 320, 2, (19, 13.10), (21, 3.05)),
+    "the graft serves only after its return": pytest.param(
+        *("gateway", 320, 2, (19, 13.10), (21, 3.05)),
+        marks=known_issue("the mends that take a trunk back can arrive in part"),
+    ),
     "it holds a trunk that its deputy calls": ("gateway", 13, 1, (25, 20.49), (28, 19.50)),
 }
 

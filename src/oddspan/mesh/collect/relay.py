@@ -359,34 +359,45 @@ class Relay:
         """Pass on whatever comes late, and then its long notes.
 
         Whoever has waited for a child is late itself, so one loss would otherwise split all above it.
+        The notes wait for a child only as long as a report would, or the call would come before they left.
         """
-        link, late, cargo = self._link, self._late, self._cargo
+        link, late, cargo, limit = self._link, self._late, self._cargo, turn.times.limit(turn.lead)
         while (self._owing or cargo.reports) and not self._call and link.now < end:
+            is_impatient = False
             if late and not cargo.reports:
                 until = min(link.end, end if self._promised else trunk.late_end(link, turn.times))
+                owes_notes = cargo.note_bytes > _RIDING_BYTES and not self._asked  # None follow an answer.
+                if is_impatient := owes_notes and max(limit, link.now) < until:
+                    until = limit
                 beats = beats_of(link.node, link.timetable.beat, min(late.values()), until)
                 slots = sorted({*beats, *(each for each in cells if each < until)})
                 held = len(cargo.values), len(cargo.reports)
-                if not (messages := (yield from link.receive(slots))):
+                if messages := (yield from link.receive(slots)):
+                    if self.unpack(messages) or (late and held == (len(cargo.values), len(cargo.reports))):
+                        continue
+                elif not is_impatient:
                     late.clear()
-                    if until >= min(end, link.end):
+                    if until >= min(end, link.end) or self._call:
                         break
-                if self.unpack(messages) or (late and held == (len(cargo.values), len(cargo.reports))):
-                    continue
-            if not (yield from self._send_up(turn)):
+            if not (yield from self._send_up(turn, is_impatient)):
                 break
 
-    def _send_up(self, turn: _Turn) -> Steps[bool]:
-        """To its callers, and to its parent too, which may be waiting. Returns whether it was taken."""
+    def _send_up(self, turn: _Turn, is_impatient: bool = False) -> Steps[bool]:
+        """To its callers, and to its parent too, which may be waiting. Returns whether it was taken.
+
+        If it `is_impatient`, long notes leave though a child is still awaited.
+        """
         link, cargo, role, times = self._link, self._cargo, self._route.role, turn.times
-        urgent = bool(cargo.values or cargo.reports or self._late or self._asked)
+        urgent = bool(cargo.values or cargo.reports or self._asked or (self._late and not is_impatient))
         rides = not urgent or cargo.note_bytes <= _RIDING_BYTES or (self._overdue and not self._asked)
         load = Cargo(cargo.values, cargo.notes if rides else {}, cargo.reports)
+        # A parent that has been promised more of the standing pass listens until the downlink.
+        awaited = link.timetable.downlink if self._owing and cargo.reports and not self._asked else 0
         self._owing = load.more = bool(self._late) or not (rides or self._asked)
         load.eager, load.call = self._eager, self._asked
         if self._call or (load.more and not role and not load):
             return True
-        due, until = times.due(turn.lead), trunk.late_end(link, times)
+        due, until = times.due(turn.lead), max(awaited, trunk.late_end(link, times))
 
         def offer(to: int) -> detours.Guarded:
             slots, past = trunk.report_beats(link, to, role, due, until), partial(self._encode_strayed, load)

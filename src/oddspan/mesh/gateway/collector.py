@@ -227,11 +227,14 @@ class Collector:
 
     def _reach(self, unheard: bool) -> Reach:
         """A stray that is only a copy shows a link whose acknowledgements fail. A call then needs its way, or
-        detours."""
+        detours. An installer's detours may be as dead as that link."""
         if unheard:
             return Reach.SILENT
         merged = self.aggregators.of(each for each in self.standing if each.stray is None)
-        enough = self._link.detours and not self.calls and self.aggregators.of(self.reports) <= merged
+        is_guarded = self._link.detours and all(
+            each.stray is None or each.label.schedule[1] >= 0 for each in self.reports
+        )
+        enough = is_guarded and not self.calls and self.aggregators.of(self.reports) <= merged
         return Reach.TRUNK if enough else Reach.STRAYS
 
     def _height(self, unheard: bool) -> int:

@@ -217,9 +217,7 @@ class Gateway:
             early = yield from answer_early()
         yield from collector.listen(collector.call_due)
         collector.file()
-        self._mends.note_receipts(
-            {node: body for (topic, node), body in collector.cargo.notes.items() if topic == Topic.MENDED}
-        )
+        self._read_mends_receipts()
         if not early:
             yield from self._tell((yield from self._settle(self._standing_queries(), first=True)))
         while isinstance(word := (yield from self._await_word()), Ask):
@@ -487,8 +485,13 @@ class Gateway:
         newcomers = self._charge.lodgers.newcomers(number, heard - self.absences.own, unreached, owed)
         return self._charge.review_lodgers(number, newcomers, self.absences, self.collector.traffic)
 
+    def _read_mends_receipts(self) -> None:
+        notes = self.collector.cargo.notes.items()
+        self._mends.note_receipts({node: body for (topic, node), body in notes if topic == Topic.MENDED})
+
     def _read_notes(self) -> None:
         shifts, notes = self.shifts, self.collector.cargo.notes
+        self._read_mends_receipts()  # More may have come with the answers to calls.
         self._post.keep_lines(notes)
         shifts.note_receipts({node: body for (topic, node), body in notes.items() if topic == Topic.RECEIPT})
         for (topic, node), body in notes.items():

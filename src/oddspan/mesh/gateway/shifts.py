@@ -21,7 +21,7 @@ from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
 from oddspan.mesh.gateway.tolls import BLOCKED_HOPS, Tolls
 from oddspan.mesh.notes import SeatTrouble, receipt_for
-from oddspan.mesh.planner import schedule
+from oddspan.mesh.planner import fallback, schedule
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planner.schedule import PlannerInputs, ScheduleDraft
@@ -231,6 +231,8 @@ class Shifts:
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
         self._dropouts, self.tolls = Dropouts(graph), Tolls(graph)
         self.cuts = Cuts(graph)
+        self.wayless: set[int] = set()
+        """The sensors whose ways in the fallback were all poor when it last planned."""
         self._given_up: set[int] = set()
         self._avoided: set[int] = set()
         """The sensors that were missing when it last planned, and its own edges that were dead."""
@@ -599,6 +601,7 @@ class Shifts:
         ledger.owed_fallback |= {
             node for node, new in draft.fallbacks.items() if new != ledger.fallbacks.get(node)
         }
+        self.wayless = fallback.outdone(self.graph, self.tries, ledger.fallbacks, draft.fallbacks)
         ledger.coming = Schedule.of(draft, self.graph, config, number, UNDECIDED, self.estimates.uncounted())
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
 

@@ -145,10 +145,10 @@ class Upkeep:
         self._shifts.tolls.age()
 
     def _urgent(self) -> set[int]:
-        """The sensors that are owed something on which a trunk depends, now or within a few rounds."""
+        """The sensors that are owed something on which others depend, now or within a few rounds."""
         ledger, latest, since = self._shifts.ledger, self._shifts.latest, self._absences.since
         urgent = ledger.unplanned | {node for node in ledger.unmended if ledger.current.routes[node].role}
-        urgent |= ledger.unmended & ledger.recast.keys()
+        urgent |= (ledger.unmended & ledger.recast.keys()) | (ledger.owed & self._shifts.wayless)
         if latest.start != UNDECIDED:
             urgent |= {node for node in ledger.owed if latest.routes[node].role}
         return {

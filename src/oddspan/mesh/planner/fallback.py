@@ -61,6 +61,16 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
     }
 
 
+def outdone(graph: Graph, tries: Floats, held: dict[int, Fallback], new: dict[int, Fallback]) -> set[int]:
+    """The sensors whose every way takes over twice the tries of a new one. The survey was wrong there."""
+
+    def least(node: int, own: Fallback) -> float:
+        return float(tries[graph.edges_to(node, (way.node for way in own.ways))].min(initial=np.inf))
+
+    changed = (node for node, own in new.items() if own != held.get(node, own))
+    return {node for node in changed if np.inf > least(node, held[node]) > 2 * least(node, new[node])}
+
+
 def spares(graph: Graph, at: int) -> tuple[Neighbour, ...]:
     edges = graph.edges(at)
     if graph.root not in (heads := graph.heads[edges]):
