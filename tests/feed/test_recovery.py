@@ -873,9 +873,19 @@ def test_a_field_s_backlog_stays_with_its_sensor_once_another_has_its_full_name(
     between_batches, path, tmp_path
 ):
     bench, logger = between_batches
+    path.write_text(toa5(logger) + logger.lines([0]))
+    saved(bench, 0)
+    bench.restart()
     bench.revise(edited(wired_site(tmp_path / "revised"), "H8", "Pier.H8"), dated=True)
-    path.write_text(toa5(logger) + logger.lines([1, 2]))
+    append(path, logger.lines([1, 2]))
     assert [(each.revision, each.covered) for each in saved(bench, 40) + saved(bench)] == [(0, 8), (1, 8)]
+
+
+def test_an_added_logger_s_backlog_goes_to_no_earlier_namesake_of_its_fields(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    bench.revise(edited(wired_site(tmp_path / "revised"), "H", "Pier.H"), dated=True)
+    path.write_text(toa5(logger) + set_back(logger, 1))
+    assert [(each.revision, readings(each)) for each in saved(bench, 100)][:1] == [(1, logger.values(1))]
 
 
 @pytest.mark.parametrize("is_toa5", [False, True])

@@ -105,7 +105,7 @@ class Eras:
 
     def __init__(self, spool: FeedSpool, history: History, cells: RoundRecords, now_s: float) -> None:
         self._state, self._cells, self.units = spool.state, cells, Units(spool, history)
-        self.sites, self.digests = history.sites, history.digests
+        self.spool, self.sites, self.digests = spool, history.sites, history.digests
         self.names = {*history.site.names}
         """Of all sensors that the site has had."""
         self.lost_names = {*cells.names} - self.names

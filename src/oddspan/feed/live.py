@@ -539,12 +539,18 @@ def _as_a_table(
     if top is None:
         raise UserError(f"this {kind} file has no field TIMESTAMP")
     logger, headings = logger_of(next(filter(any, rows))), {}
-    stated, names = layout.stated, layout.gauges.names
+    stated, names, spool = layout.stated, layout.gauges.names, layout.eras.spool
+    fed = spool.recall(key := f"sensors of {[*logger]}", set[str]) or set()
+    before = len(fed)
     for column, cell in enumerate(rows[top], 1):
         found = {each: layout.sensors.get(each) for each in field_names(*logger, cell.strip())}
-        turns = {each: layout.turns[names[row]] for each, row in found.items() if row is not None}
-        headings[column] = (
-            "time" if heading(cell) in CLOCKS else max(turns, key=turns.__getitem__, default="")
-        )
+        fits = [(each, names[row]) for each, row in found.items() if row is not None]
+        # An earlier sensor goes before a fuller name only if this logger has fed it, and not some other.
+        own = [*fits[:1], *(each for each in fits if each[1] in fed)]
+        name, sensor = max(own, key=lambda each: layout.turns[each[1]], default=("", ""))
+        headings[column] = "time" if heading(cell) in CLOCKS else name
+        fed.add(sensor)
+    if len(fed) > before:
+        spool.remember(key, fed)
     own = {"header_row": top + 1, "headings": headings | (stated.headings or {}), "uneven_rows": "cut"}
     return ["\n"] * top + opening[top:], structs.replace(stated, **dict.fromkeys(LAYOUT) | own), logger
