@@ -546,8 +546,8 @@ def _as_a_table(
         found = {each: layout.sensors.get(each) for each in field_names(*logger, cell.strip())}
         fits = [(each, names[row]) for each, row in found.items() if row is not None]
         # An earlier sensor goes before a fuller name only if this logger has fed it, and not some other.
-        own = [*fits[:1], *(each for each in fits if each[1] in fed)]
-        name, sensor = max(own, key=lambda each: layout.turns[each[1]], default=("", ""))
+        choices = [*fits[:1], *(each for each in fits if each[1] in fed)]
+        name, sensor = max(choices, key=lambda each: layout.turns[each[1]], default=("", ""))
         headings[column] = "time" if heading(cell) in CLOCKS else name
         fed.add(sensor)
     if len(fed) > before:
