@@ -11,6 +11,7 @@ import pytest
 from msgspec import structs
 from msgspec.structs import replace
 
+from harness.known import known_issue, symptom
 from harness.web import pagers
 from harness.web.alarms import ALARM, post
 from harness.web.fake import START, Cluster, FakeBackend, decide, served
@@ -498,3 +499,25 @@ def test_alarms_are_paged_though_each_round_s_events_are_saved_only_after_the_ne
     with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         cluster.save(outliers=[4], times=3)
         eventually(lambda: ALARM in pager.paged())
+
+
+@known_issue("a station posts what it has read, however long it was paused in between")
+def test_a_station_that_is_paused_before_a_post_fires_no_alarm_that_was_acknowledged_since(
+    tmp_path, processes, monkeypatch
+):
+    async def post_after_a_pause(*arguments):
+        paused.set()
+        await asyncio.to_thread(resumed.wait, 60)
+        await send(*arguments)
+        firing.append(pager.open())
+
+    pager, send, firing = pagers.ByAlertmanager(processes, tmp_path), receiver.Receiver.post, []
+    paused, resumed = threading.Event(), threading.Event()
+    monkeypatch.setattr(receiver.Receiver, "post", post_after_a_pause)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: paused.is_set() and post(cluster.urls[0], "acknowledge").is_success)
+        resumed.set()
+        eventually(lambda: firing and not firing[-1])
+    with symptom():
+        assert not any(firing)
