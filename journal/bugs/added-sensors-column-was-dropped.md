@@ -6,9 +6,9 @@
 
 **Cause.** A column was held only while some sensor had none, and never in a TOA5 file or among temperatures.
 
-**Fix.** A column is also held if a restore has lost its sensor, or its name differs from a sensor's only in its figures.
+**Fix.** A column is also held if a restore has lost its sensor, or if it has temperatures and its name differs from a sensor's only in its figures.
 
-**Still open.** Any other name may be the battery's, and holding it would keep every line of most loggers for good. `test_a_column_of_an_unlike_name_is_judged_once_its_sensor_is_added` is expected to fail.
+**Still open.** A new column of readings is not held. Holding those that are named like a sensor was tried, and undone: once a gauge was wired to a spare channel, all the zeros that it had logged raised a false alarm. `test_the_only_logger_s_new_column_is_judged_once_its_sensor_is_added` is expected to fail.
 
 **Cost.** A logger's spare channels must be listed in `ignore`, as the status says.
 

@@ -357,3 +357,14 @@ def test_a_feed_whose_clock_alone_is_set_back_tells_of_the_standstill(begin, pat
     bench.set_clock(back_s)
     bench.station_lead_s = 0
     assert len(bench.run(1)) == 13 and not bench.feed.standstill
+
+
+@known_issue("it has the very bytes of the earlier message sent again")
+def test_a_corrected_logger_s_message_is_judged_though_its_like_had_lain_ahead(begin):
+    bench, logger = begin()
+    bench.hear(steady := ("pier", f"time,H1,H2,H3\n{logger.stamp(12)},600,600,600\n"))
+    assert bench.run(360) == []
+    bench.hear(steady)
+    verdicts = bench.run(15)
+    with symptom():
+        assert verdicts

@@ -889,17 +889,14 @@ def test_an_added_logger_s_backlog_goes_to_no_earlier_namesake_of_its_fields(bet
 
 
 @pytest.mark.parametrize("is_toa5", [False, True])
-@pytest.mark.parametrize(("name", "was_lost"), [("H9", False), ("Tower", True)])
-def test_the_only_logger_s_column_for_a_sensor_that_the_site_lacks_is_held(
-    begin, path, tmp_path, name, was_lost, is_toa5
-):
+def test_the_only_logger_s_column_for_a_sensor_that_the_site_lacks_is_held(begin, path, tmp_path, is_toa5):
+    name = "Tower"
     bench, logger = begin()
     backup, site = bench.backup(), edited(wired_site(tmp_path / "revised", 9), "H9", name)
     logger = Logger(site, logger.start_s)
-    if was_lost:
-        bench.revise(site)
-        bench.run()
-        bench.restore(backup)
+    bench.revise(site)
+    bench.run()
+    bench.restore(backup)
     append(path, (toa5(logger) if is_toa5 else logger.header) + logger.lines([0]))
     assert saved(bench)[0].covered == 8 and name in bench.warning
     bench.revise(site, dated=True)
@@ -968,8 +965,8 @@ def test_a_reading_beyond_a_lost_limit_is_listed_once_that_is_saved_again(begin,
         assert any(each.channels[0].beyond for each, _ in bench.saved)
 
 
-@known_issue("nothing tells its column from one such as the battery's, which must not hold every line")
-def test_a_column_of_an_unlike_name_is_judged_once_its_sensor_is_added(begin, path, tmp_path):
+@known_issue("nothing tells a new gauge's column from a spare channel's")
+def test_the_only_logger_s_new_column_is_judged_once_its_sensor_is_added(begin, path, tmp_path):
     bench, logger = begin()
     append(path, f"{logger.header.strip()},Tower\n{logger.lines([0]).strip()},900\n")
     assert saved(bench)[0].covered == 8
@@ -996,3 +993,30 @@ def test_a_zero_that_was_saved_again_at_once_is_awaited_after_a_second_restore(b
     saved(bench, 0)
     saved(bench, 0)
     assert zeros_of_h8(bench, logger) == [(0, 0)] and "(H8)" in bench.warning
+
+
+def test_a_from_gives_up_the_zeros_that_were_lost_while_the_feed_was_down(between_batches, path, tmp_path):
+    bench, logger = between_batches
+    backup = bench.backup()
+    revise(bench, tmp_path, 200)
+    append(path, logger.lines([1]))
+    saved(bench, 30)
+    bench.restore(backup)
+    bench.restart(since=logger.stamp(2))
+    append(path, logger.lines([2]))
+    assert readings(saved(bench, 3700)[-1]) == logger.values(2)
+
+
+@known_issue("lines are read by the restored `ignore`, which is also how a lost sensor is given up")
+def test_an_added_sensor_s_readings_wait_though_the_restored_site_ignores_it(begin, path, tmp_path):
+    bench, logger = begin(more='[readings]\nignore = ["H9"]')
+    backup, site = bench.backup(), wired_site(tmp_path / "revised", 9)
+    bench.revise(site)
+    bench.run()
+    bench.restore(backup)
+    append(path, long(Logger(site, logger.start_s), [0], range(9)))
+    assert saved(bench)[0].covered == 8
+    bench.revise(site, dated=True)
+    verdicts = saved(bench)
+    with symptom():
+        assert verdicts

@@ -152,9 +152,12 @@ class LiveLayout:
         return {*map(gist_of, self.eras.names)}
 
     def awaits(self, name: str) -> bool:
-        """Whether a revision is likely to add it: a restore has lost it, or only its figures are new."""
+        """Whether a revision is likely to add it: a restore has lost it, or only its figures are new.
+
+        The latter counts only for temperatures. A spare channel's readings are no gauge's, and would alarm.
+        """
         is_new = name not in self.eras.names and (gist := gist_of(name)) != name and gist in self._gists
-        return is_new or name in self.eras.lost_names
+        return (is_new and self.temperatures) or name in self.eras.lost_names
 
     def held(self, lines: Sequence[str]) -> HeldFile:
         return HeldFile.of(self.name, "".join(lines).encode("utf-8-sig"))

@@ -61,9 +61,11 @@ class LostBaselines:
         self._setbacks = [each for each in setbacks if each.noticed_us >= spool.since_us]
         known = spool.recall("digests", list[bytes]) or []
         lost = {*known}.difference(history.digests)
-        if eras := [
-            each for each in spool.state.eras if each[1] in lost and each not in spool.state.stand_ins
-        ]:
+        state = spool.state
+        eras = [each for each in state.eras if each[1] in lost and each not in state.stand_ins]
+        # The feed was down during the restore, and has been started with a `--from` after all its rounds.
+        is_given_up = state.reached and spool.since_us > cells.time_us(state.reached - 1)
+        if eras and not is_given_up:
             self._setbacks.append(_Setback(eras, known, round(now_s * SECOND_US)))
         spool.remember("digests", history.digests)
         self._eras = sorted(
