@@ -38,7 +38,7 @@ def test_each_reading_goes_by_one_revision_amid_new_rosters_ranges_and_channels(
     Trial(seed, tmp_path, works=True).play()
 
 
-@pytest.mark.parametrize("seed", [3200000 + n for n in (9, 30, 35, 66, 285, 317, 835)])
+@pytest.mark.parametrize("seed", [3200000 + n for n in (9, 30, 35, 66, 285, 317, 835, 100721)])
 def test_each_reading_keeps_its_zero_amid_slow_restores_and_old_folders(tmp_path, seed):
     Trial(seed, tmp_path, works=True, setbacks=True).play()
 

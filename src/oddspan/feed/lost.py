@@ -131,7 +131,7 @@ class LostBaselines:
     def _compare(self, revision: int, index: int, era: int) -> _Lack:
         setback = self._setbacks[index]
         *earlier, then = (self._kept(digest) for _, digest in setback.eras[: era + 1])
-        first = self._last_common(setback, revision)
+        first = min(self._last_common(setback, revision), setback.digests.index(setback.eras[era][1]))
         before, outdated = self._terms(first), np.tile(then[0] > 0, (len(_KINDS), 1))
         for terms in map(self._terms, range(first, revision + 1)):
             is_old = np.any([_same(terms, each) for each in (before, *earlier)], axis=0)
