@@ -25,3 +25,5 @@ so the gateway ends the shift after 30 rounds. Nearly all of the extra charge is
 
 So no better list or label can reach the aim. The first measured schedule waits for the letters, and so more of its cost falls into those rounds.
 Sending it first would keep revised sensors out for longer. Once the shifts have changed, the rounds take 9.1% of raw with or without the revisions.
+
+On the test's 600 sensors, never ending a shift for long labels took the mean of rounds 35 to 79 from 317 to 297 µC, against 263 without revisions. Over rounds 35 to 299 it was 291 either way, against 264.

@@ -41,7 +41,13 @@ def test_a_query_that_lists_most_of_a_large_mesh_costs_no_reading(tmp_path):
         assert decision.status == "complete"
 
 
-@known_issue("the gateway's neighbours carry summaries that grow with k")
+def test_a_verdict_may_list_more_readings_than_one_relay_holds_names(tmp_path):
+    site = asked(tmp_path, "disc", 6000, [{"k": 1000, "threshold": 60, "top": 20}], 1, degree=20)
+    (decision,) = played(site).decisions
+    assert (decision.status, len(decision.channels[0].threshold)) == ("complete", 6000)
+
+
+@known_issue("the verdict lists every reading, and the trunk carries all their names")
 def test_batteries_last_three_years_with_a_k_of_1000(tmp_path):
     meters = played(
         asked(tmp_path, "disc", 6000, [{"k": 1000, "threshold": 60, "top": 20}], 16, degree=20), warmup=4

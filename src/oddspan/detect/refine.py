@@ -18,12 +18,13 @@ from typing import Final
 import numpy as np
 
 from oddspan.detect import spans
-from oddspan.detect.cost import ChannelState, Price, cheapest
+from oddspan.detect.cost import RELAY_BYTES, ChannelState, Price, cheapest
 from oddspan.detect.query import COUNT, MAX_CELLS, NAMES, VALUES, Lane, Query
 from oddspan.detect.spans import Mask, Spans
 
 RELAY_READINGS: Final = 2048
-"""The most names, or values, that a relay is asked to hold for a channel: about 6 KB."""
+"""The most names, or values, that a relay is asked to hold for a channel: about 6 KB. Only a verdict that
+needs more gets more, where the branches share them."""
 SPLIT_CELLS: Final = 192
 _EDGE_BITS: Final = 7
 """What one more zone adds to a query. A gap whose readings cost less is not worth leaving out."""
@@ -60,7 +61,22 @@ def next_query(scenes: Sequence[ChannelState], passes_left: int) -> Query:
             lanes[row] = Lane()
         else:
             size += own
+    roomy = list(map(_with_room, scenes, lanes))
+    if roomy != lanes and sum(map(len, map(ChannelState.sent, scenes, roomy))) <= RELAY_BYTES:
+        return Query(tuple(roomy))
     return Query(tuple(lanes))
+
+
+def _with_room(scene: ChannelState, lane: Lane) -> Lane:
+    """A verdict needs the name of every proved outlier, and nobody knows how the branches share those."""
+    finding, threshold, sensors = scene.finding, scene.query.threshold, scene.mesh.sensors
+    if threshold is None or all(zone.kind != NAMES for zone in lane.zones):
+        return lane
+    proved = int(scene.counts[finding.threshold_doubt & (finding.lower > threshold)].sum())
+    if proved * sensors <= lane.names * max(scene.readings, sensors):
+        return lane
+    most = min(1 << sensors.bit_length(), MAX_CELLS)
+    return replace(lane, cells=most, names=most)
 
 
 def _price(scene: ChannelState, lane: Lane) -> Price:
