@@ -6,7 +6,9 @@
 
 **Cause.** Catching up went through the last 120 rounds only, in which the gauge was not lively.
 
-**Fix.** It goes through all kept rounds that the spool has not seen judged.
+**Fix.** It goes through up to 10,000 kept rounds that the spool has not seen judged.
+
+**An attempt that failed.** Without that bound, an upgraded feed with 100,000 rounds stood still for over 20 s.
 
 **Cost.** The first verdict of a new folder, or of one that 0.4.0 left, waits for one pass over those rounds.
 

@@ -8,7 +8,7 @@ import pytest
 from harness.feeds import Bench, Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
 from oddspan.errors import UserError
-from oddspan.feed import cells
+from oddspan.feed import cells, reports
 from oddspan.log.values import values_of
 from oddspan.site.load import load_site
 
@@ -1020,3 +1020,15 @@ def test_an_added_sensor_s_readings_wait_though_the_restored_site_ignores_it(beg
     verdicts = saved(bench)
     with symptom():
         assert verdicts
+
+
+def test_catching_up_on_the_gauges_does_not_go_through_a_whole_long_history(begin, path, monkeypatch):
+    bench, logger = begin(at=300)
+    append(path, logger.header + logger.lines(range(300)))
+    saved(bench)
+    bench.lose_folder()
+    monkeypatch.setattr(reports, "UNSEEN_ROUNDS", 150, raising=False)
+    taken = []
+    monkeypatch.setattr(reports.GaugeReports, "_take", lambda _, this: taken.append(this.place))
+    append(path, logger.lines([300]))
+    assert len(saved(bench)) == 1 and len(taken) == 151

@@ -11,6 +11,8 @@ from oddspan.log.decision import Decision
 from oddspan.site.model import Site
 from oddspan.site.wired import TURN_ROUNDS, Reports, WiredMemory, WiredSensors
 
+UNSEEN_ROUNDS: Final = 10_000
+"""Catching up goes back over at most so many, as no round is judged meanwhile."""
 LEARNERS_PER_STEP: Final = 100
 """A learner takes up to 3 kB. So those of a large site are saved only now and then, and at a clean stop."""
 
@@ -53,7 +55,8 @@ class GaugeReports:
         db, head = self._spool.db, self._spool.state.head or 0
         sql = "SELECT place FROM rounds WHERE cells IS NOT NULL AND place < ?"
         recent = db.execute(f"{sql} ORDER BY place DESC LIMIT ?", (head, TURN_ROUNDS))
-        unseen = db.execute(f"{sql} AND place > ?", (head, int(self._places.max())))
+        bounds = head, int(self._places.max()), UNSEEN_ROUNDS
+        unseen = db.execute(f"{sql} AND place > ? ORDER BY place DESC LIMIT ?", bounds)
         for (place,) in sorted({*recent, *unseen}):
             self._take((this := self._cells.load(place)).only(this.covered))
         self._wired = WiredSensors(structs.replace(self._wired.memory, learners=memory.learners))
