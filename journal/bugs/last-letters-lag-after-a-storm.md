@@ -27,6 +27,16 @@ A sender with readings to hand on leaves that try out. All 16 seeds now pass.
 
 On one seed each, the worst-off battery of the reference site `decay` lasted 3.39 years in place of 3.74, and that of `outage-2` 3.58 in place of 3.67.
 
+Larger samples later showed no clear harm. The storms, the sixth round and the gateway's return were not played again.
+
+| scene | seeds | before | after |
+|---|---|---|---|
+| A revision on a wrong survey costs other sensors | 56 | 27 fail | 26 fail |
+| Readings lost under fades on a wrong survey | 56 | 3,413 | 3,461 |
+| Readings lost in round 0 with half of the links to parents dead | 56 | 947 | 803 |
+| Rebooted sensors that miss their first whole round | 12 | 197 | 190 |
+| Readings lost on the lossy chain, where single seeds range from 73 to 702 | 12 | 2,036 | 2,659 |
+
 These changes move the random draws of nearly every scene. So the marks of the known issues that only some seeds show are now on other seeds.
 
 **Tests.** The one above, `test_three_senders_with_parcels_for_one_neighbour_nearly_all_get_through` and `test_a_parcel_for_a_dead_link_does_not_keep_one_in_the_next_slot_from_being_sent`.

@@ -9,7 +9,14 @@ The notes rode with its next report, and waited again at the next relay.
 
 **Fix.** Long notes wait for a child only as long as a report does. In the same run no note then took over two rounds.
 
-**Cost.** Above a break, the notes of one round can go in several messages.
+**Cost.** Above a break, the notes of one round can go in several messages. Two reference sites were played on one seed each, with this and [the related fixes](revision-on-a-wrong-survey.md).
+
+| site | coverage | share of raw | years |
+|---|---|---|---|
+| `traffic` | 0.99984, from 0.99996 | 16.0%, from 15.9% | 4.43, from 4.46 |
+| `field` | 0.9934, from 0.9915 | 13.7%, from 14.2% | 4.57, from 3.88 |
+
+On `traffic`, with seed 57311, 216 sensors were out in rounds 750 to 752. That was not traced.
 
 **Test.** `test_the_first_measured_schedule_lacks_no_report_that_waited_behind_a_late_child`.
 

@@ -14,6 +14,7 @@
 | The gateway read the receipts for mends only before its first call. This was found by reading | It also reads them at the round's end | `test_a_mends_receipt_counts_though_it_comes_after_the_standing_pass` |
 
 With these and [quicker notes](long-notes-crept-up-the-trunk.md), 5 of the 56 seeds fail. They lose 262 readings in place of 2,360.
+On 18 other sites of that kind the gain is unclear: 3 fail in place of 5, and they lose 252 readings in place of 256.
 
 **Cost.** Such a call wakes the sensors that carried the copy, and is answered twice.
 
