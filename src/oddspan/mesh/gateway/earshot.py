@@ -1,12 +1,22 @@
-"""Which of its own links a gateway has lost. It sees that in each round, and need not wait to be told."""
+"""Which of its own links a gateway has lost.
+
+It sees in each round which children it no longer hears. One that it hears all the time, and that
+complains of every round all the same, is *deaf*: their link works only one way.
+"""
 
 from collections.abc import Callable, Container
 from typing import Final
 
 from oddspan.mesh.gateway.shifts import Shifts
+from oddspan.mesh.notes import SeatTrouble
+from oddspan.mesh.routes import Route
 
 _SILENT_ROUNDS: Final = 3
 """Fewer may be a fade."""
+_DEAF_ROUNDS: Final = 6
+"""So many lie between the first two complaints of a child that hears nothing."""
+_CURED_ROUNDS: Final = 24
+"""A child is no longer deaf once it has been heard in so many without such a complaint."""
 
 
 class Earshot:
@@ -16,6 +26,20 @@ class Earshot:
         """By edge to a child: in how many rounds running it was heard, or below 0, has since been silent."""
         self._alive: set[int] = set()
         """The silent ones whose values have come by other ways."""
+        self._complaints: dict[int, SeatTrouble] = {}
+        """By edge: the last of each child, if that has been heard ever since."""
+        self._deaf: dict[int, int] = {}
+        """By edge: for how many more rounds."""
+
+    def note_trouble(self, node: int, trouble: SeatTrouble) -> None:
+        graph, route = self._shifts.graph, self._shifts.ledger.current.routes.get(node, Route())
+        if not route.seat or route.seat.parent != graph.addresses[-1]:
+            return
+        for edge in self._runs.keys() & graph.edges_to(graph.addresses[-1], [node]):
+            last, self._complaints[edge] = self._complaints.get(edge, trouble), trouble
+            rounds, failures = trouble.rounds - last.rounds, trouble.failures - last.failures
+            if last.schedule == trouble.schedule == route.schedule and failures == rounds >= _DEAF_ROUNDS:
+                self._deaf[edge] = _CURED_ROUNDS
 
     def close_round(self, has_heard: Callable[[int], bool], missing: Container[int]) -> None:
         """A child that it has never heard steadily may only hold another route than it believes."""
@@ -32,6 +56,14 @@ class Earshot:
                 self._runs[edge] = min(run, 0) - 1
                 self._alive.update([edge] * (node not in missing))
         dead = [edge for edge, run in self._runs.items() if run <= -_SILENT_ROUNDS and edge in self._alive]
+        heard = {edge for edge, run in self._runs.items() if run > 0}
+        self._complaints = {edge: each for edge, each in self._complaints.items() if edge in heard}
+        self._deaf = {
+            edge: left - (edge in heard) for edge, left in self._deaf.items() if left and edge in self._runs
+        }
+        dead = sorted({*dead, *self._deaf})
+        for edge in self._deaf:  # Its own complaints are of the whole shift, and fade whenever it is heard.
+            shifts.estimates.note_trouble(int(graph.heads[edge]), graph.root, 1)
         if dead != shifts.estimates.dead:
             shifts.estimates.dead = dead
             shifts.tries = shifts.estimates.tries()

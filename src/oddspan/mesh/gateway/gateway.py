@@ -500,6 +500,7 @@ class Gateway:
                     shifts.note_census(node, body)
                 elif topic == Topic.TROUBLE:
                     shifts.note_trouble(node, trouble := SeatTrouble.decode(body))
+                    self._earshot.note_trouble(node, trouble)
                     self._logkeeper.note_trouble(self.link.round, node, trouble)
                 elif topic == Topic.METER:
                     shifts.note_meter(node, decode_mean_uc(body), self.link.round)

@@ -371,6 +371,8 @@ class Shifts:
         ledger, size = self.ledger, self.graph.size
         part = _FADING_STRAINED_PART if traffic.fading else _STRAINED_PART
         too_many = strained * part > size
+        # A child whose link to it is dead keeps taking it for absent, and going to rest.
+        too_many |= not (traffic.fading or self._avoided.issuperset(self.estimates.dead))
         too_many |= remarked * _STRAINED_PART > size
         too_many |= self._wary and traffic.calm and not self._is_dying(number, missing)
         lapsed = np.zeros(size, bool)

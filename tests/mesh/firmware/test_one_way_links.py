@@ -1,0 +1,51 @@
+"""Sensors whose links come to work only one way, though each has a sound one left."""
+
+import math
+import random
+from itertools import combinations
+
+import numpy as np
+import pytest
+
+from harness.known import known_issue, symptom
+from harness.scenes import event, played, unreached
+from harness.sites import random_readings, write_site
+
+
+def grid(folder, columns, rows, gateway, rounds):
+    """A site and its links. Its sensors are 10 m apart, and reach 32 m."""
+    places = [(10 * x, 10 * y, 0) for x in range(columns) for y in range(rows)] + [(*gateway, 0)]
+    links = [(a, b) for a, b in combinations(range(len(places)), 2) if math.dist(places[a], places[b]) <= 32]
+    readings = random_readings(columns * rows, rounds)
+    return write_site(folder, readings, links, loss=0.05, positions=np.array(places, float)), links
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_neighbours_that_no_longer_hear_their_gateway_stop_dropping_out(tmp_path, firmware, seed):
+    site, links = grid(tmp_path, 20, 5, (45, 25), 160)
+    deaf = random.Random(seed).sample([a for a, b in links if b == 100], 14)
+    events = [event(site, 40, 3, "one_way_loss", 100, node, 1) for node in deaf]
+    assert not any(map(unreached, played(site, *events, seed=seed).decisions[120:]))
+    assert all(firmware[node].held.route.parent != 100 for node in deaf)
+
+
+@pytest.mark.parametrize("action", ["one_way_loss", "link_loss"])
+@pytest.mark.parametrize("lasts", [True, False])
+def test_one_dead_link_of_the_gateway_ends_one_shift_if_it_lasts(tmp_path, firmware, action, lasts):
+    site, _ = grid(tmp_path, 12, 5, (45, 25), 170)
+    events = [event(site, 40, 3, action, 60, 22, 1), event(site, 52, 3, action, 60, 22, int(lasts))]
+    played(site, *events)
+    assert (firmware[22].held.route.parent != 60) == lasts
+    assert firmware[60].shifts.latest.name[1] in (range(70, 90) if lasts else range(40))
+
+
+@known_issue("only a hail shows it a further way, and its neighbours hail in turn, ever more rarely")
+def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp_path):
+    site, links = grid(tmp_path, 34, 3, (-10, 10), 170)
+    kept = {13: 21, 25: 33, 37: 42, 49: 59, 61: 66, 73: 81, 85: 93}
+    cut = [(a, b) for link in links for a, b in (link, link[::-1]) if kept.get(a, b) != b]
+    decisions = played(site, *(event(site, 40, 3, "one_way_loss", a, b, 1) for a, b in cut), seed=3).decisions
+    out = set.intersection(*map(unreached, decisions[160:]))
+    assert out <= kept.keys()
+    with symptom():
+        assert not out
