@@ -13,7 +13,7 @@ The gateway got each value in its cell, so it counted no strain, and each frame 
 Its link counts as dead, like that of a silent child. A dead link to any child ends the shift after 30 rounds, unless links fade or the last schedule was made knowing of it.
 
 From 30 minutes after the cut, the finder's three seeds had 106, 79 and 61 partial rounds of 167. They now have none, and nor have its two seeds with links dead both ways.
-The spells of the first half hour remain.
+Nor have seven fresh seeds of each kind. The spells of the first half hour remain.
 
 **Cost.** A schedule comes early once a link from the gateway to a child has been dead for 30 rounds. A one-way fault of 24 rounds can be enough, as no child reports that it hears again.
 The reference sites were not scored.
