@@ -1,17 +1,46 @@
-# A takeover failed on a large, stormy site (open)
+# Takeovers failed on large, stormy sites
 
-**Found by.** A run of the reference sites.
+**Found by.** A run of the reference sites. A model traced it.
 
 **How it showed.** On `storms-2` with seed 9777, one of two gateways is off from round 450 to 500. Some 2,400 to 4,400 of 6,000 sensors were
-out all that time, and about 1,000 still were in the last 20 of 600 rounds. No verdict was wrong. At 9f9f331c the same site had nearly all sensors
-back within ten rounds or so, and a settled coverage of 0.967 in place of 0.852.
+out all that time, and about 1,000 still were at round 600. No verdict was wrong. Three of five draws of the radios failed alike, and so did one of two fresh sites.
 
-**Cause.** Not traced. It came with 4559dd4d or c8229e98, which may have caused it, or only moved the random draws.
+**Causes.** [Knocks](../knocks.md) were not among them. A ward has no fallback to its deputy, so each of these could hold it up for good.
 
-**Fix.** None yet.
+| cause | fix |
+|---|---|
+| One dead sensor or link on the graft's way. On a strip of 600, all twelve such trials still lacked most of the ward after 50 rounds | The deputy grafts anew round a hop that takes no parcel, or round a way that has brought nothing for seven rounds. The trials then took four to nine rounds |
+| With a quarter of the sensors missing, a graft avoided none of them, and so led through one that had long been dead | It avoids those that went missing before that crowd |
+| A parent that got its mend early gave its new child up, and then listened only when the report was due. On a long trunk that is always late | A child that may have been given up says on time that more will come |
+| The final call is delayed for a graft's parcels, and then never brought the deputy's plan to the far end. Reports under another plan are not counted | The plan goes ahead in a call of its own, and a long trunk always stays for a late call |
+| A very long trunk's reports were dropped when the downlink began, and a branch that had been late twice was no longer awaited | They are carried until the last call, and a deputy awaits a large branch that is said to be coming |
+| Aggregators that no call reached went to rest, although their reports arrived | On a long trunk they go on while their reports are taken |
+| Mends were not rushed to sensors that were also owed a route. Plans and whole routes made the rest five times as long | All mends are rushed, without plans, and a second change of role is as short as the first |
+| After 24 rounds the deputy sent all of the missing their routes again. Their gateway came back to 2,400 mends to undo, among which the 60 of its trunk were held up | No route is doubted while a graft is on its way |
+| One dead aggregator made the deputy plan for both meshes, whose delivery jammed the graft | That waits for the deputy's usual 240 rounds |
 
-**Cost.** None.
+These are the readings lost from round 450 to 520, in thousands. All but the last row were played before the two changes for very long trunks.
 
-**Test.** None, as it has shown only in a run that takes a quarter of an hour.
+| site, and seed of the radios | before | after |
+|---|---|---|
+| 9777, 0 | 228 | 20 |
+| 9777, 1 | 146 | 50 |
+| 9777, 2 | 218 | 69 |
+| 9777, 3 | 59 | 42 |
+| 9777, 4 | 42 | 31 |
+| 12105, 0 | 26 | 20 |
+| 12106, 0 | 151 | 43 |
 
-**Attempts that failed.** None has been made.
+The whole run of seed 9777 now has a settled coverage of 0.966 in place of 0.852, and takes 19.1% of raw in place of 24.8%.
+
+**Cost.** A new graft retimes the deputy's own trunk, which can cost that a round. A part of a long trunk that is cut off goes to rest only hop by hop, and listens for calls meanwhile.
+
+**Still slow.** A ward that the graft has not reached within seven rounds goes to rest, and is then woken at about one hop a round. Two of the rows took 18 and 34 rounds for that.
+On the last site, the hand-back still lacked 276 sensors after 20 rounds. That was not traced.
+
+**Tests.** `tests/mesh/firmware/test_grafts.py`. The wait for late reports and calls, the shorter mends and the last row of causes have shown only on the large sites.
+
+**Attempts that failed.**
+
+- Grafting anew whenever any parcel was stuck. Dead leaves then caused a graft in nearly every round.
+- Giving up a whole way when one of its hops was reported. The trunk grew too long for calls, and one draw lost 171,000 readings in place of 69,000.

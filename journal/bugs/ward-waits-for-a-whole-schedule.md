@@ -1,10 +1,16 @@
 # An absent gateway's mesh can wait for a whole schedule
 
-**Open.** No fix has been tried.
+**Open.** The second case has been shortened, and no fix has been tried for the first.
 
 **Found by** the model that [designed the takeover](../planned-takeover.md). Another model reproduced both cases.
 
 | case | how it shows | cause | test that is expected to fail |
 |---|---|---|---|
 | Deaths have cut the mesh in two | 36 sensors of 225 are out for about 57 rounds | A ward has one deputy. The other neighbour takes the far part in only as lodgers | `test_a_ward_that_is_cut_in_two_is_served_from_both_sides_within_20_rounds` |
-| All stations restart before a deputy has the deposit | All 187 sensors are still out after 20 rounds | The stations do not save deposits | `test_a_deputy_serves_within_20_rounds_though_all_stations_have_lost_the_deposit` |
+| All stations restart before a deputy has the deposit | Most of 187 sensors are still out after 20 rounds | The stations do not save deposits | `test_a_deputy_serves_within_20_rounds_though_all_stations_have_lost_the_deposit` |
+
+**Without a deposit.** Three of five strips of 400 still lacked most of the ward after 70 rounds, as its woken sensors sent all towards the dead gateway.
+The deputy now takes them in as strays, down its new tree, and all five are whole within about 45 rounds. `test_a_ward_that_has_left_no_deposit_is_served_within_50_rounds` shows it.
+A gateway that is back within 15 rounds must then win some of them back, which cost about 700 readings more in two trials.
+
+Keeping a spare deposit at the next gateway was not built. A graft from an outdated one would be refused by every sensor.

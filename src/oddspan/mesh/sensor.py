@@ -322,13 +322,24 @@ class Sensor:
         if self._bypassing in _LIFELINE_ROUNDS:
             self._notes[Topic.LIFELINES, self.link.node] = encode_neighbours(carrier.takers, self.link.node)
         if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
-            excused = outcome is Outcome.NO_CALL and delivered and self._is_beyond_calls()
-            return Outcome.REACHED if excused else outcome
+            return self._uncalled_outcome() if outcome is Outcome.NO_CALL and delivered else outcome
         if not cargo.values:
             return Outcome.REACHED
         if self._misses_its_gateway(cargo):
             return Outcome.TOLD_TO_REST
         return Outcome.STUCK if taken or receipt is CellReceipt.CONFIRMED else Outcome.MISSED
+
+    def _uncalled_outcome(self) -> Outcome:
+        """For an aggregator whose report was taken."""
+        if self._is_beyond_calls():
+            return Outcome.REACHED
+        serves = self._is_on_a_long_trunk() and self.standing.state is SensorState.UNCALLED
+        return Outcome.STILL_SERVING if serves else Outcome.NO_CALL
+
+    def _is_on_a_long_trunk(self) -> bool:
+        """There every call is late, and most of all one that brings a plan."""
+        role = self.held.route.role
+        return role is not None and self.link.timetable.is_overrun_by(role.span)
 
     def _is_beyond_calls(self) -> bool:
         """Whether the round is over before one could get this far down the trunk."""
@@ -361,7 +372,8 @@ class Sensor:
         lead = role.lead if role else held.fallback.rank * _CALL_HOP_SLOTS // RING_RANKS
         # One that scans must be free in time for the wake-ups. Any other stays for a late call.
         calm = self.standing.state is SensorState.ATTACHED
-        stays = self._open_downlink() and calm and self._uncalled < _SILENT_GATEWAY_ROUNDS
+        hopeful = self._is_on_a_long_trunk() or (calm and self._uncalled < _SILENT_GATEWAY_ROUNDS)
+        stays = self._open_downlink() and hopeful
         stays &= not link.in_census
         cell = link.timetable.downlink_cell(min(held.depth, held.fallback.rank))
         early = link.timetable.downlink - link.timetable.train_slots

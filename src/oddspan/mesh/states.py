@@ -42,6 +42,8 @@ class Outcome(Enum):
     BEACON = 5
     DRIFTED = 6
     """Its clock may be so far out that timing a scan by it saves nothing."""
+    STILL_SERVING = 7
+    """Again no call came, but its report was taken, on a trunk too long for calls to be sure of coming."""
 
 
 TRANSITIONS: Final[dict[tuple[SensorState, Outcome], tuple[int, SensorState]]] = {

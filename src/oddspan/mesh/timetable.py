@@ -168,6 +168,10 @@ class Timetable:
         """A later one would hardly be answered in time."""
         return max(self.downlink, min(self.trains, self.deadline - (self.trunk_end - self.backups.stop) // 2))
 
+    def is_overrun_by(self, span: int) -> bool:
+        """Whether a trunk with this greatest lead has too little time, as one through several meshes has."""
+        return self.backups.stop + span > self.trunk_end
+
     def downlink_cell(self, rank: int) -> int:
         return self.downlink + (self.trains - self.train_slots - self.downlink) * rank // self.ranks
 

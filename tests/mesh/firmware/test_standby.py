@@ -209,14 +209,12 @@ RETURNS = {
     "they come four rounds late": ("span", 22, 1, (22, 0.71), (34, 5.51)),
     "its deputy has grafted its next schedule": ("span", 34, 1, (20, 25.22), (23, 26.38)),
     "its sensors hold that graft": ("gateway", 21, 1, (18, 20.62), (26, 14.33)),
-    "both gateways change shift meanwhile": pytest.param(
-        *("gateway", 34, 1, (20, 25.22), (22, 26.38)),
+    "both gateways change shift meanwhile": ("gateway", 34, 1, (20, 25.22), (22, 26.38)),
+    "they do so on another bridge": pytest.param(
+        *("gateway", 3, 1, (20, 25.22), (22, 26.38)),
         marks=known_issue("the mends that take a trunk back can arrive in part"),
     ),
-    "the graft serves only after its return": pytest.param(
-        *("gateway", 320, 2, (19, 13.10), (21, 3.05)),
-        marks=known_issue("the mends that take a trunk back can arrive in part"),
-    ),
+    "the graft serves only after its return": ("gateway", 320, 2, (19, 13.10), (21, 3.05)),
     "it holds a trunk that its deputy calls": ("gateway", 13, 1, (25, 20.49), (28, 19.50)),
 }
 
@@ -268,9 +266,10 @@ def test_a_ward_that_is_cut_in_two_is_served_from_both_sides_within_20_rounds(tm
         assert unreached(last) == {*dead}
 
 
-@known_issue("the stations do not save deposits, so the deputy must send a whole schedule")
-def test_a_deputy_serves_within_20_rounds_though_all_stations_have_lost_the_deposit(tmp_path):
-    site, note = random_site(tmp_path, "strip", 400, gateways=2, rounds=50, degree=14), Deputies.note
+def without_a_deposit(folder, rounds, seed=0):
+    """How many sensors are missing so many rounds after a gateway's death and all stations' restart."""
+    site = random_site(folder, "strip", 400, gateways=2, rounds=30 + rounds, degree=14, seed=seed)
+    note = Deputies.note
 
     def forgetting(deputies, answer):
         if answer.round == 30:
@@ -278,6 +277,15 @@ def test_a_deputy_serves_within_20_rounds_though_all_stations_have_lost_the_depo
         note(deputies, answer)
 
     with patch.object(Deputies, "note", forgetting):
-        counts = missing(site, *away(site, 400, 30))
+        return max(missing(site, *away(site, 400, 30))[-3:])
+
+
+@known_issue("the stations do not save deposits, so the deputy must send a whole schedule")
+def test_a_deputy_serves_within_20_rounds_though_all_stations_have_lost_the_deposit(tmp_path):
+    count = without_a_deposit(tmp_path, 20)
     with symptom():
-        assert max(counts[-3:]) <= site.sensors // 100
+        assert count <= 400 // 100
+
+
+def test_a_ward_that_has_left_no_deposit_is_served_within_50_rounds(tmp_path):
+    assert without_a_deposit(tmp_path, 50, seed=2) <= 400 // 100

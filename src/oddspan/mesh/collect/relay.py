@@ -76,6 +76,7 @@ class Relay:
         "_owing",
         "_passed",
         "_promised",
+        "_reported",
         "_route",
         "_sending",
         "_served",
@@ -102,6 +103,8 @@ class Relay:
         self.absent: dict[int, int] = {}
         """For how many rounds each child on the trunk has been."""
         self._lapses: dict[int, float] = {}
+        self._reported = -1, 0
+        """Its parent when a standing report was last taken, and the round after that."""
         self._offers = Offers(self._hear)
         self.open(Route(), Cargo({}, {}, []))
 
@@ -255,6 +258,9 @@ class Relay:
         turn = _Turn(role.parent, role.lead, role.gap, times)
         doubtful = self._doubtful
         self._late = turn.dues(role.children)
+        overlong = link.timetable.is_overrun_by(role.span)  # Its reports then come after the fallback.
+        if overlong and self._is_doubted(role):
+            yield from self._show_itself(turn, cells)
         absent = yield from self._gather(turn, self._late.keys(), doubtful, cells)
         self.members.keep(self._cargo.values)
         self.absent = {node: self.absent.get(node, 0) + 1 for node in absent | self._passed}
@@ -269,7 +275,9 @@ class Relay:
         self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
         self.detoured = False
         if taken := (yield from self._send_up(turn)):
-            yield from self._follow_up(turn, link.timetable.downlink, cells)
+            self._reported = role.parent, link.round + 1
+            last = link.timetable.last_call if overlong else link.timetable.downlink
+            yield from self._follow_up(turn, last, cells)
         self._overdue = taken and self._cargo.note_bytes > _RIDING_BYTES
         if self.eager and not self._last:
             end = trunk.call_due(link.timetable.fallback_end(self._route.sweeps), role.lead)
@@ -279,6 +287,21 @@ class Relay:
             if not self._cargo:
                 self.unpack((yield from link.receive(sorted({*self._offers.cells, *cells}), for_time=True)))
         return taken
+
+    def _is_doubted(self, role: TrunkRole) -> bool:
+        """Whether its parent may have lacked it for so long that it listens only when the report is due."""
+        parent, since = self._reported
+        return self._link.round - max(self._route.start, since * (parent == role.parent)) >= _DOUBTFUL_ROUNDS
+
+    def _show_itself(self, turn: _Turn, cells: Sequence[int]) -> Steps[None]:
+        """If its branch is late, it says on time that more will come."""
+        link, due = self._link, turn.times.due(turn.lead)
+        prompt = turn._replace(times=turn.times._replace(end=turn.times.top, loose=turn.times.stretch))
+        if (yield from self._gather(prompt, self._late.keys(), cells=cells)) and not self._call:
+            promise, beat = Cargo({}, {}, []), link.timetable.beat
+            promise.more = True
+            beats = beats_of(turn.to, beat, max(link.now, due), due + _DOUBTFUL_BEATS * beat)
+            yield from link.send(link.prepare(turn.to, frames.CARGO, self._encode(promise), beats))
 
     @property
     def is_called(self) -> bool:

@@ -359,6 +359,16 @@ class Collector:
         self._offer_hold(until)
         yield from self._link.send(*self._offers.outgoing)
 
+    def keep_awake(self, until: int, plan: Question | None) -> Steps[None]:
+        """Put the final call off. It may then not get to the trunk's end, so a new plan goes ahead."""
+        link, start = self._link, max(self._link.now, self.call_due)
+        if plan:
+            self._number += 1
+            call = Call(self._number, None, False, TrunkPass(start, start, EVEN), plan=plan)
+            self._offers.make(link, call, self.feeders.branches(Reach.SILENT), self.call_due, until)
+            self.call_due = start
+        yield from self.listen(until)
+
     def _offer_hold(self, until: int) -> None:
         link, self._number = self._link, self._number + 1
         call = Call(self._number, None, False, TrunkPass(until, until, EVEN))

@@ -26,6 +26,7 @@ from oddspan.mesh.gateway.logbook import Logkeeper
 from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import GatewayFlash, Shifts
+from oddspan.mesh.gateway.stalls import BRANCH_PART
 from oddspan.mesh.gateway.upkeep import Upkeep
 from oddspan.mesh.mac import ticks
 from oddspan.mesh.mac.link import Link
@@ -169,6 +170,10 @@ class Gateway:
         def is_under_way() -> bool:
             return bool(collector.unfinished and lacking() > few and collector.lost_branches())
 
+        def is_short() -> bool:
+            collector.file()
+            return len(self.absences.own - collector.present) * BRANCH_PART > len(self.absences.own)
+
         def answer_early() -> Steps[bool]:
             queries = self._standing_queries()
             if told := not lacking() and not self._needs_a_pass(queries):
@@ -207,6 +212,9 @@ class Gateway:
                 last = link.timetable.backups.stop + span * 4 // 3
                 last = max(link.timetable.fallback_end(MOST_SWEEPS), min(last, link.timetable.last_call))
                 yield from collector.listen(last, lambda: not lacking())
+            if self.shifts.ledger.wards:  # A branch that is always late would else never be expected again.
+                due = min(link.timetable.backups.stop + span * 3 // 2, link.timetable.last_call)
+                yield from collector.listen(due, lambda: not (collector.unfinished and is_short()))
             if is_under_way():
                 yield from self._tell_meanwhile(self._standing_queries())
                 yield from collector.listen(link.timetable.downlink, lambda: not is_under_way())
@@ -414,6 +422,7 @@ class Gateway:
             for name in [each for each in collector.questions if not each[2]][:-_KEPT_PLANS]:
                 del collector.questions[name]
         stale = self._plan and not collector.is_held(self._plan.name)
+        split = self._plan and any(each.question != self._plan.name for each in collector.standing)
         self._review(finish)
         shifts = self.shifts
         self._open_downlink()
@@ -422,7 +431,9 @@ class Gateway:
         elif self._charge.delays_its_final_call(link.round):
             timetable = link.timetable
             head_start = max(link.now, collector.call_due) + timetable.trunk_end - timetable.backups.stop
-            yield from collector.listen(min(head_start, timetable.last_call))
+            yield from collector.keep_awake(
+                min(head_start, timetable.last_call), self._plan if split else None
+            )
         yield from collector.end(self._plan if stale else None, shifts.notice, self._post.fetcher.summons)
         yield from self._upkeep.run(self._census)
         yield from ticks.keep_time(link, shifts.ledger.current.routes[link.node])
@@ -471,7 +482,7 @@ class Gateway:
             return self.absences.close_round(link.round, heard, unreached)
         if self._charge.may_plan(link.round):
             shifts.work(link.round, missing, strained, traffic, self._post.config, remarked, guests)
-            strays.find(shifts, self.absences.lacking, link.round)
+            strays.find(shifts, self.absences.lacking, self._charge.warded, link.round)
         if shifts.ledger.strays and (coming := shifts.ledger.coming):
             collector.aggregators.expect(coming.routes)
         if link.in_census:
@@ -511,7 +522,7 @@ class Gateway:
                 elif topic == Topic.ORDERED and self.link.round <= shifts.ledger.census:
                     shifts.ledger.unordered.discard(node)
                 elif topic == Topic.BLOCKED:
-                    shifts.tolls.note_blocked(node, silent := decode_neighbours(body, node))
+                    self._charge.note_blocked(node, silent := decode_neighbours(body, node))
                     if self.link.node in silent:
                         shifts.estimates.note_deaf(node)
                 elif topic == Topic.ANSWERED:

@@ -68,7 +68,8 @@ def adopt(
 def _issue(ledger: GatewayFlash, node: int, held: Route, route: Route, number: int) -> None:
     number = max(number, held.issued)  # Or a mend that is dated ahead would undo this one.
     ledger.current.routes[node] = route.issued_in(number)
-    if route == replace(held, role=route.role, mended=route.mended) and node not in ledger.unmended:
+    has_the_rest = node not in ledger.unmended or ledger.recast.get(node) == held.issued
+    if route == replace(held, role=route.role, mended=route.mended) and has_the_rest:
         ledger.recast[node] = number
     else:
         ledger.recast.pop(node, None)
@@ -89,6 +90,7 @@ def regraft(
     shifts: Shifts,
     gateways: Collection[int],
     absent: Mapping[int, int],
+    shunned: Set[int],
     traffic: Traffic,
     number: int,
     start: int,
@@ -99,7 +101,7 @@ def regraft(
     routes = before | (orphans := gather_orphans(graph, shifts.tries, before, gateways, (graph.row, number)))
     routes = {node: route for node, route in routes.items() if node in graph.positions}
     ledger.current.routes = routes
-    for node, route in list(graft(graph, shifts.tries, routes, absent, traffic).items()):
+    for node, route in list(graft(graph, shifts.tries, routes, absent, traffic, shunned).items()):
         if route != before[node]:
             _issue(ledger, node, before[node], route, start)
     ledger.unmended.discard(root := graph.addresses[graph.root])

@@ -16,6 +16,7 @@ from oddspan.mesh.gateway.borders import Borders
 from oddspan.mesh.gateway.deposits import Depositor
 from oddspan.mesh.gateway.lodgers import Lodgers, leavers
 from oddspan.mesh.gateway.shifts import LEAD_ROUNDS, GatewayFlash, Schedule, Shifts
+from oddspan.mesh.gateway.stalls import GraftWatch
 from oddspan.mesh.gateway.wards import Wards
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.trunk import Traffic
@@ -34,7 +35,7 @@ _PATIENT_ROUNDS: Final = 240
 then, and can take their own schedules back far more easily than half of a joint one."""
 _GONE_ROUNDS: Final = 3
 _GONE_PART: Final = 4
-"""A graft avoids sensors that have been missing for so long, unless one in so many has."""
+"""A graft avoids sensors that have been missing for so long, but not those with which one in so many is."""
 
 
 def _on_a_trunk(shifts: Shifts, absent: Mapping[int, int]) -> frozenset[int]:
@@ -52,6 +53,10 @@ class ServedSensors:
         self._grafted = self._dated = 0
         """The round of its last graft, and that from which a graft that was made ahead serves."""
         self._graft_due, self._rushed_until, self._waiting = False, 0, frozenset[int]()
+        self._stalls, self.shunned = GraftWatch(), set[int]()
+        """A graft goes round these sensors, as it has stalled at them."""
+        self._unturned = 0
+        """How many nodes of the trunk were missing in the last round, and lacked their mends."""
         self._waiting_next = self._waiting
         """Those that a parcel finds on a trunk once a graft's date has come."""
         self._wants: dict[int, frozenset[int]] = {}
@@ -104,6 +109,10 @@ class ServedSensors:
         """The sensors that their own gateway is taking back. Routes from here would undo that."""
         return self._sensors_of(self._wards.parting)
 
+    @property
+    def warded(self) -> frozenset[int]:
+        return self._sensors_of(self.shifts.ledger.wards)
+
     def _sensors_of(self, rows: Iterable[int]) -> frozenset[int]:
         return frozenset[int]().union(*(self._meshes.get(row, ()) for row in rows))
 
@@ -141,6 +150,23 @@ class ServedSensors:
         """Whether a graft has had its time, so that whoever does not take it may have lost the clock."""
         return bool(self.shifts.ledger.wards) and number >= self._grafted + _AWAKE_ROUNDS
 
+    def note_blocked(self, node: int, silent: list[int]) -> None:
+        self.shifts.tolls.note_blocked(node, silent)
+        self._stalls.blocked.update(silent)
+
+    def _finds_a_stall(self, number: int, heard: Set[int]) -> bool:
+        """Not until the last graft has served. Two mends of one date would also have the same receipt."""
+        shifts, ledger, age = self.shifts, self.shifts.ledger, number - self._grafted
+        grafting = ledger.wards and self.waiting(number) and age < _ROUSING_ROUNDS
+        if not (grafting and self._is_alone(number) and self._dated < number):
+            return False
+        hops = self._stalls.find(ledger.current.routes, heard, age < _RUSHED_ROUNDS)
+        for child, parent in hops:
+            self.shunned.add(child)
+            shifts.estimates.note_cut(shifts.graph.edges_to(parent, [child]))
+            shifts.tries = shifts.estimates.tries()
+        return bool(hops)
+
     def custody(self, number: int) -> Custody:
         retried = set(self._wards.served(number)).difference(self.shifts.ledger.wards)
         return self._depositor.custody(retried | self._wants.keys())
@@ -152,7 +178,8 @@ class ServedSensors:
 
     def _gone(self, number: int, absent: Mapping[int, int]) -> dict[int, int]:
         gone = {node: since for node, since in absent.items() if number - since >= _GONE_ROUNDS}
-        return gone if len(gone) * _GONE_PART < self.shifts.graph.size else {}
+        crowd = sorted(gone.values())[(self.shifts.graph.size - 1) // _GONE_PART :]
+        return {node: since for node, since in gone.items() if not crowd or since < crowd[0]}
 
     def turn(self, number: int, absent: Mapping[int, int], traffic: Traffic) -> bool:
         """Call this as a round begins. Returns whether other routes serve from now on.
@@ -192,7 +219,9 @@ class ServedSensors:
         answered = {row for row, sensors in self._meshes.items() if not heard.isdisjoint(sensors)}
         self._wards.review(number, mandate.wards, ledger.wards, answered)
         lacks = (2 * len(heard & self._meshes[row]) < len(self._meshes[row]) for row in ledger.wards)
-        if any(lacks) and number < self._grafted + _ROUSING_ROUNDS:
+        unturned = sum(bool(ledger.current.routes[node].role) for node in ledger.unmended & absent.keys())
+        advances, self._unturned = 0 < unturned < self._unturned, unturned
+        if (advances and ledger.wards) or (any(lacks) and number < self._grafted + _ROUSING_ROUNDS):
             self._rushed_until = max(self._rushed_until, number + _RUSHED_ROUNDS)
         wards, surveyed = self._wards.served(number), not self.shifts.resurveyed
         deposits = {
@@ -207,7 +236,13 @@ class ServedSensors:
             self._dated = max(self._dated, coming.start)
             del deposits[self._row]  # The stations go on offering it.
         if not (deposits or self._graft_due or wards != ledger.wards):
-            return None
+            if not self._finds_a_stall(number, heard):
+                return None
+            began = self._grafted
+            self._graft(number, absent, traffic, surveyed)
+            self._grafted = began
+            return dict(absent)
+        self.shunned = set()
         self._survey(self.shifts.save(), wards)
         self.shifts.save()
         missing = dict(absent)
@@ -243,7 +278,7 @@ class ServedSensors:
         gateways = site.addresses(site.sensors + np.arange(site.gateways)).tolist()
         routes = shifts.ledger.current.routes
         self._grafted, self._waiting = number, _on_a_trunk(shifts, absent)
-        self._rushed_until = number + _RUSHED_ROUNDS
+        self._rushed_until, self._stalls = number + _RUSHED_ROUNDS, GraftWatch()
         ledger, gateway = shifts.ledger, shifts.graph.addresses[-1]
         held, imminent = routes[gateway], self._imminent(number)
         for each in imminent:
@@ -252,7 +287,8 @@ class ServedSensors:
             routes |= each.routes
         self._waiting_next = _on_a_trunk(shifts, absent)
         self._dated = max(self._dated, number, *(each.start for each in imminent))
-        handover.regraft(shifts, gateways, self._gone(number, absent), traffic, number, self._dated)
+        gone = self._gone(number, absent)
+        handover.regraft(shifts, gateways, gone, self.shunned, traffic, number, self._dated)
         routes = ledger.current.routes
         for each in imminent:
             own = each.routes.keys() & routes.keys() if each is ledger.coming else ()

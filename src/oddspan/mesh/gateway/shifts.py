@@ -475,9 +475,8 @@ class Shifts:
         routes, served = self.ledger.current.routes, missing.keys() - self.dormant(missing)
         dead = (routes.get(node) for node in served if missing[node] <= number - _DEAD_ROUNDS)
         clusters = (route.cluster.members for route in dead if route and route.cluster)
-        return self.ledger.measured and any(
-            2 * len(each & missing.keys()) <= len(each) + 1 for each in clusters
-        )
+        bereft = any(2 * len(each & missing.keys()) <= len(each) + 1 for each in clusters)
+        return bereft and self.ledger.measured and number >= self.not_before
 
     def _gone(self, by: int, missing: Mapping[int, int]) -> list[int]:
         """Those that went missing after the latest schedule was made, and by that round."""

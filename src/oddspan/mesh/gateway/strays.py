@@ -1,4 +1,4 @@
-"""Taking in *strays*: sensors whose gateway a revision has retired or moved away.
+"""Taking in *strays*: sensors whose gateway has been retired or moved, or has died and left no deposit.
 
 All their ways lead to where it was. Woken, they would only hand values and the time round among themselves,
 and drift off together. So they are left to rest, and are taken in down the new schedule's tree: each is
@@ -18,13 +18,13 @@ _LEVELS: Final = 4
 """Of the tree, that are sent their routes together. So a dead stray does not hold up those below it."""
 
 
-def find(shifts: Shifts, lacking: Set[int], number: int) -> None:
-    """`lacking` are the sensors that no gateway has covered."""
+def find(shifts: Shifts, lacking: Set[int], warded: Set[int], number: int) -> None:
+    """`lacking` are the sensors that no gateway has covered, and `warded` those of absent gateways."""
     ledger = shifts.ledger
     if not ledger.coming:
         return
     unseated = lacking - ledger.current.routes.keys()
-    if len(unseated & shifts.displaced) * _DISPLACED_PART > len(unseated):
+    if len(unseated & (shifts.displaced | warded)) * _DISPLACED_PART > len(unseated):
         ledger.strays = dict.fromkeys(sorted(unseated & ledger.owed), 0) | ledger.strays
         if len(unseated) == shifts.graph.size - 1:
             ledger.coming.start = min(ledger.coming.start, number + 1)

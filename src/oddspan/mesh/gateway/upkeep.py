@@ -87,7 +87,8 @@ class Upkeep:
     def open_downlink(self, plan: Question | None, post: ConfigDelivery) -> None:
         """Make up this round's parcels, unless that has been done."""
         self._absences.strays = strays.left(self._shifts)
-        self._shifts.doubt_routes(self._absences.long_lost(self._link.round))
+        if not self._charge.waiting(self._link.round):  # A graft that is on its way explains their absence.
+            self._shifts.doubt_routes(self._absences.long_lost(self._link.round))
         waits = self._link.in_census and not post.behind
         if self._charge.is_informed(self._link.round) and not (self._forwarder.is_open or waits):
             self._dispatch(plan, post)
@@ -108,7 +109,7 @@ class Upkeep:
             yield from beacons.wake_up(link, 0, link.timetable.round_slots)
         if self._forwarder.is_open:
             yield from self._forwarder.finish()
-            self._shifts.tolls.note_blocked(link.node, self._forwarder.blocked)
+            self._charge.note_blocked(link.node, self._forwarder.blocked)
             self.note_answers(link.node, self._forwarder.answered)
         if self._knock:
             self._forwarder.knock(self._knock)
@@ -132,7 +133,7 @@ class Upkeep:
     def _forget_sent(self, urgent: Set[int]) -> None:
         """No receipt can come from one that is missing, so it waits until all others have had their turn."""
         number, missing = self._link.round, self._absences.since
-        turn = len(self._shifts.ledger.owed) // UPDATES_A_ROUND
+        turn = 0 if self._charge.waiting(number) else len(self._shifts.ledger.owed) // UPDATES_A_ROUND
         for topic, sent in self._sent.items():
             self._sent[topic] = {
                 node: left
@@ -151,6 +152,8 @@ class Upkeep:
         urgent |= (ledger.unmended & ledger.recast.keys()) | (ledger.owed & self._shifts.wayless)
         if latest.start != UNDECIDED:
             urgent |= {node for node in ledger.owed if latest.routes[node].role}
+        if self._charge.waiting(self._link.round):
+            return urgent
         return {
             node for node in urgent if node not in since or self._link.round - since[node] < 2 * AWAY_ROUNDS
         }
@@ -222,7 +225,9 @@ class Upkeep:
         hails, waiting = dict[int, Hail](), self._charge.waiting(link.round)
         # Parcels for hails cut those for routes off. Where the survey is wrong, only routes end the need.
         hurried = ledger.current.name[1] < 0 and len(routes - absences.since.keys()) > UPDATES_A_ROUND
-        if absences.since and not (hurried or (waiting and mends - routes)):  # Rushed mends go alone.
+        if rushing := bool(waiting and mends):  # They go alone, but for the routes that they mend.
+            routes = {n for n in routes & mends if ledger.current.routes[n].schedule == shifts.latest.name}
+        if absences.since and not (hurried or rushing):
             aggregators = {node for node, route in ledger.current.routes.items() if route.cluster}
             excess, rousing = shifts.wear.excess(), bool(waiting and ledger.wards)
             hails = dict(absences.hails(link.round, shifts.tries, excess, aggregators, rousing))
@@ -235,7 +240,7 @@ class Upkeep:
             for node in mends & ledger.heirs
             if ledger.current.routes[node].schedule == ledger.current.name
         }
-        plans = self._due(Topic.PLANNED, ledger.unplanned & absences.own if plan else set())
+        plans = self._due(Topic.PLANNED, ledger.unplanned & absences.own if plan and not rushing else set())
         orders = (
             self._due(Topic.ORDERED, ledger.unordered if link.round < ledger.census else set()) - unanswering
         )
@@ -274,11 +279,13 @@ class Upkeep:
         ranked = {node for node in ledger.ranked if away.get(node, 0) < AWAY_ROUNDS}
         ranked.difference_update(graph.nodes[shifts.tolls.is_hard].tolist())
         heading = Heading(shifts.latest.name, start, bool(ranked), bool(absences.strays))
-        if waiting and (rushed := mends - routes):
+        if rushing:
             ranks = np.where(np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths)
             if link.round >= self._rush[0]:
-                self._rush = link.round + _RUSH_ROUNDS, shifts.tries + shifts.tolls.blocked / BLOCKED_HOPS
-            tries, updates = self._rush[1], {node: update(node).encode(node) for node in rushed}
+                shunned = np.isin(graph.nodes, list(self._charge.shunned))[graph.tails]
+                tries = shifts.tries + shifts.tolls.blocked / BLOCKED_HOPS + _MOST_TOLL * shunned
+                self._rush = link.round + _RUSH_ROUNDS, tries
+            tries, updates = self._rush[1], {node: update(node).encode(node) for node in mends}
             parcels, rushed = inward.rush(
                 graph, ranks, tries, waiting, updates, urgent, ledger.current.routes
             )

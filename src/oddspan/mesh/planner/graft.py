@@ -98,10 +98,15 @@ def _leads_home(graph: Graph, routes: dict[int, Route]) -> bool:
 
 
 def graft(
-    graph: Graph, tries: Floats, routes: dict[int, Route], absent: Collection[int], traffic: Traffic
+    graph: Graph,
+    tries: Floats,
+    routes: dict[int, Route],
+    absent: Collection[int],
+    traffic: Traffic,
+    shunned: Collection[int] = (),
 ) -> dict[int, Route]:
     """The same routes, with one trunk from this graph's gateway to all their aggregators."""
-    if _leads_home(graph, routes):
+    if _leads_home(graph, routes) and not any(routes[node].role for node in routes.keys() & shunned):
         return routes
     positions, timetable = graph.positions, graph.timetable
     sizes, kept = np.zeros(graph.size, np.int64), np.zeros(len(tries), bool)
@@ -110,7 +115,8 @@ def graft(
         above = positions.get(route.role.parent) if route.role else None
         if above is not None and (edge := graph.edge(positions[node], above)) is not None:
             kept[[edge, graph.reverse[edge]]] = True
-    tolls = _ABSENT_HOPS * np.isin(graph.nodes, [*absent, *(positions.keys() - routes.keys())])[graph.tails]
+    avoided = [*absent, *shunned, *(positions.keys() - routes.keys())]
+    tolls = _ABSENT_HOPS * np.isin(graph.nodes, avoided)[graph.tails]
     for part in _KEPT_HOPS:
         costs = np.where(kept, part * tries, tries**_RISK_POWER) + tolls
         before, parents = graph.search(costs, graph.root)[1].tolist(), dict[int, int]()

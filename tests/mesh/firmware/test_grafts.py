@@ -1,0 +1,134 @@
+"""A takeover does not come to a halt, though its ward has no fallback to the deputy."""
+
+from itertools import pairwise
+from unittest.mock import patch
+
+import pytest
+
+from harness.scenes import event, played, power, unreached
+from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.collect.trunk import Offers
+from oddspan.mesh.gateway import inward
+from oddspan.mesh.gateway.collector import Collector
+from oddspan.mesh.gateway.served import ServedSensors
+from oddspan.mesh.gateway.shifts import Shifts
+from oddspan.mesh.states import SensorState
+from oddspan.mesh.timetable import Timetable
+
+SENSORS, DEATH = 300, 3
+DEPUTY = SENSORS + 1
+
+
+@pytest.fixture
+def site(tmp_path):
+    return random_site(tmp_path, "strip", SENSORS, gateways=2, rounds=40, degree=14)
+
+
+def takeover(site, rounds, *events, **options):
+    """Whom each verdict lacks, from the gateway's death on."""
+    death = power(site, [SENSORS], DEATH, 0, "off")
+    decisions = played(site, *death, *events, rounds=DEATH + rounds, **options).decisions
+    return [unreached(each) for each in decisions[DEATH:]]
+
+
+def way_in(site, firmware):
+    """The longest of the graft, from the deputy's own last sensor to the ward's far end."""
+    takeover(site, 2)
+    routes, ward = firmware[DEPUTY].shifts.ledger.current.routes, site.members(0).tolist()
+    way = [max((node for node in ward if routes[node].role), key=lambda node: routes[node].role.lead)]
+    while way[-1] in ward:
+        way.append(routes[way[-1]].role.parent)
+    return way[::-1]
+
+
+@pytest.mark.parametrize("dead", ["sensor", "link"])
+def test_a_graft_goes_round_what_has_died_with_the_gateway(site, firmware, dead):
+    parent, child, *_ = way_in(site, firmware)
+    cut = [event(site, DEATH, 0, "link_loss", parent, child, 1)]
+    lacking = takeover(site, 12, *(cut if dead == "link" else power(site, [child], DEATH, 0, "off")))
+    assert len(lacking[-1]) <= SENSORS // 20
+
+
+def test_a_graft_goes_round_a_dead_link_that_nobody_can_report(site, firmware):
+    parent, child, *_ = way_in(site, firmware)
+    with patch("oddspan.mesh.gateway.gateway.decode_neighbours", return_value=[]):
+        lacking = takeover(site, 30, event(site, DEATH, 0, "link_loss", parent, child, 1))
+    assert len(lacking[-1]) <= SENSORS // 20
+
+
+def test_a_graft_avoids_the_long_dead_though_a_whole_ward_is_missing_too(site, firmware):
+    takeover(site, 2)
+    absent = dict.fromkeys(range(150), 90) | {200: 10}
+    assert firmware[DEPUTY]._charge._gone(100, absent) == {200: 10}
+
+
+def test_a_ward_gets_the_deputys_plan_though_the_delayed_final_call_comes_too_late(site, firmware):
+    end = Collector.end
+
+    def too_late(collector, plan, *more):
+        return end(collector, plan if collector.sensors < SENSORS else None, *more)
+
+    with patch.object(Collector, "end", too_late), patch.object(Collector, "deadline", 0):
+        takeover(site, 6)
+    plans = [
+        each._carrier.relay.plan for each in map(firmware.get, range(SENSORS)) if each.held.route.cluster
+    ]
+    assert {plan.name[0] for plan in plans} == {1}
+
+
+def test_a_sensor_that_is_owed_a_route_gets_its_part_of_a_graft_with_the_rest(site, firmware):
+    owed, review = set(way_in(site, firmware)[:1]), ServedSensors.review
+
+    def owing(charge, *arguments):
+        missing = review(charge, *arguments)
+        charge.shifts.doubt_routes(owed)
+        return missing
+
+    with (
+        patch.object(ServedSensors, "review", owing),
+        patch.object(inward, "rush", wraps=inward.rush) as rush,
+    ):
+        takeover(site, 2)
+    assert owed <= rush.call_args_list[0].args[4].keys()
+
+
+def test_a_deputy_sends_no_routes_to_a_ward_that_only_awaits_its_graft(site, firmware):
+    """Their own gateway would have to undo each of them."""
+    far = site.members(0)[:100].tolist()
+    takeover(site, 28, *power(site, far, DEATH, 0, "off"))
+    assert len(firmware[DEPUTY].shifts.ledger.unmended.intersection(far)) < len(far) // 2
+
+
+def test_a_child_that_its_parent_has_given_up_on_speaks_on_time_though_its_branch_is_late(tmp_path):
+    """The parent listens for it only then. In a ward it gets no second chance in the fallback."""
+    site = write_site(tmp_path, random_readings(20, 10), [(20, 0), *pairwise(range(20))])
+    (parent, child, below), first_heard, take = (1, 2, 3), {}, Relay._take_cargo
+
+    def note(relay, sender, load):
+        if sender == child:
+            first_heard.setdefault(relay._link.round, relay._link.now // relay._link.timetable.beat)
+        take(relay, sender, load)
+
+    cut = [event(site, number, 0, "link_loss", parent, child, loss) for number, loss in [(6, 1), (9, 0)]]
+    with (
+        patch.object(Relay, "_take_cargo", note),
+        patch.object(Timetable, "is_overrun_by", return_value=True),
+    ):
+        played(site, *cut, *power(site, [below], 9, 0, "off"))
+    assert first_heard[9] < first_heard[5] + 5
+
+
+def test_a_long_trunk_that_no_call_gets_through_does_not_go_to_rest(tmp_path, firmware):
+    site, make = write_site(tmp_path, random_readings(20, 40), [(20, 0), *pairwise(range(20))]), Offers.make
+
+    def too_late(offers, link, call, branches, *more):
+        make(offers, link, call, [] if link.node == 5 and link.round > 5 else branches, *more)
+
+    with (
+        patch.object(Offers, "make", too_late),
+        patch.object(Timetable, "is_overrun_by", return_value=True),
+        patch.object(Shifts, "_is_due", return_value=False),
+    ):
+        played(site)
+    assert firmware[10].standing.state is SensorState.UNCALLED
