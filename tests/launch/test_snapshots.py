@@ -67,6 +67,7 @@ def test_an_alarms_past_and_an_operators_snapshot_outlast_the_leader_and_a_resto
         (6, None, "night shift", DEAD),
     ]
 
+    processes.rounds(url, at_least=BREAK + 20)  # A rise that came sooner would fetch no second history.
     assert oddspan("backup", cluster.folder(other), tmp_path / "backup").returncode == 0
     assert [each.readings for each in Results(tmp_path / "backup").snapshots()] == [e.readings for e in taken]
     cluster.lose(*"abc")
