@@ -366,5 +366,34 @@ def test_a_corrected_logger_s_message_is_judged_though_its_like_had_lain_ahead(b
     assert bench.run(360) == []
     bench.hear(steady)
     verdicts = bench.run(15)
+    assert verdicts or "had been dated ahead" in bench.warning
     with symptom():
         assert verdicts
+
+
+def steady_message(logger, record, form):
+    topic, text = message(logger, 99, form)
+    return topic, text.replace(logger.stamp(99), logger.stamp(record))
+
+
+@pytest.mark.parametrize("size", [1, 6], ids=["one by one", "together"])
+@pytest.mark.parametrize("form", ["table", "wide", "lines"])
+def test_a_corrected_logger_s_steady_messages_are_all_judged(begin, form, size):
+    bench, logger = begin()
+    bench.hear(*(steady_message(logger, n, form) for n in (12, 13, 14)))
+    assert bench.run(270) == []
+    for first in range(10, 16, size):
+        bench.now_s += 30 * size
+        bench.hear(*(steady_message(logger, n, form) for n in range(first, first + size)))
+        bench.run(0)
+    bench.run(15)
+    assert judged(bench) == [logger.values(99)] * 6
+
+
+def test_steady_messages_that_were_dated_ahead_do_not_make_each_other_true(begin):
+    bench, logger = begin()
+    bench.hear(*(messages := [steady_message(logger, n, "wide") for n in (0, 12, 13, 14)]))
+    bench.run(420)
+    bench.hear(*messages)
+    bench.run(15)
+    assert [*filter(None, judged(bench))] == [logger.values(99)] and "had been dated ahead" in bench.warning

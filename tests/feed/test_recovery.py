@@ -1007,19 +1007,82 @@ def test_a_from_gives_up_the_zeros_that_were_lost_while_the_feed_was_down(betwee
     assert readings(saved(bench, 3700)[-1]) == logger.values(2)
 
 
-@known_issue("lines are read by the restored `ignore`, which is also how a lost sensor is given up")
-def test_an_added_sensor_s_readings_wait_though_the_restored_site_ignores_it(begin, path, tmp_path):
-    bench, logger = begin(more='[readings]\nignore = ["H9"]')
-    backup, site = bench.backup(), wired_site(tmp_path / "revised", 9)
+def lose_an_ignored_sensor(bench, tmp_path, was):
+    """Returns the site of the lost revision."""
+    site, name = wired_site(tmp_path / "revised", 9), "H9" if "ignored" in was else "Battery"
+    if "retired" in was:
+        bench.revise(site)
+    bench.revise(wired_site(tmp_path / "without", more=f'[readings]\nignore = ["{name}"]'))
+    backup = bench.backup()
     bench.revise(site)
     bench.run()
     bench.restore(backup)
-    append(path, long(Logger(site, logger.start_s), [0], range(9)))
-    assert saved(bench)[0].covered == 8
+    return site
+
+
+@pytest.mark.parametrize("form", ["long", "wide", "toa5"])
+@pytest.mark.parametrize("was", ["ignored", "retired", "retired and ignored"])
+def test_an_added_sensor_s_readings_wait_though_the_restored_site_ignores_it(
+    begin, path, tmp_path, was, form
+):
+    bench, logger = begin()
+    logger = Logger(site := lose_an_ignored_sensor(bench, tmp_path, was), logger.start_s)
+    head = toa5(logger) if form == "toa5" else logger.header
+    append(path, long(logger, [0], range(9)) if form == "long" else head + logger.lines([0]))
+    assert saved(bench)[0].covered == 8 and "H9" in bench.warning
+    bench.restart()
     bench.revise(site, dated=True)
-    verdicts = saved(bench)
-    with symptom():
-        assert verdicts
+    assert [*map(readings, saved(bench))] == [logger.values(0)] and "kept" not in bench.warning
+
+
+@pytest.mark.parametrize("was", ["ignored", "retired", "unknown"])
+def test_a_lost_sensor_is_given_up_as_the_status_says(begin, path, tmp_path, was):
+    bench, logger = begin()
+    logger = Logger(lose_an_ignored_sensor(bench, tmp_path, was), logger.start_s)
+    append(path, logger.header + logger.lines([0]))
+    saved(bench, 30)
+    assert ("--from" if was == "ignored" else "ignore") in bench.warning
+    if was == "ignored":
+        bench.restart(since=logger.stamp(2))
+    else:
+        bench.revise(wired_site(tmp_path / "given-up", more='[readings]\nignore = ["H9"]'), dated=True)
+    append(path, logger.lines([2]))
+    assert saved(bench, 100)[-1].covered == 8 and "kept" not in bench.warning
+
+
+@pytest.mark.parametrize("last", [400, 500], ids=["the lost one", "a new one"])
+def test_a_replaced_zero_that_is_saved_after_its_successor_gets_no_live_reading(
+    between_batches, path, tmp_path, last
+):
+    bench, logger = between_batches
+    backup = bench.backup()
+    for record, zero in enumerate([200, 400, last, 200, last, 200], 2):
+        if record == 4:
+            bench.restore(backup)
+            saved(bench, 0)
+        revise(bench, tmp_path, zero)
+        append(path, logger.lines(range(1, record + 1)[-1 - (record == 2) :]))
+        saved(bench, 30)
+    assert zeros_of_h8(bench, logger) == [*enumerate([0, 0, 200, last, last, last, last, 200])]
+
+
+@pytest.mark.parametrize("high", [700, 1000], ids=["the lost one", "a new one"])
+def test_a_reading_that_only_a_lost_range_blanks_waits_for_a_range(begin, path, tmp_path, high):
+    bench, logger = begin(more="range = [0, 2000]")
+    logger = Logger(bench.history.site, logger.start_s, overloads=[1])
+    append(path, logger.header + logger.lines([0]))
+    saved(bench)
+    backup = bench.backup()
+    revise(bench, tmp_path, more="range = [0, 700]")
+    saved(bench, 30)
+    bench.restore(backup)
+    append(path, logger.lines([1, 2]))
+    assert [each.covered for each in saved(bench, 60)] == [7, 8] and "wait" in bench.warning
+    revise(bench, tmp_path, more=f"range = [0, {high}]")
+    saved(bench)
+    assert any(max(readings(each), default=0) > 700 for each, _ in bench.saved) == (high > 700)
+    bench.restart()
+    assert saved(bench, 0) == [] and "wait" not in bench.warning
 
 
 def test_catching_up_on_the_gauges_does_not_go_through_a_whole_long_history(begin, path, monkeypatch):

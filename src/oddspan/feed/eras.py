@@ -117,6 +117,7 @@ class Eras:
         self.lost = LostBaselines(spool, history, cells, now_s)
         self.begin(now_s)
         self.lost.keep()
+        self.missed_names = self.lost.missed_names()
 
     def begin(self, now_s: float) -> None:
         """Gives the further revisions their eras. Before the first round, only the latest counts."""

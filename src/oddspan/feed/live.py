@@ -18,7 +18,7 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
-from oddspan.feed.ahead import AheadRecords, DatedLines
+from oddspan.feed.ahead import AHEAD_US, AheadRecords, DatedLines
 from oddspan.feed.cells import Taken
 from oddspan.feed.eras import Eras
 from oddspan.feed.notices import gist_of
@@ -41,8 +41,6 @@ from oddspan.site.settings import SLOTS_PER_SECOND, TIME_UNITS_US, ReadingsSetti
 from oddspan.site.temperatures import as_thermometers, require_celsius, reworded
 from oddspan.site.values import in_range
 
-AHEAD_US: Final = 300 * SECOND_US
-"""A logger's clock may be so far ahead. One record from further on would make all that follow late."""
 BEHIND_US: Final = 1800 * SECOND_US
 UNSET_US: Final = 10**15
 """September 2001. A clock that has not been set counts from 1970, 1980 or 2000."""
@@ -51,6 +49,7 @@ PARTS: Final = 16
 _HOUR_US: Final = 3600 * SECOND_US
 _YEAR_US: Final = 366 * 24 * _HOUR_US
 _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or {how_to_set('time_zone')}"
+_REPEAT: Final = "a record is the same as one that had been dated ahead, so it is not judged either"
 _UNSET: Final = "is from a clock that has not been set"
 _UNDATED: Final = f"a live record needs its date and time; {how_to_set('time_column', 'start_time')}"
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}|^[\s\d.,]+$")
@@ -141,11 +140,13 @@ class LiveLayout:
         """Whether a wide record's `temperature` is that of all its sensors."""
         self.name = "temperatures.csv" if temperatures else "readings.csv"
         self.markers = Markers(self.stated, self.gauges.roster.channel_of)
-        self.others = gauges.retired.union(self.stated.ignore or ())
+        self._unused = gauges.retired.union(self.stated.ignore or ())
+        self.others = self._unused - eras.missed_names
+        """The names that are passed over."""
         self.sensors = self.index()
 
     def index(self) -> Index:
-        return Index(self.gauges.names, "sensor", "sensors.csv", lambda name: True, self.others)
+        return Index(self.gauges.names, "sensor", "sensors.csv", lambda name: True, self._unused)
 
     @cached_property
     def _gists(self) -> set[str]:
@@ -157,7 +158,13 @@ class LiveLayout:
         The latter counts only for temperatures. A spare channel's readings are no gauge's, and would alarm.
         """
         is_new = name not in self.eras.names and (gist := gist_of(name)) != name and gist in self._gists
-        return (is_new and self.temperatures) or name in self.eras.lost_names
+        is_lost = name in self.eras.lost_names or name in self.eras.missed_names
+        return (is_new and self.temperatures) or is_lost
+
+    def how_to_pass(self, name: str) -> str:
+        if name in (self.stated.ignore or ()):
+            return "give up the revisions that a restore has lost, by --from with a later time"
+        return how_to_add(self.stated, ignore=[name])
 
     def held(self, lines: Sequence[str]) -> HeldFile:
         return HeldFile.of(self.name, "".join(lines).encode("utf-8-sig"))
@@ -248,7 +255,7 @@ class LiveSource(CsvSource):
                     else [own, _BRACKETED.sub("", own).strip()]
                 )
                 if (name := next(filter(layout.awaits, names), None)) and layout.others.isdisjoint(names):
-                    cure = how_to_add(self.stated, ignore=[name])
+                    cure = layout.how_to_pass(name)
                     yield column, f"{self.sensors.why_not(name)}; to pass it over, {cure}"
 
     def _unread_columns(self) -> Iterator[tuple[int, str]]:
@@ -268,6 +275,9 @@ class LiveSource(CsvSource):
 
     def cells(self, line: str) -> list[str]:
         return split_row([line], self.separator)[0]
+
+    def _undated(self, line: str) -> str:
+        return repr([cell.strip() for n, cell in enumerate(self.cells(line)) if n not in self.columns.clock])
 
     def is_record(self, line: str) -> bool:
         return self._table.is_record(self.cells(line))
@@ -369,8 +379,10 @@ class LiveSource(CsvSource):
             ahead = first_us > task.now_us + AHEAD_US
             texts = [lines[n - row] for n in rows.tolist()]
             if task.ahead:
-                dated = DatedLines(first_us, texts, rows, [self.header[n] for n in self.columns.values])
+                headings = [self.header[n] for n in self.columns.values]
+                dated = DatedLines(first_us, texts, rows, headings, self._undated)
                 if repeats := task.ahead.repeats(dated, ahead):
+                    self._layout.warn(self._layout.worded(_REPEAT, task.origin))
                     return self._read(_without(lines, row, {*rows[repeats].tolist()}), row, task)
                 task.ahead.keep(dated, ahead)
             for unfit, cause in (ahead, _AHEAD), (first_us < UNSET_US, _UNSET):
@@ -443,7 +455,7 @@ class LiveSource(CsvSource):
         names = [name for name in self.strangers if name not in self._layout.others]
         names = [name for name in names if not self.has_temperatures or temperature_unit(name) is None]
         for name in names[:1]:
-            cause = f"{self.sensors.why_not(name)}; to pass it over, {how_to_add(self.stated, ignore=[name])}"
+            cause = f"{self.sensors.why_not(name)}; to pass it over, {self._layout.how_to_pass(name)}"
             numbers = [self.strangers[each] for each in names]
             valued = [np.isin(each.sensors, numbers) & ~np.isnan(each.values) for each in batches]
             if own := np.array(rows)[np.concatenate(valued).ravel()].tolist():

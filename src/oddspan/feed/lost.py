@@ -4,7 +4,8 @@ The gauges are still those of the lost revision. Where a revision from before th
 those are *outdated*. They stay so in further revisions, until one has the lost terms or new ones. But no
 baseline stands in for one that a further lost revision had replaced, as that may have been another gauge's.
 No reading is taken under an outdated channel or baseline. Nor is one that the lost range admits blanked by an
-outdated one, or by any if it is from that revision's own era.
+outdated one, or by any if it is from that revision's own era. Nor does an outdated range admit one that the
+lost range blanks. A replaced baseline is outdated when it is first saved again, even after its successor.
 """
 
 import sys
@@ -128,18 +129,36 @@ class LostBaselines:
         strays = (n for n, (before, own) in enumerate(pairwise(matches), first + 1) if (before > own).any())
         return range(first, next(strays, last + 1))
 
+    def missed_names(self) -> set[str]:
+        """Of the sensors that only a restore has put out of use. An `ignore` from before that is outdated."""
+        sites, names = self._history.sites, set[str]()
+        for index, setback in enumerate(self._setbacks):
+            last = len(sites) - 1
+            missed = self._outdated(last, index, len(setback.eras) - 1).outdated[0]
+            columns = np.flatnonzero(missed & np.isnan(self._terms(last)[0])).tolist()
+            since = range(self._last_common(setback, last), last + 1)
+            ignored = [{*(sites[each].settings.readings.ignore or ())} for each in since]
+            given_up = ignored[-1] - set.intersection(*ignored)
+            names |= {self._cells.names[column] for column in columns} - given_up
+        return names
+
     def _compare(self, revision: int, index: int, era: int) -> _Lack:
         setback = self._setbacks[index]
         *earlier, then = (self._kept(digest) for _, digest in setback.eras[: era + 1])
         first = min(self._last_common(setback, revision), setback.digests.index(setback.eras[era][1]))
         before, outdated = self._terms(first), np.tile(then[0] > 0, (len(_KINDS), 1))
+        unsaved = [(each[0] > 0) & (then[0] > 0) & ~_same(each, then)[1] for each in earlier]
         for terms in map(self._terms, range(first, revision + 1)):
+            for each, columns in zip(earlier, unsaved, strict=True):
+                is_back = columns & _same(terms, each)[1]
+                outdated[1] |= is_back
+                columns[is_back] = False
             is_old = np.any([_same(terms, each) for each in (before, *earlier)], axis=0)
             before = np.where(
                 np.repeat(outdated, 2, axis=0), terms, before
             )  # It ends as the terms that mend it.
             outdated &= is_old & ~_same(terms, then)
-            if not outdated.any():
+            if not (outdated.any() or np.any(unsaved)):
                 break
         own, last = self._terms(revision), self._kept(self._setbacks[-1].eras[-1][1])
         fits = _same(own, then) | (_same(own, before) & _same(then, last))
@@ -157,13 +176,13 @@ class LostBaselines:
             if not (since := places >= first if era == len(setback.eras) - 1 else within).any():
                 continue
             outdated, replaced, (*_, low, high) = self._outdated(revision, index, era)
-            channel, baseline, narrow = outdated[:, columns] & since
+            channel, baseline, ends = outdated[:, columns] & since
             blank = np.isnan(in_range(values, site.channels, self._cells.spread(site.channel_of)[columns]))
             admitted = (low[columns] <= values) & (values <= high[columns])
-            # What both ranges blank needs no baseline.
-            void = blank & ((values < low[columns]) | (values > high[columns]))
+            outside = (values < low[columns]) | (values > high[columns])
+            void = blank & outside  # What both ranges blank needs no baseline.
             barred |= (channel | baseline | (replaced[columns] & within)) & ~void
-            barred |= (narrow | within) & blank & admitted
+            barred |= ((ends | within) & blank & admitted) | (ends & ~blank & outside)
         return barred
 
     def _taken_later(self, revision: int, places: Ints, columns: Ints) -> NDArray[np.bool_]:

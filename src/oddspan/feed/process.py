@@ -21,10 +21,10 @@ from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.feed import audit
+from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.files import POLL_S, FileSource, file_sources
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.link import FeedLink
-from oddspan.feed.live import AHEAD_US
 from oddspan.feed.mqtt import MqttSource, mqtt_sources
 from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader

@@ -20,9 +20,9 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.feed import rivals
+from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, Taken, packed
 from oddspan.feed.eras import Eras, Hearing
-from oddspan.feed.live import AHEAD_US
 from oddspan.feed.notices import Notices
 from oddspan.feed.recall import Recall
 from oddspan.feed.reports import GaugeReports
@@ -72,7 +72,8 @@ class Rounds:
         blanked = self.cells.blanked()
         fits = ~np.isnan(self.eras.in_range(blanked))
         self.cells.take(Layer.READINGS, Taken._make(each[fits] for each in blanked), self.cells.news_s)
-        self._unlisted.revise(site, self.eras.latest.in_use, self.eras.awaited())
+        ignored = {*(site.settings.readings.ignore or ())} - self.eras.missed_names
+        self._unlisted.revise(ignored, self.eras.latest.in_use, self.eras.awaited())
         self._reports.revise(site)
         valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
         self._valued = np.pad(valued, (0, self.cells.width - len(valued)))

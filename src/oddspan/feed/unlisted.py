@@ -7,21 +7,20 @@ from oddspan.feed.cells import RoundRecords, packed
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool
 from oddspan.site.formats.roster import some
-from oddspan.site.model import Site
 
 
 class Unlisted:
     def __init__(self, spool: FeedSpool, cells: RoundRecords, notices: Notices) -> None:
         self._db, self._since_us, self._cells, self._notices = spool.db, spool.since_us, cells, notices
 
-    def revise(self, site: Site, in_use: NDArray[np.bool_], awaited: NDArray[np.bool_]) -> None:
+    def revise(self, ignored: set[str], in_use: NDArray[np.bool_], awaited: NDArray[np.bool_]) -> None:
         """Reopens the rounds that have any of these columns. Call this before anything else too."""
         db, self._waiting, self._in_use = self._db, np.zeros_like(in_use), in_use
         self._lost = np.ones_like(in_use)
         """A restore has taken them out, and no operator."""
         self._lost[self._cells.columns] = False
         self._lost |= awaited & ~in_use
-        self._ignored = np.isin(self._cells.names, site.settings.readings.ignore or [""])
+        self._ignored = np.isin(self._cells.names, [*ignored] or [""])
         for place, bits in db.execute("SELECT place, sensors FROM unlisted").fetchall():
             own = self._cells.unpacked(bits) & (self._cells.time_us(place) >= self._since_us)
             db.execute("DELETE FROM unlisted WHERE place = ?", (place,))
