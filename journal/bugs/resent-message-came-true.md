@@ -10,7 +10,6 @@
 
 **Cost.** As for files, it takes three values of one time.
 
-**Still open.** The fix brought the opposite bug. A corrected logger's true message is dropped if it has the very time and values of one that lay ahead, and no rule can tell the two apart.
-It stays, as that needs three gauges to stand still and saves no wrong value. `test_a_corrected_logger_s_message_is_judged_though_its_like_had_lain_ahead` is expected to fail.
+The fix brought [the opposite bug](steady-messages-were-taken-for-repeats.md).
 
 **Test.** `test_a_message_that_was_dated_ahead_does_not_come_true_when_it_is_sent_again`.

@@ -8,7 +8,7 @@
 
 **Fix.** It does, and a reading that the lost range admits waits for a revision that does too. Its late verdict compares it with all readings that both ranges admit.
 
-**Still open.** A lost limit or narrower range is not waited for. A reading that waits is in no query, so the very readings that may be damage would raise no outlier's alarm.
+**Still open.** A lost limit is not waited for. A reading that waits is in no query, so the very readings that may be damage would raise no outlier's alarm.
 To judge them again once the limit is back would count them twice. `test_a_reading_beyond_a_lost_limit_is_listed_once_that_is_saved_again` is expected to fail.
 
 **Cost.** None.
