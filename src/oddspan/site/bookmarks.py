@@ -59,6 +59,14 @@ def _checksums(block: NDArray[np.float64]) -> Iterator[bytes]:
         yield sha256(values).digest()[:_CHECKSUM_BYTES]
 
 
+def terms_of_use(site: Site) -> bytes:
+    """A checksum of the settings that decide which values are usable."""
+    assert site.gauges
+    roster, ranges = site.gauges.roster, [each.range for each in site.gauges.settings.channels]
+    heated = np.asarray(roster.per_kelvin != 0)
+    return sha256(ascii(ranges).encode() + roster.channel_of.tobytes() + heated.tobytes()).digest()
+
+
 def _usable(site: Site, names: Sequence[str]) -> Callable[[int, NDArray[np.float64]], NDArray[np.bool_]]:
     """Which values, in the rows from some record on, are in range and have any temperature that they need."""
     assert site.recording and site.gauges
@@ -90,7 +98,7 @@ class RecordBookmarks:
         assert site.recording and roster.gauges
         contents, dating = site.recording.contents(site.reads_by), site.file_dating
         self.roster, self._zones = roster.revision, contents.zones
-        self._has_spare_values = contents.has_spare_values
+        self.terms, self._has_spare_values = terms_of_use(site), contents.has_spare_values
         self._temperatures = site.thermometers.fingerprint() if site.thermometers else None
         self._start_ms = 1000 * dating.start.timestamp() if dating.start else 0
         self.interval_ms = 1000 * dating.interval_s

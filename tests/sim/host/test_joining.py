@@ -22,7 +22,7 @@ from oddspan.log.values import Value, encode_values
 from oddspan.port.downloads import Stated
 from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.joining import Checksums, Joining
-from oddspan.sim.host.tally import FileTallies
+from oddspan.sim.host.tally import FileRows, FileTallies
 from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -868,3 +868,102 @@ def test_a_fast_logger_s_grown_file_goes_on_unasked_after_an_earlier_release(tmp
 
     rig = after_an_earlier_release(tmp_path, first)
     assert rig.place(every_ten_seconds(range(60))(tmp_path / "second")[0]) is None
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "A (MS1),B (MS2),C (MS3)",
+        "A,B,C\nsection,MS-1,MS-2,MS-3\nunit,µε,µε,µε",
+        "A,B,C\nplace,FT,FB,W\nunit,µε,µε,µε",
+        "A (in),B (out),C (in)\nunit,uStr,uStr,uStr",
+    ],
+)
+def test_the_names_of_sections_and_places_are_not_taken_for_units(tmp_path, head):
+    in_units(tmp_path, range(9), "microstrain")
+    rows = "".join(f"{plain(id)},{id},0,0\n" for id in range(9))
+    (tmp_path / "readings.csv").write_text(f"time,{head}\n{rows}")
+    assert not any("no unit is converted" in each for each in load_site(tmp_path).check())
+
+
+def play_late(rig, site, ids):
+    assert rig.place(site) and answer(rig, site, 0)
+    rig.play(ids, len(ids))
+
+
+def test_a_record_that_recurs_in_a_late_download_does_not_let_the_next_play_twice(tmp_path):
+    rig = after(tmp_path, file(range(8, 12)))
+    play_late(rig, *file(range(4, 8), value=lambda id: 11 if id == 5 else id)(tmp_path))
+    assert "an earlier file has played" in (rig.place(file(range(9, 15))(tmp_path)[0]) or "")
+
+
+def test_unplayed_records_before_played_times_are_told_of_with_a_way_to_play_each_once(tmp_path):
+    rig = after(tmp_path, file(range(12, 16)))
+    play_late(rig, *file(range(8))(tmp_path))
+    question = rig.place(file(range(20))(tmp_path)[0])
+    assert "never played: 4, from record 8" in question and "ends with record 11," in question
+    assert rig.place(file(range(12))(tmp_path)[0]) is None
+    rig.play(range(12), 12)
+    assert "never played" not in rig.place(site := file(range(20))(tmp_path)[0])
+    assert answer(rig, site, 16)
+    rig.play(range(20), 20)
+    assert sorted(rig.played()) == [*range(20)]
+
+
+def with_range(folder, limit, ids, railed=()):
+    compensated(folder, ids, railed=railed)
+    toml = folder / "site.toml"
+    toml.write_text(toml.read_text().replace("3000", str(limit)))
+    return load_site(folder, lenient=True)
+
+
+def question_after_a_new_range(folder, old, new, still_railed, in_force=2):
+    """A reads 12345 in record 6. The range is revised after two records, and `in_force` from that one."""
+    rig = Rig()
+    assert rig.place(with_range(folder / "first", old, range(9), [6])) is None
+    rig.play(range(9), 2)
+    revision = rig.history.draft(with_range(folder / "draft", new, range(9), [6]).files)
+    rig.history, report = rig.history.then(revision), rig.download.report
+    assert rig.download.follow(rig.history)
+    rig.download.report = lambda history, rounds: report(history, {n: int(n >= in_force) for n in rounds})
+    rig.play(range(9), 9)
+    site = with_range(folder / "second", new, range(14), [6] * still_railed)
+    found = joining(rig, History.begin(site, rig.history.revisions[0]).then(revision))
+    return "" if found.unasked() else found.question(str)
+
+
+def test_values_that_a_range_widened_amid_a_file_has_let_in_are_not_asked_about(tmp_path):
+    assert not question_after_a_new_range(tmp_path, 3000, 20000, still_railed=True)
+
+
+def test_mended_values_that_a_range_narrowed_amid_a_file_kept_out_are_asked_about(tmp_path):
+    assert f"{FILLED_IN} 6," in question_after_a_new_range(tmp_path, 20000, 3000, still_railed=False)
+
+
+@known_issue("the tally counts a revision from when it is saved")
+def test_a_mended_value_from_just_before_a_wider_range_took_effect_is_asked_about(tmp_path):
+    question = question_after_a_new_range(tmp_path, 3000, 20000, still_railed=False, in_force=7)
+    with symptom():
+        assert question
+
+
+@known_issue("0.4.0 kept no record of the times that it played")
+def test_times_that_an_earlier_release_played_are_asked_about_after_a_late_download(tmp_path):
+    rig = after_an_earlier_release(tmp_path, file(range(8, 12)))
+    play_late(rig, *file(range(4, 8))(tmp_path))
+    question = rig.place(file(range(9, 15))(tmp_path)[0])
+    with symptom():
+        assert question
+
+
+@known_issue("temperatures are matched before a single record is given the last file's interval")
+def test_a_download_of_one_record_has_a_temperature_that_is_stamped_a_little_later(tmp_path):
+    rig = after(tmp_path, lambda folder: compensated(folder, range(6)))
+    compensated(tmp_path, [6])
+    time = DAY + 6 * STEP
+    (tmp_path / "temperatures.csv").write_text(f"time,A,B\n{time},,10\n{time + timedelta(seconds=20)},10,\n")
+    found = joining(rig, History.begin(load_site(tmp_path, lenient=True)))
+    assert found.unasked().first_round == 6
+    _, unusable = FileRows.of(found.records).bits()
+    with symptom():
+        assert not unusable.any()

@@ -13,7 +13,7 @@ from oddspan.errors import UserError
 from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
 from oddspan.sim.host.tally import FileRows, FileTallies, FileTally
-from oddspan.site.bookmarks import Bookmark, RecordBookmarks
+from oddspan.site.bookmarks import Bookmark, RecordBookmarks, terms_of_use
 from oddspan.site.dating import Dating
 from oddspan.site.formats.units import unit_fault
 from oddspan.site.history import History
@@ -32,12 +32,22 @@ class Checksums:
 
     def __init__(self) -> None:
         self._known: dict[tuple[str, bytes], RecordBookmarks] = {}
+        self._by_terms: dict[tuple[RecordBookmarks, bytes], RecordBookmarks] = {}
 
     def of(self, history: History, roster: int) -> RecordBookmarks:
         key = ascii(history.site.reads_by), history.digests[roster]
         if key not in self._known:
             self._known[key] = RecordBookmarks(history.site, history.sites[roster])
         return self._known[key]
+
+    def as_judged(self, history: History, roster: int) -> RecordBookmarks:
+        """With the values `unusable` that are so under the latest revision."""
+        records, terms = key = self.of(history, roster), terms_of_use(history.site)
+        if records.terms == terms:
+            return records
+        if key not in self._by_terms:
+            self._by_terms[key] = RecordBookmarks(history.site, history.sites[roster])
+        return self._by_terms[key]
 
 
 def _dating(site: Site, first_round: int, last: File | None) -> Dating:
@@ -86,7 +96,7 @@ class Joining:
     @property
     def _current(self) -> RecordBookmarks:
         """For the sensors that are in use."""
-        return self._checksums.of(self._history, self._roster)
+        return self._checksums.as_judged(self._history, self._roster)
 
     def under(self, history: History, rounds: int) -> "Joining":
         """Later on, when so many rounds have begun."""
@@ -273,10 +283,11 @@ class Joining:
 
     def _first_tally(self, placing: Placing, rows: FileRows) -> FileTally:
         mark, last = self._mark, self._tally
-        if not (mark and last and self._overlap is not None):
+        is_all_new = mark and placing.rounds <= placing.first_round and self.records.shares_zone(mark)
+        if not (mark and last and (self._overlap is not None or is_all_new)):
             units, is_lost = last.units if last else {}, placing.rounds and self._has_lost_tally
             return FileTally(placing.seal, units, {}, rows, is_whole=not is_lost)
-        repeated = min([max(self._overlap - 1, 0), *self._backfilled])
+        repeated = min([(self._overlap or 1) - 1, *self._backfilled])
         return structs.replace(last, seal=placing.seal, own=rows, earlier=last.until(mark), repeated=repeated)
 
     def reads_as(self, other: "Joining") -> bool:
@@ -351,7 +362,7 @@ class Joining:
             return (
                 f"an earlier file has played the times of {len(ahead):,} of its records."
                 f" The first is record {ahead[0]}, of {self._time_of(ahead[0])}"
-            )
+            ) + self._unplayed(record, ahead)
         if record:
             lost = "the hosts have lost their tally of the played readings"
             cause = lost if self._has_lost_tally else "values that an earlier release played have changed"
@@ -362,6 +373,18 @@ class Joining:
         if alike:
             return f"{alike:,} of its records have the last played values"
         return "the file lacks the last played values, and its own dates do not show that it is later"
+
+    def _unplayed(self, first: int, ahead: list[int]) -> str:
+        """What passing over all those records would lose, if anything."""
+        heard = np.flatnonzero(FileRows.of(self._current).bits()[0, first : ahead[-1]].any(1)) + first
+        if not len(unplayed := np.setdiff1d(heard, ahead)):
+            return ""
+        last = next(each for each in ahead if each > unplayed[0]) - 1
+        return (
+            f". Before the last played time it also has records that were never played: {len(unplayed):,},"
+            f" from record {unplayed[0]}. To judge each once, first play a copy of the file that ends with"
+            f" record {last}, of {self._time_of(last)}"
+        )
 
     def _time_of(self, record: int) -> str:
         return _shown(self.records.time_ms(record))

@@ -229,7 +229,7 @@ class SpoolWriter:
         contents.passed, heard = self._source.sensors.passed, np.flatnonzero(self._counts)
         shared = ((n, label) for label in self._source.shared_units() for n in heard.tolist())
         labels = [*self._source.units()] or [*shared]
-        contents.units = known_units(labels, self._roster.channel_of.tolist(), self._stated)
+        contents.units = known_units(labels, self._roster.channel_of.item, self._stated)
         contents.has_spare_values = bool(self._cells.passed_over)
         contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:

@@ -2,12 +2,14 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeVar
 
 from oddspan.errors import UserError
 from oddspan.site.settings import Channel, ReadingsSettings, how_to_add
+
+Sensor = TypeVar("Sensor", int, str)
 
 _SPELLINGS: Final = (
     r"(μ|u|micro)(ε|e|str|strains?|m/m|in/in)",
@@ -15,7 +17,6 @@ _SPELLINGS: Final = (
     r"ε|m/m|mm/mm|in/in",
     r"[μu]m|microns?",
     r"in|inch(es)?",
-    r"m/s2|ms\u2212?2",
     r"mpa|n/mm2",
     r"kpa|kn/m2",
     r"hpa|mbar",
@@ -33,7 +34,8 @@ _OTHER_SCALE: Final = re.compile(r"[\W_]*((°|º|deg(rees?)?)?[\W_]*(f|k|℉)|fa
 
 def unit_of(label: str) -> str | None:
     """None for a label that may be another spelling, or no unit at all, as in `H1 (north)`."""
-    text = re.sub(r"[\s_^()\[\]-]", "", unicodedata.normalize("NFKC", label).casefold())
+    text = re.sub(r"m ?s\^?[-\u2212]2", "m/s2", unicodedata.normalize("NFKC", label))
+    text = re.sub(r"[\s_^()\[\]-]", "", text.casefold())
     symbol = text if _SYMBOL.fullmatch(text) else None
     return next((each for each in _SPELLINGS if re.fullmatch(each, text)), symbol)
 
@@ -52,22 +54,23 @@ def is_other_than_celsius(label: str) -> bool:
 def units_among(labels: Iterable[str], stated: ReadingsSettings) -> list[str]:
     """Of all that a head says of one column: whatever is known to be a unit, or else what may be one.
 
-    A single letter counts only if nothing longer is a unit, as it more often names a place.
+    A single letter, `in` or `ft` counts only if nothing else is a unit, as it more often names a place.
     """
     own = [label for label in labels if label and label not in (stated.ignore_units or ())]
     known = [*filter(unit_of, own)]
-    return [each for each in known if each[1:]] or known or [*filter(_OTHER_SCALE.fullmatch, own)] or own[:1]
+    sure = [each for each in known if each[1:] and not _MAY_BE_A_PLACE.fullmatch(each)]
+    return sure or known or [*filter(_OTHER_SCALE.fullmatch, own)] or own[:1]
 
 
 def known_units(
-    labels: Sequence[tuple[int, str]], channel_of: Sequence[int], stated: ReadingsSettings
-) -> dict[str, list[int]]:
+    labels: Sequence[tuple[Sensor, str]], channel_of: Callable[[Sensor], int], stated: ReadingsSettings
+) -> dict[str, list[Sensor]]:
     """The sensors of each label that is a unit. Beside one that is none, `N` and `in` are places."""
     labels = [each for each in labels if each[1] not in (stated.ignore_units or ())]
-    with_places = {channel_of[n] for n, label in labels if label and not unit_of(label)}
-    units: dict[str, list[int]] = {}
+    with_places = {channel_of(n) for n, label in labels if label and not unit_of(label)}
+    units: dict[str, list[Sensor]] = {}
     for sensor, label in labels:
-        if unit_of(label) and not (_MAY_BE_A_PLACE.fullmatch(label) and channel_of[sensor] in with_places):
+        if unit_of(label) and not (_MAY_BE_A_PLACE.fullmatch(label) and channel_of(sensor) in with_places):
             units.setdefault(label, []).append(sensor)
     return units
 
