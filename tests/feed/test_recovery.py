@@ -1095,3 +1095,19 @@ def test_catching_up_on_the_gauges_does_not_go_through_a_whole_long_history(begi
     monkeypatch.setattr(reports.GaugeReports, "_take", lambda _, this: taken.append(this.place))
     append(path, logger.lines([300]))
     assert len(saved(bench)) == 1 and len(taken) == 151
+
+
+def test_a_lost_ignore_that_is_saved_again_drops_no_reading_of_a_later_sensor(begin, path, tmp_path):
+    bench, logger = begin()
+    backup = bench.backup()
+    spare = wired_site(tmp_path / "spare", more='[readings]\nignore = ["H9"]')
+    for site in (sites := (spare, wired_site(tmp_path / "added", 9))):
+        bench.revise(site, dated=True)
+        saved(bench, 30)
+    bench.restore(backup)
+    append(path, long(Logger(sites[1], logger.start_s), [3], range(9)))
+    assert saved(bench, 100)[0].covered == 8 and "H9" in bench.warning
+    for site in sites:
+        bench.revise(site, dated=True)
+        saved(bench)
+    assert [*map(readings, bench.late)] == [Logger(sites[1], logger.start_s).values(3)]
