@@ -4,8 +4,10 @@
 
 **How it shows.** A leader was paused amid a flood of 1,300 alarms. They were all acknowledged and resolved. Once it went on, 500 of them fired again for about 12 s.
 
-**Cause.** A station makes sure that it is up to date only before it reads the alarms.
+**Cause.** A station made sure that it was up to date only before it read the alarms.
 
-**Left to try.** Checking again before each post would cut that to one post's alerts, but a slow pair would then slow every post. It cannot close the gap, as a pause can come between any check and its post.
+**Partial fix.** A station that has not run for 2 s catches up again before its next post, and leaves out what no longer awaits acknowledgement. If it cannot catch up, it posts all. `test_a_station_that_is_paused_between_two_posts_fires_only_what_is_still_unacknowledged` shows this.
+
+**Still open.** A pause can come between that check and its post, and Alertmanager has no conditional post. One post's alerts then fire again.
 
 **Test.** `test_a_station_that_is_paused_before_a_post_fires_no_alarm_that_was_acknowledged_since` is expected to fail.

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import json
 import re
 import shutil
 import threading
@@ -501,7 +502,30 @@ def test_alarms_are_paged_though_each_round_s_events_are_saved_only_after_the_ne
         eventually(lambda: ALARM in pager.paged())
 
 
-@known_issue("a station posts what it has read, however long it was paused in between")
+def test_a_station_that_is_paused_between_two_posts_fires_only_what_is_still_unacknowledged(
+    tmp_path, processes, monkeypatch
+):
+    async def post_and_pause(own, body, path):
+        await send(own, body, path)
+        posts.extend(
+            each["labels"]["alarm"] for each in json.loads(body) if "outcome" not in each["annotations"]
+        )
+        if not answers:
+            answers.append(await asyncio.to_thread(post, cluster.urls[0], "acknowledge", alarm="outlier-5-2"))
+            time.sleep(0.5)
+
+    pager, send, posts, answers = pagers.ByAlertmanager(processes, tmp_path), receiver.Receiver.post, [], []
+    monkeypatch.setattr(alertmanager, "PAUSE_S", 0.3)
+    monkeypatch.setattr(alertmanager, "in_batches", lambda alerts: ([each] for each in alerts))
+    monkeypatch.setattr(receiver.Receiver, "post", post_and_pause)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4, 5, 6], times=3)
+        eventually(lambda: {ALARM, "outlier-6-2"} <= {*posts})
+    assert answers[0].is_success
+    assert "outlier-5-2" not in posts
+
+
+@known_issue("a pause can come between a station's last check and its post")
 def test_a_station_that_is_paused_before_a_post_fires_no_alarm_that_was_acknowledged_since(
     tmp_path, processes, monkeypatch
 ):

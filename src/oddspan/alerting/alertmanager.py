@@ -30,12 +30,15 @@ from oddspan.alerting.pager import Pager, PagingTurn
 from oddspan.alerting.receiver import Receiver, Undelivered, in_batches
 from oddspan.api.backend import Unavailable
 from oddspan.log.database import StoreError
+from oddspan.runtime.tasks import background
 from oddspan.runtime.trouble import Trouble
 
 REFRESH_S: Final = 60.0
 RETRY_S: Final = 5.0
 CATCH_UP_S: Final = 15.0
 """A pair with a slow disk takes seconds to say how much is saved."""
+PAUSE_S: Final = 2.0
+"""While a station has not run for so long, others may have resolved what it has read."""
 LASTING: Final = timedelta(days=7)
 """An alert that expired while the stations were down would be announced as resolved."""
 RENEWAL: Final = timedelta(hours=1)
@@ -66,6 +69,8 @@ class Alertmanager:
         self._calls: list[Alert] = []
         """This station's own `OddspanNotSaving`, as far as it knows them to be firing."""
         self._has_called = False
+        self._ran_s = self._woke_s = self._asked_s = 0.0
+        """When it last ran, last came out of a pause, and last began to catch up."""
         self._failing = Delay()
         self._trouble = Trouble(f"the Alertmanager at {self.name} takes alerts again")
         self.is_up: bool | None = None
@@ -106,7 +111,18 @@ class Alertmanager:
             ahead,
         )
 
+    def _note_running(self) -> None:
+        if (now_s := time.monotonic()) - self._ran_s > PAUSE_S:
+            self._woke_s = now_s
+        self._ran_s = now_s
+
+    async def _watch_for_pauses(self) -> None:
+        while True:
+            await asyncio.sleep(PAUSE_S / 8)
+            self._note_running()
+
     async def _try(self) -> None:
+        self._ran_s, watching = time.monotonic(), background(self._watch_for_pauses())
         try:
             await self._greet()
             await (
@@ -122,6 +138,8 @@ class Alertmanager:
             self._trouble.end()
             self._failing.end()
             self.is_up = True
+        finally:
+            watching.cancel()
 
     def _fail(self, cause: str, bug: Exception | None = None) -> None:
         self._trouble.report(cause, "trying again", bug=bug)
@@ -178,7 +196,8 @@ class Alertmanager:
         """Sends those that are not firing as they should. Returns them all."""
         wanted = {each.identity: each for each in alerts}
         self._told |= dict.fromkeys(wanted.keys() & firing.keys(), self._now - RENEWAL)
-        await self._fire([each for key, each in wanted.items() if not self._is_fresh(firing.get(key), each)])
+        due = [each for key, each in wanted.items() if not self._is_fresh(firing.get(key), each)]
+        await self._fire(due, is_paired=True)
         return wanted
 
     def _is_fresh(self, held: Alert | None, alert: Alert) -> bool:
@@ -189,7 +208,7 @@ class Alertmanager:
 
     async def _catches_up(self) -> bool:
         """A station that was paused takes itself for up to date."""
-        watch = self._pager.watch
+        watch, self._asked_s = self._pager.watch, time.monotonic()
         try:
             async with asyncio.timeout(CATCH_UP_S):
                 rounds = await self._pager.backend.most_saved()
@@ -199,6 +218,20 @@ class Alertmanager:
         except TimeoutError:
             return False
         return True
+
+    async def _settled_in_a_pause(self, alerts: list[Alert]) -> set[Identity]:
+        """Those that await no acknowledgement any more. There are none if it cannot find out."""
+
+        def settled(index: AlarmIndex) -> set[Identity]:
+            episodes = {each.identity: index.episode(each.labels.get("alarm", "")) for each in alerts}
+            return {key for key, each in episodes.items() if each and views.alarm(each).state != "new"}
+
+        self._note_running()
+        with suppress(Unavailable, StoreError):
+            if self._woke_s > self._asked_s and await self._catches_up():
+                views = self._pager.views.of(self._pager.backend.site)
+                return await self._pager.ask(settled, is_patient=True)
+        return set()
 
     async def _unacknowledged(self) -> AsyncIterator[list[Alert]]:
         """A flood can take longer to read than a round lasts, so once begun it waits for each new one."""
@@ -254,14 +287,17 @@ class Alertmanager:
                 over.append((alert, outcome))
         return over
 
-    async def _fire(self, alerts: list[Alert]) -> None:
+    async def _fire(self, alerts: list[Alert], is_paired: bool = False) -> None:
         """An Alertmanager keeps the start that it has."""
-        now = self._now
+        now, settled = self._now, set[Identity]()
         for batch in in_batches(
             replace(each, starts_at=now, ends_at=now + LASTING + RENEWAL) for each in alerts
         ):
-            await self._receiver.post(msgspec.json.encode(batch), _ALERTS)
-            self._told |= {each.identity: now for each in batch}
+            if is_paired:
+                settled |= await self._settled_in_a_pause(alerts)
+            if due := [each for each in batch if each.identity not in settled]:
+                await self._receiver.post(msgspec.json.encode(due), _ALERTS)
+                self._told |= {each.identity: now for each in due}
 
     async def _resolve(self, over: list[tuple[Alert, str]]) -> None:
         """An end that is not past yet is ignored. That shows if a proxy's clock has dated the answers."""
