@@ -54,7 +54,16 @@ class Growth:
         else:
             scale, self.baseline, self.value = new.d(sensor) / old.d(sensor), value, value
         self.size, self.distance = round(self.size * scale), self.distance * scale
-        self.truth, self.revised, self.paged = new, is_comparable, self.paged * scale
+        self.revised = is_comparable and (self.revised or self._gauging(old) != self._gauging(new))
+        self.truth, self.paged = new, self.paged * scale
+
+    def _gauging(self, truth):
+        own, query = (
+            truth.in_use & (truth.channel_of == truth.channel_of[self.sensor]),
+            truth.query(self.sensor),
+        )
+        tables = np.flatnonzero(own), truth.zero[own], truth.per_kelvin[own], truth.step[own]
+        return query.get("k"), query.get("unit", ""), [each.tolist() for each in tables]
 
     def begin_anew(self, entry, has_risen):
         if has_risen or (entry[1] < self.size and not self.is_worse):

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all
+from harness.known import cases, known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import Log, decide
 from harness.web.helpers import small_site
@@ -93,3 +94,33 @@ def test_a_revision_that_lowers_a_distance_hides_no_later_growth(tmp_path, grown
         made_up = decide(log.site, 3 + tick, {4: (24_000 + more, 2000 + more)})
         events += panel.take_round(replace(made_up, revision=1), log.site)
     assert len(values(events)) == pages
+
+
+LOADED = known_issue("no verdict tells what a revision did to a distance from what a load did")
+EDITS = {
+    "delay": {"toml": {"[alarms]": "[readings]\ndue_seconds = {strain = 90}\n[alarms]"}},
+    "zero": {"sensors": with_cells("zero", S6="1")},
+}
+
+
+def revised_amid(tmp_path, edit, distances):
+    """The pages of a sensor that does not move. The revision takes effect at the first of the distances."""
+    log, panel, events = Log(small_site(tmp_path)), Panel(), []
+    for tick, distance in enumerate([20_000] * 3 + distances):
+        if tick == 3:
+            log.edit(**EDITS[edit])
+        made_up = decide(log.site, tick, {4: (24_000, distance)})
+        events += panel.take_round(replace(made_up, revision=log.site.revision), log.site)
+    return len(values(events))
+
+
+@pytest.mark.parametrize("edit", cases([*EDITS], LOADED, "zero"))
+def test_a_revision_under_a_passing_load_does_not_page_unchanged_damage(tmp_path, edit):
+    pages = revised_amid(tmp_path, edit, [7000] + [20_000] * 9)
+    assert pages in (1, 2)
+    with symptom():
+        assert pages == 1
+
+
+def test_a_revision_that_leaves_distances_alone_hides_no_growth_in_its_first_round(tmp_path):
+    assert revised_amid(tmp_path, "delay", [45_000] * 9) == 2

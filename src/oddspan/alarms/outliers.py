@@ -19,14 +19,14 @@ from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
 from oddspan.alarms.latch import Condition, Observation, OperatorState
 from oddspan.alarms.letters import AwaitedUpdates
-from oddspan.alarms.severity import LEAST_GROWTH, Course, Stride, Terms, Unlisting
+from oddspan.alarms.severity import LEAST_GROWTH, Course, Stride, Terms, Unlisting, distance_terms
 from oddspan.alarms.stretches import common, is_among, sensors_of, union, without
 from oddspan.alarms.tracks import DOUBTFUL, PRESENT, Delays, Presence, Spell, Tracks
 from oddspan.api.views import values_in_roster
 from oddspan.detect.exact import StepOutlier
 from oddspan.log.decision import LACKS_RECORDS, Decision, members, ranges
 from oddspan.log.values import Value
-from oddspan.site.model import Site, ranges_of
+from oddspan.site.model import Site
 
 DISPROVED: Final = "a fuller verdict has disproved the listings that raised it"
 JOINED: Final = "others have come to read like it, and may have failed alike"
@@ -464,9 +464,7 @@ def _reads_alike(old: Site, old_channel: int, new: Site, new_channel: int) -> bo
     """Whether the same readings give that channel the same outliers under both."""
 
     def terms(site: Site, index: int) -> object:
-        sensors = [*members(common(ranges_of(site.channel_of == index), site.measuring))]
-        channel = site.channels[index]
-        return channel.k, channel.threshold_steps, channel.unit, sensors, site.gauging(sensors).tolist()
+        return site.channels[index].threshold_steps, distance_terms(site, index)
 
     return terms(old, old_channel) == terms(new, new_channel)
 

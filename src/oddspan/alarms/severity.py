@@ -19,8 +19,10 @@ the page before or after it has shown as much.
 import math
 from bisect import bisect_left
 from collections.abc import Callable, Iterable
+from functools import lru_cache
 from typing import Final, NamedTuple, Self
 
+import numpy as np
 from msgspec import Struct, field
 
 from oddspan.alarms.tracks import ABSENCES_TO_FORGET, Spell
@@ -116,6 +118,8 @@ class Stride(Struct, array_like=True):
     is_shown: bool = False
     risen_at: int = 0
     """The distance of the last rise, if that was less than its size."""
+    alike_for: int = 0
+    """So many revisions before that of its `listing` gave its channel the same distances."""
 
     @property
     def certain(self) -> bool:
@@ -183,6 +187,7 @@ class Course(Struct, array_like=True):
             time_ms or stride.time_ms,
             site.revision,
         )
+        stride.alike_for = _alike_for(site, int(site.channels_of([outlier.sensor])[0]))
         stride.listing = outlier._replace(certain=outlier.certain or stride.certain)
         self._read_from(at, site.alarms.on_rounds)
         return stride.rises
@@ -299,7 +304,7 @@ class Course(Struct, array_like=True):
         if (old := own.footing) and own.certain and own.size:
             if not old.certain:
                 own.size = min(own.size, int(own.distance + abs(own.value - old.value)))
-            if self.unit_since <= old.revision < own.revision:
+            if self.unit_since <= old.revision < own.revision - own.alike_for:
                 added = int(own.distance - max(own.trusted, old.distance - abs(own.value - old.value)))
                 own.size = max(own.size + added, 1)
                 own.risen_at = own.risen_at and max(own.risen_at + added, 1)
@@ -352,6 +357,25 @@ class Course(Struct, array_like=True):
             if old := stride.footing:
                 stride.footing = old._replace(value=old.value * gain + jump, distance=old.distance * scale)
         self.terms, self.unit_since = new, self.unit_since if gain else new.revision
+
+
+def distance_terms(site: Site, channel: int) -> object:
+    """All that turns readings into that channel's distances."""
+    sensors, own = np.flatnonzero(site.channel_of == channel), site.channels[channel]
+    sensors = sensors[site.measures(sensors)]
+    return own.k, own.unit, sensors.tobytes(), site.gauging(sensors).tolist()
+
+
+@lru_cache(256)
+def _alike_for(site: Site, channel: int) -> int:
+    """How many revisions in a row, up to this one, have left that channel's distances alone."""
+    first, lane = site, site.lanes[channel]
+    terms = site.previous and distance_terms(site, channel)
+    while (
+        (old := first.previous) and lane in old.lanes and distance_terms(old, old.lanes.index(lane)) == terms
+    ):
+        first = old
+    return site.revision - first.revision
 
 
 def absence_severity(sensors: int) -> int:
