@@ -182,3 +182,17 @@ def test_a_wide_file_s_temperature_yields_to_a_source_of_temperatures(begin, pat
     bench.run()
     append(warmth, f"{logger.header}{TIME}{',20' * 8}\n")
     assert [readings(each) for each in bench.run()] == [[1] * 8]
+
+
+@pytest.mark.parametrize("site_unit", ["", 'unit = "microstrain"'])
+@pytest.mark.parametrize(("places", "order"), [(["in", "out"], 1), (["N", "S"], -1)])
+def test_a_logger_whose_headings_name_places_is_judged_beside_one_with_units(
+    begin, path, site_unit, places, order
+):
+    bench, _ = begin(path.parent, more=site_unit)
+    verdicts = []
+    for name, sensors, labels in [("north", NORTH, places * 2), ("south", SOUTH, ["uStr"] * 4)][::order]:
+        header = ",".join(map("{} ({})".format, sensors, labels))
+        append(path.with_name(f"{name}.csv"), f"time,{header}\n{TIME}{',600' * 4}\n")
+        verdicts += bench.run()
+    assert [each.covered for each in verdicts + bench.run(15)] == [8]

@@ -36,6 +36,7 @@ from oddspan.site.formats.sheet import SEPARATORS
 from oddspan.site.formats.sources import Batch, CsvSource, Written
 from oddspan.site.formats.text import heading, logger_format, shown, split_row
 from oddspan.site.formats.times import SECOND_US, BadStamp, Stamps, Times, as_datetime, zone_of
+from oddspan.site.formats.units import known_units
 from oddspan.site.held import HeldFile
 from oddspan.site.settings import SLOTS_PER_SECOND, TIME_UNITS_US, ReadingsSettings, how_to_add, how_to_set
 from oddspan.site.temperatures import as_thermometers, require_celsius, reworded
@@ -437,8 +438,9 @@ class LiveSource(CsvSource):
             require_celsius(self)
         else:
             names, labels = self._layout.gauges.names, [each for each in (*self.units(), *headed) if each[1]]
-            codes = {label: units.code(label) for label in dict.fromkeys(label for _, label in labels)}
-            coded = {(row, codes[label]) for row, label in labels if codes[label]}
+            known = known_units(labels, self._layout.gauges.roster.channel_of.item, self._layout.stated)
+            codes = {label: units.code(label) for label in known}
+            coded = {(row, codes[label]) for label, rows in known.items() for row in rows if codes[label]}
             if coded and (len(revisions) > 1 or len(coded) > len(dict(coded))):
                 raise UserError("a reading has two units")  # Only if it is so in a single line too.
             self.notices += units.require(self.path, [(names[n], x) for n, x in labels], revisions[0])

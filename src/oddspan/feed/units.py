@@ -7,7 +7,7 @@ from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.feed.spool import FeedSpool
-from oddspan.site.formats.units import require_one_unit, unit_of
+from oddspan.site.formats.units import known_units, require_one_unit, unit_of
 from oddspan.site.history import History
 
 KEPT_REVISIONS: Final = 16
@@ -98,7 +98,9 @@ class Units:
             named = ((channels[channel_of[name]].name, name, label) for name, label in own)
             return require_one_unit(path, named, self._stated)
 
-        notices, units = check(labels), {(channel_of[name], unit(label)) for name, label in labels}
+        notices, known = check(labels), known_units(labels, channel_of.__getitem__, self._stated)
+        labels = [(name, label) for label, names in known.items() for name in names]
+        units = {(channel_of[name], unit(label)) for name, label in labels}
         stated = {channel for channel, own in units if own and own == unit_of(channels[channel].unit)}
         check([*(chosen[n] for n in ({channel for channel, _ in units} - stated) & chosen.keys()), *labels])
         digest = self._history.digests[revision]
