@@ -473,6 +473,19 @@ def test_twins_whose_gauges_read_again_have_not_failed_alike(tmp_path):
     assert panel.alarms["outlier-4-2"].escalation is None
 
 
+def test_twins_whose_zeros_are_corrected_by_radio_have_not_failed_alike(tmp_path):
+    log, panel = Log(small_site(tmp_path)), Panel()
+    rounds = [{"outliers": [4]}] * 5 + [{"outliers": [4], "unreached": [(6, 9)]}]
+    for number, made_up in enumerate(rounds + [{"values": [Value(4, 4026, 1)]}] * 15):
+        if number == 5:
+            log.edit(sensors=with_cells("zero", S6="1", S7="1", S8="1"))
+        panel.take_round(
+            structs.replace(decide(log.site, number, **made_up), revision=log.site.revision), log.site
+        )
+        acknowledge_all(panel)
+    assert panel.alarms["outlier-4-2"].escalation is None
+
+
 def test_an_acknowledgement_from_before_others_failed_alike_is_refused(tmp_path):
     rows = slack(30)
     rows[20:, FIVE] = 4000

@@ -444,7 +444,8 @@ def _is_joined(
     own = [each for each in listings if each.revision >= case.course.unit_since]
     if not own or is_revised(own[-1].revision, after.revision) or is_revised(terms.revision, after.revision):
         return False
-    if without(chronology.read_at(after.instant), union(*(chronology.read_at(each.instant) for each in own))):
+    read = (chronology.read_at(each.instant) for each in own if not is_revised(each.revision, after.revision))
+    if without(chronology.read_at(after.instant), union(*read)):
         return False  # It may only have lacked its twins.
     distance: float = terms.threshold if after.distance is None else after.distance
     for at, since in reversed([*enumerate(own)]):
