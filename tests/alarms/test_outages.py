@@ -502,6 +502,26 @@ def test_alarms_are_paged_though_each_round_s_events_are_saved_only_after_the_ne
         eventually(lambda: ALARM in pager.paged())
 
 
+@known_issue("a station that has a pair pages an alarm only once the pair has saved its event")
+def test_an_alarm_goes_ahead_while_the_pair_is_too_slow_to_save_its_event(tmp_path, pager, monkeypatch):
+    async def submit_in_vain(backend, *note):
+        tries.append(note)
+        await asyncio.sleep(3600)
+
+    tries = []
+    monkeypatch.setattr(indexer, "GRACE_S", 0.05)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: pager.saved() == {ALARM})
+        monkeypatch.setattr(indexer, "SAVE_TIMEOUT_S", indexer.STALL_S)
+        monkeypatch.setattr(FakeBackend, "submit", submit_in_vain)
+        cluster.save(outliers=[4, 6], times=3)
+        eventually(lambda: len(tries) > 10 or "outlier-6-5" in pager.paged())
+        paged = pager.paged()
+    with symptom():
+        assert "outlier-6-5" in paged
+
+
 def test_a_station_that_is_paused_between_two_posts_fires_only_what_is_still_unacknowledged(
     tmp_path, processes, monkeypatch
 ):

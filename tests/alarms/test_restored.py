@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue, symptom
 from harness.sites import random_site
 from harness.web import pagers
 from harness.web.alarms import post, states
@@ -170,3 +171,56 @@ def test_a_restored_absence_rises_only_by_a_verdict_and_no_older_view_covers_tha
         assert rises(cluster) == [alarm] * 2
         answers = (post(cluster.urls[0], "acknowledge", alarm, round=seen) for seen in (15, 16))
         assert [each.status_code for each in answers] == [409, 200]
+
+
+@known_issue("a restore ends works at the backup's time, as it does not know when the log was lost")
+def test_a_lost_absence_that_works_excused_does_not_rise_when_it_is_judged_again(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save()
+        works = {"sensors": ["S4"], "seconds": 86_400}
+        eventually(lambda: http.post(f"{cluster.urls[0]}/api/works", json=works).is_success)
+        accept_loss(cluster, cluster.tip)
+        eventually(lambda: cluster.backends[0].note("went-on-7"))
+        cluster.save(no_reading=[(4, 5)], times=15)
+        cluster.save(times=10)
+        raised = rises(cluster)
+    assert raised in ([], ["no_reading-10"])
+    with symptom():
+        assert not raised
+
+
+@known_issue("a restored alarm for a stuck gauge rises without a new report")
+def test_a_restored_stuck_gauge_whose_next_report_shows_it_mended_does_not_rise(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(replace(decide(cluster.site, 0), motions=[(4, True)]))
+        act(cluster, "acknowledge", "stuck-0")
+        accept_loss(cluster, cluster.tip)
+        eventually(lambda: cluster.backends[0].note("went-on-7"))
+        cluster.save(times=3)
+        cluster.save(replace(decide(cluster.site, 4), motions=[(4, False)]))
+        raised = rises(cluster)
+    assert raised in (["stuck-0"], ["stuck-0"] * 2)
+    with symptom():
+        assert len(raised) == 1
+
+
+@known_issue("a page waits only for `REPLAY_S`, and then rises in the last saved round")
+def test_damage_that_was_paged_during_a_restore_is_not_backdated_by_a_late_feed(tmp_path, pager, monkeypatch):
+    def verdict(number, tick):
+        made_up = decide(cluster.site, number, [4] * (tick >= 40))
+        return replace(made_up, time_ms=1000 * (int(START.timestamp()) + 30 * tick))
+
+    monkeypatch.setattr(paging, "REPLAY_S", 0.1)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(verdict(0, 0))
+        cluster.pending, cluster.saving = [verdict(number, 50 + number) for number in (1, 2, 3)], False
+        eventually(lambda: pager.paged() == {"outlier-4-3"} and pager.calling())
+        cluster.pending, cluster.saving = [], True
+        eventually(lambda: not pager.calling())
+        for number in range(1, 54):
+            cluster.save(verdict(number, number))
+        first = answered(f"{cluster.urls[0]}/api/events")[0]
+        damaged = answered(f"{cluster.urls[0]}/api/rounds/40")["time"]
+    assert first["change"] == "raised"
+    with symptom():
+        assert first["time"] >= damaged
