@@ -27,9 +27,12 @@ class Deed(NamedTuple):
 
 
 class Watch:
-    """The operators are `careless` if they act on old lists. Otherwise each page is acknowledged at once."""
+    """The operators are `careless` if they act on old lists. Otherwise each page is acknowledged at once.
 
-    def __init__(self, records, verdicts, careless):
+    The exception is an alarm that `waits` after a tick.
+    """
+
+    def __init__(self, records, verdicts, careless, waits=lambda tick, name: False):
         self.site, self.dice, self.verdicts = records.site, records.dice, verdicts
         self.panel, self.closed, self.notes = Panel(), {}, 0
         self.events, self.deeds, self.lists, self.rounds = [], [], [], []
@@ -39,7 +42,8 @@ class Watch:
             self.lists.append((self.panel.tracker.rounds - 1, self.notes, dict(self.panel.alarms)))
             if not careless:
                 for name in [name for name, alarm in self.panel.alarms.items() if alarm.state == "new"]:
-                    self._act(self.step, name, "acknowledged", True)
+                    if not waits(verdict.tick, name):
+                        self._act(self.step, name, "acknowledged", True)
             elif self.dice.random() < 0.3 and verdict.tick < TICKS - 40:
                 self._act_carelessly()
             if careless and self.dice.random() < 0.02:
@@ -200,8 +204,25 @@ class LateAlarms:
                     if tick < since or tick in dues or self._was_reset(sensor, said, row, whole):
                         came = [self.came[each, sensor][0] for each in row]
                         is_told |= not earlier or any(min(came) <= step <= max(came) for step, _ in shown)
-                    if not (is_told or self._was_reset(sensor, said, so_far, whole)):
+                    if is_told or self._was_reset(sensor, said, so_far, whole):
+                        continue
+                    if any(
+                        _is_as_bad(each.rise.reading, worse) for _, each in self._rises_as_handled(sensor)
+                    ):
                         yield f"S{sensor} grew to {worse.value} by tick {tick}, and no rise showed as much"
+
+    def _rises_as_handled(self, sensor):
+        """In time, but left unacknowledged where it was. Only a relapse that pages begins its growth anew."""
+
+        def waits(tick, name):
+            if not name.startswith(own) or tick == TICKS - 1:
+                return False
+            step = max(self.came[tick + 1, sensor][0] - 1, 0)
+            new = {x for x, alarm in self.watch.lists[step][2].items() if alarm.state == "new"}
+            return any(x.startswith(own) for x in new - {x.alarm for x in self.watch.deeds if x.step == step})
+
+        own = f"outlier-{sensor}-"
+        return Watch(self.records, self.timely.verdicts, careless=False, waits=waits).rises("outlier", sensor)
 
     def _missed_overshoots(self):
         """A shared alarm shows only its gravest sensor, so a rise need only follow a record as bad."""

@@ -353,3 +353,11 @@ def test_damage_that_swings_between_two_values_rises_in_whatever_order_its_recor
 @pytest.mark.parametrize("seed", [730698, 731451])
 def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
+
+
+def test_growth_is_held_against_the_timely_rises_of_an_alarm_that_was_handled_alike(tmp_path):
+    played = LateAlarms(tmp_path, 740380, swinging=True)
+    assert played.breaches() == []
+    for rise in played.watch.rises("outlier", 6)[-2:]:
+        played.watch.events.remove(rise)
+    assert "S6 grew to -1850 by tick 146, and no rise showed as much" in played.breaches()
