@@ -32,6 +32,11 @@ def _saved(history, faults):
         if not saved:
             if number <= last:
                 yield f"round {number} was pending at station {station}, and never saved"
+        elif _has_lost_revision(faults, saved, draft, shown_s):
+            if not any(
+                each["tick"] == draft["tick"] for e in history.events["late"] for each in e["verdicts"]
+            ):
+                yield f"round {number} was pending under a lost revision, and was not saved as late"
         elif _worse(saved, draft) and not _away(faults, station, shown_s, history.first_s[number]):
             was, became = (f"{each['status']} with {each['covered']} covered" for each in (draft, saved))
             yield f"round {number} was pending at station {station} as {was}, and saved as {became}"
@@ -41,6 +46,12 @@ def _worse(saved, draft):
     if RANK[saved["status"]] != RANK[draft["status"]]:
         return RANK[saved["status"]] < RANK[draft["status"]]
     return saved["revision"] == draft["revision"] and saved["covered"] < draft["covered"]
+
+
+def _has_lost_revision(faults, saved, draft, shown_s):
+    """It was shown amid a restore, under a revision that the backup lacks. So it cannot become a round."""
+    is_restoring = any("backup" in fault and shown_s < fault["end"] + RETURN_S for fault in faults)
+    return is_restoring and draft["revision"] > saved["revision"] and _worse(saved, draft)
 
 
 def _away(faults, station, shown_s, saved_s):
