@@ -567,6 +567,10 @@ def test_readings_wait_for_the_zeros_that_a_restore_has_lost(between_batches, pa
     wanted = [less(logger, n, zeros[-(n > 2)])[7] for n in (2, 3, 4) if n > 2 or 100 in zeros]
     assert [readings(each)[7] for each in bench.late] == wanted
     assert ("(H8)" in bench.warning) == (100 not in zeros)  # Record 2 is of the gauge before.
+    revise(100)
+    saved(bench)
+    wanted += [less(logger, 2, 100)[7]] * (100 not in zeros)
+    assert [readings(each)[7] for each in bench.late] == wanted and "(H8)" not in bench.warning
 
 
 def test_an_old_copy_of_the_folder_judges_no_record_again(begin, path, tmp_path):
