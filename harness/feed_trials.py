@@ -299,7 +299,7 @@ class Trial:
                 is_sure &= all(
                     zeros.get(name) == site.zeros([site.number(name)])[0] for _, zeros, *_ in meant
                 )
-            if self.bench.losses and name not in UNITS:  # The log may have lost the range of its time.
+            if self.bench.losses and site and name not in UNITS:  # The log may have lost its time's range.
                 answers += [raw >= low * PER_UNIT for _, _, low, _ in self._meant_for(name, time_ms / 1000)]
         return all(answers) and is_sure, any(answers)
 

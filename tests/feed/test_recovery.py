@@ -1115,3 +1115,28 @@ def test_a_lost_ignore_that_is_saved_again_drops_no_reading_of_a_later_sensor(be
         bench.revise(site, dated=True)
         saved(bench)
     assert [*map(readings, bench.late)] == [Logger(sites[1], logger.start_s).values(3)]
+
+
+RETIRED = known_issue("readings wait only for sensors that are in use, or whose addition was lost")
+
+
+@pytest.mark.parametrize("is_retired", [False, pytest.param(True, marks=RETIRED)])
+def test_readings_that_wait_for_a_lost_zero_outlast_their_sensor_s_retirement(
+    between_batches, path, tmp_path, is_retired
+):
+    bench, logger = between_batches
+    backup = bench.backup()
+    revise(bench, tmp_path, 200)
+    append(path, logger.lines([1, 2]))
+    saved(bench, 30)
+    assert (2, 200) in zeros_of_h8(bench, logger)
+    bench.restore(backup)
+    saved(bench)
+    assert "(H8)" in bench.warning
+    if is_retired:
+        bench.revise(wired_site(tmp_path / "retired", 7), dated=True)
+        saved(bench)
+    revise(bench, tmp_path, 200)
+    saved(bench)
+    with symptom():
+        assert (2, 200) in zeros_of_h8(bench, logger)
