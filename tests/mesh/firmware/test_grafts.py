@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.scenes import event, played, power, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.relay import Relay
@@ -13,11 +14,13 @@ from oddspan.mesh.gateway import inward
 from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import Shifts
-from oddspan.mesh.states import SensorState
+from oddspan.mesh.states import PARENT_ONLY, SensorState
 from oddspan.mesh.timetable import Timetable
 
 SENSORS, DEATH = 300, 3
 DEPUTY = SENSORS + 1
+TAKEOVER_ROUNDS = 8
+"""As `test_standby.py` allows a distant deputy for a far larger ward."""
 
 
 @pytest.fixture
@@ -55,6 +58,37 @@ def test_a_graft_goes_round_a_dead_link_that_nobody_can_report(site, firmware):
     with patch("oddspan.mesh.gateway.gateway.decode_neighbours", return_value=[]):
         lacking = takeover(site, 30, event(site, DEATH, 0, "link_loss", parent, child, 1))
     assert len(lacking[-1]) <= SENSORS // 20
+
+
+AT_REST = known_issue("a ward that has gone to rest is woken at about one hop a round")
+
+
+@pytest.mark.parametrize("delay", [5, pytest.param(10, marks=AT_REST)])
+def test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it(site, firmware, delay):
+    """All links out of the ward are dead for so many rounds. It goes to rest after seven."""
+    ward, links = set(site.members(0).tolist()), site.links(site.members(0))
+    cut = [
+        event(site, number, 0, "link_loss", a, b, loss)
+        for number, loss in [(DEATH, 1), (DEATH + delay, 0)]
+        for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True)
+        if not {a, b} <= ward | {SENSORS}
+    ]
+    resting, review = {}, ServedSensors.review
+
+    def noting(charge, number, *more):
+        resting[number - DEATH] = {node for node in ward if firmware[node].standing.state in PARENT_ONLY}
+        return review(charge, number, *more)
+
+    with patch.object(ServedSensors, "review", noting):
+        lacking = takeover(site, delay + 20, *cut)
+    due = delay + TAKEOVER_ROUNDS
+    assert not lacking[-1]
+    if late := len(lacking[due]) > SENSORS // 100:
+        assert lacking[due] <= ward
+        assert len(resting[due]) < len(resting[delay]), "the waking is under way"
+        assert len(lacking[due] & resting[due - 1]) > 0.75 * len(lacking[due]), "they are still at rest"
+    with symptom():
+        assert not late
 
 
 def test_a_graft_avoids_the_long_dead_though_a_whole_ward_is_missing_too(site, firmware):
