@@ -636,6 +636,13 @@ def test_a_pause_holds_up_nothing_once_its_delivery_is_through(tmp_path, hook, i
         eventually(lambda: told(hook, "unsaved_raised") == ["outlier-6-5"])
 
 
+def test_a_pause_ends_with_its_alarm_though_one_outage_runs_into_the_next(
+    tmp_path, hook, impatient, monkeypatch
+):
+    monkeypatch.setattr("oddspan.alerting.pager.Pager.is_troubled", True)
+    test_a_pause_holds_up_nothing_once_its_delivery_is_through(tmp_path, hook, impatient, "unsaved_raised")
+
+
 def test_a_moment_without_a_pair_cuts_no_pause_short(tmp_path, hook, monkeypatch):
     monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
     hook.status, hook.headers = 503, {"Retry-After": "3600"}

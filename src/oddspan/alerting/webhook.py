@@ -228,8 +228,9 @@ class Webhook:
         if not (ahead or self._pager.is_troubled or self._refusals.is_waiting):
             self._told.clear()
             self._tries.clear()
-            self._again.due_s = 0
         self._untold = {each.key: each.change for each in ahead if each.key not in self._told}
+        if not (self._refusals.is_waiting or any(map(self._tries.get, self._untold))):
+            self._again.due_s = 0  # Nothing is left that a pause was for.
         if new := [key for key in self._untold if not self._tries[key]]:
             self.bypassing = False
             try:
