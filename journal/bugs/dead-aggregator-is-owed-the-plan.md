@@ -1,6 +1,6 @@
-# An aggregator that dies just after a new plan has that plan sent in every round
+# An aggregator that dies just after a new plan had that plan sent in every round
 
-**Open.** A change for the first cause works, and is not yet part of the product. It moves seeded fault tests, and not all of those have been run with it.
+**Partly fixed.** The plan is no longer sent again. The relays' waits during the mend remain.
 
 **Found by.** A model reviewing the tests.
 
@@ -13,7 +13,7 @@ The test had been eased until it accepted this.
 2. The waits have nothing to do with the plan. The parent gives up a dead child only once it has heard the grandchild, and in round 45 it had not.
    In round 46 it had its mend, and awaited a new child that did not report. [Mends arrive in any order](half-a-mend-cut-the-trunk.md).
 
-**The change for the first.** No plan is owed to an aggregator that is missing while its members are heard. The gateway already keeps that list for its mends.
+**Fix of the first.** No plan is owed to an aggregator that is missing while its members are heard. The gateway already keeps that list for its mends.
 The aggregators of a branch that is cut off are still owed the plan.
 
 These are the 16 rounds after such a death, on six strips of 300 sensors.
@@ -28,7 +28,8 @@ Of 24 other seeded runs, with up to six deaths and some with fades, three met th
 
 **Cost.** An aggregator that comes back with an old plan costs a further pass. It could do so before, too.
 
-**Tests.** `test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round` is a known issue. Its death no longer follows a new plan, so it now shows only the waits.
+**Tests.** `test_a_new_plan_is_not_sent_again_once_the_aggregator_that_lacks_it_is_seen_to_be_dead` failed with six plans.
+`test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round` is still a known issue, for the waits.
 
 **Attempts that failed,** against the waits, on three seeds. Those had 2, 3 and 3 rounds of waiting after the death's own.
 

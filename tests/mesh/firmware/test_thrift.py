@@ -78,11 +78,14 @@ def test_a_seat_is_reported_again_only_if_it_is_worse_or_dead(link, failed, told
     assert troubles(link, failed) == told
 
 
-def after_an_aggregators_death(site, routes):
+def far_aggregator(routes):
+    middle = (node for node, each in routes.items() if each.cluster and each.role.children)
+    return max(middle, key=lambda node: routes[node].role.lead)
+
+
+def after_an_aggregators_death(site, routes, number=42):
     """The plans that are sent from then on, and the rounds in which a relay waits."""
     plans, waits, end = [], [], Collector.end
-    middle = (node for node, each in routes.items() if each.cluster and each.role.children)
-    dead = max(middle, key=lambda node: routes[node].role.lead)
 
     def ending(collector, plan, *rest):
         plans.append(plan and plan.name)
@@ -93,11 +96,38 @@ def after_an_aggregators_death(site, routes):
         return follow(relay, *arguments)
 
     with patch.object(Collector, "end", ending), patch.object(Relay, "_follow_up", following):
-        played(site, *power(site, [dead], 42, 0, "off"), rounds=48)
-    return list(filter(None, plans[42:])), waits
+        played(site, *power(site, [far_aggregator(routes)], number, 0, "off"), rounds=number + 6)
+    return list(filter(None, plans[number:])), waits
 
 
-@known_issue("an aggregator that dies just after a new plan is owed it in every round")
+@pytest.fixture(scope="module")
+def new_plan(site):
+    """The last round before 60 that brings one, and its routes."""
+    seen = watched(site, lambda each: (each._plan.name[1], each.shifts.ledger.current.routes), rounds=60)[1]
+    return seen[seen[-1][0]]
+
+
+def test_a_new_plan_is_not_sent_again_once_the_aggregator_that_lacks_it_is_seen_to_be_dead(site, new_plan):
+    number, routes = new_plan
+    sent, _ = after_an_aggregators_death(site, routes, number + 1)
+    assert [name[1] for name in sent].count(number) <= 1
+
+
+def test_an_aggregator_that_was_off_when_a_plan_came_is_covered_and_holds_it_once_it_is_back(site, new_plan):
+    number, routes = new_plan
+    away = [far_aggregator(routes)]
+    events = power(site, away, number, 14, "off") + power(site, away, number + 3, 0, "on")
+
+    def look(gateway):
+        return gateway._plan.name, {each.question for each in gateway.collector.standing}
+
+    result, seen = watched(site, look, *events, rounds=number + 9)
+    assert any(held - {plan} for plan, held in seen[number + 3 :])
+    assert {each.status for each in result.decisions[number + 6 :]} == {"complete"}
+    assert all(held == {plan} for plan, held in seen[number + 7 :])
+
+
+@known_issue("relays wait for children that a mend is moving")
 def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round(site, routes):
     sent, waits = after_an_aggregators_death(site, routes)
     with symptom():

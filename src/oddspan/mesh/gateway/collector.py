@@ -378,11 +378,12 @@ class Collector:
         self.call_due = until
 
     def is_held(self, plan: QuestionId) -> bool:
-        """By every aggregator. One that is unheard keeps its last in flash."""
+        """By every aggregator but the dead. One that is unheard keeps its last in flash."""
         answered = [each for each in self.reports if not each.question[2]]
         for report in answered:
             self._plans |= dict.fromkeys(self.aggregators.of([report]), report.question)
-        kept = (self._plans.get(node) == plan for node in self.aggregators.unheard(self.reports))
+        unheard = self.aggregators.unheard(self.reports) - self.aggregators.mourned.keys()
+        kept = (self._plans.get(node) == plan for node in unheard)
         return {each.question for each in answered} == {plan} and all(kept)
 
     def end(self, plan: Question | None, notice: ScheduleNotice | None, summons: int) -> Steps[None]:

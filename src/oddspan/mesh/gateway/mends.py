@@ -60,8 +60,6 @@ class Mends:
         """The roles that wait for the receipts from their new ways."""
         self._issued: dict[int, int] = {}
         """The round of each one's last mend."""
-        self._mourned = Counter[int]()
-        """For how many rounds running each aggregator has seemed dead."""
         self._led: dict[int, int] = {}
         """From which round each aggregator's members may get new ways again."""
         self._superseded = False
@@ -219,7 +217,7 @@ class Mends:
         issued = (self._routes[node].issued for node in shifts.ledger.unmended & roles.keys() - absent.keys())
         is_free = all(each + 2 * _SETTLING_ROUNDS <= self._round for each in issued)
         cut, self._cut = self._cut & (off_trunk | silent), off_trunk | silent
-        for node in sorted(self._broken.keys() & positions.keys() - self._mourned.keys()):
+        for node in sorted(self._broken.keys() & positions.keys() - self._aggregators.mourned.keys()):
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
             patience = _FADE_ROUNDS if shifts.ledger.measured else _BREAK_ROUNDS
             if node not in cut:  # Where most links take several tries, a sound hop often needs its detours.
@@ -269,8 +267,8 @@ class Mends:
         for node in roles.keys() & absent.keys():
             cluster = self._routes[node].cluster
             if cluster and len(cluster.members - absent.keys()) * _WITNESS_PART >= len(cluster.members) - 1:
-                mourned[node] = self._mourned[node] + 1
-        self._mourned = mourned
+                mourned[node] = self._aggregators.mourned[node] + 1
+        self._aggregators.mourned = mourned
         patience = _MOURNING_ROUNDS if gone * _DYING_PART > len(self._routes) else _PATIENT_ROUNDS
         return sorted(node for node in mourned if mourned[node] >= patience and self._is_settled(node))
 

@@ -1,5 +1,6 @@
 """What a gateway knows of the clusters, and so whose readings a label means."""
 
+from collections import Counter
 from collections.abc import Iterable, Set
 from typing import Final
 
@@ -20,10 +21,13 @@ class Aggregators:
         """The clusters that report to it."""
         self.dormant: Set[int] = frozenset()
         """No report is expected of these, as they were planned for only in case they come back."""
+        self.mourned = Counter[int]()
+        """For how many rounds running each has seemed dead: it was missing, and its members were heard."""
 
     def serve(self, routes: dict[int, Route]) -> None:
         """Those of its sensors, from now on. After a handover they are of several schedules."""
         self._due = {(each.schedule, each.cluster.number) for each in routes.values() if each.cluster}
+        self.mourned.clear()
         self.expect(routes)
 
     def expect(self, routes: dict[int, Route]) -> None:
