@@ -8,6 +8,9 @@
 
 **Fix.** It then compares with the charge that its meter read in the first round.
 
+**Still open.** A model testing the mesh found that this helps only if the turn follows soon, as a new battery has given more than that within a few rounds.
+`test_batteries_that_are_changed_long_before_their_first_turns_are_reported` shows it.
+
 **Cost.** None.
 
 **Test.** The one above.

@@ -37,6 +37,7 @@ The whole run of seed 9777 now has a settled coverage of 0.966 in place of 0.852
 
 **Still slow.** A ward that the graft has not reached within seven rounds goes to rest, and is then woken at about one hop a round. Two of the rows took 18 and 34 rounds for that.
 On the last site, the hand-back still lacked 276 sensors after 20 rounds. That was not traced, and has no test.
+On a trunk of 50 hops, a takeover [can still come to a halt](far-end-of-a-long-ward-stays-out.md).
 
 `test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it` cuts the links between two meshes on a strip of 300. After a cut of five rounds, the ward is whole in two more.
 After one of ten it takes 15, and that case is expected to fail. It passes if no sensor may go to rest.

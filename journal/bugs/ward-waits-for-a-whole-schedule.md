@@ -11,6 +11,6 @@
 
 **Without a deposit.** Three of five strips of 400 still lacked most of the ward after 70 rounds, as its woken sensors sent all towards the dead gateway.
 The deputy now takes them in as strays, down its new tree, and all five are whole within about 45 rounds. `test_a_ward_that_has_left_no_deposit_is_served_within_50_rounds` shows it.
-A gateway that is back within 15 rounds must then win some of them back, which cost about 700 readings more in two trials.
+A gateway that is back within 15 rounds must then win some of them back, which cost about 700 readings more in two trials. Its mesh can also [drop out again](mesh-drops-out-after-an-early-hand-back.md).
 
 Keeping a spare deposit at the next gateway was not built. A graft from an outdated one would be refused by every sensor.

@@ -7,8 +7,9 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.patches import booted, watched
-from harness.scenes import event, played, routes_of
+from harness.scenes import event, played, power, routes_of
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
 from oddspan.log.decision import Decision
@@ -124,3 +125,34 @@ def test_news_that_raises_an_alarm_is_told_again_after_an_outage_of_any_length(s
         told += [number] * (end.value.value is not None)
     assert all(any(outage < each <= 2 * outage + 100 for each in told) for outage in (12, 200, 1500))
     assert len(told) < 12
+
+
+@known_issue("a reboot starts no repeats")
+def test_a_new_battery_that_came_with_a_reboot_is_told_of_again_after_an_outage(tmp_path):
+    """Turns lie far apart, as on a bridge, so some sensors read their meters before their next."""
+    site, start = random_site(tmp_path, "star", 12, rounds=220, loss=0), Meters.__init__
+    sensors, changed = range(site.sensors), 118
+
+    def low(meters, *arguments):
+        start(meters, *arguments)
+        meters.rest += 67 * 10**8 * PER_UC
+
+    events = [event(site, changed, 3, "battery_change", sensor) for sensor in sensors]
+    events += power(site, sensors, changed, 1, "off") + power(site, sensors, changed, 9, "on")
+    with patch.object(Meters, "__init__", low), patch("oddspan.mesh.battery._TURN_SENSORS", 1):
+        told = [each.charges for each in played(site, *events).decisions]
+    assert {sensor for sensor, parts in chain(*told[:changed]) if parts >= LOW_PARTS} == {*sensors}
+    assert {sensor for sensor, parts in chain(*told[changed:]) if parts < LOW_PARTS} == {*sensors}
+    with symptom():
+        assert {sensor for sensor, _ in chain(*told[changed + 50 :])} == {*sensors}
+
+
+@known_issue("by its first turn, a new battery has given more than the meter read in the first round")
+def test_batteries_that_are_changed_long_before_their_first_turns_are_reported(tmp_path):
+    site = random_site(tmp_path, "star", 12, rounds=30, loss=0)
+    events = [event(site, 2, 9, "battery_change", sensor) for sensor in range(site.sensors)]
+    with patch("oddspan.mesh.battery._TURN_SENSORS", 1):
+        decisions = played(site, *events).decisions
+    assert not any(each.unreached for each in decisions)
+    with symptom():
+        assert len({sensor for each in decisions for sensor, _ in each.charges}) == site.sensors

@@ -1,8 +1,11 @@
 """A takeover does not come to a halt, though its ward has no fallback to the deputy."""
 
-from itertools import pairwise
+from itertools import combinations, pairwise
+from math import dist
+from random import Random
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from harness.known import known_issue, symptom
@@ -166,3 +169,44 @@ def test_a_long_trunk_that_no_call_gets_through_does_not_go_to_rest(tmp_path, fi
     ):
         played(site)
     assert firmware[10].standing.state is SensorState.UNCALLED
+
+
+def ladder(folder, readings, gateways, range_m, **more):
+    """Two rows of sensors, 10 m apart."""
+    sensors = readings.shape[1]
+    places = [(10 * (node // 2), 10 * (node % 2), 0) for node in range(sensors)] + gateways
+    pairs = combinations(range(len(places)), 2)
+    links = [(a, b) for a, b in pairs if a < sensors and dist(places[a], places[b]) <= range_m]
+    channels = {"a": {"k": 3, "threshold": 600, "top": 5, "high_high": 50_000}}
+    return write_site(
+        folder, readings, links, gateways=len(gateways), positions=places, channels=channels, **more
+    )
+
+
+def noise(sensors, rounds):
+    return np.random.default_rng(0).normal(0, 100, (rounds, sensors)).round()
+
+
+@known_issue("its sensors go on with a schedule that the deputy had sent them")
+def test_a_mesh_stays_whole_after_a_hand_back_from_a_deputy_without_a_deposit(tmp_path):
+    site = ladder(tmp_path, noise(60, 30), [(-10, 5, 0), (300, 5, 0), (150, -10, 0)], 23, loss=0.05)
+    outage = power(site, [site.sensors], 0, 29, "off") + power(site, [site.sensors], 4, 3, "on")
+    lacking = [len(unreached(each)) for each in played(site, *outage, seed=2).decisions]
+    assert not any(lacking[9:12])
+    with symptom():
+        assert sum(count >= 10 for count in lacking[12:]) < TAKEOVER_ROUNDS
+
+
+@known_issue("the graft's mends never reach the far end")
+def test_the_far_end_of_a_long_ward_is_served_though_a_new_plan_comes_during_the_takeover(tmp_path):
+    (draws := Random(606)).getrandbits(832)  # Few draws show it.
+    readings = np.reshape([round(draws.gauss(0, 10), 2) for _ in range(70 * 200)], (70, 200))
+    readings[21, 190] += 9000
+    site = ladder(
+        tmp_path, np.rint(readings / 0.1), [(-10, 5, 0), (1000, 5, 0)], 25, loss=0.1, round_seconds=10
+    )
+    death = power(site, [site.sensors + 1], 17, 1.62, "off")
+    lacking = [len(unreached(each)) for each in played(site, *death, seed=606).decisions]
+    assert not lacking[16] and lacking[-1] < 25
+    with symptom():
+        assert not lacking[-1]
