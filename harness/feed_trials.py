@@ -77,6 +77,8 @@ class Trial:
         self._zeros |= dict.fromkeys(self._channels, 0)
         self._listed = self._zeros.keys() - self._unlisted
         self._has_begun, self._restored_s, self._forgotten_s = False, 0, 0
+        self._recalled = set()
+        """The retired sensors that have been back for an instant."""
         self._meant = []
         """Each site that the operator has meant, whatever the log has kept: since when, and its terms."""
         self.truth, self._unfit = {}, 0
@@ -104,7 +106,9 @@ class Trial:
         """While the status asks for lost terms, the operator saves earlier ones, each for an instant."""
         for _, zeros, low, _ in self._meant[:] if self.bench.losses else ():
             if "that a restore has lost" in self.bench.warning:
-                zeros = {name: zeros.get(name, self._zeros[name]) for name in self._listed}
+                back = zeros.keys() - self._listed if "ends their retirement" in self.bench.warning else set()
+                self._recalled |= back
+                zeros = {name: zeros.get(name, self._zeros[name]) for name in self._listed | back}
                 self.bench.revise(self._site(zeros, low, self._channels), dated=self._dated)
                 self._revise()
                 self._settle()
@@ -270,9 +274,12 @@ class Trial:
                 bench.feed.follow(bench.history, bench.voice, bench.now_s)
             bench.restart()
 
+    def _meant_at(self, time_s):
+        return max(n for n, each in enumerate(self._meant) if each[0] < time_s)
+
     def _meant_for(self, name, time_s):
         """The site of that time. Later ones count too, if it lacks the sensor's unit or they bear no date."""
-        first = max(n for n, each in enumerate(self._meant) if each[0] < time_s)
+        first = self._meant_at(time_s)
         _, zeros, _, channels = self._meant[first]
         if name not in zeros and name not in self._listed:  # The log may have lost its retirement.
             return self._meant
@@ -294,11 +301,8 @@ class Trial:
         for time_ms in [x for x in revisions if abs(at - x / 1000) <= self._round_s / 2] or [min(revisions)]:
             site = self._taker(name, revisions[time_ms])
             answers.append(site and (name in UNITS or raw >= (site.channels[0].range or [0])[0] * PER_UNIT))
-            if self.bench.losses and site and name not in self._listed:  # Nobody gives it a lost zero again.
-                meant = self._meant_for(name, time_ms / 1000)
-                is_sure &= all(
-                    zeros.get(name) == site.zeros([site.number(name)])[0] for _, zeros, *_ in meant
-                )
+            if self.bench.losses or name in self._recalled:  # What it has read in retirement is never due.
+                is_sure &= any(name in x[1] for x in self._meant[self._meant_at(time_ms / 1000) :])
             if self.bench.losses and site and name not in UNITS:  # The log may have lost its time's range.
                 answers += [raw >= low * PER_UNIT for _, _, low, _ in self._meant_for(name, time_ms / 1000)]
         return all(answers) and is_sure, any(answers)

@@ -1117,10 +1117,7 @@ def test_a_lost_ignore_that_is_saved_again_drops_no_reading_of_a_later_sensor(be
     assert [*map(readings, bench.late)] == [Logger(sites[1], logger.start_s).values(3)]
 
 
-RETIRED = known_issue("readings wait only for sensors that are in use, or whose addition was lost")
-
-
-@pytest.mark.parametrize("is_retired", [False, pytest.param(True, marks=RETIRED)])
+@pytest.mark.parametrize("is_retired", [False, True])
 def test_readings_that_wait_for_a_lost_zero_outlast_their_sensor_s_retirement(
     between_batches, path, tmp_path, is_retired
 ):
@@ -1136,7 +1133,35 @@ def test_readings_that_wait_for_a_lost_zero_outlast_their_sensor_s_retirement(
     if is_retired:
         bench.revise(wired_site(tmp_path / "retired", 7), dated=True)
         saved(bench)
+        bench.restart()
+        saved(bench)
+        assert "ends their retirement" in bench.warning
+        assert "(H8)" in bench.warning
     revise(bench, tmp_path, 200)
     saved(bench)
-    with symptom():
-        assert (2, 200) in zeros_of_h8(bench, logger)
+    assert (2, 200) in zeros_of_h8(bench, logger)
+    assert "readings wait" not in bench.warning
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_lost_zero_frees_its_readings_though_the_next_revision_retires_the_sensor(
+    between_batches, path, tmp_path, is_late
+):
+    bench, logger = between_batches
+    backup, retired = bench.backup(), wired_site(tmp_path / "retired", 7)
+    revise(bench, tmp_path, 200)
+    append(path, logger.lines([1, 3] if is_late else [1, 2, 3]))
+    saved(bench, 120)
+    bench.restore(backup)
+    saved(bench)
+    if is_late:
+        bench.revise(retired, dated=True)
+        append(path, logger.lines([2]))
+        saved(bench, 30)
+    revise(bench, tmp_path, 200)
+    bench.revise(retired, dated=True)
+    saved(bench, 30)
+    assert (2, 200) in zeros_of_h8(bench, logger)
+    append(path, logger.lines([8]))
+    saved(bench, 180)
+    assert "readings wait" not in bench.warning

@@ -11,7 +11,7 @@
 import sys
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -195,6 +195,20 @@ class Eras:
         columns = np.arange(width := self._cells.width)
         places, values = np.full(width, sys.maxsize), np.full(width, np.nan)
         return self.lost.bar(self.latest.site.revision, places, columns, values)
+
+    @cached_property
+    def _last_uses(self) -> Ints:
+        """By column, the last revision that has it in use."""
+        last = np.full(self._cells.width, UNTAKEN)
+        for number, site in enumerate(self.sites):
+            last[self._cells.spread(site.measures(np.arange(site.sensors)))] = number
+        return last
+
+    def owed(self, this: OpenRound) -> Chosen:
+        """The sensors that were in use in that round or since, if only by a revision that has been lost."""
+        number, columns = self._number(this.place), np.arange(width := self._cells.width)
+        barred = self.lost.bar(number, np.full(width, this.place), columns, this.cells["value"][:, 0])
+        return barred | (self._last_uses >= number)
 
     def in_range(self, taken: Taken) -> NDArray[np.float64]:
         """Its values, with NaN for each that is outside the `range` of the revision that it goes by.

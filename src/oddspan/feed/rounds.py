@@ -188,7 +188,7 @@ class Rounds:
                 if (each.judged & whose).any():
                     digest = self._send_late(due.place, self._with_rivals(decision, each.own & whose))
                 whose &= ~each.own
-            self._unlisted.keep(due.place, whose)
+            self._unlisted.keep(this, whose, self.eras)
             due.judged(db, digest)
             had_any = True
         return had_any
@@ -242,7 +242,7 @@ class Rounds:
             this.doubted &= ~judged
         for each in *hearings, *put_off:
             untaken &= ~each.own
-        self._unlisted.keep(this.place, untaken & ~this.covered)
+        self._unlisted.keep(this, untaken & ~this.covered, self.eras)
         this.unheard &= (unheard := np.isnan(this.cells["offset_s"][:, 0]))
         np.putmask(self._valued, (self._valued == 0) & ~unheard, this.place - self.eras.latest.pace)
         np.maximum(self._valued, this.place * this.covered, out=self._valued)

@@ -3,7 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import RoundRecords, packed
+from oddspan.feed.cells import OpenRound, RoundRecords, packed
+from oddspan.feed.eras import Eras
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool
 from oddspan.site.formats.roster import some
@@ -14,7 +15,7 @@ class Unlisted:
         self._db, self._since_us, self._cells, self._notices = spool.db, spool.since_us, cells, notices
 
     def revise(self, ignored: set[str], in_use: NDArray[np.bool_], awaited: NDArray[np.bool_]) -> None:
-        """Reopens the rounds that have any of these columns. Call this before anything else too."""
+        """Reopens the rounds whose readings a revision may now take. Call this before anything else too."""
         db, self._waiting, self._in_use = self._db, np.zeros_like(in_use), in_use
         self._lost = np.ones_like(in_use)
         """A restore has taken them out, and no operator."""
@@ -24,19 +25,19 @@ class Unlisted:
         for place, bits in db.execute("SELECT place, sensors FROM unlisted").fetchall():
             own = self._cells.unpacked(bits) & (self._cells.time_us(place) >= self._since_us)
             db.execute("DELETE FROM unlisted WHERE place = ?", (place,))
-            self._add(place, own & ~in_use)
-            if back := [(place, column) for column in np.flatnonzero(own & in_use).tolist()]:
+            self._add(place, own & self._lost)
+            if back := [(place, column) for column in np.flatnonzero(own & ~self._lost).tolist()]:
                 db.execute("UPDATE rounds SET opened_s = touched_s WHERE place = ?", (place,))
                 db.executemany("UPDATE rivals SET came_s = 0 WHERE place = ? AND sensor = ?", back)
         self._tell()
 
-    def keep(self, place: int, columns: NDArray[np.bool_]) -> None:
+    def keep(self, this: OpenRound, columns: NDArray[np.bool_], eras: Eras) -> None:
         if columns.any():
-            self._add(place, columns)
+            self._add(this.place, columns & (self._lost | eras.owed(this)))
             self._tell()
 
     def _add(self, place: int, columns: NDArray[np.bool_]) -> None:
-        if (columns := columns & (self._lost | self._in_use)).any():
+        if columns.any():
             for (bits,) in self._db.execute("SELECT sensors FROM unlisted WHERE place = ?", (place,)):
                 columns |= self._cells.unpacked(bits)
             self._db.execute("REPLACE INTO unlisted VALUES (?, ?)", (place, packed(columns)))
@@ -49,6 +50,7 @@ class Unlisted:
         for cure, whose in (
             ("adds their sensors again", self._lost & ~self._ignored),
             (f"gives them {lost}, or a channel of their unit", self._in_use),
+            (f"ends their retirement, with {lost}, or a channel of their unit", ~(self._lost | self._in_use)),
         ):
             names = (own := self._waiting & whose).any() and some(self._cells.names, own)
             text = f"readings wait for a revision that {cure}; sensors: {names}"
