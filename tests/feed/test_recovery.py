@@ -1165,3 +1165,24 @@ def test_a_lost_zero_frees_its_readings_though_the_next_revision_retires_the_sen
     append(path, logger.lines([8]))
     saved(bench, 180)
     assert "readings wait" not in bench.warning
+
+
+RETURN = known_issue("a revision does not say whether a zero is meant for old readings or for live ones")
+
+
+@pytest.mark.parametrize("last", [201, pytest.param(200, marks=RETURN)])
+def test_a_gauge_can_go_back_to_the_earlier_of_two_lost_zeros(between_batches, path, tmp_path, last):
+    bench, logger = between_batches
+    backup = bench.backup()
+    for record, zero in enumerate([200, 400, 400, last, last], 2):
+        if record == 4:
+            bench.restore(backup)
+            saved(bench, 0)
+        revise(bench, tmp_path, zero)
+        append(path, logger.lines(range(1, record + 1)[-1 - (record == 2) :]))
+        saved(bench, 30)
+    found = zeros_of_h8(bench, logger)
+    assert (4, 400) in found
+    assert (6, last) in found or "a new one will do for live readings" in bench.warning
+    with symptom():
+        assert (6, last) in found

@@ -45,7 +45,8 @@ class Unlisted:
 
     def _tell(self) -> None:
         lost = (
-            "the baseline, channel or range that a restore has lost (--from with a later time gives that up)"
+            "the baseline, channel or range that a restore has lost"
+            " (a new one will do for live readings; --from with a later time gives that up)"
         )
         for cure, whose in (
             ("adds their sensors again", self._lost & ~self._ignored),
