@@ -45,3 +45,14 @@ One short run gave 2.90 years where 0.4.0 gave 3.38, with less coverage. So 0.4.
 
 The difference in life is about one and a half standard errors. The bytes rose by about 0.1% of raw. A whole day on the first site's seed gave
 6.14 and 5.87 years, and a settled coverage of 0.99984 and 0.99993. So the fixes may cost a few percent of life, and no loss of coverage shows.
+
+## What the fixes of takeovers and late notes cost
+
+These are single short runs of 6,000 sensors, on a seed that nothing was tuned on. Each cell has the settled coverage, the share of raw and the years,
+which a short run understates. No verdict was wrong.
+
+| site, seed 9931 | 6544b954 | 979f24e4's mesh |
+|---|---|---|
+| `storms` | 0.928, 27.8%, 2.32 | 0.962, 24.0%, 2.24 |
+| `storms-2` | 0.959, 19.1%, 1.63 | 0.972, 18.3%, 2.23 |
+| `outage-2` | 0.995, 11.4%, 3.49 | the same |

@@ -31,7 +31,8 @@ These are the readings lost from round 450 to 520, in thousands. All but the las
 | 12105, 0 | 26 | 20 |
 | 12106, 0 | 151 | 43 |
 
-The whole run of seed 9777 now has a settled coverage of 0.966 in place of 0.852, and takes 19.1% of raw in place of 24.8%.
+The whole run of seed 9777 then had a settled coverage of 0.966 in place of 0.852, and took 19.1% of raw in place of 24.8%.
+With the mesh's other fixes up to 979f24e4, it has 0.950 and 19.9%.
 
 **Cost.** A new graft retimes the deputy's own trunk, which can cost that a round. A part of a long trunk that is cut off goes to rest only hop by hop, and listens for calls meanwhile.
 
