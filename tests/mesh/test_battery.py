@@ -7,7 +7,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
+from harness.known import cases, known_issue, symptom
 from harness.patches import booted, watched
 from harness.scenes import event, played, power, routes_of
 from harness.sites import random_site
@@ -127,7 +127,6 @@ def test_news_that_raises_an_alarm_is_told_again_after_an_outage_of_any_length(s
     assert len(told) < 12
 
 
-@known_issue("a reboot starts no repeats")
 def test_a_new_battery_that_came_with_a_reboot_is_told_of_again_after_an_outage(tmp_path):
     """Turns lie far apart, as on a bridge, so some sensors read their meters before their next."""
     site, start = random_site(tmp_path, "star", 12, rounds=220, loss=0), Meters.__init__
@@ -143,16 +142,29 @@ def test_a_new_battery_that_came_with_a_reboot_is_told_of_again_after_an_outage(
         told = [each.charges for each in played(site, *events).decisions]
     assert {sensor for sensor, parts in chain(*told[:changed]) if parts >= LOW_PARTS} == {*sensors}
     assert {sensor for sensor, parts in chain(*told[changed:]) if parts < LOW_PARTS} == {*sensors}
-    with symptom():
-        assert {sensor for sensor, _ in chain(*told[changed + 50 :])} == {*sensors}
+    assert {sensor for sensor, _ in chain(*told[changed + 50 :])} == {*sensors}
 
 
-@known_issue("by its first turn, a new battery has given more than the meter read in the first round")
-def test_batteries_that_are_changed_long_before_their_first_turns_are_reported(tmp_path):
+@pytest.mark.parametrize(
+    "changed", cases([0, 2], known_issue("within its round, the new battery gives more than the old had"), 0)
+)
+def test_batteries_that_are_changed_long_before_their_first_turns_are_reported(tmp_path, changed):
     site = random_site(tmp_path, "star", 12, rounds=30, loss=0)
-    events = [event(site, 2, 9, "battery_change", sensor) for sensor in range(site.sensors)]
+    events = [event(site, changed, 9, "battery_change", sensor) for sensor in range(site.sensors)]
     with patch("oddspan.mesh.battery._TURN_SENSORS", 1):
         decisions = played(site, *events).decisions
     assert not any(each.unreached for each in decisions)
     with symptom():
         assert len({sensor for each in decisions for sensor, _ in each.charges}) == site.sensors
+
+
+@known_issue("a rebooted sensor has forgotten that its gauge was stuck")
+def test_a_gauge_that_was_mended_with_a_reboot_is_told_of_again_after_an_outage(tmp_path):
+    readings, mended = np.random.default_rng(0).normal(0, 20, (200, 3)).round(), 100
+    readings[60:mended, 0] = 0
+    site = random_site(tmp_path, "star", 3, readings=readings, loss=0)
+    reboot = power(site, [0], mended, 1, "off") + power(site, [0], mended, 9, "on")
+    told = [dict(each.motions).get(0) for each in played(site, *reboot).decisions]
+    assert True in told[:mended] and False in told[mended:]
+    with symptom():
+        assert False in told[mended + 30 :]

@@ -66,9 +66,11 @@ def report_step_uc(capacity_uc: float) -> float:
 
 
 class Reporter:
-    __slots__ = ("_age", "_capacity_uc", "_motion", "_node", "_owed", "_spent_uc", "_turns")
+    __slots__ = ("_age", "_capacity_uc", "_motion", "_node", "_owed", "_seen_uc", "_spent_uc", "_turns")
 
-    def __init__(self, node: int, settings: Settings) -> None:
+    def __init__(self, node: int, settings: Settings, metered_uc: int = 0) -> None:
+        """`metered_uc` is the charge spent that its flash holds."""
+        self._seen_uc = metered_uc
         self._node, self._capacity_uc = node, settings.capacity_uc
         self._turns = min(_MOST_TURNS, 1 + settings.sensors // _TURN_SENSORS)
         self._spent_uc = self._owed = 0
@@ -78,19 +80,22 @@ class Reporter:
         """What the stations take it to be."""
 
     def rebooted(self) -> None:
-        """It cannot know what it last reported, or whether it has a new battery."""
+        """It cannot know what it last reported."""
         self._owed, self._motion = _NEWS_REPORTS, Motion.UNKNOWN
 
     def has_turn(self, number: int) -> bool:
         return not (number - self._node) % self._turns
 
-    def report(
-        self, revised_uc: float = 0, motion: int = Motion.UNKNOWN, metered_uc: int = 0
-    ) -> Steps[int | None]:
-        """Call this in its turn. Returns its report, if it has anything to tell.
+    def watch(self, spent_uc: int) -> None:
+        """Call this in every round, or a new battery may have given as much as the last before it looks."""
+        if spent_uc < self._seen_uc:
+            self._owed = _NEWS_REPORTS
+            if not self._spent_uc:  # It has had no turn since its boot, so the last one may have been low.
+                self._age = 0
+        self._seen_uc = spent_uc
 
-        `metered_uc` is the charge that its meter last read, which it does long before the first turn.
-        """
+    def report(self, revised_uc: float = 0, motion: int = Motion.UNKNOWN) -> Steps[int | None]:
+        """Call this in its turn. Returns its report, if it has anything to tell."""
         age, self._age = self._age, min(self._age + self._turns, _ECHO_ROUNDS.stop)
         is_echo = self._age in _ECHO_ROUNDS and self._age.bit_length() > age.bit_length()
         if motion not in (Motion.UNKNOWN, self._motion):
@@ -99,7 +104,8 @@ class Reporter:
         if revised_uc not in (0, self._capacity_uc):
             self._capacity_uc, self._owed = revised_uc, _NEWS_REPORTS
         before, self._spent_uc = self._spent_uc, (yield (CHARGE,))
-        if self._spent_uc < (before or metered_uc) or self._low(self._spent_uc) > self._low(before):
+        self.watch(self._spent_uc)
+        if self._low(self._spent_uc) > self._low(before):
             self._owed = _NEWS_REPORTS
         if self._low(self._spent_uc) != self._low(before):
             self._age = 0

@@ -143,7 +143,7 @@ class Sensor:
         self._backups = Backups(self.link, kinds.count, self._parent, self._child)
         self._sweeper = Sweeper(self.link)
         self._battery, self._forwarder = (
-            Reporter(node, settings),
+            Reporter(node, settings, flash.meter.spent_uc),
             Forwarder(self.link, flash.depth, self._apply),
         )
         self._memory = Memory(self.link, self._carrier, self._forwarder)
@@ -221,10 +221,11 @@ class Sensor:
                 self._parent.summons = self._recorder.summons
             revised_uc = calibration.capacity_uc if calibration else 0
             heard = standing.state is not SensorState.LOST  # A whole mesh's notes would jam its return.
+            self._battery.watch((yield (CHARGE,)))
             if heard and self._battery.has_turn(link.round):
                 held.is_lively = yield LIVELY, held.is_lively
                 motion = yield (MOTION,)
-                code = yield from self._battery.report(revised_uc, motion, held.meter.spent_uc)
+                code = yield from self._battery.report(revised_uc, motion)
                 if code is not None:
                     self._notes[Topic.CHARGE, link.node] = code.to_bytes(2)
             if learner := held.learner:
