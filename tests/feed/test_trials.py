@@ -4,6 +4,7 @@ import pytest
 
 from harness.feed_damage import damage
 from harness.feed_trials import Trial
+from harness.known import known_issue, symptom
 
 
 @pytest.mark.parametrize(
@@ -41,6 +42,12 @@ def test_each_reading_goes_by_one_revision_amid_new_rosters_ranges_and_channels(
 @pytest.mark.parametrize("seed", [3200000 + n for n in (9, 30, 35, 66, 285, 317, 835, 100721)])
 def test_each_reading_keeps_its_zero_amid_slow_restores_and_old_folders(tmp_path, seed):
     Trial(seed, tmp_path, works=True, setbacks=True).play()
+
+
+@known_issue("an old folder judges a round again after a restore, though it has nothing to add")
+def test_an_old_folder_repeats_no_verdict_after_a_restore(tmp_path):
+    with symptom(AssertionError, "^a verdict only repeats"):
+        Trial(3501905, tmp_path, works=True, setbacks=True).play()
 
 
 @pytest.mark.parametrize("seed", range(40))
