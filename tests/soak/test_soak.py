@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from harness.soak import planted
 from harness.soak.bridges import TRAITS
@@ -54,6 +55,12 @@ def test_revisions_that_once_stranded_sensors(seed, fixed):
 def test_a_bridge_with_several_troubles_breaks_no_promise_and_is_whole_again(seed):
     result = simulate(seed, **QUICK | {"bridge": True})
     assert len(result.faults.keys() & set(TRAITS)) >= 2
+
+
+@known_issue("the end of a thin strip stays out after the faults have stopped")
+def test_the_end_of_a_thin_strip_with_a_wrong_survey_is_whole_again():
+    with symptom(BrokenPromise, "rounds are not complete 150 after the last fault"):
+        simulate(930349)
 
 
 def test_hosts_that_meet_again_never_wait_for_each_other():
