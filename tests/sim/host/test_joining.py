@@ -25,7 +25,7 @@ from oddspan.sim.host.joining import Checksums, Joining
 from oddspan.sim.host.tally import FileRows, FileTallies
 from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
-from oddspan.site.load import load_site
+from oddspan.site.load import load_site, open_files
 from oddspan.station.downloads import Placer, PlacingNotes
 
 BERLIN, WEST = ZoneInfo("Europe/Berlin"), timezone(timedelta(hours=-5))
@@ -967,3 +967,14 @@ def test_a_download_of_one_record_has_a_temperature_that_is_stamped_a_little_lat
     _, unusable = FileRows.of(found.records).bits()
     with symptom():
         assert not unusable.any()
+
+
+def test_a_further_revision_opens_the_tables_of_no_earlier_one(tmp_path):
+    history, checksums = History.begin(file(range(9))(tmp_path)[0]), Checksums()
+    for number in range(40):
+        checksums.roster_of(history.site)
+        file(range(9), settings=f'ignore = ["spare {number}"]')(tmp_path)
+        history = history.then(history.draft(load_site(tmp_path).files))
+    with patch("oddspan.site.revised.open_files", wraps=open_files) as opened:
+        assert checksums.roster_of(history.site) == 0
+    assert opened.call_count <= 1

@@ -33,6 +33,14 @@ class Checksums:
     def __init__(self) -> None:
         self._known: dict[tuple[str, bytes], RecordBookmarks] = {}
         self._by_terms: dict[tuple[RecordBookmarks, bytes], RecordBookmarks] = {}
+        self._rosters: dict[Site, int] = {}
+
+    def roster_of(self, latest: Site) -> int:
+        """The revision that last changed which sensors are in use. Each step back opens a site's tables."""
+        site, known = latest, self._rosters
+        while site not in known and (last := site.previous) and last.gauges and last.roster == site.roster:
+            site = last
+        return known.setdefault(latest, known.get(site, site.revision))
 
     def of(self, history: History, roster: int) -> RecordBookmarks:
         key = ascii(history.site.reads_by), history.digests[roster]
@@ -87,11 +95,7 @@ class Joining:
 
     @property
     def _roster(self) -> int:
-        """The revision that last changed which sensors are in use."""
-        site = self._history.site
-        while site.previous and site.previous.gauges and site.previous.roster == site.roster:
-            site = site.previous
-        return site.revision
+        return self._checksums.roster_of(self._history.site)
 
     @property
     def _current(self) -> RecordBookmarks:
