@@ -1186,3 +1186,78 @@ def test_a_gauge_can_go_back_to_the_earlier_of_two_lost_zeros(between_batches, p
     assert (6, last) in found or "a new one will do for live readings" in bench.warning
     with symptom():
         assert (6, last) in found
+
+
+def lose_a_zero_and_a_retirement(bench, logger, path, tmp_path, more=""):
+    """H8 has the zero 200 for record 2, and is retired for record 3. Returns the site without it."""
+    backup, retired = bench.backup(), wired_site(tmp_path / "retired", 7, more=more)
+    revise(bench, tmp_path, 200)
+    append(path, logger.lines([1, 2]))
+    saved(bench, 30)
+    bench.revise(retired, dated=True)
+    append(path, logger.lines([3]))
+    saved(bench, 30)
+    bench.restore(backup)
+    return retired
+
+
+@pytest.mark.parametrize("more", ["", '[readings]\nignore = ["H8"]'], ids=["retired", "and ignored"])
+@pytest.mark.parametrize("zero", [200, 300], ids=["the lost one", "a new one"])
+def test_a_sensor_whose_retirement_was_lost_too_waits_for_its_last_zero(
+    between_batches, path, tmp_path, zero, more
+):
+    bench, logger = between_batches
+    lose_a_zero_and_a_retirement(bench, logger, path, tmp_path, more)
+    for record in 4, 5:
+        append(path, logger.lines([record]))
+        saved(bench, 30)
+        revise(bench, tmp_path, more=f"high = {5000 + record}")
+        bench.restart()
+    saved(bench)
+    assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0)] and "(H8)" in bench.warning
+    revise(bench, tmp_path, zero)
+    saved(bench)
+    assert zeros_of_h8(bench, logger)[2:] == [(2, 200), (4, 200)] * (zero == 200) + [(5, zero)]
+
+
+@pytest.mark.parametrize("was_retired", [False, True])
+def test_nothing_waits_once_a_lost_zero_and_retirement_are_saved_again(
+    between_batches, path, tmp_path, was_retired
+):
+    bench, logger = between_batches
+    if was_retired:
+        bench.revise(wired_site(tmp_path / "before", 7), dated=True)
+    retired = lose_a_zero_and_a_retirement(bench, logger, path, tmp_path)
+    append(path, logger.lines([4]))
+    saved(bench, 30)
+    assert "kept" not in bench.warning
+    revise(bench, tmp_path, 200)
+    bench.revise(retired, dated=True)
+    append(path, logger.lines([5]))
+    assert saved(bench, 30)[-1].status == "complete"
+    saved(bench)
+    assert zeros_of_h8(bench, logger)[2:] == [(2, 200)] + [(4, 200)] * (not was_retired)
+    assert "H8" not in bench.warning
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["its own file", "a shared one"])
+def test_retiring_a_sensor_in_a_wrong_unit_ends_its_warning_and_loses_no_reading(
+    begin, path, tmp_path, is_shared
+):
+    bench, logger = begin(path.parent)
+    append(path, f"time,H1 (mV),H2 (mV),H3 (mV)\n{logger.stamp(0)},601,602,603\n")
+    saved(bench)
+    text = f"time,H8 (V){',H4 (mV)' * is_shared}\n{logger.stamp(0)},1{',604' * is_shared}\n"
+    append(path.with_name("south.csv"), text)
+    assert saved(bench) == [] and "different units" in bench.warning
+    bench.revise(wired_site(tmp_path / "retired", 7), dated=True)
+    for upset in bench.run, bench.restart:
+        upset()
+        saved(bench)
+        assert "H8" not in bench.warning
+    bench.revise(site := wired_site(tmp_path / "back"), dated=True)
+    saved(bench)
+    assert "a channel of their unit; sensors: 1 (H8)" in bench.warning and "restore" not in bench.warning
+    append(site.folder / "site.toml", "[channels.coarse]\nresolution = 1\nhigh = 5\n")
+    bench.revise(edited(site, "H8,strain", "H8,coarse"), dated=True)
+    assert values_of(saved(bench)[0])[7].value == 1 and "H8" not in bench.warning

@@ -204,11 +204,17 @@ class Eras:
             last[self._cells.spread(site.measures(np.arange(site.sensors)))] = number
         return last
 
-    def owed(self, this: OpenRound) -> Chosen:
-        """The sensors that were in use in that round or since, if only by a revision that has been lost."""
-        number, columns = self._number(this.place), np.arange(width := self._cells.width)
-        barred = self.lost.bar(number, np.full(width, this.place), columns, this.cells["value"][:, 0])
-        return barred | (self._last_uses >= number)
+    def used_since(self, place: int) -> Chosen:
+        """The sensors that were in use in that round or since."""
+        return self._last_uses >= self._number(place)
+
+    def barred(self, this: OpenRound) -> Chosen:
+        """The round's readings for which a revision from its own on lacks what a restore has lost."""
+        columns, values = np.arange(width := self._cells.width), this.cells["value"][:, 0]
+        places, barred = np.full(width, this.place), np.zeros(width, bool)
+        for revision in range(self._number(this.place), len(self.sites)):
+            barred |= self.lost.bar(revision, places, columns, values)
+        return barred
 
     def in_range(self, taken: Taken) -> NDArray[np.float64]:
         """Its values, with NaN for each that is outside the `range` of the revision that it goes by.

@@ -6,6 +6,7 @@ baseline stands in for one that a further lost revision had replaced, as that ma
 No reading is taken under an outdated channel or baseline. Nor is one that the lost range admits blanked by an
 outdated one, or by any if it is from that revision's own era. Nor does an outdated range admit one that the
 lost range blanks. A replaced baseline is outdated when it is first saved again, even after its successor.
+A sensor that a lost revision has retired still has the gauge that it had before.
 """
 
 import sys
@@ -142,9 +143,16 @@ class LostBaselines:
             names |= {self._cells.names[column] for column in columns} - given_up
         return names
 
+    def _gauges(self, eras: list[Era]) -> list[Terms]:
+        """The terms of each, in which a retired sensor keeps its last channel and baseline."""
+        found = [self._kept(digest) for _, digest in eras]
+        for before, terms in pairwise(found):
+            np.copyto(terms[: _KINDS[-1]], before[: _KINDS[-1]], where=np.isnan(terms[0]))
+        return found
+
     def _compare(self, revision: int, index: int, era: int) -> _Lack:
         setback = self._setbacks[index]
-        *earlier, then = (self._kept(digest) for _, digest in setback.eras[: era + 1])
+        *earlier, then = self._gauges(setback.eras[: era + 1])
         first = min(self._last_common(setback, revision), setback.digests.index(setback.eras[era][1]))
         before, outdated = self._terms(first), np.tile(then[0] > 0, (len(_KINDS), 1))
         unsaved = [(each[0] > 0) & (then[0] > 0) & ~_same(each, then)[1] for each in earlier]
@@ -162,7 +170,8 @@ class LostBaselines:
                 break
         own, last = self._terms(revision), self._kept(self._setbacks[-1].eras[-1][1])
         fits = _same(own, then) | (_same(own, before) & _same(then, last))
-        return _Lack(outdated, (then[0] > 0) & ~fits[1], then)
+        in_use = (own[0] > 0) | (self._kept(setback.eras[era][1])[0] > 0)
+        return _Lack(outdated & in_use, (then[0] > 0) & ~fits[1] & in_use, then)
 
     def bar(
         self, revision: int, places: Ints, columns: Ints, values: NDArray[np.float64]

@@ -17,6 +17,8 @@ class Unlisted:
     def revise(self, ignored: set[str], in_use: NDArray[np.bool_], awaited: NDArray[np.bool_]) -> None:
         """Reopens the rounds whose readings a revision may now take. Call this before anything else too."""
         db, self._waiting, self._in_use = self._db, np.zeros_like(in_use), in_use
+        self._barred = np.zeros_like(in_use)
+        """Of those that wait, the ones that do so for a restore. The others only lack their unit."""
         self._lost = np.ones_like(in_use)
         """A restore has taken them out, and no operator."""
         self._lost[self._cells.columns] = False
@@ -33,7 +35,8 @@ class Unlisted:
 
     def keep(self, this: OpenRound, columns: NDArray[np.bool_], eras: Eras) -> None:
         if columns.any():
-            self._add(this.place, columns & (self._lost | eras.owed(this)))
+            self._barred |= (barred := columns & eras.barred(this))
+            self._add(this.place, columns & (self._lost | barred | eras.used_since(this.place)))
             self._tell()
 
     def _add(self, place: int, columns: NDArray[np.bool_]) -> None:
@@ -47,11 +50,13 @@ class Unlisted:
         lost = (
             "the baseline, channel or range that a restore has lost"
             " (a new one will do for live readings; --from with a later time gives that up)"
+            ", or a channel of their unit"
         )
         for cure, whose in (
             ("adds their sensors again", self._lost & ~self._ignored),
-            (f"gives them {lost}, or a channel of their unit", self._in_use),
-            (f"ends their retirement, with {lost}, or a channel of their unit", ~(self._lost | self._in_use)),
+            (f"gives them {lost}", self._barred & self._in_use),
+            (f"ends their retirement, with {lost}", self._barred & ~(self._lost | self._in_use)),
+            ("gives them a channel of their unit", ~self._barred & self._in_use),
         ):
             names = (own := self._waiting & whose).any() and some(self._cells.names, own)
             text = f"readings wait for a revision that {cure}; sensors: {names}"
