@@ -11,7 +11,7 @@ import secrets
 import socket
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -33,6 +33,7 @@ from oddspan.detect import exact
 from oddspan.detect.exact import StepOutlier
 from oddspan.detect.query import ChannelQuery
 from oddspan.errors import UserError
+from oddspan.launch.ports import Ports
 from oddspan.log.decision import (
     Band,
     ChannelVerdict,
@@ -393,12 +394,12 @@ def save_findings(log):
 class Cluster(Log):
     """Stations a, b, …, each serving on a thread of its own and, if `apart`, at an address of its own."""
 
-    def __init__(self, site, folder, stations, apart=False, **options):
+    def __init__(self, site, folder, stations, ports, apart=False, **options):
         super().__init__(site)
         names = "abcde"[:stations]
         self.backends = [FakeBackend(self, name) for name in names]
-        self._listeners = {n: socket.create_server((f"127.0.0.{1 + n * apart}", 0)) for n in range(stations)}
-        addresses = [listener.getsockname() for listener in self._listeners.values()]
+        addresses = [ports.prefer(f"127.0.0.{1 + n * apart}") for n in range(stations)]
+        self._listeners = {n: socket.create_server(address) for n, address in enumerate(addresses)}
         self.urls = [f"http{'s' * ('certificate' in options)}://{host}:{port}" for host, port in addresses]
         urls = dict(zip(names, self.urls, strict=True))
         self.options = [
@@ -441,10 +442,7 @@ class Cluster(Log):
 @contextmanager
 def served(site, folder, stations=1, **options):
     """Other arguments, such as `token` and `webhook`, go to `WebOptions`."""
-    cluster = Cluster(site, folder, stations, **options)
-    try:
+    with Ports() as ports, closing(Cluster(site, folder, stations, ports, **options)) as cluster:
         for index in range(stations):
             cluster.start(index)
         yield cluster
-    finally:
-        cluster.close()
