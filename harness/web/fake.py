@@ -394,11 +394,12 @@ def save_findings(log):
 class Cluster(Log):
     """Stations a, b, …, each serving on a thread of its own and, if `apart`, at an address of its own."""
 
-    def __init__(self, site, folder, stations, ports, apart=False, **options):
+    def __init__(self, site, folder, stations, apart=False, **options):
         super().__init__(site)
         names = "abcde"[:stations]
         self.backends = [FakeBackend(self, name) for name in names]
-        addresses = [ports.prefer(f"127.0.0.{1 + n * apart}") for n in range(stations)]
+        self._ports = Ports()  # A stopped station's port must not go to another test.
+        addresses = [self._ports.prefer(f"127.0.0.{1 + n * apart}") for n in range(stations)]
         self._listeners = {n: socket.create_server(address) for n, address in enumerate(addresses)}
         self.urls = [f"http{'s' * ('certificate' in options)}://{host}:{port}" for host, port in addresses]
         urls = dict(zip(names, self.urls, strict=True))
@@ -433,6 +434,10 @@ class Cluster(Log):
         thread.join()
 
     def close(self):
+        self.stop_all()
+        self._ports.close()
+
+    def stop_all(self):
         for _, stop in self._running.values():
             stop.set()
         for index in list(self._running):
@@ -442,7 +447,7 @@ class Cluster(Log):
 @contextmanager
 def served(site, folder, stations=1, **options):
     """Other arguments, such as `token` and `webhook`, go to `WebOptions`."""
-    with Ports() as ports, closing(Cluster(site, folder, stations, ports, **options)) as cluster:
+    with closing(Cluster(site, folder, stations, **options)) as cluster:
         for index in range(stations):
             cluster.start(index)
         yield cluster

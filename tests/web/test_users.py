@@ -175,7 +175,7 @@ def test_a_note_that_was_given_up_brings_no_revoked_token_back(cluster, lost, st
     eve, bob = add(cluster, "Eve", "administrator"), add(cluster, "Bob", "viewer")
     add(cluster, "Ann", "viewer")
     Remote(cluster.urls[0], TOKEN).revoke_user("Eve")
-    cluster.close()
+    cluster.stop_all()
     (note,) = (each for each in cluster.notes if each.id == lost)
     gap = structs.replace(note, body=b"", id=f"lost-{note.number}")
     cluster.notes[note.number] = placeholder(gap, note.digest)
@@ -186,14 +186,14 @@ def test_a_note_that_was_given_up_brings_no_revoked_token_back(cluster, lost, st
 
 def test_users_can_be_revoked_after_a_backup_has_brought_back_lists_that_were_given_up(cluster):
     old = [add(cluster, name, "viewer") for name in ("Ann", "Bob", "Cy")]
-    cluster.close()
+    cluster.stop_all()
     lost = [each for each in cluster.notes if each.id in ("users-2", "users-3")]
     for note in lost:
         gap = structs.replace(note, body=b"", id=f"lost-{note.number}")
         cluster.notes[note.number] = placeholder(gap, note.digest)
     cluster.start(0)
     new = add(cluster, "Bob", "administrator")
-    cluster.close()
+    cluster.stop_all()
     for note in lost:
         cluster.notes[note.number] = note
     cluster.start(0)
@@ -205,7 +205,7 @@ def test_users_can_be_revoked_after_a_backup_has_brought_back_lists_that_were_gi
 
 @pytest.mark.parametrize("before", [0, 1, 2])
 def test_of_the_users_that_0_4_0_saved_only_those_from_before_a_loss_lapse(cluster, before):
-    cluster.close()
+    cluster.stop_all()
     accounts, tokens, sizes = [], [], [cluster.tip.size]
     for change, name in enumerate(("Ann", "Bob"), 1):
         user, secret = User(name, "operator", "2027-01-01T00:00:00Z", ""), str(change) * 48
