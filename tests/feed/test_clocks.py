@@ -397,3 +397,17 @@ def test_steady_messages_that_were_dated_ahead_do_not_make_each_other_true(begin
     bench.hear(*messages)
     bench.run(15)
     assert [*filter(None, judged(bench))] == [logger.values(99)] and "had been dated ahead" in bench.warning
+
+
+@pytest.mark.parametrize("count", [2, 3, 4])
+def test_each_further_record_of_one_time_is_judged_once(begin, path, count):
+    bench, logger = begin()
+    wanted = [[600 + 100 * n, *[600] * 7] for n in range(count)]
+    append(path, logger.header)
+    for values in wanted:
+        append(path, f"{logger.stamp(0)},{','.join(map(str, values))}\n")
+        bench.run()
+    for _ in range(2):
+        bench.run(100)
+        assert [*filter(None, judged(bench))] == wanted
+        path.write_text("\n" + path.read_text())

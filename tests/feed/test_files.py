@@ -1,5 +1,6 @@
 """Whatever a logger does to its files, each whole record is judged once."""
 
+import os
 import random
 import shutil
 
@@ -139,3 +140,26 @@ def test_lines_are_kept_though_their_file_goes_before_any_station_is_up(begin, p
     bench.restart()
     assert_all_judged(bench, logger, 3)
     assert "pier.csv: No such file" in bench.warning
+
+
+@pytest.mark.parametrize("more", ["", '[readings]\nuneven_rows = "whole"'], ids=["by default", "whole"])
+@pytest.mark.parametrize("cuts", [[2], [6], [30, 11, 3]], ids=str)
+def test_a_line_that_a_folder_s_logger_ends_much_later_counts_only_then(begin, path, monkeypatch, cuts, more):
+    monkeypatch.setattr(files, "SETTLED_S", 0)
+    bench, logger = begin(path.parent, at=3, more=more)
+    text = logger.header + logger.lines(range(3))
+    append(path, logger.header + logger.lines([0]))
+    os.utime(path, (earlier_s := path.stat().st_mtime - 60, earlier_s))
+    for cut in *cuts, 0:
+        bench.run()
+        bench.restart()
+        append(path, text[path.stat().st_size : len(text) - cut])
+    assert_all_judged(bench, logger, 3)
+    assert not bench.warning
+
+
+def test_a_dropped_file_s_unended_line_counts_if_the_site_says_that_it_is_whole(begin, path, monkeypatch):
+    monkeypatch.setattr(files, "SETTLED_S", 0)
+    bench, logger = begin(path.parent, at=1, more='[readings]\nuneven_rows = "whole"')
+    path.write_text(f"{logger.header}{logger.lines([0])}{logger.stamp(1)}{',60' * 8}")
+    assert [*map(readings, bench.run())] == [logger.values(0), [60] * 8]

@@ -515,3 +515,62 @@ def test_a_fed_folder_s_file_is_found_under_a_name_that_is_no_table_s(begin, pat
     append(path, logger.header + logger.lines([2]))
     assert_all_judged(bench, logger, range(3))
     assert not bench.warning
+
+
+@pytest.mark.parametrize("has_head", [False, True])
+@pytest.mark.parametrize("is_folder", [False, True])
+def test_dated_folders_are_searched_though_the_feed_left_a_file_without_records(
+    begin, path, is_folder, has_head
+):
+    bench, logger = begin(path.parent if is_folder else path, at=4)
+    append(path, logger.header)
+    for day in range(3):
+        append(path, logger.lines([day]))
+        if day == 0:
+            bench.run()
+        moving("2027-03-0{}/pier.csv")(path, day + 1)
+        append(path, logger.header * has_head)
+        if day == 0:
+            bench.run()
+    append(path, logger.lines([3]))
+    bench.restart()
+    assert_all_judged(bench, logger, range(4))
+
+
+@pytest.mark.parametrize("form", ["2027030{}_pier.csv", "2027-03-0{} pier.csv", "2027030{}T0000-pier.csv"])
+def test_a_folder_s_copies_keep_their_head_though_their_date_comes_first(begin, path, form):
+    bench, logger = begin(path.parent, at=4)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    for day in 1, 2:
+        append(path, logger.lines([day]))
+        path.rename(path.with_name(form.format(day)))
+    append(path, logger.lines([3]))
+    bench.restart()
+    assert_all_judged(bench, logger, range(4))
+
+
+@pytest.mark.parametrize("name", ["temperatures.csv", "warmth.csv"])
+def test_temperatures_whose_copy_has_its_date_first_are_no_readings(begin, path, name):
+    warmth = path.with_name(name)
+    bench, logger = begin(path.parent, at=2, temperatures=(str(warmth),) * (name == "warmth.csv"))
+    append(path, logger.header + logger.lines([0]))
+    append(warmth, f"{logger.header}{logger.stamp(0)}{',20' * 8}\n")
+    bench.run()
+    append(warmth, f"{logger.stamp(1)}{',20' * 8}\n")
+    warmth.rename(path.with_name(f"20270325_{name}"))
+    append(warmth, logger.header)
+    assert_all_judged(bench, logger, [0])
+
+
+@pytest.mark.parametrize("cut", ["H", "H1", "H8", "H8,", '"', '"H8",'])
+def test_a_header_counts_though_it_follows_a_line_that_was_cut_within_a_name(begin, path, cut):
+    def lines(record, count):
+        values = logger.values(record)[:count]
+        return "".join(f"H{n},{logger.stamp(record)},{value}\n" for n, value in enumerate(values, 1))
+
+    bench, logger = begin(at=1)
+    for text in f"sensor,time,value\n{lines(0, 4)}{cut}", f"sensor,time,value\n{lines(1, 8)}":
+        append(path, text)
+        bench.run(20)
+    assert [readings(each) for each in bench.verdicts()] == [logger.values(0)[:4], logger.values(1)]

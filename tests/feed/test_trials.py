@@ -4,7 +4,6 @@ import pytest
 
 from harness.feed_damage import damage
 from harness.feed_trials import Trial
-from harness.known import known_issue, symptom
 
 
 @pytest.mark.parametrize(
@@ -44,10 +43,8 @@ def test_each_reading_keeps_its_zero_amid_slow_restores_and_old_folders(tmp_path
     Trial(seed, tmp_path, works=True, setbacks=True).play()
 
 
-@known_issue("an old folder judges a round again after a restore, though it has nothing to add")
 def test_an_old_folder_repeats_no_verdict_after_a_restore(tmp_path):
-    with symptom(AssertionError, "^a verdict only repeats"):
-        Trial(3501905, tmp_path, works=True, setbacks=True).play()
+    Trial(3501905, tmp_path, works=True, setbacks=True).play()
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -12,11 +12,12 @@ from oddspan.port.fed import LogEntry, LogPage
 from oddspan.port.messages import Saved
 from oddspan.port.names import merged
 from oddspan.site.history import History
+from oddspan.site.model import within
 
 
 def begin(spool: FeedSpool, last_loss: int) -> None:
     """Unsaved verdicts are dropped, as they are made again unless the log turns out to have them."""
-    for table in "outbox", "late", "clocks", "logged", "logged_late", "logged_under":
+    for table in "outbox", "late", "clocks", "logged", "logged_late", "logged_under", "logged_blank":
         spool.db.execute(f"DELETE FROM {table}")
     spool.state.asks, spool.state.last_loss = (0, 0), last_loss
 
@@ -24,7 +25,6 @@ def begin(spool: FeedSpool, last_loss: int) -> None:
 def begin_outrun(spool: FeedSpool, cells: RoundRecords, last: Saved) -> None:
     """For an old copy of a spool. Only the log knows the eras since, and if the clock has been set back."""
     state, place = spool.state, _place(cells, last[1])
-    spool.db.execute("UPDATE rounds SET unheard = x'' WHERE place BETWEEN ? AND ?", (state.head or 0, place))
     state.head, state.reached, state.uncharted = None, 0, None
     state.newest = min(state.newest, place)
     state.newest_us = min(state.newest_us, 1000 * last[1])
@@ -50,9 +50,6 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
         state.eras = [(min(first, place), x) for first, x in state.eras[:begun]] + state.eras[begun:]
     db.executemany("INSERT OR IGNORE INTO logged_late VALUES (?)", [(each.digest,) for each in page.late])
     late = [(_place(cells, each.time_ms or 0), each.digest) for each in page.late]
-    # A verdict that this spool has not made may have told of any record without a reading.
-    foreign = "NOT EXISTS (SELECT 1 FROM late WHERE place = ?1 AND verdict = ?2)"
-    db.executemany(f"UPDATE rounds SET unheard = x'' WHERE place = ?1 AND {foreign}", late)
     db.executemany("INSERT OR IGNORE INTO late VALUES (?, ?)", late)
     state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
     if not (page.rounds or page.late):
@@ -91,6 +88,9 @@ def _cover(spool: FeedSpool, cells: RoundRecords, history: History, entry: LogEn
     spool.db.execute(
         "INSERT INTO logged_under VALUES (?, ?, ?)", (place, site.revision, packed(cells.spread(covered)))
     )
+    if entry.no_reading:
+        blank = within(np.array(entry.no_reading, np.int64).ravel(), np.arange(site.sensors))
+        spool.db.execute("INSERT INTO logged_blank VALUES (?, ?)", (place, packed(cells.spread(blank))))
     if entry.lacking is None:
         return
     (bits,) = spool.db.execute("SELECT covered FROM logged WHERE place = ?", (place,)).fetchone() or (b"",)
@@ -126,9 +126,13 @@ def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:
         sql = "UPDATE rounds SET opened_s = touched_s, unheard = ? WHERE place = ? AND cells IS NOT NULL"
         db.execute(sql, (packed(cells.load(place).unheard | cells.unpacked(bits)), place))
     db.execute(f"DELETE {lost} AND length(sensors)")
+    told = "SELECT place, sensors FROM logged_blank JOIN rounds USING (place) WHERE length(unheard)"
+    for place, bits in db.execute(told).fetchall():
+        row = packed(cells.load(place).unheard & ~cells.unpacked(bits)), place
+        db.execute("UPDATE rounds SET unheard = ? WHERE place = ?", row)
     unsaved = "came_s IS NULL AND coalesce(verdict, x'') NOT IN (SELECT verdict FROM logged_late)"
     db.execute(f"UPDATE rivals SET came_s = 0 WHERE {unsaved}")
     mixed = "SELECT place FROM logged_under GROUP BY place HAVING min(revision) < max(revision)"
     db.execute(f"DELETE FROM logged_under WHERE place NOT IN ({mixed})")
-    for table in "logged", "logged_late":
+    for table in "logged", "logged_late", "logged_blank":
         db.execute(f"DELETE FROM {table}")

@@ -29,6 +29,8 @@ PACKING: Final = r"(\.(gz|bz2|xz))?"
 SEALED: Final = (".zip", ".zst", ".7z", ".lz4")
 DATE: Final = r"(\.\d+|[._ -]*(20\d\d[-_.]?[01]\d|\d{10})[\dT._ -]*)"
 """What a rotation may put before a name's suffix. A serial number is none of these."""
+LEADING_DATE: Final = r"20\d\d[-_.]?[01]\d[-_.]?[0-3]\d([-_ T]\d\d([-_.]?\d\d){1,2})?[._ -]+"
+"""Or before the whole name."""
 _A_DAY: Final = re.compile(
     r"(?<!\d)(20\d\d([-_./]?[01]\d[-_./]?[0-3]\d(T[\d:-]+)?|[-_./][01]\d)|([0-3]\d[-_.]){2}20\d\d)(?!\d)"
 )
@@ -57,6 +59,8 @@ class Cursor(Struct):
     """Where the file really is, if its name is a link."""
     line_bytes: int = 0
     """Of its longest line."""
+    began_ns: int = 0
+    """Its `modified_ns` when it was first read under its present name."""
 
     def mark_in(self, file: IO[bytes]) -> bytes:
         return mark_of(file, self.offset, self.line_bytes)
@@ -108,6 +112,13 @@ class CopySearch:
             if has_content and (folder not in proved or folder == proved[-1]):
                 break
         return Sought(found, [name for name in doubts if name not in found], has_content)
+
+    def days_like(self, folders: list[Path]) -> list[Path]:
+        """Those that differ from any of these only by a date."""
+        days, present = set[Path](), self.path.resolve().parent
+        for folder in (each for each in map(Path.resolve, folders) if each not in days):
+            days.update(other_days(folder, present, self.path.parent.resolve()))
+        return sorted(days - {present})
 
     def _further(self) -> Iterator[Path]:
         """Where a rotation may have put the file, as with logrotate's `olddir`."""
@@ -181,7 +192,8 @@ class CopySearch:
 def copies_of(name: str) -> re.Pattern[str]:
     """The names that a rotation may give to a file, and that no other logger's is likely to have."""
     stem, suffix = map(re.escape, os.path.splitext(name))
-    return re.compile(rf"{stem}({suffix}[._-].+|{DATE}{suffix}|\.bak|\.old)(\.\w{{2,3}})?")
+    behind = rf"{stem}({suffix}[._-].+|{DATE}{suffix}|\.bak|\.old)"
+    return re.compile(rf"({behind}|{LEADING_DATE}{stem}{suffix})(\.\w{{2,3}})?")
 
 
 def other_days(folder: Path, present: Path, home: Path) -> list[Path]:

@@ -22,6 +22,7 @@ from msgspec import msgpack, structs
 
 from oddspan.feed.copies import (
     DATE,
+    LEADING_DATE,
     PACKING,
     SEALED,
     CopySearch,
@@ -52,7 +53,7 @@ _TABLE: Final = re.compile(
     rf"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))([._-](\d[\d:_T-]*|bak|backup|old))*{PACKING}", re.I
 )
 _ALSO_A_TABLE: Final = re.compile(r"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))[._-]\d[\w.:-]*", re.I)
-_DATED: Final = re.compile(rf"{DATE}(?=\.\w+$)")
+_DATED: Final = re.compile(rf"^{LEADING_DATE}(?=.+\.)|{DATE}(?=\.\w+$)")
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}")
 
 
@@ -79,6 +80,10 @@ def _base(name: str) -> str | None:
 
 def _undated(name: str) -> str:
     return _DATED.sub("", _base(name) or name)
+
+
+def _is_named(name: str, word: str) -> bool:
+    return bool(re.match(f"({LEADING_DATE})?{word}", os.path.basename(name), re.I))
 
 
 class FileSource:
@@ -205,7 +210,7 @@ class FileSource:
         return name != self._path.name
 
     def _layer_of(self, name: str) -> Layer:
-        is_dropped = self._folder == self._path and os.path.basename(name).lower().startswith("temperatures")
+        is_dropped = self._folder == self._path and _is_named(name, "temperatures")
         return Layer.TEMPERATURES if is_dropped else self._layer
 
     def _foreign(self, folder: Path) -> re.Pattern[str]:
@@ -226,7 +231,7 @@ class FileSource:
             _undated(x.resolve().name) for x in unlike if x.is_symlink() and x.resolve().parent == home
         }
         for name, stat in sorted(listed(folder).items()):
-            if foreign.fullmatch(name) or (self._layer and name.lower().startswith("readings")):
+            if foreign.fullmatch(name) or (self._layer and _is_named(name, "readings")):
                 continue
             if doubted.fullmatch(_base(name) or name) or _undated(name) in targets:
                 cause = "may belong to a source of another kind; if not, give it to the feed by its name"
@@ -282,6 +287,8 @@ class FileSource:
         earlier = [x for x in (*self._cursors, *self._copies) if self._is_copy(x) and self._origin(x) == name]
         search = CopySearch(path, last, earlier, self._fits, self._foreign, lister)
         proved = [self._folder, *((self._folder / each).parent for each in earlier)]
+        if not (last.dated and last.offset):  # No content will show the way, but its earlier copies do.
+            proved += search.days_like(proved[1:])
         if not last.inode:
             # Its first file may have gone unseen into a subfolder, unless that has shown a namesake.
             within = search.folders_in(self._folder)
@@ -336,7 +343,7 @@ class FileSource:
             if fitting := next(
                 (x for x in sorted(own, key=lambda x: -x.offset) if self._fits(name, x)), None
             ):
-                self._keep(name, structs.replace(fitting, done=()))
+                self._keep(name, structs.replace(fitting, done=(), began_ns=0))
         finished = {*gone, *filter(self._is_copy, self._cursors.keys() - changed.keys())}
         gone = sorted(filterfalse(self._is_followed, finished), key=lambda x: self._cursors[x].modified_ns)
         origins = {*map(self._origin, found)} if len(gone) > KEPT_CURSORS else ()
@@ -382,7 +389,7 @@ class FileSource:
                 before.first = before.offset = first
                 before.mark, before.dated = before.mark_in(file), False
             cursor = structs.replace(before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns)
-            cursor.target = target_of(path)
+            cursor.target, cursor.began_ns = target_of(path), before.began_ns or stat.st_mtime_ns
             text, pieces, start = Text(file, cursor.first), list[tuple[int, str]](), cursor.offset
             lines = ""
             while cursor.offset - before.offset < room:
@@ -407,7 +414,11 @@ class FileSource:
                 return 0  # It was truncated while it was read.
         for row, lines in pieces:
             origin, source = _shown(path), _shown(self._path.absolute())
-            self._spool.add(Piece(self._layer_of(name), origin, cursor.stream, row, text.body(lines), source))
+            piece = Piece(self._layer_of(name), origin, cursor.stream, row, text.body(lines), source)
+            if lines[-1:] not in "\r\n":
+                growing = stat.st_mtime_ns - cursor.began_ns > SETTLED_S * 1e9
+                piece = piece._replace(unended=cursor.row, growing=growing)
+            self._spool.add(piece)
         self._keep(name, cursor)
         return max(cursor.offset - before.offset, 0)
 

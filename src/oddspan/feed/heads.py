@@ -110,7 +110,7 @@ class Heads:
         if isinstance(source := self.any_source(piece, before), str):
             return line
         found = re.search(rf'("?){re.escape(source.own_header[0])}\1{re.escape(source.separator)}', line)
-        if not (found and source.own_header[0] and _OF_A_CUT.search(line, 0, found.start())):
+        if not (found and source.own_header[0] and _begins_a_record(line[: found.start()], source, before)):
             return line
         return rest if self._names_sensors(piece, source.cells(rest := line[found.start() :])) else line
 
@@ -214,6 +214,15 @@ class Heads:
         widths = [[line.count(source.separator) for line in each[size:][:1]] for each in (opening, known)]
         is_record = all(map(LIKE_A_RECORD.search, opening[size:][:1]))
         return opening[:size] == known[:size] and is_record and widths[0] == widths[1]
+
+
+def _begins_a_record(text: str, source: LiveSource, table: HeadedLines) -> bool:
+    """Whether it has a number, or begins as a record of that table or a name that one may begin with."""
+    if not text or _OF_A_CUT.search(text):
+        return bool(text)
+    known = [*table.opening[source.head_lines :], *source.leading_names]
+    cell = text.partition(source.separator)[0].strip('"')
+    return text == '"' or (bool(cell) and any(each.lstrip('"').startswith(cell) for each in known))
 
 
 def _shape(line: str) -> tuple[str, list[int]]:

@@ -65,10 +65,17 @@ class Held:
 
     def forget_before(self, time_us: int) -> None:
         """Those that came before that time."""
-        old = "FROM pieces WHERE held AND read_us < ?"
-        for cause, lines in self._db.execute(f"SELECT cause, lines {old}", (time_us,)):
+        self._forget("read_us < ?", time_us)
+
+    def forget_unended(self, stream: int, row: int) -> None:
+        """That line has come again, with all that has been added to it."""
+        self._forget("unended AND stream = ? AND unended = ?", stream, row)
+
+    def _forget(self, condition: str, *values: int) -> None:
+        old = f"FROM pieces WHERE held AND {condition}"
+        for cause, lines in self._db.execute(f"SELECT cause, lines {old}", values):
             self.count(cause, -lines)
-        self._db.execute(f"DELETE {old}", (time_us,))
+        self._db.execute(f"DELETE {old}", values)
 
     def tell(self) -> None:
         counts = self._causes.values()

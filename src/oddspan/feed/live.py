@@ -213,6 +213,8 @@ class LiveSource(CsvSource):
         )
         self.form = [*logger, *self.own_header] if logger else self.header
         """What its logger is known by, whichever sensors the site has."""
+        self.leading_names = layout.gauges.names if 0 in self.columns.names else ()
+        """Those with which a record may begin."""
         self.has_records = bool(self._table.sample)
         """Until it has, further lines may belong to its head."""
         self.has_temperatures = self.columns.long and any(map(is_temperature, self.header))
@@ -301,17 +303,21 @@ class LiveSource(CsvSource):
         rows = (self.cells(line) for line in lines)
         return [row[column].strip() for column in self.columns.names for row in rows if column < len(row)]
 
-    def doubt_of_the_end(self, lines: Sequence[str], row: int) -> str | None:
-        """Why the last of these lines, which lacks its end, may not be whole."""
+    def doubt_of_the_end(self, lines: Sequence[str], row: int, growing: bool) -> str | None:
+        """Why the last of these lines, which lacks its end, may not be whole.
+
+        No setting vouches for a line that a logger may still be writing.
+        """
         numerals = _Lenient(self.separator, self.stated.decimal_mark, self.stated.missing or ())
         self._table.go_on_with(self._layout.held([*self._head, *lines]), row, numerals)
-        last = row + len(lines) - 1
+        last, table = row + len(lines) - 1, self._table.without_uneven_rows() if growing else self._table
         try:
-            if any(last in rows.numbers for rows in list(self._table.batches())):
+            if any(last in rows.numbers for rows in list(table.batches())):
                 return None
         except UserError as error:
             return str(error)
-        return str(self.error(last, "the last line has no line end, and has been cut"))
+        fate = "is read once it has one" if growing else "has been cut"
+        return str(self.error(last, f"the last line has no line end, and {fate}"))
 
     def read(self, lines: Sequence[str], row: int, task: Task) -> Iterator[ReadLines | Refused]:
         """`row` is the number of the first line."""

@@ -140,6 +140,8 @@ class PieceReader:
     # Files
 
     def _lines(self, piece: Piece) -> None:
+        if self._stage == Stage.NEW:
+            self._held.forget_unended(piece.stream, piece.unended or piece.row)
         is_marked = piece.body.startswith(codecs.BOM_UTF8)
         encoding = None if is_marked else self._layouts[piece.layer].stated.encoding
         lines = lines_of(piece.body.decode(encoding or "utf-8-sig", "replace"))
@@ -150,7 +152,7 @@ class PieceReader:
             if not isinstance(source := self._heads.any_source(piece, table), str):
                 row = max(table.row, (table.start or 0) + source.head_lines)
                 own = lines[row - piece.row :]
-                if own and (doubt := source.doubt_of_the_end(own, row % FILE_ROWS)):
+                if own and (doubt := source.doubt_of_the_end(own, row % FILE_ROWS, piece.growing)):
                     return self._hold(piece, self._layouts[piece.layer].worded(doubt, piece.origin))
             tables = [table._replace(lines=[f"{lines[-1]}\n"], row=last)]
         # Held lines keep their bytes, which another `encoding` may read better.

@@ -57,7 +57,7 @@ class Spares:
         place, layer = self._key
         if layer == Layer.READINGS:
             fast = Spares(self._db, place - 1, layer).sensors
-            lone = ~self.has(sensors, records["offset_s"]) & ~np.isin(sensors, fast)
+            lone = ~np.isin(sensors, fast)
             keep(self._db, layer, place, sensors[lone], records[lone], now_s, lone=True)
         self.sensors = np.union1d(self.sensors, sensors).astype("<i4")
         self._offsets = np.union1d(self._offsets, records["offset_s"])

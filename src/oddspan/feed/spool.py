@@ -117,6 +117,12 @@ _SCHEMAS: Final = (
     );
     CREATE INDEX logged_at ON logged_under (place);
     """,
+    """
+    CREATE TABLE logged_blank (place INTEGER, sensors BLOB);
+    ALTER TABLE pieces ADD unended INTEGER DEFAULT 0;
+    ALTER TABLE pieces ADD growing INTEGER DEFAULT 0;
+    CREATE INDEX half_lines ON pieces (stream, unended) WHERE unended;
+    """,
 )
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
@@ -151,6 +157,10 @@ class Piece(NamedTuple):
     boot: str = ""
     uptime_us: int = 0
     """When it came, by the clock that nobody can set."""
+    unended: int = 0
+    """The row of its last line, if that came without its end."""
+    growing: bool = False
+    """Its file has been seen to grow, so a logger may yet go on with that line."""
 
 
 _ADD: Final = (

@@ -54,6 +54,8 @@ class LogEntry(Struct, frozen=True, array_like=True):
     """The ranges of sensors without a reading. None stands for all."""
     digest: bytes = b""
     """Only of a late verdict."""
+    no_reading: list[tuple[int, int]] = []
+    """The ranges of sensors that it has heard without a reading."""
 
 
 class LogPage(Struct, frozen=True):

@@ -27,7 +27,7 @@ RECALLED_BYTES: Final = 1 << 18
 
 def entry_of(decision: Decision, digest: bytes = b"") -> LogEntry:
     lacking = [*decision.unreached, *decision.no_reading] if decision.covered else None
-    return LogEntry(decision.name, decision.time_ms, decision.revision, lacking, digest)
+    return LogEntry(decision.name, decision.time_ms, decision.revision, lacking, digest, decision.no_reading)
 
 
 def _digest_of(late: Note) -> bytes:
@@ -38,7 +38,7 @@ def _bounded(entries: Iterable[LogEntry]) -> list[LogEntry]:
     found, ranges = [], 0
     for entry in entries:
         found.append(entry)
-        if (ranges := ranges + len(entry.lacking or ())) > PAGE_RANGES:
+        if (ranges := ranges + len(entry.lacking or ()) + len(entry.no_reading)) > PAGE_RANGES:
             break
     return found
 

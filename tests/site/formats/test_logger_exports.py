@@ -155,6 +155,14 @@ def test_a_zone_in_a_heading_is_read_whole(load, heading, hour):
     assert load(minute(heading)).start == START.replace(hour=hour)
 
 
+@pytest.mark.parametrize("settings", [{}, {"time_zone": "Europe/Athens"}], ids=["alone", "beside a setting"])
+@pytest.mark.parametrize(
+    ("heading", "hours"), [("Time (Asia/Tokyo)", 9), ("Date/Time (America/Lima)", -5), ("utcTime", 0)]
+)
+def test_a_heading_s_zone_counts_though_it_is_a_place_or_part_of_a_word(load, heading, hours, settings):
+    assert load(minute(heading), **settings).start == START - timedelta(hours=hours)
+
+
 @pytest.mark.parametrize(
     "zone",
     ["UTC+5.5", "UTC/GMT +2", "Etc/GMT+2", "(UTC+01:00) Berlin", "UTC plus 2", "local not UTC", "+2", "ET"],

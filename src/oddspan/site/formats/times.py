@@ -35,6 +35,8 @@ _NAMES_A_ZONE: Final = re.compile(
 """One zone, with nothing beside it that could change its meaning."""
 _AFTER_ANOTHER: Final = re.compile(r"(?<![a-z])[a-z]{1,2}[sde][tz]([\W_]|or|and)+(utc|gmt|[+-]\d)")
 """As in `BST/GMT` or `CET (UTC+1)`, where the clock may keep summer time."""
+_RUN_TOGETHER: Final = re.compile(r"(?i)(?<=time|date|tamp)(?=utc|gmt)|(?<=utc|gmt)(?=time|date|stamp)")
+_A_PLACE: Final = re.compile(r"(?<![a-zA-Z/])(?!Etc/)[A-Z][a-zA-Z]+(?:/[A-Z][a-zA-Z_-]+)+")
 _IN_A_TITLE: Final = re.compile(
     r"(?i:\b(?:utc|gmt)(?: ?[+-] ?\d[\d:]*)?\b|(?<=time zone )[+-]?\d[\d:]*)"
     r"|\b(?:[A-Z]{1,2}[SDE][TZ]|[A-Z][a-z]{3,}/[A-Z]\w+)\b"
@@ -132,7 +134,10 @@ def _joined(label: list[str]) -> str:
 
 def named_zone(label: list[str]) -> tzinfo | None:
     """The zone that a heading and its unit name, if that can mean only one."""
-    text = _joined(label)
+    text = _RUN_TOGETHER.sub(" ", _joined(label))
+    for place in () if _OF_A_ZONE.search(text) else _A_PLACE.findall(text):
+        with suppress(ValueError, KeyError, OSError):
+            return time_zone(place)
     once, zones = text.lower(), re.findall(_ZONE, text.lower())
     if len(zones) > 1 == len(set(zones)):
         once = once.replace(zones[0], "", len(zones) - 1)
