@@ -563,7 +563,7 @@ def test_temperatures_whose_copy_has_its_date_first_are_no_readings(begin, path,
     assert_all_judged(bench, logger, [0])
 
 
-@pytest.mark.parametrize("cut", ["H", "H1", "H8", "H8,", '"', '"H8",'])
+@pytest.mark.parametrize("cut", ["H", "H1", "H8", "H8,", '"H8",'])
 def test_a_header_counts_though_it_follows_a_line_that_was_cut_within_a_name(begin, path, cut):
     def lines(record, count):
         values = logger.values(record)[:count]

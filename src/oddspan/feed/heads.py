@@ -217,12 +217,12 @@ class Heads:
 
 
 def _begins_a_record(text: str, source: LiveSource, table: HeadedLines) -> bool:
-    """Whether it has a number, or begins as a record of that table or a name that one may begin with."""
+    """Whether it has a number, or begins like that table's first record or like a name that begins one."""
     if not text or _OF_A_CUT.search(text):
         return bool(text)
-    known = [*table.opening[source.head_lines :], *source.leading_names]
-    cell = text.partition(source.separator)[0].strip('"')
-    return text == '"' or (bool(cell) and any(each.lstrip('"').startswith(cell) for each in known))
+    known = [*table.opening[source.head_lines :][:1], *(x + source.separator for x in source.leading_names)]
+    cell = "".join(text.replace('"', "").partition(source.separator)[:2])
+    return any(each.replace('"', "").startswith(cell) for each in known)
 
 
 def _shape(line: str) -> tuple[str, list[int]]:
