@@ -103,6 +103,7 @@ class Rig:
         placer, first_round = self.placers[name], self.download.placing.first_round
         for number in range(self.stations.duty(name).next_round, first_round + stop):
             placer.hear(0, self.download.report(self.history, {number: 0}), 0)
+            self.download.tally()
             covered = ids[number - first_round] + 1 if number >= first_round else 0
             self.stations.decide(
                 name, placer.marked(Decision(number, "complete", None, 0, covered, [], [], []))

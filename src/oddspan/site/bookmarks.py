@@ -15,12 +15,14 @@ from itertools import compress
 from typing import Annotated, Final
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 from numpy.typing import NDArray
 
+from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.timeline import Timeline
 from oddspan.site.formats.times import Times
 from oddspan.site.model import Site
+from oddspan.site.recording import Gauges
 from oddspan.site.values import in_range, no_readings
 
 _CHECKSUM_BYTES: Final = 8
@@ -67,16 +69,21 @@ def terms_of_use(site: Site) -> bytes:
     return sha256(ascii(ranges).encode() + roster.channel_of.tobytes() + heated.tobytes()).digest()
 
 
-def _usable(site: Site, names: Sequence[str]) -> Callable[[int, NDArray[np.float64]], NDArray[np.bool_]]:
-    """Which values, in the rows from some record on, are in range and have any temperature that they need."""
-    assert site.recording and site.gauges
-    gauges, contents = site.gauges.read_by(site.reads_by), site.recording.contents(site.reads_by)
+def _usable(
+    site: Site, gauges: Gauges, names: Sequence[str], contents: Contents
+) -> Callable[[int, NDArray[np.float64]], NDArray[np.bool_]]:
+    """Which values, in the rows from some record on, are in range and have any temperature that they need.
+
+    The files are read as `site` reads them, and judged as for `gauges`.
+    """
+    assert site.gauges
     listed = {name: sensor for sensor, name in enumerate(gauges.names)}
     sensors = np.array([listed.get(name, -1) for name in names])
     heated = np.flatnonzero((sensors >= 0) & (gauges.roster.per_kelvin[sensors] != 0))
     celsius = no_readings(len(heated))
     if site.thermometers and len(heated):
-        celsius = site.thermometers.values(gauges, contents, [names[each] for each in heated.tolist()])
+        wanted = [names[each] for each in heated.tolist()]
+        celsius = site.thermometers.values(site.gauges.read_by(site.reads_by), contents, wanted)
 
     def usable(first: int, values: NDArray[np.float64]) -> NDArray[np.bool_]:
         valid = in_range(values, gauges.settings.channels, gauges.roster.channel_of[sensors])
@@ -91,14 +98,16 @@ def _usable(site: Site, names: Sequence[str]) -> Callable[[int, NDArray[np.float
 class RecordBookmarks:
     """The bookmark of every record of a site's file, for the sensors of the revision `roster`.
 
-    Making one reads the whole file, and raises NoScratchError if there is no room for that.
+    Making one reads the whole file, and raises NoScratchError if there is no room for that. The revision
+    `in_force` says which values are usable, if `site` is yet to take effect.
     """
 
-    def __init__(self, site: Site, roster: Site) -> None:
-        assert site.recording and roster.gauges
+    def __init__(self, site: Site, roster: Site, in_force: Site | None = None) -> None:
+        in_force = in_force or site
+        assert site.recording and roster.gauges and in_force.gauges
         contents, dating = site.recording.contents(site.reads_by), site.file_dating
         self.roster, self._zones = roster.revision, contents.zones
-        self.terms, self._has_spare_values = terms_of_use(site), contents.has_spare_values
+        self.terms, self._has_spare_values = terms_of_use(in_force), contents.has_spare_values
         self._temperatures = site.thermometers.fingerprint() if site.thermometers else None
         self._start_ms = 1000 * dating.start.timestamp() if dating.start else 0
         self.interval_ms = 1000 * dating.interval_s
@@ -108,7 +117,10 @@ class RecordBookmarks:
         self.timeline = Timeline(round(1000 * self._start_ms), round(1000 * self.interval_ms))
         checksums, running, so_far = bytearray(), bytearray(), sha256()
         heard, earliest, latest, step_us = [], [], [], self.timeline.interval_us
-        usable, judged = _usable(site, self.names), []
+        self._contents, self._usable = contents, partial(_usable, site, in_force.gauges, self.names)
+        self._regridded = partial(site.recording.regridded, gauges)
+        self._usable_by_grid: dict[Timeline, NDArray[np.uint8]] = {}
+        usable, judged = self._usable(contents), []
         for values, offsets_us in self._blocks():
             judged.append(np.packbits(usable(len(checksums) // _CHECKSUM_BYTES, values), axis=1))
             heard.append(np.packbits(has := ~np.isnan(values), axis=1))
@@ -168,6 +180,27 @@ class RecordBookmarks:
         own = self.timeline
         is_same = grid.interval_us == own.interval_us and not (grid.start_us - own.start_us) % own.interval_us
         return is_same or not self._has_spare_values
+
+    def usable_on(self, grid: Timeline, times: Times) -> NDArray[np.bool_]:
+        """Whether each sensor would have a usable value in that grid's round of its time. Reads the file.
+
+        A round that lies before the file's start has lost its nearest row, and so has none.
+        """
+        start_us = self.first_us() + (grid.start_us - self.first_us()) % grid.interval_us
+        if (grid := Timeline(start_us, grid.interval_us)) not in self._usable_by_grid:
+            own, count = self._contents.timeline, grid.rounds(np.array(self.timeline.time_us(len(self))))
+            assert own
+            timeline = Timeline(own.start_us + start_us - self.timeline.start_us, grid.interval_us)
+            contents = structs.replace(self._contents, rounds=max(int(count), 0) + 1, timeline=timeline)
+            usable, first = self._usable(contents), 0
+            bits = np.zeros((contents.rounds, -(-len(self.names) // 8)), np.uint8)
+            for values, _ in self._regridded(contents):
+                bits[first : first + len(values)] = np.packbits(usable(first, values), axis=1)
+                first += len(values)
+            self._usable_by_grid[grid] = bits
+        bits, rounds, columns = self._usable_by_grid[grid], grid.rounds(times), np.arange(len(self.names))
+        kept = rounds.clip(0, len(bits) - 1)
+        return np.asarray((bits[kept, columns // 8] & (128 >> columns % 8) > 0) & (kept == rounds))
 
     def adds_nothing(self, stop: int, mark: Bookmark) -> bool:
         """Whether the bookmark alone shows that no reading was filled in before `stop`, which follows it."""
@@ -255,6 +288,10 @@ class RecordBookmarks:
     def shares_zone(self, mark: Bookmark) -> bool:
         """Whether its own dates can be compared with the bookmark's."""
         return mark.zone is not None and self.zone(self.until(mark.taken_ms) - 1) == mark.zone
+
+    def shares_clock(self, mark: Bookmark) -> bool:
+        """Also if both name their zones, which differ. That is enough for a question, but places no file."""
+        return self.shares_zone(mark) or bool(mark.zone and self.zone(0))
 
     def _is_at(self, record: int, mark: Bookmark) -> bool:
         return self.time_ms(record) == mark.time_ms and self.zone(record) == mark.zone

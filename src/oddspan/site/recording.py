@@ -211,13 +211,21 @@ class Recording:
             return None
         start_us = contents.timeline.start_us + since_us
         timeline = _CutTimeline(start_us, interval_us, start_us + late_us)
+        copy = self._copy_within(gauges, structs.replace(contents, rounds=1, timeline=timeline))
+        return copy.values(gauges.names)(0) if copy else None
+
+    def regridded(self, gauges: Gauges, rounds: Contents) -> Iterable[RecordBlock]:
+        """As `blocks`, for rounds at other times. It is empty if they have no reading at all."""
+        copy = self._copy_within(gauges, rounds)
+        return copy.spool.blocks(np.arange(len(gauges.names))) if copy else ()
+
+    def _copy_within(self, gauges: Gauges, rounds: Contents) -> Copy | None:
         try:
-            copy = Copy(self._path, gauges, within=structs.replace(contents, rounds=1, timeline=timeline))
+            return Copy(self._path, gauges, within=rounds)
         except NoScratchError:
             raise
         except UserError:
             return None
-        return copy.values(gauges.names)(0)
 
     def _played_copy(self, gauges: Gauges) -> Copy | None:
         """A saved revision must be played. So what it cannot read is no reading, and the log says why."""

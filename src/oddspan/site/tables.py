@@ -28,6 +28,7 @@ from oddspan.site.temperatures import NO_FILE, Thermometers
 from oddspan.site.values import Readings, no_readings
 
 _LISTED_IN: Final = "sensors.csv or gateways.csv"
+_DAY_S: Final = 86_400
 
 
 class TableSite(Site):
@@ -226,7 +227,9 @@ class TableSite(Site):
 
     def _temperature_notices(self) -> list[str]:
         if self.thermometers and self.gauges:
-            return self.thermometers.check(self.gauges, self._contents, self._copy, self._passes_over)
+            # Beside a log, only that knows how far from a lone record its temperatures may lie.
+            rounds = self._contents.paced(_DAY_S) if self._lenient else self._contents
+            return self.thermometers.check(self.gauges, rounds, self._copy, self._passes_over)
         if self.recording and self._roster.per_kelvin.any():
             raise UserError(f"{self.folder}: {NO_FILE}")
         return []

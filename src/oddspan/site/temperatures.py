@@ -52,6 +52,8 @@ def plausible(celsius: NDArray[np.float64]) -> NDArray[np.float64]:
 class Thermometers:
     def __init__(self, path: Path) -> None:
         self.path = path
+        self.last_interval_s = 0.0
+        """Of the log's last readings file, which a lone record keeps. It is set as a file joins the log."""
         self._kept: tuple[object, Copy] | None = None
 
     def values(self, gauges: Gauges, rounds: Contents, names: Sequence[str]) -> Readings:
@@ -105,6 +107,7 @@ class Thermometers:
         return open_source(self.path, sensors, gauges.settings.readings.of_temperatures)
 
     def _copy(self, gauges: Gauges, rounds: Contents) -> Copy:
+        rounds = rounds.paced(self.last_interval_s)
         key = gauges.manner, rounds.rounds, rounds.timeline
         if self._kept and self._kept[0] == key and self._kept[1].serves(gauges):
             return self._kept[1]

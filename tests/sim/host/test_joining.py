@@ -831,12 +831,10 @@ def test_one_record_of_staggered_loggers_is_not_split_into_rounds(tmp_path):
     assert rig.played() == [*range(11)]
 
 
-@known_issue("the tally does not say which of a round's rows was played")
 def test_a_fast_logger_s_filled_in_temperatures_are_asked_about_on_a_shifted_grid(tmp_path):
     rig = after(tmp_path, lambda folder: (compensated(folder, range(31), range(8, 20), (), 10)[0], range(11)))
     question = rig.place(compensated(tmp_path, range(1, 60), every_s=10)[0])
-    with symptom():
-        assert question
+    assert question
 
 
 @pytest.mark.parametrize(("first", "gaps"), [(0, []), (0, [5]), (3, [5]), (9, [])])
@@ -940,23 +938,18 @@ def test_mended_values_that_a_range_narrowed_amid_a_file_kept_out_are_asked_abou
     assert f"{FILLED_IN} 6," in question_after_a_new_range(tmp_path, 20000, 3000, still_railed=False)
 
 
-@known_issue("the tally counts a revision from when it is saved")
 def test_a_mended_value_from_just_before_a_wider_range_took_effect_is_asked_about(tmp_path):
     question = question_after_a_new_range(tmp_path, 3000, 20000, still_railed=False, in_force=7)
-    with symptom():
-        assert question
+    assert question
 
 
-@known_issue("0.4.0 kept no record of the times that it played")
 def test_times_that_an_earlier_release_played_are_asked_about_after_a_late_download(tmp_path):
     rig = after_an_earlier_release(tmp_path, file(range(8, 12)))
     play_late(rig, *file(range(4, 8))(tmp_path))
     question = rig.place(file(range(9, 15))(tmp_path)[0])
-    with symptom():
-        assert question
+    assert question
 
 
-@known_issue("temperatures are matched before a single record is given the last file's interval")
 def test_a_download_of_one_record_has_a_temperature_that_is_stamped_a_little_later(tmp_path):
     rig = after(tmp_path, lambda folder: compensated(folder, range(6)))
     compensated(tmp_path, [6])
@@ -965,8 +958,66 @@ def test_a_download_of_one_record_has_a_temperature_that_is_stamped_a_little_lat
     found = joining(rig, History.begin(load_site(tmp_path, lenient=True)))
     assert found.unasked().first_round == 6
     _, unusable = FileRows.of(found.records).bits()
-    with symptom():
-        assert not unusable.any()
+    assert not unusable.any()
+
+
+@pytest.mark.parametrize(("late_s", "celsius"), [(20, 10), (-280, 10), (-600, None), (400, None)])
+def test_a_lone_record_takes_temperatures_from_within_the_last_file_s_interval(tmp_path, late_s, celsius):
+    rig = after(tmp_path, lambda folder: compensated(folder, range(6)))
+    compensated(tmp_path, [6])
+    (tmp_path / "temperatures.csv").write_text(f"time,A\n{DAY + 6 * STEP + timedelta(seconds=late_s)},10\n")
+    for _ in range(2):
+        (site := load_site(tmp_path, lenient=True)).check()
+        with nullcontext() if celsius else pytest.raises(UserError, match="has no temperature for any"):
+            assert rig.place(site) is None
+            assert site.temperatures([0])(0) == [celsius]
+
+
+def test_a_host_that_starts_before_a_wider_range_takes_effect_tallies_by_the_old_one(tmp_path):
+    rig = after(tmp_path, lambda folder: (with_range(folder, 3000, range(3)), range(3)))
+    site = with_range(tmp_path / "second", 20000, range(12), [4, 8])
+    assert rig.place(site, revised(rig, site)) is None
+    report = rig.download.report
+    rig.download.report = lambda history, rounds: report(history, {n: int(n >= 6) for n in rounds})
+    rig.play(range(12), 12)
+    site = with_range(tmp_path / "third", 20000, range(15), [8])
+    assert f"1 of its records have readings that were {FILLED_IN} 4," in rig.place(site, revised(rig, site))
+
+
+@pytest.mark.parametrize("first", [1, 2, 5])
+@pytest.mark.parametrize(("gap", "rows"), [("railed", [12]), ("railed", [11, 13]), ("cold", [11, 12, 13])])
+def test_on_a_shifted_grid_only_a_mended_row_that_was_played_is_asked_about(tmp_path, gap, rows, first):
+    def download(folder, ids, bad):
+        return compensated(folder, ids, every_s=10, **{gap: [3, 6, 18, *bad]})[0]
+
+    rig = after(tmp_path, lambda folder: (download(folder, range(31), rows), range(11)))
+    assert bool(rig.place(download(tmp_path, range(first, 60), []))) == (12 in rows)
+
+
+@pytest.mark.parametrize("late", [range(4, 8), range(2, 8)], ids=["following", "overlapping"])
+@pytest.mark.parametrize("last", [range(15), range(9, 15)], ids=["whole", "overlapping"])
+def test_a_forgotten_download_from_before_summer_time_does_not_let_the_next_play_twice(tmp_path, late, last):
+    rig, summer = Rig(), with_offsets(BERLIN, SPRING + 12 * STEP)
+    for ids, first in (range(4), 0), (range(8, 12), 8), (late, 4), (last, 12):
+        site, _ = file(ids, summer)(tmp_path)
+        assert bool(rig.place(site)) == bool(first)
+        is_offered = not first or answer(rig, site, ids.index(first))
+        rig.play(ids, len(ids))
+    assert is_offered and sorted(rig.played()) == [*range(15)]
+    assert rig.place(file(range(20), summer)(tmp_path)[0]) is None
+
+
+def test_after_an_earlier_release_and_a_late_download_an_offered_answer_plays_each_record_once(tmp_path):
+    rig = after_an_earlier_release(tmp_path, file(range(8, 12)))
+    site, _ = file(range(2, 8))(tmp_path)
+    assert rig.place(site)
+    answer(rig, site, 2)
+    rig.play(range(2, 8), 6)
+    site, ids = file(range(9, 15))(tmp_path)
+    assert "may have played the times of 3 of" in rig.place(site) and answer(rig, site, 3)
+    rig.play(ids, len(ids))
+    assert sorted(rig.played()) == [*range(4, 15)]
+    assert rig.place(file(range(9, 20))(tmp_path)[0]) is None
 
 
 def test_a_further_revision_opens_the_tables_of_no_earlier_one(tmp_path):

@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 
 
 class FilePlacement:
-    """`seek` and `follow` read the file, so they take long, and raise NoScratchError."""
+    """`seek`, `follow` and `tally` read the file, so they take long, and raise NoScratchError."""
 
     def __init__(self, local: Site, stated: Stated, tallies: FileTallies) -> None:
         self.placing: Placing | None = None
@@ -34,7 +34,10 @@ class FilePlacement:
         self._found: Placing | None = None
         """As a station told it."""
         self._tallied: Joining | None = None
-        self._begun = 0
+        self._begun = self._in_force = 0
+        """So many rounds have begun, and the last under this revision."""
+        self.turned: int | None = None
+        """The round in which that took effect, until `tally` has noted it."""
 
     def _stat(self) -> list[tuple[int, int]] | None:
         try:
@@ -54,6 +57,8 @@ class FilePlacement:
         if not (placing := self.placing):
             return self._waiting if self.waits(history) else None
         bookmarks, self._begun = {}, max(self._begun, max(rounds, default=-1) + 1)
+        if rounds and (in_force := max(rounds.values())) != self._in_force:
+            self._in_force, self.turned = in_force, max(rounds)
         for number, revision in rounds.items():
             records = self._records.get(revision) or next(iter(self._records.values()))
             if 0 <= (record := number - placing.first_round) < len(records):
@@ -81,7 +86,7 @@ class FilePlacement:
                 joining.require_temperatures(end.placing.first_round)
             spent = joining.keep_tally(end.placing).spent
             self.spent = {end.placing.rounds: spent} if spent else {}
-            self._tallied = joining
+            self._tallied, self._in_force = joining, history.site.revision
             self.follow(history)
             if self._note:
                 log.info("%s", self._note)
@@ -130,9 +135,19 @@ class FilePlacement:
         if replaced or len(latest) != len(known[first]):
             return False
         self.placing, self._records = structs.replace(found, file=file), known
-        if self._tallied and self._stat() == self._on_disk:
-            joining = self._tallied.under(history, self._begun)
-            if not joining.reads_as(self._tallied):
-                joining.keep_tally(found)
-                self._tallied = joining
+        if self._stat() == self._on_disk:
+            self._tally_from(self._begun, history)
         return True
+
+    def tally(self) -> None:
+        """Which values are usable goes by the revision in force, which may have been saved long before."""
+        if (number := self.turned) is not None:
+            self.turned = None
+            self._tally_from(number)
+
+    def _tally_from(self, number: int, history: History | None = None) -> None:
+        if self._tallied and self._found:
+            joining = self._tallied.later(number, self._in_force, history)
+            if not joining.reads_as(self._tallied):
+                joining.keep_tally(self._found)
+            self._tallied = joining

@@ -48,13 +48,13 @@ class Checksums:
             self._known[key] = RecordBookmarks(history.site, history.sites[roster])
         return self._known[key]
 
-    def as_judged(self, history: History, roster: int) -> RecordBookmarks:
-        """With the values `unusable` that are so under the latest revision."""
-        records, terms = key = self.of(history, roster), terms_of_use(history.site)
+    def as_judged(self, history: History, roster: int, in_force: Site) -> RecordBookmarks:
+        """With the values `unusable` that are so under that revision."""
+        records, terms = key = self.of(history, roster), terms_of_use(in_force)
         if records.terms == terms:
             return records
         if key not in self._by_terms:
-            self._by_terms[key] = RecordBookmarks(history.site, history.sites[roster])
+            self._by_terms[key] = RecordBookmarks(history.site, history.sites[roster], in_force)
         return self._by_terms[key]
 
 
@@ -62,7 +62,7 @@ def _dating(site: Site, first_round: int, last: File | None) -> Dating:
     """A single record shows no interval, so it keeps that of the `last` file."""
     assert site.recording
     dating, contents = site.file_dating, site.recording.contents(site.reads_by)
-    paced = last.datings[-1][1] if last and contents.inferred and contents.rounds == 1 else dating
+    paced = last.datings[-1][1] if last and contents.is_lone else dating
     return Dating(first_round, dating.start, paced.interval_s)
 
 
@@ -87,6 +87,9 @@ class Joining:
         self._mark = msgspec.msgpack.decode(end.bookmark, type=Bookmark) if end.bookmark else None
         self.dated = history.site.file_dating.start is not None
         self._last_file = end.placing.file if end.placing else None
+        self._in_force = history.site
+        if self._last_file and (thermometers := history.site.thermometers):
+            thermometers.last_interval_s = self._last_file.datings[-1][1].interval_s
 
     @property
     def records(self) -> RecordBookmarks:
@@ -100,12 +103,14 @@ class Joining:
     @property
     def _current(self) -> RecordBookmarks:
         """For the sensors that are in use."""
-        return self._checksums.as_judged(self._history, self._roster)
+        return self._checksums.as_judged(self._history, self._roster, self._in_force)
 
-    def under(self, history: History, rounds: int) -> "Joining":
-        """Later on, when so many rounds have begun."""
+    def later(self, rounds: int, revision: int, history: History | None = None) -> "Joining":
+        """When so many rounds have begun, and the next is played under that revision."""
         end = structs.replace(self._end, rounds=max(rounds, self._end.rounds))
-        return Joining(history, end, self._checksums, self._tallies)
+        later = Joining(history := history or self._history, end, self._checksums, self._tallies)
+        later._in_force = next((site for site in history.sites[revision:] if site.gauges), history.site)
+        return later
 
     def is_placed(self) -> bool:
         """Whether the file is that of the log's last placing, with or without further records."""
@@ -214,7 +219,7 @@ class Joining:
 
     def _played_ahead(self, first: int) -> list[int]:
         """The records from `first` whose times were played before the log went back to earlier ones."""
-        if not (self._mark and self._tally and self.records.shares_zone(self._mark)):
+        if not (self._mark and self._tally and self.records.shares_clock(self._mark)):
             return []
         return self._tally.played_ahead(self._mark, self._current, first)
 
@@ -287,12 +292,22 @@ class Joining:
 
     def _first_tally(self, placing: Placing, rows: FileRows) -> FileTally:
         mark, last = self._mark, self._tally
-        is_all_new = mark and placing.rounds <= placing.first_round and self.records.shares_zone(mark)
-        if not (mark and last and (self._overlap is not None or is_all_new)):
+        keeps_times = self._keeps_times(placing.rounds - placing.first_round)
+        if not (mark and last and keeps_times):
             units, is_lost = last.units if last else {}, placing.rounds and self._has_lost_tally
-            return FileTally(placing.seal, units, {}, rows, is_whole=not is_lost)
+            is_next = keeps_times and self._end.marked_by != placing.number
+            untallied_ms = mark.taken_ms if mark and is_next else None
+            return FileTally(placing.seal, units, {}, rows, is_whole=not is_lost, untallied_ms=untallied_ms)
         repeated = min([(self._overlap or 1) - 1, *self._backfilled])
         return structs.replace(last, seal=placing.seal, own=rows, earlier=last.until(mark), repeated=repeated)
+
+    def _keeps_times(self, record: int) -> bool:
+        """Whether the played times still hold, if the file goes on with that record. It may correct them."""
+        if self._overlap is not None:
+            return True
+        if not ((mark := self._mark) and (records := self.records).shares_clock(mark)):
+            return False
+        return record <= 0 or (records.until(mark.time_ms) == len(records) and not records.like(mark))
 
     def reads_as(self, other: "Joining") -> bool:
         return self._current is other._current
@@ -342,6 +357,8 @@ class Joining:
             assert self._end.unmarked
             played = self._end.rounds - former_place(self._end.unmarked)
             last_ms = last_time_ms(self._end.unmarked)
+        if ahead := self._played_ahead(records.until(mark.time_ms) if mark else 0):
+            cases.append((ahead[-1] + 1, "To pass over all up to the last time that an earlier file played"))
         if self.dated and last_ms is not None and (earlier := records.until(last_ms)):
             cases.append((earlier, f"If its records up to {_shown(last_ms)} have been played"))
         cases.append((0, "If all its records are new"))
@@ -357,14 +374,16 @@ class Joining:
             return "the log has no bookmark yet, and its last times or values are not the file's"
         if backfilled := self._backfilled:
             first = f"record {backfilled[0]}" + f", of {self._time_of(backfilled[0])}" * self.dated
+            verb = "may have been" if self._is_untallied(backfilled[0]) else "were"
             return (
-                f"{len(backfilled):,} of its records have readings that were lacking when their time"
+                f"{len(backfilled):,} of its records have readings that {verb} lacking when their time"
                 f" was played. The first is {first}"
             )
         record = self.records.next_after(self._mark)
         if record is not None and (ahead := self._played_ahead(record)):
+            verb = "may have" if self._is_untallied(ahead[0]) else "has"
             return (
-                f"an earlier file has played the times of {len(ahead):,} of its records."
+                f"an earlier file {verb} played the times of {len(ahead):,} of its records."
                 f" The first is record {ahead[0]}, of {self._time_of(ahead[0])}"
             ) + self._unplayed(record, ahead)
         if record:
@@ -377,6 +396,11 @@ class Joining:
         if alike:
             return f"{alike:,} of its records have the last played values"
         return "the file lacks the last played values, and its own dates do not show that it is later"
+
+    def _is_untallied(self, record: int) -> bool:
+        """Whether a file without a tally may have played it."""
+        last_ms = self._tally.untallied_ms if self._tally else None
+        return last_ms is not None and self.records.time_ms(record) <= last_ms
 
     def _unplayed(self, first: int, ahead: list[int]) -> str:
         """What passing over all those records would lose, if anything."""

@@ -275,6 +275,9 @@ class PacedHost(Host):
             await self._start(slot)
             while True:
                 await self._change(self._step())
+                if self._download.turned is not None:
+                    with suppress(NoScratchError):
+                        await asyncio.to_thread(self._download.tally)
                 if await self._follow_revisions():
                     await self._start(self._clock())
                 elif self._pace.left_behind(self._clock()) or self._booted < self._lived:

@@ -68,19 +68,19 @@ class _RowFinder:
     """Looks up the sensors of these records in a file's rows, which it unpacks only if it must."""
 
     def __init__(self, rows: FileRows, records: RecordBookmarks) -> None:
-        self._rows, self._names = rows, records.names
-        self._same_rows = records.takes_same_rows_as(rows.timeline)
+        self._rows, self._records = rows, records
 
     @cached_property
     def _unpacked(self) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
         own = msgspec.msgpack.decode(zlib.decompress(self._rows.names))
         columns = {name: column for column, name in enumerate(own)}
-        return self._rows.bits(), np.array([columns.get(name, -1) for name in self._names])
+        return self._rows.bits(), np.array([columns.get(name, -1) for name in self._records.names])
 
-    def had(self, times: Times) -> NDArray[np.bool_]:
-        """Whether each sensor had a reading in the record to which that time belongs.
+    def had(self, readings: NDArray[np.bool_], times: Times) -> NDArray[np.bool_]:
+        """For each of the `readings`, whether its sensor had one in the record to which its time belongs.
 
-        A sound row beside an unusable one fills nothing in, so that counts as had where the rows may differ.
+        A sound row beside an unusable one fills nothing in. So where the rows may differ, the played grid's
+        own row must have become usable.
         """
         rows = self._rows
         earliest, latest = rows.timeline.rounds(np.array([times[0].min(), times[-1].max()]))
@@ -89,7 +89,11 @@ class _RowFinder:
         (bits, columns), records = self._unpacked, rows.timeline.rounds(times) - rows.first
         kept = records.clip(0, bits.shape[1] - 1)
         heard, unusable = bits[:, kept, columns // 8] & (128 >> columns % 8) > 0
-        return np.asarray(heard & ~(unusable & self._same_rows) & (kept == records) & (columns >= 0))
+        heard &= (kept == records) & (columns >= 0)
+        mended = heard & unusable & readings
+        if mended.any() and not self._records.takes_same_rows_as(rows.timeline):
+            mended &= self._records.usable_on(rows.timeline, times)
+        return np.asarray(heard & ~mended)
 
 
 def _held_against(
@@ -98,11 +102,11 @@ def _held_against(
     """Some rows at a time: where the records have a reading, where a played file had one, and the times."""
     finders, unusable = [_RowFinder(each, records) for each in played], FileRows.of(records).bits()[1]
     for heard, times in records.taken(stop):
-        had = np.zeros_like(heard)
-        for finder in finders:
-            had |= finder.had(times)
         own, unusable = np.split(unusable, [len(heard)])
-        yield heard & (np.unpackbits(own, axis=1, count=heard.shape[1]) == 0), had, times
+        readings, had = heard & (np.unpackbits(own, axis=1, count=heard.shape[1]) == 0), np.zeros_like(heard)
+        for finder in finders:
+            had |= finder.had(readings, times)
+        yield readings, had, times
 
 
 class FileTally(Struct, frozen=True):
@@ -122,6 +126,8 @@ class FileTally(Struct, frozen=True):
     """False if the tally of those files was lost."""
     spent: tuple[str, ...] = ()
     """The sensors whose reading in its first new record has been played from the last file."""
+    untallied_ms: int | None = None
+    """The last time that a file without a tally has played."""
 
     def timed(self, record: int, time_ms: int) -> Self:
         """With that record at that time, as a revision may have dated the file anew."""
@@ -129,6 +135,7 @@ class FileTally(Struct, frozen=True):
         return structs.replace(
             self,
             since_us={name: time + by_us for name, time in self.since_us.items()},
+            untallied_ms=self.untallied_ms and self.untallied_ms + by_us // 1000,
             own=self.own.moved(by_us),
             earlier=tuple(each.moved(by_us) for each in self.earlier),
         )
@@ -145,19 +152,22 @@ class FileTally(Struct, frozen=True):
         return [*map(int, np.flatnonzero(np.concatenate(found)))]
 
     def played_ahead(self, mark: Bookmark, records: RecordBookmarks, first: int) -> list[int]:
-        """Those of the records from `first` that a file had which was played before the bookmark's own."""
+        """Those of the records from `first` that a file played before the bookmark's own had, or may have."""
         now_us = np.array(1000 * mark.time_ms)
+        is_behind = self.untallied_ms is not None and mark.time_ms < self.untallied_ms
+        untallied = range(first, records.until(self.untallied_ms or 0) if is_behind else 0)
         if not (ahead := [each for each in self.earlier if each.timeline.rounds(now_us) < each.stop - 1]):
-            return []
+            return [*untallied]
         found = [(readings & had).any(1) for readings, had, _ in _held_against(ahead, records, len(records))]
-        return [first + int(each) for each in np.flatnonzero(np.concatenate(found)[first:])]
+        return sorted({*untallied, *map(int, first + np.flatnonzero(np.concatenate(found)[first:]))})
 
     def last_ms_until(self, time_ms: int) -> list[int]:
         """For each earlier file that had begun by then, the last time until then that it has played."""
         spans = (
             (each.timeline.time_us(each.first), each.timeline.time_us(each.stop - 1)) for each in self.earlier
         )
-        return [min(last // 1000, time_ms) for first, last in spans if first // 1000 <= time_ms]
+        lasts_ms = self.untallied_ms, *(last // 1000 for first, last in spans if first // 1000 <= time_ms)
+        return [min(each, time_ms) for each in lasts_ms if each is not None]
 
 
 class FileTallies:

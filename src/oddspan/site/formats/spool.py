@@ -13,7 +13,7 @@ from hashlib import sha256
 from typing import IO, Final, NamedTuple
 
 import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
@@ -65,6 +65,18 @@ class Contents(Struct):
     """The sensors of each label that is known to be a unit."""
     has_spare_values: bool = False
     """Whether any value is passed over for one that is nearer to its round."""
+
+    @property
+    def is_lone(self) -> bool:
+        """Whether it has a single record, which shows no interval."""
+        return self.inferred and self.rounds == 1
+
+    def paced(self, interval_s: float) -> "Contents":
+        """With a lone record's round made at least so long."""
+        if not (self.is_lone and (own := self.timeline)):
+            return self
+        interval_us = max(own.interval_us, round(interval_s * SECOND_US))
+        return structs.replace(self, timeline=Timeline(own.start_us, interval_us))
 
 
 class RecordBlock(NamedTuple):
