@@ -100,7 +100,8 @@ def _log_end(folder: Path) -> tuple[LogEnd, int]:
             reader = StoreReader(folder / station)
             notes, saved = PlacingNotes(reader), reader.head()[1].saved.rounds
             notes.read()
-            ends.append((notes.end(saved, pending(reader)), reader.disks().last_loss))
+            due = pending(reader)
+            ends.append((notes.with_untallied(notes.end(saved, due), saved, due), reader.disks().last_loss))
     return max(ends, key=lambda each: (each[0].placings, each[0].rounds))
 
 

@@ -90,6 +90,8 @@ class LogEnd(Struct, frozen=True, array_like=True):
     """The station leads a pair, so it has missed no placing."""
     vacant: bool = False
     """It would save a new one, as no host plays the last and no verdict is pending."""
+    untallied: tuple[tuple[bytes, bool], ...] = ()
+    """If 0.4.0 made the bookmark: those of the last rounds, each with whether it had every reading."""
 
 
 class Waiting(Struct, frozen=True, array_like=True, tag="waiting"):

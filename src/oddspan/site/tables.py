@@ -4,7 +4,7 @@ import hashlib
 import weakref
 from functools import cached_property, partial
 from io import BytesIO
-from itertools import product
+from itertools import product, starmap
 from pathlib import Path
 from typing import IO, Any, Final
 
@@ -19,11 +19,11 @@ from oddspan.site.formats.cache import cached
 from oddspan.site.formats.roster import Index, read_roster, some
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.table import Table
-from oddspan.site.formats.units import unit_fault
+from oddspan.site.formats.units import unit_fault, unit_notice
 from oddspan.site.links import Links, hop_bytes
 from oddspan.site.model import FaultEvent, Site
 from oddspan.site.recording import Copy, Gauges, Recording
-from oddspan.site.settings import SiteSettings, how_to_set
+from oddspan.site.settings import Channel, SiteSettings, how_to_set
 from oddspan.site.temperatures import NO_FILE, Thermometers
 from oddspan.site.values import Readings, no_readings
 
@@ -217,6 +217,7 @@ class TableSite(Site):
         if doubts and not self._lenient:
             raise UserError(doubts[0])
         notices = doubts + self._roster.notices + self._mesh_notices()
+        notices += filter(None, starmap(unit_notice, self._labels()))
         notices += [
             f"not used, as no sensor or channel has that name: due_seconds of {name!r}"
             for name in unknown_names(self)
@@ -234,9 +235,12 @@ class TableSite(Site):
             raise UserError(f"{self.folder}: {NO_FILE}")
         return []
 
-    def _unit_doubts(self) -> list[str]:
+    def _labels(self) -> list[tuple[Channel, str]]:
         units = self._copy.units(self.gauges) if self._readings_path and self.gauges else {}
-        faults = (unit_fault(self.channels[index], label, self.reads_by) for index, label in units.items())
+        return [(self.channels[index], label) for index, label in units.items()]
+
+    def _unit_doubts(self) -> list[str]:
+        faults = (unit_fault(channel, label, self.reads_by) for channel, label in self._labels())
         return [f"{self.folder}: {fault}" for fault in faults if fault]
 
     def _round_doubts(self) -> list[str]:

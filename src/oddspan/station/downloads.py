@@ -22,6 +22,7 @@ from oddspan.log.reader import StoreReader
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.status import ReplicaStatus
 from oddspan.log.values import sensors_with_values
+from oddspan.migration.untallied import is_untallied
 from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Waiting
 
 GATHER_S: Final = 3.0
@@ -84,6 +85,17 @@ class PlacingNotes:
         shown = last, *valued[::step][:SHOWN_ROUNDS]
         return structs.replace(end, unmarked=Unmarked(tuple(each.encode() for each in shown), sample))
 
+    def with_untallied(self, end: LogEnd, saved: int, pending: Sequence[Decision] = ()) -> LogEnd:
+        """That end, for a host that is to place a next file. This can take long."""
+        if end.untallied or not is_untallied(end.bookmark):
+            return end
+        due = (each for each in reversed(pending) if each.placing >= self.count)
+        rounds = islice(chain(due, self._backwards(0, saved)), SEARCHED_ROUNDS)
+        marks = ((each.bookmark, each.status == "complete" and not each.no_reading) for each in rounds)
+        return structs.replace(
+            end, untallied=tuple(each for each in marks if each[0]) or ((end.bookmark, False),)
+        )
+
     def _backwards(self, start: int, stop: int) -> Iterator[Decision]:
         for number in reversed(range(start, stop)):
             for entry in self._reader.rounds(number, 1):
@@ -139,6 +151,9 @@ class Placer:
         settled = status.saving and status.duty is not None and status.duty.next_round <= status.rounds
         vacant = leads and settled and not status.pending and not self._playing
         self._end = structs.replace(self._end, leads=leads, vacant=vacant)
+        if vacant and self._held:
+            with suppress(StoreError):
+                self._end = notes.with_untallied(self._end, status.rounds)
         if (before.placings, before.placing) != (self._end.placings, self._end.placing):
             self._choose()
 

@@ -487,9 +487,33 @@ def after_an_earlier_release(folder, write=None):
     return rig
 
 
-@known_issue("0.4.0 kept no record of which readings a file lacked")
 def test_filled_in_readings_are_asked_about_though_only_an_earlier_release_played_their_gap(tmp_path):
     rig = after_an_earlier_release(tmp_path)
+    question = rig.place(file(range(3, 20))(tmp_path / "second")[0])
+    assert question
+
+
+def test_a_gap_that_an_earlier_release_played_is_offered_to_be_played_from(tmp_path):
+    rig, (site, ids) = after_an_earlier_release(tmp_path), file(range(3, 20))(tmp_path / "second")
+    assert rig.place(site) and answer(rig, site, 2)
+    rig.play(ids, len(ids))
+    assert rig.played() == [*range(9), *range(5, 20)]
+
+
+@pytest.mark.parametrize(("first", "last"), [*product([9, 10, 11], [30, 31, 32])])
+def test_a_fast_logger_s_sound_overlap_goes_on_unasked_after_an_earlier_release(tmp_path, first, last):
+    def played(folder):
+        return (site := every_ten_seconds(range(last + 1))(folder)[0]), records_of(site)
+
+    rig = after_an_earlier_release(tmp_path, played)
+    assert rig.place(every_ten_seconds(range(first, 62))(tmp_path / "second")[0]) is None
+
+
+@known_issue("only the first download after an upgrade is held against the rounds of 0.4.0")
+def test_a_gap_that_an_earlier_release_played_is_asked_about_when_a_later_download_fills_it(tmp_path):
+    rig, ids = after_an_earlier_release(tmp_path), range(9, 12)
+    assert rig.place(file(ids)(tmp_path / "second")[0]) is None
+    rig.play(ids, len(ids))
     question = rig.place(file(range(3, 20))(tmp_path / "second")[0])
     with symptom():
         assert question
@@ -707,12 +731,10 @@ def test_a_file_in_another_common_unit_is_refused(tmp_path, stated, label):
         load_site(tmp_path).check()
 
 
-@known_issue("letter case is not trusted, and a lone letter may be a place")
 @pytest.mark.parametrize(("stated", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K")])
 def test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of(tmp_path, stated, label):
     notices = in_units(tmp_path, range(9), stated, [label] * 3).check()
-    with symptom():
-        assert any(f"in {label}," in each for each in notices)
+    assert any(f"in {label}," in each for each in notices)
 
 
 @pytest.mark.parametrize(
@@ -731,6 +753,35 @@ def test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of(tmp_path, state
 def test_places_and_other_spellings_are_not_taken_for_other_units(tmp_path, stated, labels):
     in_units(tmp_path, range(9), stated, labels)
     assert not any("no unit is converted" in each for each in load_site(tmp_path).check())
+
+
+@pytest.mark.parametrize("first", [9, 0], ids=["next", "grown"])
+@pytest.mark.parametrize("is_stated", [True, False])
+@pytest.mark.parametrize(("was", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K"), ("digits", "Hz")])
+def test_a_next_download_whose_label_may_be_another_unit_is_refused(tmp_path, was, label, is_stated, first):
+    rig = after(tmp_path, lambda folder: (in_units(folder, range(9), was * is_stated, [was] * 3), range(9)))
+    with pytest.raises(UserError, match=f"in {label}, but it has been in {was}"):
+        rig.place(in_units(tmp_path, range(first, 20), was * is_stated, [label] * 3))
+    assert rig.place(in_units(tmp_path, range(first, 20), label, [label] * 3)) is None
+
+
+@pytest.mark.parametrize(
+    ("was", "labels"),
+    [("mm", ["MM"] * 3), ("kgf", ["KGF"] * 3), ("degC", ["deg"] * 3), ("kN", ["north", "south", "north"])],
+)
+def test_a_next_download_with_another_spelling_or_with_places_is_played(tmp_path, was, labels):
+    rig = after(tmp_path, lambda folder: (in_units(folder, range(9), "", [was] * 3), range(9)))
+    assert rig.place(in_units(tmp_path, range(9, 20), "", labels)) is None
+
+
+def test_a_row_of_counts_that_differs_in_each_download_is_not_taken_for_a_unit(tmp_path):
+    rig = Rig()
+    for ids in range(9), range(20):
+        file(ids)(tmp_path)
+        rows = "".join(f"{plain(id)},{id},0,0\n" for id in ids)
+        (tmp_path / "readings.csv").write_text(f"time,A,B,C\ncount{f',n={len(ids) + 10}' * 3}\n{rows}")
+        assert rig.place(load_site(tmp_path, lenient=True)) is None
+        rig.play(ids, len(ids))
 
 
 def test_a_row_of_sides_above_a_row_of_units_is_not_taken_for_newtons(tmp_path):

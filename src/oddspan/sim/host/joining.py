@@ -11,6 +11,7 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
+from oddspan.migration.untallied import unproved
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
 from oddspan.sim.host.tally import FileRows, FileTallies, FileTally
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks, terms_of_use
@@ -238,7 +239,14 @@ class Joining:
         # With the last played record in its old place, the running checksum shows that another has changed.
         last = self._mark.count - 1
         in_place = last in self.records.like(self._mark) and self.records.time_ms(last) == self._mark.time_ms
-        return self._has_lost_tally or in_place
+        return self._has_lost_tally or in_place or bool(self._unproved(stop))
+
+    def _unproved(self, stop: int) -> list[int]:
+        """The records with readings, before the last played one, that 0.4.0 may have played otherwise."""
+        if not self._end.untallied:
+            return []
+        is_heard = FileRows.of(self.records).bits()[0].any(1)
+        return [each for each in unproved(self._end.untallied, self.records, stop - 1) if is_heard[each]]
 
     def _units(self) -> dict[int, str]:
         """By channel."""
@@ -343,6 +351,8 @@ class Joining:
             if ahead := self._played_ahead(record):
                 again = record, "To go on after the last file, and play those times again"
                 return dict([*cases, (ahead[-1] + 1, "To pass over all up to the last played time"), again])
+            if not cases and (first := min(self._unproved(record), default=0)):
+                return {record: "If none has been filled in", first: "To play again from the first in doubt"}
             if not cases:
                 return {record: "If none has been filled in", 0: "To play every record, some of them again"}
             return dict([*cases, (record, "To leave them unjudged")])
@@ -388,7 +398,8 @@ class Joining:
             ) + self._unplayed(record, ahead)
         if record:
             lost = "the hosts have lost their tally of the played readings"
-            cause = lost if self._has_lost_tally else "values that an earlier release played have changed"
+            changed = "not all its values are known to be those that an earlier release played"
+            cause = lost if self._has_lost_tally else changed
             return f"{cause}, so gaps may have been filled in among its first {record:,} records"
         alike = len(self.records.like(self._mark))
         if alike == 1:

@@ -30,7 +30,7 @@ from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
 from oddspan.site.formats.times import SECOND_US, Times, as_datetime
-from oddspan.site.formats.units import known_units, require_one_unit
+from oddspan.site.formats.units import common_labels, known_units, require_one_unit
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
 from oddspan.site.values import Readings, in_range, to_steps
@@ -62,7 +62,7 @@ class Contents(Struct):
     early_us: int = 0
     """By how much its last record comes before the time of its round."""
     units: dict[str, list[int]] = {}
-    """The sensors of each label that is known to be a unit."""
+    """The sensors of each label that is known to be a unit, or that a whole channel has."""
     has_spare_values: bool = False
     """Whether any value is passed over for one that is nearer to its round."""
 
@@ -241,7 +241,11 @@ class SpoolWriter:
         contents.passed, heard = self._source.sensors.passed, np.flatnonzero(self._counts)
         shared = ((n, label) for label in self._source.shared_units() for n in heard.tolist())
         labels = [*self._source.units()] or [*shared]
-        contents.units = known_units(labels, self._roster.channel_of.item, self._stated)
+        channel_of, ignored = self._roster.channel_of.item, self._stated.ignore_units or ()
+        common = common_labels(
+            [each for each in labels if each[1] not in ignored], heard.tolist(), channel_of
+        )
+        contents.units = common | known_units(labels, channel_of, self._stated)
         contents.has_spare_values = bool(self._cells.passed_over)
         contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:

@@ -29,13 +29,19 @@ _SPELLINGS: Final = (
 """Each is one unit."""
 _SYMBOL: Final = re.compile(r"[mck]?(m|m/s2?|g|n|pa|bar|v|v/v|hz|rad)|μg|ft|gpa|psi|ksi|lbf|mdeg")
 _MAY_BE_A_PLACE: Final = re.compile("[a-z]|in|ft", re.I)
+_FIGURE: Final = re.compile(r"^\W*\d|\d\d")
+"""As in a head's row of dates or counts."""
 _OTHER_SCALE: Final = re.compile(r"[\W_]*((°|º|deg(rees?)?)?[\W_]*(f|k|℉)|fahrenheit|kelvin)[\W_]*", re.I)
+
+
+def _bare(label: str) -> str:
+    text = re.sub(r"m ?s\^?[-\u2212]2", "m/s2", unicodedata.normalize("NFKC", label))
+    return re.sub(r"[\s_^()\[\]-]", "", text.casefold())
 
 
 def unit_of(label: str) -> str | None:
     """None for a label that may be another spelling, or no unit at all, as in `H1 (north)`."""
-    text = re.sub(r"m ?s\^?[-\u2212]2", "m/s2", unicodedata.normalize("NFKC", label))
-    text = re.sub(r"[\s_^()\[\]-]", "", text.casefold())
+    text = _bare(label)
     symbol = text if _SYMBOL.fullmatch(text) else None
     return next((each for each in _SPELLINGS if re.fullmatch(each, text)), symbol)
 
@@ -75,10 +81,42 @@ def known_units(
     return units
 
 
+def common_labels(
+    labels: Sequence[tuple[int, str]], heard: Iterable[int], channel_of: Callable[[int], int]
+) -> dict[str, list[int]]:
+    """The sensors of each label that a whole channel has. It tells none apart, so it may be a rare unit."""
+    channels: dict[int, set[str]] = {}
+    labelled = {sensor for sensor, _ in labels}
+    for sensor, label in [*labels, *((each, "") for each in heard if each not in labelled)]:
+        channels.setdefault(channel_of(sensor), set()).add(label)
+    common: dict[str, list[int]] = {}
+    for sensor, label in labels:
+        if label and len(channels[channel_of(sensor)]) == 1 and not _FIGURE.search(label):
+            common.setdefault(label, []).append(sensor)
+    return common
+
+
+def _may_differ(label: str, other: str) -> bool:
+    """Unless they are known to be one unit. Letter case says nothing, except in mN and MN."""
+    if {label, other} == {"mN", "MN"}:
+        return True
+    return differ(label, other) if unit_of(label) and unit_of(other) else _bare(label) != _bare(other)
+
+
+def unit_notice(channel: Channel, label: str) -> str | None:
+    """For a label that is neither known to be the channel's unit, nor known to be another."""
+    if not channel.unit or differ(label, channel.unit) or not _may_differ(label, channel.unit):
+        return None
+    return f"the readings file gives channel {channel.name} in {label}, which is taken to mean {channel.unit}"
+
+
 def unit_fault(channel: Channel, label: str, stated: ReadingsSettings, last: str = "") -> str | None:
-    """Why a file cannot have that label. The `last` file's counts if the channel has no known unit."""
-    unit, verb = (channel.unit, "is") if unit_of(channel.unit) else (last, "has been")
-    if not differ(label, unit):
+    """Why a file cannot have that label. The `last` file's counts unless it is the channel's own unit."""
+    if differ(label, channel.unit):
+        unit, verb = channel.unit, "is"
+    elif last and _may_differ(label, channel.unit) and _may_differ(label, last):
+        unit, verb = last, "has been"
+    else:
         return None
     return (
         f"the readings file gives channel {channel.name} in {label}, but it {verb} in {unit}, and no unit is"
