@@ -23,7 +23,11 @@ The test is `test_filled_in_readings_are_asked_about_though_the_host_has_lost_it
 in which a value was only mended. Going by the file's start alone failed, as it asked about a fast logger's sound file. The test is
 `test_a_grown_file_that_only_an_earlier_release_played_is_asked_about_if_filled_in`.
 
-**Still open.** 0.4.0 kept neither. Its bookmark shows a host only the last record and a checksum of the whole file, so an overlap that lacks
-the file's start looks the same with or without an earlier gap. A question would stop every such site at its upgrade. The rounds themselves
-could tell, but no message brings them to a host. The known issue is
+An overlap that lacks the file's start looks the same in the last bookmark, with or without an earlier gap. So while that bookmark is 0.4.0's and no host
+plays, the leader also sends those of the last 2,000 rounds, which take up to about 100 kB. A record that none of them has is asked about. That costs one question
+if a sound overlap is longer, or if a fast logger with gaps comes on a shifted grid. The test is
 `test_filled_in_readings_are_asked_about_though_only_an_earlier_release_played_their_gap`.
+
+**Still open.** Only the first download after an upgrade is held against those rounds. A later one that reaches back before the first tallied file
+is not: `test_a_gap_that_an_earlier_release_played_is_asked_about_when_a_later_download_fills_it`. The station would have to search back through
+any number of rounds for 0.4.0's, and a question without them would stop sound downloads.

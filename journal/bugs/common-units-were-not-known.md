@@ -10,7 +10,10 @@
 
 **Cost.** A file or a feed that mixes these in one channel is now refused.
 
-**Test.** `test_a_file_in_another_common_unit_is_refused`. MN for mN, a lone `t` or `K`, and rarer units stay open, in
-`test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of`.
+**Test.** `test_a_file_in_another_common_unit_is_refused`.
+
+**Rarer units.** No list has them all, so a label that a whole channel has is now kept, whatever it is. A next download is refused if that label has changed,
+unless it is the channel's `unit` or a known spelling of the last. A first file has no last label, and an unknown one may be a spelling, so it gets a note.
+The tests are `test_a_next_download_whose_label_may_be_another_unit_is_refused` and `test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of`.
 
 **Attempts that failed.** None.
