@@ -8,6 +8,7 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from harness.known import known_issue, symptom
 from oddspan.feed.spool import Habits
 
 NORTH, SOUTH = ["H1", "H2", "H3", "H4"], ["H5", "H6", "H7", "H8"]
@@ -196,3 +197,48 @@ def test_a_logger_whose_headings_name_places_is_judged_beside_one_with_units(
         append(path.with_name(f"{name}.csv"), f"time,{header}\n{TIME}{',600' * 4}\n")
         verdicts += bench.run()
     assert [each.covered for each in verdicts + bench.run(15)] == [8]
+
+
+COMMA = '[readings]\ndecimal_mark = ","'
+TOA5 = "TOA5,South\nTIMESTAMP,H5\nTS,\n,Smp\n"
+
+
+@pytest.mark.parametrize("form", ["csv", "toa5", "message"])
+def test_a_stated_decimal_comma_makes_no_thousands_where_commas_part_the_cells(begin, path, form):
+    bench, _ = begin(path.parent, more=COMMA)
+    append(path, f"time;H1;H2\n{TIME};601,234;1.234\n")
+    append(path.with_name("quoted.csv"), f'time,H3,H4\n{TIME},"603,234",1.235\n')
+    if form == "message":
+        bench.hear(("south", f"time,H5\n{TIME},605.325\n"))
+    else:
+        append(path.with_name("south.csv"), (TOA5 if form == "toa5" else "time,H5\n") + f"{TIME},605.325\n")
+    assert readings(bench.run(15)[0]) == [601, 1234, 603, 1235, 605]
+
+
+@known_issue("a site has one set of settings for all its loggers")
+@pytest.mark.parametrize(("more", "decimals"), [(COMMA, 325), ('[readings]\nheadings = {3 = ""}', 3)])
+def test_a_setting_that_one_logger_needs_misreads_no_other(begin, path, more, decimals):
+    bench, _ = begin(more=more)
+    append(path, f"time\tH5\tH6\n{TIME}\t605.{decimals}\t606.{decimals}\n")
+    (verdict,) = bench.run(15)
+    with symptom():
+        assert readings(verdict) == [605, 606]
+
+
+@pytest.mark.parametrize("size", [1, 3, 6])
+def test_one_logger_s_first_row_hides_no_records_of_another(begin, path, size):
+    bench, logger = begin(path.parent, at=5, more="[readings]\nfirst_row = 5")
+    append(path, f"{logger.header}{',ue' * 8}\nfactor{',2.1' * 8}\nohms{',120' * 8}\n{logger.lines([-1])}")
+    for first in range(0, 6, size):
+        append(path.with_name(f"tower_{first}.csv"), logger.header + logger.lines(range(first, first + size)))
+    assert [*map(readings, bench.run(15))] == [*map(logger.values, range(-1, 6))] and not bench.warning
+
+
+def test_a_single_record_above_first_row_is_held(begin, path, tmp_path):
+    bench, logger = begin(path.parent, at=3, more="[readings]\nfirst_row = 3")
+    for first in 0, 2:
+        append(path.with_name(f"tower_{first}.csv"), logger.header + logger.lines([first, first + 1]))
+    assert [*map(readings, bench.run(15))] == [logger.values(1), [], logger.values(3)]
+    assert "take first_row out" in bench.warning
+    bench.revise(wired_site(tmp_path / "revised"))
+    assert [*map(readings, bench.run(15))] == [logger.values(0), logger.values(2)]

@@ -10,7 +10,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Final, NamedTuple
 
-from oddspan.feed.live import LiveLayout, LiveSource, cause_of, lines_of
+from oddspan.feed.live import A_STAMP, LiveLayout, LiveSource, cause_of, lines_of
 from oddspan.feed.spool import FILE_ROWS, FeedSpool, Piece
 from oddspan.site.formats.columns import header_rank, role
 from oddspan.site.formats.sheet import SEPARATORS
@@ -22,7 +22,6 @@ OPENING_CHARS: Final = 1 << 17
 """An opening ends with either, once it has the lines that the site's `first_row` asks for, and ten more."""
 KEPT_HEADS: Final = 256
 LIKE_A_RECORD: Final = re.compile(r"\d:\d\d|\d{8}|^\W*\d|[,;\t|] *-?\d[\d.]*\s*$")
-_A_STAMP: Final = re.compile(r"\d:\d\d|\d{8}")
 _OF_A_HEADER: Final = re.compile(r"time|date|stamp|epoch|\bts?\b", re.IGNORECASE)
 _OF_A_CUT: Final = re.compile(r"[\0\x1a]|(^|[,;\t])\W*\d")
 _TIDY: Final = f"""
@@ -122,7 +121,7 @@ class Heads:
         if isinstance(source, str):  # That head must be handed on, as a revision may make it readable.
             first = next(filter(LIKE_A_RECORD.search, opening), None)
             goes_on = first is None or _shape(first) in map(
-                _shape, filter(_A_STAMP.search, before.opening[1:])
+                _shape, filter(A_STAMP.search, before.opening[1:])
             )
             return not goes_on or any(
                 self._is_header(piece, line, opening)
@@ -202,7 +201,7 @@ class Heads:
                 source = LiveSource([*table.opening], layout, table.made, thermometer)
             except Exception as error:
                 return cause_of(error)
-        if source.has_records or table.made:
+        if (source.has_records and not source.hidden) or table.made:
             self._sources[key] = table.opening[: source.head_lines + 1], source
         if len(self._sources) > KEPT_HEADS:
             del self._sources[next(iter(self._sources))]
@@ -227,7 +226,7 @@ def _begins_a_record(text: str, source: LiveSource, table: HeadedLines) -> bool:
 
 def _shape(line: str) -> tuple[str, list[int]]:
     """Of a record: how it goes up to its time, and how wide it is."""
-    start = line[: found.end()] if (found := _A_STAMP.search(line)) else ""
+    start = line[: found.end()] if (found := A_STAMP.search(line)) else ""
     return re.sub(r"\d+", "0", start), [*map(line.count, SEPARATORS)]
 
 

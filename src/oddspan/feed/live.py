@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, timedelta, tzinfo
 from functools import cached_property
+from itertools import chain, takewhile
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -53,6 +54,8 @@ _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or
 _REPEAT: Final = "a record is the same as one that had been dated ahead, so it is not judged either"
 _UNSET: Final = "is from a clock that has not been set"
 _UNDATED: Final = f"a live record needs its date and time; {how_to_set('time_column', 'start_time')}"
+_ABOVE: Final = "this line lies above first_row; if it is a record, take first_row out of site.toml"
+A_STAMP: Final = re.compile(r"\d:\d\d|\d{8}")
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}|^[\s\d.,]+$")
 _BRACKETED: Final = re.compile(r"[(\[]\s*(.*?)\s*[)\]]")
 _OF_AN_IMPORT: Final = re.compile(r", or import with --[\w-]+")
@@ -203,6 +206,14 @@ class LiveSource(CsvSource):
         super().__init__(layout.held(opening), sensors, stated)
         if not self.columns.clock:
             raise UserError(_UNDATED)
+        above = opening[self._table.header_row : self._table.head_lines] if stated.first_row else []
+        self.hidden = [*takewhile(self._is_a_dated_record, reversed(above))]
+        """The records above `first_row`, which may have been set for another logger."""
+        self._doubted = None
+        if self.hidden:
+            first_row = self._table.head_lines + 1 - len(self.hidden)
+            self._doubted = self.hidden[0] if first_row + 1 == stated.first_row else None
+            super().__init__(layout.held(opening), sensors, structs.replace(stated, first_row=first_row))
         if not self.columns.values:
             raise UserError(f"no column is named as a sensor; it has {', '.join(self._table.own_header[:8])}")
         self._head = opening[: self._table.head_lines]
@@ -277,13 +288,26 @@ class LiveSource(CsvSource):
                 yield column, refusal
 
     def cells(self, line: str) -> list[str]:
-        return split_row([line], self.separator)[0]
+        return split_row([line], self._table.separator)[0]
 
     def _undated(self, line: str) -> str:
         return repr([cell.strip() for n, cell in enumerate(self.cells(line)) if n not in self.columns.clock])
 
     def is_record(self, line: str) -> bool:
         return self._table.is_record(self.cells(line))
+
+    def _is_a_dated_record(self, line: str) -> bool:
+        cells = self.cells(line)
+        return self.is_record(line) and any(
+            A_STAMP.search(x) for n, x in enumerate(cells) if n in self.columns.clock
+        )
+
+    def _stated_mark(self, lines: Sequence[str]) -> str | None:
+        """A decimal comma is another logger's, if commas part this one's cells and no cell has one."""
+        if self.stated.decimal_mark == self.separator and not self._made:
+            rows = chain(self._sample, (self.cells(line) for line in lines if '"' in line))
+            return "," if any("," in cell and is_number(cell) for row in rows for cell in row) else None
+        return self.stated.decimal_mark
 
     def is_dated(self, cells: list[str]) -> bool:
         """Whether the row has a time where this table has, whatever its other cells are."""
@@ -308,7 +332,7 @@ class LiveSource(CsvSource):
 
         No setting vouches for a line that a logger may still be writing.
         """
-        numerals = _Lenient(self.separator, self.stated.decimal_mark, self.stated.missing or ())
+        numerals = _Lenient(self.separator, self._stated_mark(lines), self.stated.missing or ())
         self._table.go_on_with(self._layout.held([*self._head, *lines]), row, numerals)
         last, table = row + len(lines) - 1, self._table.without_uneven_rows() if growing else self._table
         try:
@@ -365,8 +389,11 @@ class LiveSource(CsvSource):
 
     def _read(self, lines: Sequence[str], row: int, task: Task) -> list[ReadLines | Refused]:
         table, stated, habits = self._table, self.stated, task.habits or Habits()
-        numerals = _Lenient(table.separator, stated.decimal_mark, stated.missing or ())
-        if habits.decimal_mark and not stated.decimal_mark:
+        if above := [n for n, line in enumerate(lines, row) if line == self._doubted]:
+            refused = Refused(above, str(self.error(above[0], _ABOVE)))
+            return [refused, *self._read(_without(lines, row, {*above}), row, task)]
+        numerals = _Lenient(table.separator, mark := self._stated_mark(lines), stated.missing or ())
+        if habits.decimal_mark and not mark:
             numerals.parse([f"0{habits.decimal_mark}5"])  # As an earlier line of the file, not as a setting.
         table.go_on_with(self._layout.held([*self._head, *lines]), row, numerals)
         if not self._sample:
