@@ -37,11 +37,22 @@ class Episode:
 class Growth:
     """Whether an active outlier has become much worse."""
 
-    def __init__(self, sensor, entry, number, truth):
+    def __init__(self, sensor, entry, number, truth, listings):
         self.sensor, self.number, self.truth, self.streak, self.revised = sensor, number, truth, 0, False
         self.value, self.distance, self.certain = entry
         self.size, self.baseline, self.is_worse = self.distance, self.value, False
-        self.paged = math.inf
+        self.paged, self.worse = math.inf, []
+        self.distances = [own[1] * then.step[sensor] / truth.step[sensor] for own, then in listings]
+        self._suspect_spike(self.distances or [self.distance])
+
+    def _suspect_spike(self, counted):
+        """The last of these distances has risen."""
+        counted = counted[-self.truth.alarms["on_rounds"] :]
+        alike = sum(not self._is_double(counted[-1], each) for each in counted)
+        self.least, self.lasted = int(min(counted)), alike % len(counted)
+
+    def _is_double(self, distance, before):
+        return distance >= before + max(before, 4 * self.truth.d(self.sensor))
 
     def _revise(self, new, value):
         old, sensor = self.truth, self.sensor
@@ -55,7 +66,8 @@ class Growth:
             scale, self.baseline, self.value = new.d(sensor) / old.d(sensor), value, value
         self.size, self.distance = round(self.size * scale), self.distance * scale
         self.revised = is_comparable and (self.revised or self._gauging(old) != self._gauging(new))
-        self.truth, self.paged = new, self.paged * scale
+        self.truth, self.paged, self.least = new, self.paged * scale, self.least * scale
+        self.distances, self.worse = ([each * scale for each in own] for own in (self.distances, self.worse))
 
     def _gauging(self, truth):
         own, query = (
@@ -70,6 +82,7 @@ class Growth:
             self.baseline, self.size, self.streak = *entry[:2], 0
         if has_risen:
             (self.value, self.distance, self.certain), self.revised, self.paged = entry, False, math.inf
+            self._suspect_spike([*self.distances[:-1], self.distance])
 
     def doubled(self, entry, number, truth):
         (value, distance, certain), d = entry, truth.d(self.sensor)
@@ -84,16 +97,23 @@ class Growth:
             self.value, self.distance, self.certain, self.revised = value, distance, True, False
         else:
             distance = min(distance, self.distance + moved)
+        if 0 < self.lasted < truth.alarms["on_rounds"]:
+            lasting = max(self.least, int(distance))
+            self.lasted += -1 / 2 if self._is_double(min(self.paged, self.size), lasting) else 1
+            self.paged = self.paged if self.lasted else lasting
         reach, self.number = d * max(number - self.number, 0) / 4, number
         self.baseline += np.clip(value - self.baseline, -reach, reach)
         grown = int(max(distance - self.size, abs(value - self.baseline)))
         grown *= grown >= max(self.size, 4 * d)
-        self.is_worse = grown > 0 or distance >= self.paged + max(self.paged, 4 * d)
+        self.is_worse = grown > 0 or self._is_double(distance, self.paged)
+        self.distances.append(distance)
+        self.worse += [distance] * bool(self.is_worse)
         self.streak = max(self.streak + (1 if self.is_worse else -1 / 2), 0)
         if self.streak < truth.alarms["on_rounds"]:
             return False
         self.size, self.baseline, self.streak = max(self.size + grown, int(distance)), value, 0
         self.paged = int(distance) if int(distance) < self.size else math.inf
+        self._suspect_spike(self.worse)
         return True
 
 
@@ -211,8 +231,10 @@ class Outliers:
         sensor, number = map(int, alarm.partition(".")[0].split("-")[1:])
         if sensor not in self.cases:
             self.found[alarm], self.counts[sensor] = episode, 0
-            self.cases[sensor] = Case(episode, Growth(sensor, entry, number, truth))
-            self.cases[sensor].listings += self.unraised.pop(sensor, ())
+            listings = self.unraised.pop(sensor, [])
+            self.cases[sensor] = Case(
+                episode, Growth(sensor, entry, number, truth, listings), listings=listings
+            )
 
     def acknowledge(self, alarm):
         if case := self._active(alarm):

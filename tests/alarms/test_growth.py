@@ -83,6 +83,30 @@ def test_a_first_page_that_shows_a_slight_listing_hides_no_worse_ones_that_go_on
     ]
 
 
+def distances_paged(tmp_path, course):
+    site, panel = small_site(tmp_path), Panel()
+    events = (e for tick, each in enumerate(course) for e in panel.take_round(at(site, tick, each), site))
+    return [each - 4000 for each in values(events)]
+
+
+@pytest.mark.parametrize(
+    "spike", [[1000, 1000, 50_000], [1000, 50_000, 50_000], [1000, 1000, 50_000, 50_000]]
+)
+@pytest.mark.parametrize("before", [[], [100] * 5], ids=["first rise", "further rise"])
+def test_a_spike_in_the_round_of_a_rise_hides_no_later_growth(tmp_path, before, spike):
+    course = before + spike + [1000] * 100 + [1900] * 20 + [3000] * 20
+    assert distances_paged(tmp_path, course) == [*before[:1], 50_000, 3000]
+
+
+@pytest.mark.parametrize("onset", [[9000] * 3, [100, 3000, 9000, 9000, 9000]], ids=["sudden", "gradual"])
+def test_a_distance_that_has_lasted_is_no_spike_though_loads_then_hide_it(tmp_path, onset):
+    assert distances_paged(tmp_path, onset + [100, 9000, 9000, 9000] * 20) == [9000]
+
+
+def test_a_gauge_that_swings_from_the_start_soon_stops_paging(tmp_path):
+    assert len(distances_paged(tmp_path, [9000, 100] * 100)) <= 2
+
+
 @pytest.mark.parametrize(("grown", "pages"), [(0, 1), (3000, 2)])
 def test_a_revision_that_lowers_a_distance_hides_no_later_growth(tmp_path, grown, pages):
     first, panel, events = (log := Log(small_site(tmp_path))).site, Panel(), []

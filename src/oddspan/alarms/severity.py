@@ -5,7 +5,8 @@
    A distance that is not certain counts only as far as the sensor's own move explains it.
 3. Once it has doubled, and grown by 4 d, in `on_rounds` listings, it is raised again at that size. As in
    `tracks.py`, a listing that shows less takes back half of one. The same goes for the distance that its
-   last rise showed, which after a move can be far below its size.
+   last rise showed, which after a move can be far below its size. If that distance has doubled one of the
+   listings that made the rise, it must pass the same count, or it was a *spike*, and what followed counts.
 4. What a revision does to its value or its distance is no growth, and hides none.
 5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
 
@@ -20,6 +21,7 @@ import math
 from bisect import bisect_left
 from collections.abc import Callable, Iterable
 from functools import lru_cache
+from itertools import pairwise
 from typing import Final, NamedTuple, Self
 
 import numpy as np
@@ -120,6 +122,10 @@ class Stride(Struct, array_like=True):
     """The distance of the last rise, if that was less than its size."""
     alike_for: int = 0
     """So many revisions before that of its `listing` gave its channel the same distances."""
+    risen_from: int = 0
+    """The least distance of the listings that made the last rise."""
+    on_trial: int = 0
+    """The count for that rise's own distance, while it may have been a spike."""
 
     @property
     def certain(self) -> bool:
@@ -134,11 +140,19 @@ class Stride(Struct, array_like=True):
     @property
     def counts(self) -> bool:
         """Those after it would read otherwise without it."""
-        return bool(self.score or self.is_start or self.is_shown or self.rises)
+        return bool(self.score or self.is_start or self.is_shown or self.rises or self.on_trial)
 
     @property
     def state(self) -> object:
-        return self.size, self.baseline, self.score, self.footing, self.risen_at
+        return (
+            self.size,
+            self.baseline,
+            self.score,
+            self.footing,
+            self.risen_at,
+            self.risen_from,
+            self.on_trial,
+        )
 
 
 class Course(Struct, array_like=True):
@@ -250,6 +264,9 @@ class Course(Struct, array_like=True):
     def _least(self) -> int:
         return LEAST_GROWTH * self.terms.threshold
 
+    def _is_doubled(self, distance: float, since: float) -> bool:
+        return distance - since >= max(since, self._least)
+
     def _worth(self, index: int, on_rounds: int) -> tuple[bool, bool]:
         values = [each.value for each in self.trail[index - on_rounds : index + 2]]
         return self.trail[index].counts, max(values) - min(values) >= self._least
@@ -286,18 +303,37 @@ class Course(Struct, array_like=True):
                 break
             state = own.state
             self._read(own, trail[at - 1] if at else Stride(own.instant, 0, 0), on_rounds)
+            if own.rises:
+                self._put_on_trial(at, on_rounds)
             if own.state == state and at > first:
                 break
         if (last := trail[-1]).size and last.footing:
             self.size, self.baseline, self.seen = last.size, last.baseline, last.instant
             self.value, self.distance, *_ = last.footing
 
+    def _put_on_trial(self, at: int, on_rounds: int) -> None:
+        """Any listing counts towards a spell's start, but only a worse one towards a further rise."""
+        own, pairs = self.trail[at], pairwise([Stride(0, 0, 0), *self.trail[:at]])
+        counted = [b for a, b in pairs if b.listing and (own.is_start or b.score > a.score)]
+        distances = [max(int(each.trusted), 1) for each in [*counted, own][-on_rounds:]]
+        lesser = [each for each in distances if self._is_doubled(own.trusted, each)]
+        count = ABSENCES_TO_FORGET * (len(distances) - len(lesser))
+        own.risen_from, own.on_trial = (min(lesser), count) if lesser else (0, 0)
+
+    def _follow_trial(self, own: Stride, on_rounds: int) -> None:
+        lasting = max(own.risen_from, int(own.trusted))
+        own.on_trial += -1 if self._is_doubled(own.risen_at or own.size, lasting) else ABSENCES_TO_FORGET
+        if not own.on_trial:
+            own.risen_at = lasting
+        elif own.on_trial >= ABSENCES_TO_FORGET * on_rounds:
+            own.on_trial = 0
+
     def _read(self, own: Stride, earlier: Stride, on_rounds: int) -> None:
         """Rules 1 to 4. A certain listing corrects the size, for missing sensors and for revisions."""
         creep = self.terms.threshold * (own.instant - earlier.instant) / CREEP_ROUNDS
         own.baseline = earlier.baseline + min(max(own.value - earlier.baseline, -creep), creep)
         own.size, own.score, own.footing, own.rises = earlier.size, earlier.score, earlier.footing, False
-        own.risen_at = earlier.risen_at
+        own.risen_at, own.risen_from, own.on_trial = earlier.risen_at, earlier.risen_from, earlier.on_trial
         if not own.listing:
             return
         footing = Footing(own.value, own.distance, own.certain, own.revision)
@@ -309,9 +345,11 @@ class Course(Struct, array_like=True):
                 own.size = max(own.size + added, 1)
                 own.risen_at = own.risen_at and max(own.risen_at + added, 1)
         own.footing = footing if own.certain else old
+        if own.on_trial:
+            self._follow_trial(own, on_rounds)
         growth = int(max(own.trusted - own.size, abs(own.value - own.baseline)))
         has_grown = bool(own.size) and growth >= max(own.size, self._least)
-        is_further = bool(own.risen_at) and own.trusted - own.risen_at >= max(own.risen_at, self._least)
+        is_further = bool(own.risen_at) and self._is_doubled(own.trusted, own.risen_at)
         is_worse = has_grown or is_further
         own.score = max(own.score + (ABSENCES_TO_FORGET if is_worse else -1), 0)
         if is_worse and own.score >= ABSENCES_TO_FORGET * on_rounds:
@@ -354,6 +392,7 @@ class Course(Struct, array_like=True):
             each.size, each.distance = each.size and max(round(each.size * scale), 1), each.distance * scale
         for stride in self.trail:
             stride.risen_at = math.ceil(stride.risen_at * scale)
+            stride.risen_from = math.ceil(stride.risen_from * scale)
             if old := stride.footing:
                 stride.footing = old._replace(value=old.value * gain + jump, distance=old.distance * scale)
         self.terms, self.unit_since = new, self.unit_since if gain else new.revision
