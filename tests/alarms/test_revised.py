@@ -1,11 +1,12 @@
 """Alarms across revisions of the site."""
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from harness.sites import edit_site, with_cells
-from harness.web.fake import served
-from harness.web.helpers import answered, get, http, small_site, without
+from harness.sites import edit_site, random_site, with_cells
+from harness.web.fake import decide_exactly, served
+from harness.web.helpers import answered, get, http, small_site, with_sensor, without
 from oddspan.cli.main import app
 from oddspan.mesh.battery import LOW_PARTS
 
@@ -206,3 +207,29 @@ def test_a_shorter_on_rounds_makes_no_alarm_of_listings_that_are_long_over(clust
     cluster.edit(**with_delay("on_rounds = 2"))
     cluster.save(outliers=MILD)
     assert rises(cluster, "outlier") == []
+
+
+@pytest.mark.parametrize(
+    "is_reset", [True, False], ids=["after its reset", "before the revision's first round"]
+)
+def test_a_limit_alarm_that_an_added_sensor_has_joined_is_served(tmp_path, is_reset):
+    def verdict(round, struck):
+        steps = [2000 * (each in struck) for each in range(cluster.site.sensors)]
+        return replace(decide_exactly(cluster.site, round, steps), revision=cluster.site.revision)
+
+    site = random_site(tmp_path / "site", sensors=20, channels={"cables": {"high_high": 1000}})
+    with served(site, tmp_path) as cluster:
+        cluster.save(verdict(0, [4]))
+        cluster.edit(**with_sensor("new", channel="cables"))
+        both = [4, cluster.site.sensors - 1]
+        if is_reset:
+            for round in range(1, OFF + 2):
+                cluster.save(verdict(round, both * (round == 1)))
+            assert alarms(cluster)[0]["resettable"]
+            http.post(f"{cluster.urls[0]}/api/alarms/reset", json={"alarms": ["limit-0"]}).raise_for_status()
+        else:
+            cluster.save_late(verdict(0, both))
+        assert "new" in events(cluster)[1]["sensors"]["names"]
+        listed = answered(f"{cluster.urls[0]}/api/sensor", name="S4")["alarms"]
+        assert [each["sensors"]["names"] for each in listed] == [["S4", "new"]]
+        assert len(alarms(cluster)) == (not is_reset)

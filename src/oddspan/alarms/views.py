@@ -51,7 +51,7 @@ class _Outcome(TypedDict):
 class AlarmViews(Views):
     def alarm(self, episode: Episode) -> models.Alarm:
         alarm, origin = episode.alarm, episode.alarm.origin
-        views = self.under(max(episode.revision, origin.revision))
+        views = self.under(max(episode.revision, origin.revision, alarm.last_rise.revision))
         settings, reading = self._reading(alarm.last_rise if origin.excursion else origin)
         outcome = self._outcome(alarm)
         if not episode.sensors:
