@@ -9,7 +9,7 @@
 **Fix.** If a rise's distance doubles one of the listings that made it, it must pass the count by which growth is judged. If that count runs out, the distance can also double from where it then lies.
 The size stays, so the rule only adds a reason to page.
 
-**Cost.** Six more rises in 4,980, on 200 fresh seeds of `benchmarks.late_alarms`.
+**Cost.** Three more rises in 4,980, on 200 fresh seeds of `benchmarks.late_alarms`.
 
 **Test.** `test_a_spike_in_the_round_of_a_rise_hides_no_later_growth`.
 
