@@ -291,6 +291,9 @@ class StationSource:
         try:
             with _client(self._url, self._token, _PAGE_TIMEOUT_S) as client:
                 yield client
+        except msgspec.ValidationError as error:
+            cause = "if it runs another release, upgrade it, or use that release's command"
+            raise UserError(f"{failure} {_shown(self._url)}: {error}; {cause}") from None
         except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise UserError(f"{failure} {_shown(self._url)}: {error}") from None
 

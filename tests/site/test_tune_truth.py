@@ -243,6 +243,14 @@ def test_tuned_limits_do_not_outlast_baselines_of_the_same_kind(tmp_path, tuned)
     assert "It raises no alarm" in tuned()[0] and "9000 " not in toml.read_text()
 
 
+def test_limits_that_a_second_calibration_outdates_are_dropped_for_their_baselines(tmp_path, tuned):
+    write(tmp_path, noise(DAY) + 600)
+    write_roster(tmp_path, H3=1)
+    tuned()
+    tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+    assert re.search("--out drops .*: their comments say that they were for other baselines", tuned()[0])
+
+
 @known_issue("readings alone cannot tell a sound gauge's far zero from damage")
 def test_a_sound_gauge_whose_zero_stands_apart_is_not_flagged_without_a_sound_period(tmp_path, tuned):
     write(tmp_path, noise(2 * DAY, 3) / 10 + np.random.default_rng(103).normal(0, 5, len(NAMES)))

@@ -183,3 +183,30 @@ def test_a_limit_alarm_is_marked_if_only_a_revision_has_put_it_within_the_limits
         row = review(visit(cluster.urls[0]))
         expect(row.get_by_role("checkbox")).to_be_checked(checked=not marks)
         expect(row.locator(".not-back")).to_contain_text(marks)
+
+
+@pytest.mark.parametrize(
+    ("edit", "latest", "marks"),
+    [
+        ({"sensors": with_cells("zero", S4="100")}, 0, ["One of its sensors has a new baseline"]),
+        ({"sensors": with_cells("zero", S7="100")}, 0, []),
+        ({"toml": {"high = 90": "high = 200"}}, 100, ["Its limits have changed"]),
+    ],
+)
+def test_a_limit_alarm_is_marked_if_a_revision_may_hide_another_sensor_than_its_furthest(
+    tmp_path, visit, edit, latest, marks
+):
+    def play(values, rounds):
+        for _ in range(rounds):
+            made = decide_exactly(cluster.site, cluster.tip.rounds, steps := [0] * 4 + values + [0] * 4)
+            watched = as_watched(cluster.site, made, steps, {4, 5})
+            cluster.save(replace(watched, revision=cluster.site.revision))
+
+    site = random_site(tmp_path / "site", sensors=10, channels={"cables": {"high": 90}})
+    with served(site, tmp_path) as cluster:
+        play([100, 500], 3)
+        cluster.edit(**edit)
+        play([latest, 0], 10)
+        row = review(visit(cluster.urls[0]))
+        expect(row.get_by_role("checkbox")).to_be_checked(checked=not marks)
+        expect(row.locator(".not-back")).to_contain_text(marks)

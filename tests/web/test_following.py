@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from msgspec import structs
+from msgspec import defstruct, structs
 
 from harness.web import dashboard
 from harness.web.fake import START, decide, served
@@ -28,6 +28,13 @@ def test_watch_names_what_is_new_in_its_first_round(cluster, capsys):
     for after, count, news in (-1, 1, "S1"), (0, 2, "S2"), (1, 1, "S2"):
         watch(cluster.urls, after, count)
         assert f"(new: {news})" in capsys.readouterr().out
+
+
+def test_an_answer_of_another_shape_is_put_down_to_the_station_s_release(cluster, monkeypatch):
+    cluster.save()
+    monkeypatch.setattr(client, "MeshHealth", defstruct("LaterHealth", ["years_left"]))
+    with pytest.raises(UserError, match=r"missing required field.*another release"):
+        words(cluster)
 
 
 @pytest.mark.parametrize("hangs_up", [True, False])

@@ -341,6 +341,15 @@ def test_a_station_that_no_gateway_reaches_is_no_outage_while_rounds_come(
         assert ("had not resumed" in words(cluster)) == stopped
 
 
+@pytest.mark.parametrize(("since_saved_s", "stopped"), [(10, False), (300, True), (None, True)])
+def test_a_logger_s_slow_clock_is_no_outage_while_rounds_come(cluster, since_saved_s, stopped):
+    cluster.save(times=6)
+    now = f"{START + timedelta(minutes=20):%FT%TZ}"
+    status = Status("a", "a", ["a", "b"], 5, True, True, since_saved_s=since_saved_s, pace_s=30, now=now)
+    with patch.object(oddspan.Results, "status", return_value=status):
+        assert ("had not resumed" in words(cluster)) == stopped
+
+
 def test_an_earlier_versions_run_does_not_say_whether_a_channel_was_small_or_blind(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:
         cluster.save(too_few=[1], unreached=[(0, 1)], times=6)

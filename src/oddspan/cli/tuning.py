@@ -316,7 +316,8 @@ def _advice_lines(advice: "Advice", site: "Site", advised: "Site", index: int) -
     if kept := tuple(each for each in channel.limits if each in written and each not in limits):
         yield f"  site.toml has {_limit_words(channel, kept)}, which --out keeps."
     if dropped := tuple(each for each in channel.limits if each not in written):
-        yield f"  --out drops {_limit_words(channel, dropped)}: they were not for {are} values."
+        cause = "their comments say that they were for other baselines"
+        yield f"  --out drops {_limit_words(channel, dropped)}: {cause}."
 
 
 def _backtest_lines(

@@ -26,7 +26,7 @@ const isWithin = (value, { limits, resolution }) =>
  * Why it is not known to be back, if so. Back is within a threshold of its reading before the alarm or, without that,
  * a threshold or more from the one that raised it. For a limit alarm, it is within the limits that it passed.
  */
-function markOf(alarm) {
+function markOfValues(alarm) {
   const { before, raised, latest } = alarm.values ?? {};
   const d = latest?.settings.threshold ?? alarm.settings?.threshold;
   const [then, isLimit] = [before ?? raised, alarm.kind === "limit"];
@@ -38,6 +38,26 @@ function markOf(alarm) {
     ? "Its baseline or unit has changed, which can hide damage"
     : "Its value has not come back";
 }
+
+/** A limit alarm has only its furthest sensor's values, which cannot show what a revision hides of the others. */
+const hasUnseen = ({ kind, sensors }) => kind === "limit" && sensors.count > 1;
+
+function markOfUnseen({ sensors, raised_round: raised, values }, revisions) {
+  const isOwn = ([low, high]) => !sensors.exact || sensors.ranges.some(([start, stop]) => start < high && low < stop);
+  const then = revisions.findLast(({ round }) => round !== null && round <= raised) ?? revisions[0];
+  if (revisions.some(({ revision, rebased }) => revision > then.revision && rebased?.some(isOwn)))
+    return "One of its sensors has a new baseline, which can hide damage";
+  const now = values?.latest.settings;
+  const limits = then.channels.find(({ name }) => name === now?.name)?.limits ?? {};
+  return Object.entries(limits).some(([name, at]) => now.limits[name] !== at) && "Its limits have changed, which can hide damage";
+}
+
+async function withUnseen(stations, { alarms, seen }) {
+  const revisions = alarms.some(hasUnseen) && (await stations.ask("/api/revisions"));
+  return { alarms: alarms.map((alarm) => ({ ...alarm, unseen: hasUnseen(alarm) && markOfUnseen(alarm, revisions) })), seen };
+}
+
+const markOf = (alarm) => markOfValues(alarm) || alarm.unseen;
 
 const unmarked = (alarms) => alarms.filter((alarm) => !markOf(alarm));
 
@@ -90,8 +110,10 @@ export class Review {
     this.#changed = changed;
     toFirstPage("review");
     this.#show();
-    if (alarms) this.#take({ alarms, seen: { round: seen.round, notes: seen.notes } });
-    else allResettable(stations).then(this.#take.bind(this), this.#fail.bind(this));
+    const given = alarms && { alarms, seen: { round: seen.round, notes: seen.notes } };
+    const load = async () => withUnseen(stations, given || (await allResettable(stations)));
+    if (alarms && !alarms.some(hasUnseen)) this.#take(given);
+    else load().then(this.#take.bind(this), this.#fail.bind(this));
   }
 
   get fields() {
