@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from datetime import datetime
 
 from harness.promises.webhook import handled
 
@@ -31,6 +32,8 @@ def _one_record(history, record):
                 yield f"{who} gave event {event['number']} in place of {number}"
             elif record.setdefault(number, event) != event:
                 yield f"{who} gave {event}, which was {record[number]}"
+    told = (change for each in history.events["delivery"] for change in each["body"]["changes"])
+    pages = {(each["alarm"], each["time"]) for each in told if each["change"] == "unsaved_raised"}
     for number, event in record.items():
         round = history.rounds.get(event["round"])
         cause = record.get(number - 1, {})
@@ -38,7 +41,9 @@ def _one_record(history, record):
             if (event["change"], event["alarm"], event["time"]) != ("cleared", cause["alarm"], cause["time"]):
                 yield f"event {number} follows a reset, and is {event}"
         elif round and not event["comment"] and event["time"] != round["time"]:
-            yield f"event {number} has the time {event['time']}, and its round {round['time']}"
+            is_later = datetime.fromisoformat(event["time"]) > datetime.fromisoformat(round["time"])
+            if not (is_later and (event["alarm"], event["time"]) in pages):
+                yield f"event {number} has the time {event['time']}, and its round {round['time']}"
 
 
 def _confirmed(history):

@@ -8,6 +8,6 @@
 
 **Fix.** A page now keeps its round's time, and the log hears of it once it has a round as new. It waits for a minute, and then for as long as rounds are saved at over twice their usual pace.
 
-**Cost.** `saving_again` waits as long. If the feed begins over a minute later, the alarm still rises at the backup's end.
+**Cost.** `saving_again` waits as long. If the feed begins over a minute later, the alarm rises [with its page's time](late-feed-backdated-damage.md).
 
 **Test.** `test_damage_that_was_paged_during_a_restore_rises_in_its_own_round`.

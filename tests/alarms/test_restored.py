@@ -204,7 +204,6 @@ def test_a_restored_stuck_gauge_whose_next_report_shows_it_mended_does_not_rise(
         assert len(raised) == 1
 
 
-@known_issue("a page waits only for `REPLAY_S`, and then rises in the last saved round")
 def test_damage_that_was_paged_during_a_restore_is_not_backdated_by_a_late_feed(tmp_path, pager, monkeypatch):
     def verdict(number, tick):
         made_up = decide(cluster.site, number, [4] * (tick >= 40))
@@ -221,6 +220,8 @@ def test_damage_that_was_paged_during_a_restore_is_not_backdated_by_a_late_feed(
             cluster.save(verdict(number, number))
         first = answered(f"{cluster.urls[0]}/api/events")[0]
         damaged = answered(f"{cluster.urls[0]}/api/rounds/40")["time"]
+        (alarm,) = answered(f"{cluster.urls[0]}/api/alarms")["alarms"]
+        assert first in answered(f"{cluster.urls[0]}/api/events", since=damaged)
+        assert first not in answered(f"{cluster.urls[0]}/api/events", until=damaged)
     assert first["change"] == "raised"
-    with symptom():
-        assert first["time"] >= damaged
+    assert first["time"] == alarm["raised"] >= damaged

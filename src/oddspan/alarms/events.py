@@ -83,7 +83,7 @@ class Rise(NamedTuple):
     late: bool = False
     """It comes from verdicts that were too late for a round's number."""
     time_ms: int | None = None
-    """That of the late verdict."""
+    """That of the late verdict, or of a page whose round the log has not reached."""
     excursion: StoredExcursion | None = None
 
 
@@ -179,6 +179,8 @@ class StoredEvent(Struct, frozen=True, array_like=True, omit_defaults=True):
     alarm: StoredAlarm
     act: int | None = None
     """The `cleared` that follows a reset has that act too, for its time, but is not an action."""
+    time_ms: int | None = None
+    """That of the page that it tells of, if its round is earlier."""
 
     @property
     def rise(self) -> Rise:

@@ -213,7 +213,13 @@ class AlarmJudge:
                 (events[str(name)],) = self._panel.adopt(rise, site) or [self._merged(rise)]
             elif rise.excursion and self._panel.uncovered(rise := rise._replace(alarm=name), site):
                 (events[str(name)],) = self._panel.adopt(rise, site)
-        return Finding([*events.values()])
+        return Finding([*map(self._dated, events.values())])
+
+    def _dated(self, event: StoredEvent) -> StoredEvent:
+        """After a restore, the last round may be from long before the damage that was paged."""
+        rise, last = event.rise, self._schedule.dated
+        is_later = last and rise.time_ms and not rise.late and rise.time_ms > last[1]
+        return replace(event, time_ms=rise.time_ms) if is_later else event
 
     def _merged(self, rise: Rise) -> StoredEvent:
         round, other = max(self._memory.mark.rounds - 1, 0), self._panel.covering(rise)

@@ -155,17 +155,18 @@ class FindingTables:
             time_ms = outcome.deed and outcome.deed.time_ms
             self._acts.append((*outcome[:3], outcome.deed and _encode(outcome.deed), outcome.refusal))
         for event in finding.events:
-            name = event.alarm.id
-            rows.append((event.round, event.revision, name, event.act, event.change, _encode(event)))
+            when = event.time_ms or time_ms, event.round, event.revision
+            rows.append((*when, event.alarm.id, event.act, event.change, _encode(event)))
             self._file_alarm(event.alarm)
         if works := finding.works:
-            rows.append((works.round, works.revision, works_name(works.id), works.act, None, _encode(works)))
+            when = time_ms, works.round, works.revision
+            rows.append((*when, works_name(works.id), works.act, None, _encode(works)))
             self._members.append((works_name(works.id), works.booking.sensors))
         for alarm in finding.restated:
             self._file_alarm(alarm)
         self._filed.sequence += SPACING * len(rows)
         sequence = self._filed.sequence if finding.sequence is None else finding.sequence
-        self._events += [(number, sequence, time_ms, *row) for number, row in enumerate(rows, first)]
+        self._events += [(number, sequence, *row) for number, row in enumerate(rows, first)]
         return len(rows)
 
     def _file_alarm(self, alarm: StoredAlarm) -> None:

@@ -93,7 +93,7 @@ class AlarmViews(Views):
             alarm=event.alarm.id,
             kind=rise.alarm.kind,
             round=event.round,
-            time=self._when(event.round, deed.time_ms if deed else None),
+            time=self._when(event.round, deed.time_ms if deed else event.time_ms),
             shelved=event.alarm.shelf is not None,
             severity=event.alarm.severity,
             escalated=event.rise.escalated,

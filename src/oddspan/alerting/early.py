@@ -53,6 +53,14 @@ class EarlyPage(NamedTuple):
                 return rise
         return self.rise._replace(sensors=[], reading=None, revision=0, excursion=None)
 
+    def dated(self, rise: Rise, last_ms: int | None) -> Rise:
+        """The rise with this page's time, if the log's last round is earlier."""
+        if self.time_ms is None or last_ms is None or self.time_ms <= last_ms:
+            return rise
+        if (excursion := rise.excursion) and (sample := excursion.sample) and sample.time_ms is None:
+            excursion = excursion._replace(sample=sample._replace(time_ms=self.time_ms))
+        return rise._replace(time_ms=self.time_ms, excursion=excursion)
+
 
 class EarlyPages:
     """Each batch has a file. That is named after its content, so a damaged one is passed over."""
@@ -78,9 +86,9 @@ class EarlyPages:
                 self._folder.mkdir(exist_ok=True)
                 write_whole(self._path(body := msgspec.msgpack.encode(pages)), body)
 
-    def notes(self, paths: list[Path], history: History) -> list[bytes]:
+    def notes(self, paths: list[Path], history: History, last_ms: int | None = None) -> list[bytes]:
         pages = (page for path in paths for page in self.kept[path])
-        rises = {page.key: page.under(history) for page in pages}
+        rises = {page.key: page.dated(page.under(history), last_ms) for page in pages}
         ordered = sorted(rises.values(), key=lambda rise: (rise.alarm.raised, rise.alarm))
         return _in_notes(ordered) if ordered else []
 

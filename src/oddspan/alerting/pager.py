@@ -194,26 +194,28 @@ class Pager:
             status, paths = self.watch.status, list(self._early.kept)
             if paths and self.is_paired and not (status.pending or self.indexer.behind):
                 with suppress(Unavailable, StoreError):
-                    await self._await_replay(paths)
+                    last_ms = await self._await_replay(paths)
                     history = await asyncio.to_thread(self.backend.history)
-                    for note in await asyncio.to_thread(self._early.notes, paths, history):
+                    for note in await asyncio.to_thread(self._early.notes, paths, history, last_ms):
                         await self.save(note)
                     await self._early.forget(paths)
             await self.pause(status)
 
-    async def _await_replay(self, paths: list[Path]) -> None:
-        """While a log that is behind these pages gains on them. They would rise in a round long before."""
+    async def _await_replay(self, paths: list[Path]) -> int | None:
+        """While a log that is behind these pages gains on them. Returns the time of its last round."""
         pages = (page for path in paths for page in self._early.kept[path])
         paged_ms = max(page.time_ms or 0 for page in pages)
-        rounds, until_s = self.watch.rounds, time.monotonic() + REPLAY_S
-        while time.monotonic() < until_s and (last := (status := self.watch.status).last_saved) is not None:
-            if (await asyncio.to_thread(self.backend.time_ms, last) or paged_ms) >= paged_ms:
-                return
+        rounds, until_s, last_ms = self.watch.rounds, time.monotonic() + REPLAY_S, None
+        while (last := (status := self.watch.status).last_saved) is not None:
+            last_ms = await asyncio.to_thread(self.backend.time_ms, last)
+            if (last_ms or paged_ms) >= paged_ms or time.monotonic() >= until_s:
+                break
             if not self.is_paired:
                 raise Unavailable("this station has lost its pair")
             if last - rounds > 2 * REPLAY_S / self.backend.site.round_seconds:
                 rounds, until_s = last, time.monotonic() + REPLAY_S
             await self.pause(status)
+        return last_ms
 
 
 class PagingTurn:
