@@ -28,6 +28,5 @@ plays, the leader also sends those of the last 2,000 rounds, which take up to ab
 if a sound overlap is longer, or if a fast logger with gaps comes on a shifted grid. The test is
 `test_filled_in_readings_are_asked_about_though_only_an_earlier_release_played_their_gap`.
 
-**Still open.** Only the first download after an upgrade is held against those rounds. A later one that reaches back before the first tallied file
-is not: `test_a_gap_that_an_earlier_release_played_is_asked_about_when_a_later_download_fills_it`. The station would have to search back through
-any number of rounds for 0.4.0's, and a question without them would stop sound downloads.
+The first tally keeps those bookmarks, for a later download that reaches back before it. A host that was upgraded beside the placed file may have none, and then
+asks once. The test is `test_a_gap_that_an_earlier_release_played_is_asked_about_when_a_later_download_fills_it`.

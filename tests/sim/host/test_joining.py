@@ -465,7 +465,7 @@ def test_a_host_that_came_back_without_its_folder_asks_about_the_files_that_it_h
     rig.play(ids, 2)
     rig.tallies = FileTallies(tmp_path)
     assert rig.place(site) is None
-    assert rig.place(file(range(3, 20))(tmp_path / "last")[0])
+    assert "lost their tally" in rig.place(file(range(3, 20))(tmp_path / "last")[0])
 
 
 @pytest.mark.parametrize(("gaps", "first"), [([], 3), ([2], 3), ([5], 0), ([7], 8), (range(7), 9)])
@@ -509,14 +509,15 @@ def test_a_fast_logger_s_sound_overlap_goes_on_unasked_after_an_earlier_release(
     assert rig.place(every_ten_seconds(range(first, 62))(tmp_path / "second")[0]) is None
 
 
-@known_issue("only the first download after an upgrade is held against the rounds of 0.4.0")
 def test_a_gap_that_an_earlier_release_played_is_asked_about_when_a_later_download_fills_it(tmp_path):
     rig, ids = after_an_earlier_release(tmp_path), range(9, 12)
     assert rig.place(file(ids)(tmp_path / "second")[0]) is None
     rig.play(ids, len(ids))
     question = rig.place(file(range(3, 20))(tmp_path / "second")[0])
-    with symptom():
-        assert question
+    assert question
+    assert answer(rig, file(range(3, 20))(tmp_path / "second")[0], 9)
+    rig.play(range(3, 20), 17)
+    assert rig.place(file(range(4, 25))(tmp_path / "second")[0]) is None
 
 
 def test_a_download_of_one_record_keeps_the_interval_of_the_last(tmp_path):
@@ -888,7 +889,7 @@ def test_a_fast_logger_s_filled_in_temperatures_are_asked_about_on_a_shifted_gri
     assert question
 
 
-@pytest.mark.parametrize(("first", "gaps"), [(0, []), (0, [5]), (3, [5]), (9, [])])
+@pytest.mark.parametrize(("first", "gaps"), [(0, []), (0, [5]), (3, [5]), (9, [5])])
 def test_a_grown_file_that_only_an_earlier_release_played_is_asked_about_if_filled_in(tmp_path, first, gaps):
     rig = after_an_earlier_release(tmp_path)
     question = rig.place(site := file(ids := range(first, 20), value=lacking(*gaps))(tmp_path / "second")[0])

@@ -11,7 +11,7 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
-from oddspan.migration.untallied import unproved
+from oddspan.migration.untallied import is_untallied, unproved
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
 from oddspan.sim.host.tally import FileRows, FileTallies, FileTally
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks, terms_of_use
@@ -235,7 +235,8 @@ class Joining:
         if not stop or self.records.adds_nothing(stop, self._mark):
             return False
         if tally := self._tally:
-            return not tally.is_whole and self._current.first_us() < min(tally.since_us.values())
+            is_forgotten = not tally.is_whole and self._current.first_us() < min(tally.since_us.values())
+            return is_forgotten or bool(self._unproved(stop))
         # With the last played record in its old place, the running checksum shows that another has changed.
         last = self._mark.count - 1
         in_place = last in self.records.like(self._mark) and self.records.time_ms(last) == self._mark.time_ms
@@ -243,10 +244,17 @@ class Joining:
 
     def _unproved(self, stop: int) -> list[int]:
         """The records with readings, before the last played one, that 0.4.0 may have played otherwise."""
-        if not self._end.untallied:
+        rounds, stop = self._end.untallied or None, stop - 1
+        if tally := self._tally:
+            rounds, stop = tally.untallied, min(stop, self._before_tally(tally))
+        if rounds is None or stop <= 0:
             return []
         is_heard = FileRows.of(self.records).bits()[0].any(1)
-        return [each for each in unproved(self._end.untallied, self.records, stop - 1) if is_heard[each]]
+        return [each for each in unproved(rounds, self.records, stop) if is_heard[each]]
+
+    def _before_tally(self, tally: FileTally) -> int:
+        """How many records lie before every file that it has."""
+        return self.records.until(int(min(tally.since_us.values()) / 1000 - self.records.interval_ms / 2))
 
     def _units(self) -> dict[int, str]:
         """By channel."""
@@ -305,8 +313,15 @@ class Joining:
             units, is_lost = last.units if last else {}, placing.rounds and self._has_lost_tally
             is_next = keeps_times and self._end.marked_by != placing.number
             untallied_ms = mark.taken_ms if mark and is_next else None
-            return FileTally(placing.seal, units, {}, rows, is_whole=not is_lost, untallied_ms=untallied_ms)
+            first = FileTally(placing.seal, units, {}, rows, is_whole=not is_lost, untallied_ms=untallied_ms)
+            has_former = placing.number > 1 and is_untallied(self._end.bookmark)
+            return structs.replace(first, untallied=self._end.untallied) if has_former else first
         repeated = min([(self._overlap or 1) - 1, *self._backfilled])
+        if last.untallied is not None and self.records.next_after(mark) and self._before_tally(last):
+            # Its first records have now been accounted for, so the tally begins with them.
+            since_us, first_us = min(last.since_us.values()), self._current.first_us()
+            earlier = {name: first_us for name, time_us in last.since_us.items() if time_us == since_us}
+            last, repeated = structs.replace(last, since_us=last.since_us | earlier), 0
         return structs.replace(last, seal=placing.seal, own=rows, earlier=last.until(mark), repeated=repeated)
 
     def _keeps_times(self, record: int) -> bool:
@@ -399,7 +414,7 @@ class Joining:
         if record:
             lost = "the hosts have lost their tally of the played readings"
             changed = "not all its values are known to be those that an earlier release played"
-            cause = lost if self._has_lost_tally else changed
+            cause = lost if self._has_lost_tally or (self._tally and not self._tally.is_whole) else changed
             return f"{cause}, so gaps may have been filled in among its first {record:,} records"
         alike = len(self.records.like(self._mark))
         if alike == 1:

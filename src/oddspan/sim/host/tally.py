@@ -128,6 +128,8 @@ class FileTally(Struct, frozen=True):
     """The sensors whose reading in its first new record has been played from the last file."""
     untallied_ms: int | None = None
     """The last time that a file without a tally has played."""
+    untallied: tuple[tuple[bytes, bool], ...] | None = None
+    """As in `LogEnd`, when the first tally was made. None if 0.4.0 played no file before that one's."""
 
     def timed(self, record: int, time_ms: int) -> Self:
         """With that record at that time, as a revision may have dated the file anew."""
