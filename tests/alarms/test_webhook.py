@@ -1,3 +1,4 @@
+import asyncio
 import random
 import shutil
 import threading
@@ -705,3 +706,22 @@ def test_a_folder_that_is_rolled_back_to_before_a_call_for_help_takes_that_back(
         eventually(lambda: noted(cluster))
     with symptom():
         assert told(hook, "saving_again") == told(hook, "not_saving")
+
+
+def test_a_saved_alarm_is_delivered_while_a_later_one_is_still_being_saved(tmp_path, hook, monkeypatch):
+    async def submit_slowly(backend, note):
+        tries.append(note)
+        await asyncio.sleep(3600)
+
+    hook.status, tries = 500, []
+    monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.05)
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: hook.refused)
+        monkeypatch.setattr(type(cluster.backends[0]), "submit", submit_slowly)
+        cluster.save(outliers=[4, 6], times=3)
+        eventually(lambda: tries)
+        refused = len(hook.refused)
+        eventually(lambda: len(hook.refused) > refused + 1)
+        hook.status = 204
+        eventually(lambda: told(hook, "raised") == ["outlier-4-2"])

@@ -76,12 +76,13 @@ class _Place(NamedTuple):
     """The end of the findings in the log."""
     owes: bool = False
     history_rounds: int = 0
+    is_converted: bool = False
 
     @classmethod
     def of(cls, index: AlarmIndex) -> "_Place":
         saved = LogPosition() if index.converted else index.progress.filed.mark
         settled = saved if index.converted and index.owes else index.settled
-        return cls(index.taken, settled[:2], saved, index.owes, index.histories.rounds)
+        return cls(index.taken, settled[:2], saved, index.owes, index.histories.rounds, bool(index.converted))
 
 
 class AlarmIndexer:
@@ -127,6 +128,11 @@ class AlarmIndexer:
     def owes(self) -> bool:
         """It has found something that is not saved yet."""
         return self._place.owes
+
+    @property
+    def owes_conversion(self) -> bool:
+        """It holds an earlier release's events, which are not saved yet."""
+        return self._place.is_converted
 
     @property
     def has_caught_up(self) -> bool:

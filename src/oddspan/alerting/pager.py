@@ -118,17 +118,24 @@ class Pager:
                 if status == self.watch.status:
                     await self.watch.changed.wait()
 
-    async def ask(self, question: Callable[[AlarmIndex], T], is_patient: bool = False) -> T:
+    async def ask(
+        self, question: Callable[[AlarmIndex], T], is_patient: bool = False, settled: bool = True
+    ) -> T:
         """An index that is rebuilt or hangs holds up nothing else that must be told, unless it `is_patient`.
 
-        Findings that a pair is saving are awaited, as with a slow disk there may always be some.
+        If `settled`, findings that a pair is saving are awaited, as a slow disk may always have some.
         """
         with suppress(TimeoutError):
             async with asyncio.timeout(ASK_TIMEOUT_S):
                 if not self.indexer.behind:
                     await self.indexer.ready(settled=False, is_patient=is_patient)
-                    return await self.indexer.ask(question, is_patient=True)
+                    settled |= self.indexer.owes_conversion
+                    return await self.indexer.ask(question, settled=settled, is_patient=True)
         raise Unavailable("its alarms are behind its log")
+
+    async def ask_of_saved(self, question: Callable[[AlarmIndex], T]) -> T:
+        """Later findings change no saved event, so none is awaited."""
+        return await self.ask(question, settled=False)
 
     async def ahead(self) -> list[Ahead]:
         """The rises that cannot wait to be saved and judged. The log will hear of each, so page them all."""

@@ -165,7 +165,9 @@ class Webhook:
     async def _first(self) -> Delivery | None:
         """Saves its progress too. No two stations count alike, so of two that post, one sees the other."""
         pager, posted = self._pager, self._log.posted or 0
-        first, noted = await pager.ask(lambda index: (self._log.first(index), index.progress.filed.delivered))
+        first, noted = await pager.ask_of_saved(
+            lambda index: (self._log.first(index), index.progress.filed.delivered)
+        )
         if noted and noted > self._noted:
             self._noted, self._unnoted = noted, 0
             self._turn.give_way()
@@ -204,7 +206,7 @@ class Webhook:
         is_first, self._refused = self._refused is None, delivery.sequence
         if is_first and wait_s:
             with suppress(Unavailable, StoreError):
-                for rises in [*(await self._pager.ask(self._log.rises)).values()][:1]:
+                for rises in [*(await self._pager.ask_of_saved(self._log.rises)).values()][:1]:
                     self._tries.update(each.key for each in rises)
 
     async def _take_pause(self, lane: _DeliveryLane, wait_s: float) -> None:
@@ -223,7 +225,7 @@ class Webhook:
         """A new alarm is tried at once, whatever was refused before."""
         self._untold, ahead = {}, await self._pager.ahead()
         with suppress(Unavailable, StoreError):
-            held_up = await self._pager.ask(self._log.rises) if self._refusals.stall else {}
+            held_up = await self._pager.ask_of_saved(self._log.rises) if self._refusals.stall else {}
             ahead = await self._held_up.due(held_up, self._told) + ahead
         if not (ahead or self._pager.is_troubled or self._refusals.is_waiting):
             self._told.clear()
@@ -270,7 +272,7 @@ class Webhook:
     async def _post_unsaved(self, changes: list[Change]) -> None:
         pager, sequence = self._pager, 0
         with suppress(Unavailable, StoreError):  # One that cannot read its alarms must still call for help.
-            sequence = await pager.ask(self._unsaved_sequence)
+            sequence = await pager.ask_of_saved(self._unsaved_sequence)
         delivery = Delivery(pager.backend.site.name, pager.watch.status.log, sequence, False, changes)
         await self._receiver.post(msgspec.json.encode(delivery))
         self._last_unsaved = sequence
