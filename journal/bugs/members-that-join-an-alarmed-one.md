@@ -19,6 +19,9 @@ The next version compared only the first and last listings, and so missed member
 **Test.** `test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm`, and `test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing`.
 
 **What stays open.** The rule needs the sensor to be watched. On a mesh, which only bounds an ordinary sensor's distance, it needs a listing of 1.5 d or more.
+So it does behind a feed if the others creep, as only the first value after the spell is judged. `test_members_that_creep_to_a_slightly_damaged_one_raise_an_alarm` is expected to fail.
+Taking an unknown distance for 0 made that test pass. But it claims that others have come when no verdict shows it, and gauges that traffic swings paged again, so it was not kept.
+More than k members that stop over d short of the sensor leave it listed. Like any such group, only a limit sees them.
 Once more than k members read alike, a further one changes no list and no watched value. The marked test's 70 verdicts were compared with those of a site where it stays sound. They differ only in the explanation, where one band counts 7 readings in place of 6. A sound member that a load brings there gives the very same readings, so no rule on distances can page the one and spare the other.
 Limits do. `test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm` is expected to fail.
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue, symptom
 from harness.web.alarms import ALARM, hourly_site, mend, post, states
 from harness.web.fake import START, decide, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site, without
@@ -262,6 +263,19 @@ def test_shelves_and_works_last_as_long_as_was_asked_though_the_records_clock_is
             assert [each["state"] for each in answered(f"{url}/api/works")] == ["active"]
     events = [(each["round"], each["change"]) for each in answered(f"{url}/api/events")[3:]]
     assert events == [(14, "unshelved"), (33, "raised")]
+
+
+@known_issue("a log does not say when its rounds came, so a backlog passes for a slow clock")
+def test_a_shelf_and_works_that_begin_before_a_backlog_keep_their_times(standstill):
+    url, first_s = standstill.urls[0], NEXT_NOON_S - 900
+    save_at(standstill, first_s)
+    post(url, "shelve", seconds=300).raise_for_status()
+    http.post(f"{url}/api/works", json={"sensors": ["S5"], "seconds": 600}).raise_for_status()
+    for number in range(1, 31):
+        save_at(standstill, first_s + 30 * number)
+    alarms, (works,) = states(url), answered(f"{url}/api/works")
+    with symptom():
+        assert (alarms, works["state"]) == ({ALARM: "shelved"}, "active")
 
 
 def test_works_that_ran_out_in_a_standstill_cannot_be_ended(standstill, monkeypatch):

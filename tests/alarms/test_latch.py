@@ -392,6 +392,17 @@ def test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_p
         assert rises[2:]
 
 
+@known_issue("the first value after a slight listing cannot show that others have come by d/2")
+def test_members_that_creep_to_a_slightly_damaged_one_raise_an_alarm(tmp_path):
+    rows = bridge(120)
+    rows[5:, SLACK] = 6320
+    rows[30:, FIVE] = np.interp(range(30, 120), (30, 70), (6050, 6320))[:, None]
+    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
+    assert rises[0] == (7, SLACK)
+    with symptom():
+        assert rises[1:]
+
+
 @known_issue("sound members that heat brings to an alarmed one give the verdicts of members that creep there")
 def test_heat_that_brings_sound_members_to_an_acknowledged_one_pages_nobody(tmp_path):
     rows = bridge(300) + np.arange(300)[:, None]

@@ -189,6 +189,16 @@ def test_a_lost_absence_that_works_excused_does_not_rise_when_it_is_judged_again
         assert not raised
 
 
+def test_a_restored_stuck_gauge_pages_before_its_next_report(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(replace(decide(cluster.site, 0), motions=[(4, True)]))
+        act(cluster, "acknowledge", "stuck-0")
+        accept_loss(cluster, cluster.tip)
+        eventually(lambda: cluster.backends[0].note("went-on-7"))
+        cluster.save(times=3)
+        assert rises(cluster) == ["stuck-0"] * 2
+
+
 @known_issue("a restored alarm for a stuck gauge rises without a new report")
 def test_a_restored_stuck_gauge_whose_next_report_shows_it_mended_does_not_rise(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:
