@@ -1,5 +1,6 @@
 """Each record is judged once, and by its own time's baseline, across revisions, restores and new folders."""
 
+import os
 import re
 import shutil
 
@@ -7,9 +8,11 @@ import pytest
 
 from harness.feeds import Bench, Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
+from harness.processes import until
 from oddspan.errors import UserError
 from oddspan.feed import cells, reports
 from oddspan.log.values import values_of
+from oddspan.port.kept import KeptRevisions
 from oddspan.site.load import load_site
 
 BATCHES = "[feed]\nlate_seconds = 3700"
@@ -1261,3 +1264,30 @@ def test_retiring_a_sensor_in_a_wrong_unit_ends_its_warning_and_loses_no_reading
     append(site.folder / "site.toml", "[channels.coarse]\nresolution = 1\nhigh = 5\n")
     bench.revise(edited(site, "H8,strain", "H8,coarse"), dated=True)
     assert values_of(saved(bench)[0])[7].value == 1 and "H8" not in bench.warning
+
+
+@pytest.mark.parametrize("is_saved_first", [False, True])
+def test_a_zero_is_awaited_though_it_was_lost_before_the_upgraded_feed_first_ran(
+    between_batches, path, tmp_path, is_saved_first
+):
+    bench, logger = between_batches
+    backup, kept = bench.backup(), tmp_path / "feed" / "revisions"
+    revise(bench, tmp_path, 200)
+    KeptRevisions(kept.parent).keep("log", bench.history, [bench.voice])
+    until(kept.exists)
+    os.utime(kept, (bench.now_s, bench.now_s))
+    append(path, logger.lines([1, 2, 3]))
+    saved(bench, 60)
+    with bench.spool.transaction():
+        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+        bench.spool.db.executescript("DELETE FROM baselines; DELETE FROM memory")
+    bench.restore(backup)
+    bench.restart()
+    if not is_saved_first:
+        saved(bench)
+        assert "(H8)" in bench.warning
+    revise(bench, tmp_path, 200)
+    append(path, logger.lines([4]))
+    saved(bench, 30)
+    saved(bench)
+    assert zeros_of_h8(bench, logger) == [*enumerate([0, 0, 200, 200, 200])] and "H8" not in bench.warning

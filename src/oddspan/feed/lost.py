@@ -203,6 +203,22 @@ class LostBaselines:
         return found
 
 
+def inherit(
+    spool: FeedSpool, cells: RoundRecords, own: History, since_s: float, history: History, now_s: float
+) -> None:
+    """For a spool of 0.4.0, which has no eras. It had gone by its `own` history's last since then."""
+    cells.revise(own.site)
+    era = (round(since_s * SECOND_US) - cells.time_us(0)) // cells.round_us + 1, own.digests[-1]
+    if era[1] not in history.digests:
+        spool.state.eras = [era]
+        for each in own, history:
+            cells.revise(each.site)
+            LostBaselines(spool, each, cells, now_s).keep()
+        spool.state.eras = []
+    elif era[0] < (spool.state.head or 0):
+        spool.remember("inherited", era)
+
+
 def _same(terms: Terms, other: Terms) -> NDArray[np.bool_]:
     """By kind and column."""
     return np.logical_and.reduceat((terms == other) | (np.isnan(terms) & np.isnan(other)), _KINDS)

@@ -25,6 +25,7 @@ from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.files import POLL_S, FileSource, file_sources
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.link import FeedLink
+from oddspan.feed.lost import inherit
 from oddspan.feed.mqtt import MqttSource, mqtt_sources
 from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
@@ -33,6 +34,7 @@ from oddspan.feed.rounds import Rounds
 from oddspan.feed.sources import FeedOptions, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.net.config import Cluster
+from oddspan.port.kept import KeptRevisions
 from oddspan.port.messages import StationToGateway
 from oddspan.port.names import Names
 from oddspan.runtime.files import exclusive
@@ -84,6 +86,8 @@ class Feed:
         self._heard_s = 0.0
         """When it last heard of the revisions, by the later of its own clock and the station's."""
         self._last_late = b""
+        self._kept = KeptRevisions(spool.path.parent) if spool.state.head and not spool.state.eras else None
+        """All that 0.4.0 has noted of its revisions. It is read before any station can take them back."""
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
 
@@ -167,6 +171,8 @@ class Feed:
     def _revise(self, history: History, now_s: float) -> None:
         if not self._digest:
             self._rounds = Rounds(self._spool, self.notices, now_s, self._ways_to_miss)
+            if self._kept and (own := self._kept.history_beside(history)):
+                inherit(self._spool, self._rounds.cells, own, self._kept.written_s, history, self._heard_s)
         self.notices.forget()
         self._digest = history.digests[-1]
         state, saved_ms = self._spool.state, history.revisions[-1].saved_ms or 0
