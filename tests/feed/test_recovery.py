@@ -1276,8 +1276,8 @@ def test_a_zero_is_awaited_though_it_was_lost_before_the_upgraded_feed_first_ran
     KeptRevisions(kept.parent).keep("log", bench.history, [bench.voice])
     until(kept.exists)
     os.utime(kept, (bench.now_s, bench.now_s))
-    append(path, logger.lines([1, 2, 3]))
-    saved(bench, 60)
+    append(path, logger.lines([1, 2]) + f"{logger.lines([3]).rpartition(',')[0]},\n")
+    saved(bench, 3760)
     with bench.spool.transaction():
         bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
         bench.spool.db.executescript("DELETE FROM baselines; DELETE FROM memory")
@@ -1287,7 +1287,8 @@ def test_a_zero_is_awaited_though_it_was_lost_before_the_upgraded_feed_first_ran
         saved(bench)
         assert "(H8)" in bench.warning
     revise(bench, tmp_path, 200)
-    append(path, logger.lines([4]))
-    saved(bench, 30)
+    saved(bench, 60)
+    append(path, logger.lines([3, 4]))
+    saved(bench, 60)
     saved(bench)
     assert zeros_of_h8(bench, logger) == [*enumerate([0, 0, 200, 200, 200])] and "H8" not in bench.warning

@@ -54,13 +54,14 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
     state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
     if not (page.rounds or page.late):
         if last and not state.reached:
+            state.uncharted = None
             _add_inherited(spool, history, _place(cells, last[1]) + 1)
         _end(spool, cells, last)
 
 
 def _add_inherited(spool: FeedSpool, history: History, head: int) -> None:
     """The last era of 0.4.0, if the log has lost all its rounds."""
-    place, digest = spool.recall("inherited", Era) or (0, b"")
+    place, digest = spool.recall("inherited", tuple[int, bytes]) or (0, b"")
     earlier = history.digests[: history.digests.index(digest)] if digest in history.digests else ()
     if spool.state.eras and spool.state.eras[-1][1] in earlier:
         spool.state.eras.append((max(place, head), digest))
