@@ -8,6 +8,8 @@ This bug is open.
 
 **Cause.** Since b272ffbc, the feed takes the first return of a replaced zero to be meant for the old readings that wait for it. An operator who frees those readings saves the very same revisions.
 
-**Fix.** None was tried, as the revisions cannot tell the two cases apart. Undoing b272ffbc would give false outliers and a latched alarm to an operator who only frees old readings. The status now says that a new zero ends the wait.
+**Fix.** None, as the revisions cannot tell the two cases apart. Undoing b272ffbc would give false outliers and a latched alarm to an operator who only frees old readings. The status now says that a new zero ends the wait.
+
+**Attempts that failed.** Ending the wait once a second revision keeps the zero passes the test. But an operator who frees old readings and then changes only a limit had live readings judged by the wrong zero.
 
 **Test.** `test_a_gauge_can_go_back_to_the_earlier_of_two_lost_zeros`.

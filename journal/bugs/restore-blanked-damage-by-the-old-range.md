@@ -10,6 +10,7 @@
 
 **Still open.** A lost limit is not waited for. A reading that waits is in no query, so the very readings that may be damage would raise no outlier's alarm.
 To judge them again once the limit is back would count them twice. `test_a_reading_beyond_a_lost_limit_is_listed_once_that_is_saved_again` is expected to fail.
+In a trial with the alarm rules alone, such a late verdict did raise the limit's alarm. But the rules take it for a second record of every sensor, and the spool keeps no limits by which to choose the rounds. It has not been built into the feed.
 
 **Cost.** None.
 

@@ -13,4 +13,6 @@
 **Still open.** Without such an earlier record, the true message has the very bytes of a repeat, and nothing else tells them apart. That is so for a logger that sends less often than every five minutes.
 The message is not judged, and the status says so. `test_a_corrected_logger_s_message_is_judged_though_its_like_had_lain_ahead` is expected to fail.
 
+**Attempts that failed.** Judging a repeat that comes within a round of its own time passes that test. But a false record then took a true one's round, in `test_a_message_that_was_dated_ahead_does_not_come_true_when_it_is_sent_again`.
+
 **Test.** `test_a_corrected_logger_s_steady_messages_are_all_judged` and `test_steady_messages_that_were_dated_ahead_do_not_make_each_other_true`.
