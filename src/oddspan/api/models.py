@@ -44,7 +44,8 @@ class Status:
     `stalls` gives the cause for each part of this station that is stuck or damaged. `warning` repeats those
     that `reason` does not give, and says if this station's site folder has edits that no revision holds.
     `now` is the true time, if rounds are dated by it. `cannot_alarm` warns of the channels on whose readings
-    the latest revision can raise no alarm. `late` counts the saved late verdicts.
+    the latest revision can raise no alarm, and of sensors whose rounds keep having too few readings, in a
+    channel with `due_seconds`. `late` counts the saved late verdicts.
     """
 
     name: str

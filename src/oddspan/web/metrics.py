@@ -65,7 +65,12 @@ async def exposition(station: WebService) -> bytes:
     scrape.gauge("round_seconds", "The length of a round", site.round_seconds)
     scrape.gauge("sensors", "Sensors in the roster", station.views.sensors)
     scrape.gauge("revision", "The latest saved revision of the site", site.revision)
-    able = {each.channel: each.obstacle is None for each in criteria_of(site) if each.sensors}
+    uncompared = station.uncompared.warnings(site)
+    able = {
+        each.channel: each.has_limit or not (each.obstacle or each.channel in uncompared)
+        for each in criteria_of(site)
+        if each.sensors
+    }
     scrape.gauges("can_alarm", "1 for each channel whose readings can raise an alarm", "channel", able)
     feeds = station.rounds, station.ranged_rounds, station.round_views
     scrape.gauge("stream_clients", "Open streams", sum(feed.clients for feed in feeds))

@@ -49,7 +49,8 @@ async def status(station: Station) -> Response:
     """This station's view of the cluster. It answers even before it has caught up."""
     now_ms = station.now_ms()
     now = None if now_ms is None else f"{datetime.fromtimestamp(now_ms / 1000, UTC):%Y-%m-%dT%H:%M:%SZ}"
-    return answer(replace(station.alerting.stalls.status(), now=now, cannot_alarm=station.views.cannot_alarm))
+    cannot_alarm = *station.views.cannot_alarm, *station.uncompared.warnings(station.backend.site).values()
+    return answer(replace(station.alerting.stalls.status(), now=now, cannot_alarm=cannot_alarm))
 
 
 @router.get("/rounds", response_model=list[Round] | list[RangedRound])

@@ -34,6 +34,7 @@ from oddspan.web.previews import Previews
 from oddspan.web.rendered import RenderedRounds
 from oddspan.web.sensor_values import SensorValues
 from oddspan.web.turns import out_of_turn
+from oddspan.web.uncompared import UncomparedSensors
 
 T = TypeVar("T")
 
@@ -75,6 +76,7 @@ class WebService:
         self.downloads = Downloads(backend.notes)
         self.trends = Trends(backend, self.views, self.downloads)
         self.sensor_values = SensorValues(backend, self.watch, self.views, options.folder)
+        self.uncompared = UncomparedSensors(backend, self.watch)
         self.users = Users(backend, self.watch)
         self.charts = ChartCache()
         self.previews = Previews()
@@ -88,7 +90,11 @@ class WebService:
 
     async def run(self) -> None:
         await together(
-            self._sample_shares(), self._file_values(), self._learn_periods(), self.users.tell_others()
+            self._sample_shares(),
+            self._file_values(),
+            self._learn_periods(),
+            self.users.tell_others(),
+            self.uncompared.run(),
         )
 
     def now_ms(self) -> int | None:
