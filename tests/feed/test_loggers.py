@@ -242,3 +242,9 @@ def test_a_single_record_above_first_row_is_held(begin, path, tmp_path):
     assert "take first_row out" in bench.warning
     bench.revise(wired_site(tmp_path / "revised"))
     assert [*map(readings, bench.run(15))] == [logger.values(0), logger.values(2)]
+
+
+def test_a_failed_gauge_hides_no_record_above_first_row(begin, path):
+    bench, logger = begin(at=1, more="[readings]\nfirst_row = 5")
+    append(path, f"{logger.header}{logger.lines([0])}{logger.stamp(1)},ERR{',600' * 7}\n")
+    assert [*map(readings, bench.run(15))] == [logger.values(0), [600] * 7]

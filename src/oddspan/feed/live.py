@@ -297,9 +297,10 @@ class LiveSource(CsvSource):
         return self._table.is_record(self.cells(line))
 
     def _is_a_dated_record(self, line: str) -> bool:
-        cells = self.cells(line)
-        return self.is_record(line) and any(
-            A_STAMP.search(x) for n, x in enumerate(cells) if n in self.columns.clock
+        cells = dict(enumerate(self.cells(line)))
+        is_dated = any(A_STAMP.search(cells.get(n, "")) for n in self.columns.clock)
+        return is_dated and (
+            self.is_record(line) or any(is_number(cells.get(n, "")) for n in self.columns.values)
         )
 
     def _stated_mark(self, lines: Sequence[str]) -> str | None:
