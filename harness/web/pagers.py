@@ -73,6 +73,7 @@ class Line(ExitStack):
                 with suppress(OSError):
                     if not is_mute:
                         far = self.enter_context(socket.create_connection(("127.0.0.1", self._to)))
+                        self.callback(self._hang_up, near, far)
                         for ends in (near, far, self.sent), (far, near, bytearray()):
                             threading.Thread(target=self._copy, args=ends, daemon=True).start()
 
@@ -81,7 +82,11 @@ class Line(ExitStack):
             while (data := source.recv(65536)) and not self.cut:
                 kept += data
                 target.sendall(data)
-        for each in source, target:
+        self._hang_up(source, target)
+
+    def _hang_up(self, *ends):
+        """A socket that a thread is reading outlasts its `close`, and its server would wait for ever."""
+        for each in ends:
             with suppress(OSError):
                 each.shutdown(socket.SHUT_RDWR)
 
