@@ -11,3 +11,7 @@
 **Left to try.** Have the leader save the true time when a shelf or works should end, and end them by that note. No attempt was made.
 
 **Test.** `test_a_shelf_and_works_that_begin_before_a_backlog_keep_their_times` is expected to fail.
+
+**It also hides absences,** as a model testing the alarms found. Works that have moved back excuse their sensors' absences in the backlog.
+And once an earlier action has shown a slow clock, a stated `end` is not moved at all, so those works end late. `WorksSchedule.book` could take the known lag off the stated times. That was not tried.
+`test_works_end_at_their_stated_time_though_the_records_clock_is_slow` is expected to fail.

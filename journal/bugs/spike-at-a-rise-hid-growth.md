@@ -14,3 +14,13 @@ The size stays, so the rule only adds a reason to page.
 **Test.** `test_a_spike_in_the_round_of_a_rise_hides_no_later_growth`.
 
 **Attempt that failed.** One slight listing after the rise was taken for proof of a spike. Gauges that swing then paged twice more for unchanged damage.
+
+**What stays open.** A model testing this fix found three more cases, for which no attempt was made.
+
+| case | cause | left to try |
+|---|---|---|
+| The blow rings down over several rounds | The new mark is taken while it still rings | Follow the distance while it keeps falling |
+| The value later moves towards other members | A move must still match the spike's size | Lower the size too |
+| The alarm is a limit's | Its mark has no such count | Give it the same one |
+
+`test_growth_after_a_blow_pages_however_either_goes` and `test_a_spike_beyond_a_limit_hides_no_later_growth` are expected to fail.

@@ -2,6 +2,7 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import pytest
 from msgspec.structs import replace
@@ -276,6 +277,21 @@ def test_a_shelf_and_works_that_begin_before_a_backlog_keep_their_times(standsti
     alarms, (works,) = states(url), answered(f"{url}/api/works")
     with symptom():
         assert (alarms, works["state"]) == ({ALARM: "shelved"}, "active")
+
+
+@known_issue("a stated end is not moved by a lag that an earlier action has shown")
+def test_works_end_at_their_stated_time_though_the_records_clock_is_slow(standstill):
+    url, slow_s = standstill.urls[0], NEXT_NOON_S - 3600
+    save_at(standstill, slow_s)
+    post(url, "acknowledge").raise_for_status()
+    save_at(standstill, slow_s + 30)
+    end = datetime.fromtimestamp(NEXT_NOON_S + 300, UTC).isoformat()
+    http.post(f"{url}/api/works", json={"sensors": ["S5"], "end": end}).raise_for_status()
+    for number in range(2, 40):
+        save_at(standstill, slow_s + 30 * number, unreached=[(5, 6)])
+    kinds = [each["kind"] for each in answered(f"{url}/api/events")]
+    with symptom():
+        assert "unreached" in kinds
 
 
 def test_works_that_ran_out_in_a_standstill_cannot_be_ended(standstill, monkeypatch):

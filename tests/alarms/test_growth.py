@@ -103,6 +103,20 @@ def test_a_distance_that_has_lasted_is_no_spike_though_loads_then_hide_it(tmp_pa
     assert distances_paged(tmp_path, onset + [100, 9000, 9000, 9000] * 20) == [9000]
 
 
+@known_issue("after a spike only the distance gets a new mark, and only once")
+@pytest.mark.parametrize(
+    ("ringing", "grown"), [([20_000, 8000], 9000), ([], 1000)], ids=["it rings down", "towards others"]
+)
+def test_growth_after_a_blow_pages_however_either_goes(tmp_path, ringing, grown):
+    site, panel = small_site(tmp_path), Panel()
+    course = [(4000 + each, each) for each in [1000, 1000, 50_000, *ringing] + [1000] * 50]
+    verdicts = (decide(site, tick, {4: each}) for tick, each in enumerate(course + [(13_000, grown)] * 9))
+    paged = values(event for each in verdicts for event in panel.take_round(each, site))
+    assert paged[0] == 54_000
+    with symptom():
+        assert paged[1:] == [13_000]
+
+
 def test_a_gauge_that_swings_from_the_start_soon_stops_paging(tmp_path):
     assert len(distances_paged(tmp_path, [9000, 100] * 100)) <= 2
 

@@ -327,6 +327,16 @@ def test_a_limit_event_names_the_same_furthest_sensor_to_the_last_release(bridge
         assert again.rise.excursion.shown == 3
 
 
+@known_issue("growth beyond a limit is counted from the one reading that paged")
+def test_a_spike_beyond_a_limit_hides_no_later_growth(bridge):
+    for value, rounds in (110, 2), (50_000, 1), (110, 30):
+        bridge.play({3: value}, rounds)
+    assert [each.change for each in bridge.events] == ["raised"]
+    grown = bridge.play({3: 900}, 30)
+    with symptom():
+        assert grown
+
+
 def test_an_alarm_whose_limit_was_raised_says_that_a_revision_ended_its_condition(bridge):
     bridge.play({5: 200}, 3)
     bridge.log.edit(toml={"high = 100\n": "high = 300\n"})
