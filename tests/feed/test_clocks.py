@@ -411,3 +411,46 @@ def test_each_further_record_of_one_time_is_judged_once(begin, path, count):
         bench.run(100)
         assert [*filter(None, judged(bench))] == wanted
         path.write_text("\n" + path.read_text())
+
+
+def in_unix_time(logger, record, digits):
+    count = f"{logger.start_s + record * logger.step_s:.0f}".ljust(digits, "0")
+    return logger.lines([record]).replace(logger.stamp(record), count)
+
+
+@pytest.mark.parametrize("at_once", [False, True])
+@pytest.mark.parametrize(("digits", "cut"), [(10, 3), (10, 6), (10, 9), (13, 3), (13, 6), (16, 3)])
+def test_a_line_that_is_joined_to_a_cut_unix_time_is_held_and_not_misdated(begin, path, digits, cut, at_once):
+    bench, logger = begin(at=3 * at_once)
+    append(path, logger.header)
+    for record in range(4):
+        append(path, in_unix_time(logger, record, digits)[: cut if record == 1 else None])
+        if not at_once:
+            bench.run(30)
+    bench.run(400)
+    assert [readings(each) for each in bench.verdicts() if each.covered] == [*map(logger.values, (0, 3))]
+    assert "is a cut time" in bench.warning
+
+
+def test_milliseconds_that_look_like_a_cut_time_are_read_beside_a_file_in_seconds(begin, path):
+    bench, logger = begin(path.parent, at=1, start_s=1_801_801_000)
+    append(path, logger.header + in_unix_time(logger, 0, 10))
+    bench.run(15)
+    append(path.with_name("next.csv"), logger.header + in_unix_time(logger, 1, 13))
+    assert [readings(each) for each in bench.run(30)] == [logger.values(1)]
+
+
+@pytest.mark.parametrize("digits", [13, 16, 19])
+def test_a_file_may_go_on_in_a_finer_unit_of_unix_time(begin, path, digits):
+    bench, logger = begin(at=1)
+    append(path, logger.header + in_unix_time(logger, 0, 10) + in_unix_time(logger, 1, digits))
+    assert [readings(each) for each in bench.run(30)] == [logger.values(0), logger.values(1)]
+
+
+@known_issue("no earlier record shows how many digits the file's times have")
+def test_a_file_s_first_record_is_not_misdated_by_a_cut_unix_time(begin, path):
+    bench, logger = begin(at=1)
+    append(path, logger.header + in_unix_time(logger, 0, 10)[:9] + in_unix_time(logger, 1, 10))
+    times_s = {each.time_ms / 1000 for each in bench.run(30) if each.covered}
+    with symptom():
+        assert times_s <= {logger.start_s + 30}

@@ -49,6 +49,7 @@ UNSET_US: Final = 10**15
 PARTS: Final = 16
 """A batch that is refused is read again in so many."""
 _HOUR_US: Final = 3600 * SECOND_US
+_UNIX_DIGITS: Final = 10
 _YEAR_US: Final = 366 * 24 * _HOUR_US
 _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or {how_to_set('time_zone')}"
 _REPEAT: Final = "a record is the same as one that had been dated ahead, so it is not judged either"
@@ -94,6 +95,8 @@ class Task(NamedTuple):
     """If they have been held."""
     ahead: AheadRecords | None = None
     """For lines that are read for the first time."""
+    first: str = ""
+    """Their file's first line below its head."""
 
 
 class NeedsHabits(Exception):
@@ -408,7 +411,7 @@ class LiveSource(CsvSource):
             raise self.error(row, f"{doubt}; {SET_MARK}")
         rows = np.concatenate([np.zeros(0, np.int64), *(batch.rows for batch in batches)])
         if len(rows):
-            stamps, order = self._stamps(batches, habits, task.now_us)
+            stamps, order = self._stamps(batches, habits, task)
             own = np.concatenate([batch.stamps for batch in batches])
             first_us, second_us = stamps.first[own], stamps.second[own]
             ahead = first_us > task.now_us + AHEAD_US
@@ -499,11 +502,11 @@ class LiveSource(CsvSource):
             else:
                 self.notices.append(cause)
 
-    def _stamps(self, batches: list[Batch], habits: Habits, now_us: int) -> tuple[Stamps, str | None]:
+    def _stamps(self, batches: list[Batch], habits: Habits, task: Task) -> tuple[Stamps, str | None]:
         """With the order of the dates, if that is known."""
         cells, stated = list(self.stamps), self.stated
         stated = structs.replace(stated, date_order=stated.date_order or habits.date_order)
-        if not (stated.time_format or stated.start_time) and (unit := _recent_unit(cells, now_us)):
+        if not (stated.time_format or stated.start_time) and (unit := _recent_unit(cells, task.now_us)):
             stated = structs.replace(stated, time_format=unit)
         numerals = Numerals(self.separator, None if self._made else stated.decimal_mark)
         step_us = self._layout.gauges.settings.round_slots * SECOND_US // SLOTS_PER_SECOND
@@ -511,6 +514,7 @@ class LiveSource(CsvSource):
             stamps = read_stamps(cells, self.label, stated, numerals, step_us)
             if not stamps.dated:
                 raise BadStamp(0, f"is time elapsed, and {_UNDATED}")
+            self._require_uncut(cells, task)
         except BadStamp as bad:
             rows = (
                 each.rows[n] for each in batches for n in np.flatnonzero(each.stamps == bad.index).tolist()
@@ -519,6 +523,21 @@ class LiveSource(CsvSource):
         return stamps, habits.date_order or proved_order(
             cells, stated
         ) if not self.stated.date_order else None
+
+    def _require_uncut(self, cells: list[str], task: Task) -> None:
+        """Refuses the start of a Unix time that runs into a later one, as long as the file's first.
+
+        Together they can pass for a time in a finer unit.
+        """
+        wholes = [cell.partition(".")[0] for cell in cells]
+        if not (task.first and all(map(str.isdecimal, wholes))):
+            return
+        first = "".join(self.cells(task.first)[self.columns.clock[0] :][:1]).strip().partition(".")[0]
+        if first.isdecimal() and (size := len(first)) >= _UNIX_DIGITS:
+            latest = (task.now_us + AHEAD_US) * 10 ** (size - _UNIX_DIGITS) // SECOND_US
+            for index, whole in enumerate(wholes):
+                if (cut := whole[:-size]) and int(cut.ljust(size, "0")) <= int(whole[-size:]) <= latest:
+                    raise BadStamp(index, "is a cut time that is joined to the next line's")
 
     def _taken(
         self, batch: Batch, times: Times, revisions: NDArray[np.int64], columns: tuple[int, ...]

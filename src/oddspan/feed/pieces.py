@@ -271,6 +271,8 @@ class PieceReader:
         self, source: LiveSource, piece: Piece, layer: int, table: HeadedLines, task: Task, alone: bool
     ) -> list[ReadLines | Refused]:
         is_first, began = layer not in self._habits, self._habits.setdefault(layer, Habits())
+        if not table.made:
+            task = task._replace(first=next(filter(str.strip, table.opening[source.head_lines :]), ""))
         if not (alone and is_first):
             task = task._replace(habits=structs.replace(began) if alone else None)
             return list(source.read(table.lines, table.row % FILE_ROWS, task))
