@@ -36,12 +36,20 @@ With the mesh's other fixes up to 979f24e4, it has 0.950 and 19.9%.
 
 **Cost.** A new graft retimes the deputy's own trunk, which can cost that a round. A part of a long trunk that is cut off goes to rest only hop by hop, and listens for calls meanwhile.
 
-**Still slow.** A ward that the graft has not reached within seven rounds goes to rest, and is then woken at about one hop a round. Two of the rows took 18 and 34 rounds for that.
-On the last site, the hand-back still lacked 276 sensors after 20 rounds. That was not traced, and has no test.
-On a trunk of 50 hops, a takeover [can still come to a halt](far-end-of-a-long-ward-stays-out.md).
+**A ward at rest.** One that the graft has not reached within seven rounds goes to rest. It was then woken at about one hop a round, and two of the rows took 18 and 34 rounds for that.
+A sensor at rest scans four lanes for hails in each round. So the hail for a deputy's parcel now names the next three sensors on its way, and each of them hails in a later lane of the same round.
+That costs up to twelve more bytes in each of those beacons, and the named sensors a train each.
 
-`test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it` cuts the links between two meshes on a strip of 300. After a cut of five rounds, the ward is whole in two more.
-After one of ten it takes 15, and that case is expected to fail. It passes if no sensor may go to rest.
+`test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it` cuts the links between two meshes on a strip of 300 for ten rounds. On six strips, these rounds then passed until the ward was nearly whole.
+
+| | 0 | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| before | 15 | 16 | 16 | 12 | 17 | 10 |
+| after | 6 | 4 | 6 | 6 | 5 | 10 |
+
+On the last strip the first hails failed to wake the next sensor on the way, and the deputy grafted anew meanwhile.
+
+**Still open.** On the last site, the hand-back [still lacked 276 sensors](drifted-group-stays-out-after-a-hand-back.md) after 20 rounds.
 
 **Tests.** `tests/mesh/firmware/test_grafts.py`. The wait for late reports and calls, the shorter mends and the last row of causes have shown only on the large sites.
 

@@ -22,7 +22,7 @@ from oddspan.mesh.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.radio import BROADCAST, Steps
 from oddspan.mesh.routes import NOTICE_BYTES, UNDECIDED, Neighbour, ScheduleId, ScheduleNotice
-from oddspan.mesh.timetable import RING_RANKS, USUAL_SWEEPS, Timetable
+from oddspan.mesh.timetable import RING_RANKS, TRAIN_LANES, USUAL_SWEEPS, Timetable
 
 _TRIES: Final = 5
 """In so many further rounds. By then the gateway sends a parcel again."""
@@ -74,6 +74,12 @@ class Parcel:
     onward: "list[Parcel]"
     waits: bool = False
     """Its receiver is on a trunk, and should be awaiting a call."""
+
+    def longest_way(self) -> list[int]:
+        ways = [([self.to.node], self)]
+        for way, last in ways:
+            ways += [([*way, each.to.node], each) for each in last.onward]
+        return ways[-1][0]
 
 
 def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
@@ -177,6 +183,7 @@ class Forwarder:
         "blocked",
         "cells",
         "outgoing",
+        "sleepers",
     )
 
     def __init__(self, link: Link, depth: int, apply: Callable[[bytes, Heading], list[Parcel]]) -> None:
@@ -191,6 +198,8 @@ class Forwarder:
         """The neighbours that took no part of a parcel in the last downlink, and not at the first attempt."""
         self.asleep = False
         """Whether it should send a hail, as a neighbour took no part of a rousing parcel."""
+        self.sleepers: list[int] = []
+        """If that was a deputy's, the first sensors on its longest way."""
         self.answered: list[int] = []
         """The neighbours that acknowledged a knock in the last downlink."""
 
@@ -263,7 +272,9 @@ class Forwarder:
             self._held = [held.after(each) for held, each in due if each.unacknowledged]
             self._held += [held for held in knocks if link.round < held.came + _KNOCK_ROUNDS]
             self.answered = [held.to.node for held in knocks if link.round == held.came + _KNOCK_ROUNDS]
-            self.asleep = any(held.heading.rousing and not outgoing.answered for held, outgoing in due)
+            stuck = [held for held, outgoing in due if held.heading.rousing and not outgoing.answered]
+            ways = (held.parcel.longest_way() for held in stuck if held.heading.deputed is not None)
+            self.asleep, self.sleepers = bool(stuck), max(ways, key=len, default=[])[:-1][:TRAIN_LANES]
             failed = (held for held, outgoing in due if outgoing.starts and not outgoing.answered)
             self.blocked = [held.to.node for held in failed if link.round - held.came in _BLAMING_AGES]
 

@@ -510,7 +510,10 @@ class Sensor:
         if forwarder.answered:
             self._notes[Topic.ANSWERED, link.node] = encode_neighbours(forwarder.answered, link.node)
         if forwarder.asleep:
-            self._take_on(Hail(draw(TRAIN_LANES, link.node, link.round), period=1, rounds=1, spread=True))
+            # The first lane leaves most time for passing it on. A hail that has failed may have collided.
+            is_first = forwarder.sleepers and not self._hails
+            lane = 0 if is_first else draw(TRAIN_LANES, link.node, link.round)
+            self._take_on(Hail(lane, period=1, rounds=1, spread=True))
 
     def _notice(self) -> ScheduleNotice | None:
         coming = self.held.coming
@@ -540,7 +543,7 @@ class Sensor:
                 self._take_on(Hail(lane, period=1, rounds=1, spread=False))
 
     def _hail(self) -> Steps[None]:
-        link = self.link
+        link, onward = self.link, self._forwarder.sleepers
         for came, hail in self._hails:
             if hail.knock and came == link.round:
                 self._forwarder.knock(hail.knock)
@@ -549,7 +552,7 @@ class Sensor:
         ]
         for came, hail in sorted(self._hails, key=lambda entry: entry[1].lane):
             if not (link.round - came) % hail.period:
-                yield from beacons.hail(link, hail.lane, self.held.fallback.rank, hail.spread)
+                yield from beacons.hail(link, hail.lane, self.held.fallback.rank, hail.spread, onward)
 
     def _wake(self, beacon: Beacon) -> Steps[None]:
         link, fallback = self.link, self.held.fallback
@@ -565,6 +568,7 @@ class Sensor:
         if beacon.spread and fallback.wakes:
             self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error
             yield from beacons.wake_up(link, fallback.rank, beacon.error)
+        yield from beacons.pass_on(link, fallback.rank, beacon.onward)
 
     def _apply(self, body: bytes, heading: Heading) -> list[Parcel]:
         held, link = self.held, self.link

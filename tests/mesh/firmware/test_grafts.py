@@ -19,6 +19,7 @@ from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.states import PARENT_ONLY, SensorState
 from oddspan.mesh.timetable import Timetable
+from oddspan.site.model import FaultEvent
 
 SENSORS, DEATH = 300, 3
 DEPUTY = SENSORS + 1
@@ -63,11 +64,8 @@ def test_a_graft_goes_round_a_dead_link_that_nobody_can_report(site, firmware):
     assert len(lacking[-1]) <= SENSORS // 20
 
 
-AT_REST = known_issue("a ward that has gone to rest is woken at about one hop a round")
-
-
-@pytest.mark.parametrize("delay", [5, pytest.param(10, marks=AT_REST)])
-def test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it(site, firmware, delay):
+@pytest.mark.parametrize("delay", [5, 10])
+def test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it(site, delay):
     """All links out of the ward are dead for so many rounds. It goes to rest after seven."""
     ward, links = set(site.members(0).tolist()), site.links(site.members(0))
     cut = [
@@ -76,22 +74,9 @@ def test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_i
         for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True)
         if not {a, b} <= ward | {SENSORS}
     ]
-    resting, review = {}, ServedSensors.review
-
-    def noting(charge, number, *more):
-        resting[number - DEATH] = {node for node in ward if firmware[node].standing.state in PARENT_ONLY}
-        return review(charge, number, *more)
-
-    with patch.object(ServedSensors, "review", noting):
-        lacking = takeover(site, delay + 20, *cut)
-    due = delay + TAKEOVER_ROUNDS
+    lacking = takeover(site, delay + 20, *cut)
     assert not lacking[-1]
-    if late := len(lacking[due]) > SENSORS // 100:
-        assert lacking[due] <= ward
-        assert len(resting[due]) < len(resting[delay]), "the waking is under way"
-        assert len(lacking[due] & resting[due - 1]) > 0.75 * len(lacking[due]), "they are still at rest"
-    with symptom():
-        assert not late
+    assert len(lacking[delay + TAKEOVER_ROUNDS]) <= SENSORS // 100
 
 
 def test_a_graft_avoids_the_long_dead_though_a_whole_ward_is_missing_too(site, firmware):
@@ -187,17 +172,40 @@ def noise(sensors, rounds):
     return np.random.default_rng(0).normal(0, 100, (rounds, sensors)).round()
 
 
-@known_issue("its sensors go on with a schedule that the deputy had sent them")
+def early_outage(folder, back, rounds):
+    """How many sensors each verdict lacks, if a gateway goes off before it has left a deposit."""
+    site = ladder(folder, noise(60, rounds), [(-10, 5, 0), (300, 5, 0), (150, -10, 0)], 23, loss=0.05)
+    outage = power(site, [site.sensors], 0, 29, "off") + power(site, [site.sensors], back, 3, "on")
+    return [len(unreached(each)) for each in played(site, *outage, seed=2).decisions]
+
+
 def test_a_mesh_stays_whole_after_a_hand_back_from_a_deputy_without_a_deposit(tmp_path):
-    site = ladder(tmp_path, noise(60, 30), [(-10, 5, 0), (300, 5, 0), (150, -10, 0)], 23, loss=0.05)
-    outage = power(site, [site.sensors], 0, 29, "off") + power(site, [site.sensors], 4, 3, "on")
-    lacking = [len(unreached(each)) for each in played(site, *outage, seed=2).decisions]
-    assert not any(lacking[9:12])
-    with symptom():
-        assert sum(count >= 10 for count in lacking[12:]) < TAKEOVER_ROUNDS
+    assert not any(early_outage(tmp_path, 4, 30)[5:])
 
 
-@known_issue("the graft's mends never reach the far end")
+@pytest.mark.parametrize("back", [5, 9, 11])
+def test_a_gateway_wins_back_the_sensors_that_a_deputy_has_taken_in_as_strays(tmp_path, back):
+    assert not any(early_outage(tmp_path, back, 40)[back + TAKEOVER_ROUNDS :])
+
+
+def test_a_deputy_owes_no_routes_to_a_ward_that_it_has_handed_back(site, firmware):
+    """A schedule that was announced for both meshes starts all the same, and may be changed until then."""
+    turn, ward, routeless = ServedSensors.turn, set(site.members(0).tolist()), []
+
+    def changed(charge, number, *more):
+        ledger = charge.shifts.ledger
+        joint = ledger.coming and ledger.coming.start == number and len(ledger.coming.routes) > SENSORS
+        ledger.owed |= ward if joint else set()
+        turned = turn(charge, number, *more)
+        if joint and not ledger.wards:
+            routeless.append(ledger.owed - ledger.current.routes.keys())
+        return turned
+
+    with patch.object(ServedSensors, "turn", changed):
+        played(site, *power(site, [SENSORS], 0, 29, "off"), *power(site, [SENSORS], 14, 3, "on"))
+    assert routeless == [set()]
+
+
 def test_the_far_end_of_a_long_ward_is_served_though_a_new_plan_comes_during_the_takeover(tmp_path):
     (draws := Random(606)).getrandbits(832)  # Few draws show it.
     readings = np.reshape([round(draws.gauss(0, 10), 2) for _ in range(70 * 200)], (70, 200))
@@ -207,6 +215,35 @@ def test_the_far_end_of_a_long_ward_is_served_though_a_new_plan_comes_during_the
     )
     death = power(site, [site.sensors + 1], 17, 1.62, "off")
     lacking = [len(unreached(each)) for each in played(site, *death, seed=606).decisions]
-    assert not lacking[16] and lacking[-1] < 25
+    assert not lacking[16] and not lacking[-1]
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_the_far_end_of_a_long_ward_is_served_though_it_was_cut_off_during_the_takeover(tmp_path, seed):
+    site = ladder(tmp_path, noise(200, 100), [(-10, 5, 0), (1000, 5, 0)], 25, loss=0.1, round_seconds=10)
+    links = site.links(site.members(1))
+    cut = [
+        event(site, number, 0, "link_loss", a, b, loss)
+        for number, loss in [(17, 1), (45, 0.1)]
+        for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True)
+        if min(a, b) < 170 <= max(a, b)
+    ]
+    death = power(site, [site.sensors + 1], 17, 1.62, "off")
+    assert not unreached(played(site, *death, *cut, seed=seed).decisions[-1])
+
+
+@known_issue("a group that has drifted off together stays awake, and gets the time back one by one")
+def test_a_mesh_is_whole_ten_minutes_after_a_hand_back_that_follows_a_storm(tmp_path, firmware):
+    site = random_site(tmp_path, "strip", 1000, gateways=2, rounds=56, degree=14, seed=2)
+    storm = [
+        FaultEvent(number * site.round_slots, "frequency_loss", -1, -1, loss, tuple(range(16)))
+        for number, loss in [(3, 0.5), (30, 0)]
+    ]
+    outage = power(site, [1000], 3, 0, "off") + power(site, [1000], 34, 0, "on")
+    lacking = [unreached(each) for each in played(site, *outage, *storm, seed=2).decisions]
+    if late := len(lacking[54]) > 1000 // 100:
+        assert len(lacking[54]) < len(lacking[44]), "they are coming back"
+        resting = [node for node in lacking[54] if firmware[node].standing.state in PARENT_ONLY]
+        assert 4 * len(resting) < len(lacking[54]), "they are awake"
     with symptom():
-        assert not lacking[-1]
+        assert not late

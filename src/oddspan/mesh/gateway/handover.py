@@ -15,7 +15,7 @@ from oddspan.mesh.gateway.deposits import opened
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.planner.graft import gather_orphans, graft
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.routes import UNDECIDED, Route
+from oddspan.mesh.routes import NO_SCHEDULE, UNDECIDED, Route
 from oddspan.mesh.wire import Deposit
 
 
@@ -24,6 +24,11 @@ def is_ahead(deposit: Deposit, coming: Schedule) -> bool:
     with suppress(DecodeError):
         return any(each.schedule == coming.name for each in opened(deposit)[0].ledger.current.routes.values())
     return False
+
+
+def unknown_to(deposit: Deposit, sensors: Set[int]) -> Set[int]:
+    """Those of them whose routes its maker lacked. It may have taken any of them in as a stray."""
+    return sensors - opened(deposit)[0].ledger.current.routes.keys()
 
 
 def adopt(
@@ -38,7 +43,8 @@ def adopt(
     altered = {node for node in sensors & fallbacks.keys() if fallbacks[node] != ledger.fallbacks.get(node)}
     ledger.ranked -= altered
     names = {theirs.current.routes[node].schedule for node in known}
-    if own.name[0] == mesh and known <= own.routes.keys() and (own.name in names or mesh in unheard):
+    still_serves = own.name in names or mesh in unheard or (not known and own.name != NO_SCHEDULE)
+    if own.name[0] == mesh and known <= own.routes.keys() and still_serves:
         changed = {node for node in known if theirs.current.routes[node] != own.routes[node]}
         _reinstate(ledger, theirs, changed if own.name in names else known & theirs.unmended, number)
         # A sensor holds one coming route, so the deputy's has voided any receipt for this gateway's.
@@ -86,6 +92,13 @@ def _reinstate(ledger: GatewayFlash, theirs: GatewayFlash, changed: Iterable[int
             ledger.heirs.add(node)
 
 
+def recall(ledger: GatewayFlash, sensors: Set[int], number: int) -> None:
+    """They may hold another gateway's routes. A mend serves at once, while a coming route must wait."""
+    for node in sorted(sensors & ledger.current.routes.keys() - ledger.unmended):
+        _issue(ledger, node, Route(), route := ledger.current.routes[node], max(number, route.issued))
+        ledger.heirs.update([node] if route.cluster else ())
+
+
 def regraft(
     shifts: Shifts,
     gateways: Collection[int],
@@ -109,6 +122,7 @@ def regraft(
     sweeps = (route.sweeps for node, route in routes.items() if node != root)
     routes[root] = replace(routes[root], sweeps=max(sweeps, default=routes[root].sweeps))
     ledger.unmended &= routes.keys()
+    ledger.owed &= graph.positions.keys()
     ledger.heirs |= {node for node, route in orphans.items() if route.cluster}
 
 

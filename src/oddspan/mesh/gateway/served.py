@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.config.layouts import MeshLayout, homes_of
+from oddspan.mesh.downlink import LATEST_ROUNDS
 from oddspan.mesh.gateway import handover
 from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.borders import Borders
@@ -28,7 +29,7 @@ _UNINFORMED_ROUNDS: Final = 2
 _RUSHED_ROUNDS: Final = 7
 """For so long a graft's mends go along the old trunk. If that has failed, it may be broken."""
 _ROUSING_ROUNDS: Final = 40
-"""Or for so long, while most of a ward is missing. It may be at rest, and is then woken hop by hop."""
+"""Or for so long, while most of a ward is missing. It may be at rest, and must then be woken."""
 _AWAKE_ROUNDS: Final = 2
 _PATIENT_ROUNDS: Final = 240
 """For so long a deputy keeps the schedules that it has found, unless they fail. Most gateways are back by
@@ -59,6 +60,9 @@ class ServedSensors:
         """How many nodes of the trunk were missing in the last round, and lacked their mends."""
         self._waiting_next = self._waiting
         """Those that a parcel finds on a trunk once a graft's date has come."""
+        self._strayed: Set[int] = frozenset()
+        self._recalling = range(0)
+        """The sensors to which a deputy without its deposit may have sent routes, and when those may show."""
         self._wants: dict[int, frozenset[int]] = {}
         """By their former meshes, the sensors that a revision has given it, until it has asked for those."""
         self._survey(ledger, ledger.wards)
@@ -142,6 +146,11 @@ class ServedSensors:
             self._waiting = self._waiting_next = frozenset()
         return self._waiting if number + 1 < self._dated else self._waiting_next
 
+    def unturned(self, absent: Mapping[int, int]) -> set[int]:
+        """The nodes of the trunk that are missing, and lack their mends."""
+        ledger = self.shifts.ledger
+        return {node for node in ledger.unmended & absent.keys() if ledger.current.routes[node].role}
+
     def delays_its_final_call(self, number: int) -> bool:
         """A trunk listens until then, and so takes a graft: this gateway's, or a returning one's."""
         return bool(self.waiting(number) or self._wards.parting)
@@ -219,10 +228,12 @@ class ServedSensors:
         answered = {row for row, sensors in self._meshes.items() if not heard.isdisjoint(sensors)}
         self._wards.review(number, mandate.wards, ledger.wards, answered)
         lacks = (2 * len(heard & self._meshes[row]) < len(self._meshes[row]) for row in ledger.wards)
-        unturned = sum(bool(ledger.current.routes[node].role) for node in ledger.unmended & absent.keys())
+        unturned = len(self.unturned(absent))
         advances, self._unturned = 0 < unturned < self._unturned, unturned
         if (advances and ledger.wards) or (any(lacks) and number < self._grafted + _ROUSING_ROUNDS):
             self._rushed_until = max(self._rushed_until, number + _RUSHED_ROUNDS)
+        if number in self._recalling:
+            handover.recall(ledger, absent.keys() & self._strayed, number)
         wards, surveyed = self._wards.served(number), not self.shifts.resurveyed
         deposits = {
             row: each
@@ -250,6 +261,9 @@ class ServedSensors:
             sensors = self._meshes.get(row, frozenset()) | self._wants.get(row, frozenset())
             with suppress(DecodeError):
                 missing |= handover.adopt(ledger, deposit, row, sensors, number)
+                if row == self._row:
+                    self._strayed = handover.unknown_to(deposit, sensors)
+                    self._recalling = range(number + _AWAKE_ROUNDS, number + LATEST_ROUNDS)
             ledger.since = number
         self.shifts, self._wants, self._graft_due = Shifts(self.shifts.graph, ledger), {}, False
         missing = {node: since for node, since in missing.items() if node in self.shifts.graph.positions}

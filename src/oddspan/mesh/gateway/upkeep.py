@@ -39,6 +39,7 @@ _STRAY_TOLL: Final = 10
 """For a stray whose route is on its way."""
 _RUSH_ROUNDS: Final = 8
 """Rushed parcels keep their ways for so long. On new ways they would collide with those still held."""
+_RUSH_PERIOD: Final = 4
 _FRESH_ROUNDS: Final = 64
 _STALE_PERIOD: Final = 8
 """A neighbour that has been missing for longer is hailed once in so many rounds."""
@@ -167,6 +168,14 @@ class Upkeep:
         )
         return fresh and self._absences.lacks_a_region(number)
 
+    def _rushes_again(self, leaving: Set[int]) -> bool:
+        """For a ward's mends that are left after a graft. A long trunk can be at work in a parcel's cell."""
+        since, number = self._absences.since, self._link.round
+        if number % _RUSH_PERIOD != _RUSH_PERIOD // 2:  # Knocks and strays have the other rounds.
+            return False
+        unturned = self._charge.unturned(since) & self._charge.warded - leaving
+        return any(_has_turn(since[node], number) for node in unturned)
+
     def _route_update(self, node: int, plan: Question | None, abroad: Set[int]) -> Update:
         """Those `abroad` keep their hosts' fallbacks until it hears them, as a link may work one way."""
         shifts, ledger = self._shifts, self._shifts.ledger
@@ -220,9 +229,14 @@ class Upkeep:
             routes = set() if start == UNDECIDED else routes
             if len(post.due()) > _FEW_LETTERS > len(absences.since) and not self._charge.waiting(link.round):
                 mends = set()  # Letters then bring more readings back.
-        if (due := strays.due(shifts) - self._sent[Topic.RECEIPT].keys()) and (link.round % 2 or not routes):
+        due = strays.due(shifts) - self._sent[Topic.RECEIPT].keys() - self._charge.leaving
+        if due and (link.round % 2 or not routes):
             routes, start = due, link.round
         hails, waiting = dict[int, Hail](), self._charge.waiting(link.round)
+        trunk = frozenset(node for node, route in ledger.current.routes.items() if route.role)
+        if not waiting and self._rushes_again(leaving):
+            mends = (ledger.unmended & trunk) - leaving
+            waiting = trunk - {node for node in mends if not ledger.current.routes[node].cluster}
         # Parcels for hails cut those for routes off. Where the survey is wrong, only routes end the need.
         hurried = ledger.current.name[1] < 0 and len(routes - absences.since.keys()) > UPDATES_A_ROUND
         if rushing := bool(waiting and mends):  # They go alone, but for the routes that they mend.
@@ -293,7 +307,6 @@ class Upkeep:
             self._forwarder.add(heading._replace(rousing=self._charge.is_rousing(link.round)), parcels)
             self._sent[Topic.MENDED] |= dict.fromkeys(rushed, link.round)
             return
-        trunk = (node for node, route in ledger.current.routes.items() if route.role)
         engaged = ledger.unmended.union(trunk) if ledger.wards or shifts.displaced - ranked else None
         nests = self._broods.nests(ledger.owed & self._sent[Topic.RECEIPT].keys())
         dispatch = DownlinkDispatch(

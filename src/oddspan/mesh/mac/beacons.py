@@ -6,11 +6,14 @@
 - A *flood* is for a region that has no clock at all. Each sensor that it wakes scatters beacons at once, so
   it spreads in every direction and over any link that works.
 
+A wake-up runs only away from a mesh's own gateway. So a hail for a deputy's parcel names the next sensors on
+that parcel's way, and each of them sends its own in a later lane of the same round.
+
 Hails and floods use the same two frequencies on the whole site, and a blind sensor scans one at a time.
 It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from math import ceil
 from typing import Final, NamedTuple
 
@@ -24,6 +27,7 @@ from oddspan.mesh.timetable import TRAIN_LANES
 _DRIFT: Final = 5e-6
 """The most by which a sensor's clock is expected to run fast or slow."""
 _RANK_BYTES: Final = 2
+_NAME_BYTES: Final = 4
 _SPREAD: Final = 1
 _HAIL: Final = 2
 _COMMON: Final = (4, 14)
@@ -49,6 +53,8 @@ class Beacon(NamedTuple):
     hail: bool
     error: int
     """By how many slots the clock of the sensor that heard it may have been out."""
+    onward: Sequence[int] = ()
+    """The sensors that are to hail in the following lanes."""
 
 
 def _head(rank: int, flags: int) -> bytes:
@@ -60,11 +66,21 @@ def _send(link: Link, slots: Iterable[int], on: int, head: bytes) -> Steps[None]
         yield from link.broadcast(slot, head + (link.base + slot).to_bytes(BEACON_BYTES), on)
 
 
-def hail(link: Link, lane: int, rank: int, spread: bool) -> Steps[None]:
+def hail(link: Link, lane: int, rank: int, spread: bool, onward: Sequence[int] = ()) -> Steps[None]:
     """A sensor keeps whoever has hailed it as one more way."""
     length = link.timetable.train_slots
     start, head = link.timetable.trains + lane * length, _head(rank, _HAIL | _SPREAD * spread)
+    head += b"".join(node.to_bytes(_NAME_BYTES) for node in onward[: TRAIN_LANES - 1 - lane])
     return _send(link, range(start, start + length), _COMMON[lane % 2], head)
+
+
+def pass_on(link: Link, rank: int, onward: Sequence[int]) -> Steps[None]:
+    """A hail that it has just heard, if that names it."""
+    if link.node in onward:
+        lane = (link.now - 1 - link.timetable.trains) // link.timetable.train_slots
+        turn = onward.index(link.node) + 1
+        if lane + turn < TRAIN_LANES:
+            yield from hail(link, lane + turn, rank, True, onward[turn:])
 
 
 def wake_up(link: Link, rank: int, error: int) -> Steps[None]:
@@ -149,12 +165,12 @@ def scan_blindly(link: Link, rank: int, neighbours: int) -> Steps[Beacon]:
                 yield from _flood(link, rank, neighbours, stride)
                 link.enter(link.base + link.now - 1)
                 link.now += 1
-            return beacon
+            return beacon._replace(onward=())  # Its flood has outlasted the lanes.
         slots += stride
 
 
 def _read(link: Link, heard: Scanned | None, error: int) -> Steps[Beacon | None]:
-    if not heard or heard[2] != BROADCAST or len(heard[3]) != 1 + _RANK_BYTES + BEACON_BYTES:
+    if not heard or heard[2] != BROADCAST or len(heard[3]) < 1 + _RANK_BYTES + BEACON_BYTES:
         return None
     payload = heard[3]
     if payload[0] & ~(_SPREAD | _HAIL) != frames.BEACON:
@@ -163,5 +179,7 @@ def _read(link: Link, heard: Scanned | None, error: int) -> Steps[Beacon | None]
         link.enter(slot)
     link.now = slot - link.base + 1
     yield from link.take_time()
-    sender = Neighbour(heard[1], int.from_bytes(payload[1:-BEACON_BYTES]))
-    return Beacon(sender, bool(payload[0] & _SPREAD), bool(payload[0] & _HAIL), error)
+    sender = Neighbour(heard[1], int.from_bytes(payload[1 : 1 + _RANK_BYTES]))
+    names = range(1 + _RANK_BYTES, len(payload) - BEACON_BYTES, _NAME_BYTES)
+    onward = [int.from_bytes(payload[at : at + _NAME_BYTES]) for at in names]
+    return Beacon(sender, bool(payload[0] & _SPREAD), bool(payload[0] & _HAIL), error, onward)
