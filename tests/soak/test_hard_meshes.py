@@ -57,3 +57,7 @@ def test_a_long_round_whose_repairs_always_run_out_of_time(protocol):
 @pytest.mark.parametrize("seed", [770074, 770094])
 def test_no_round_is_played_again_under_the_revision_of_a_later_one(seed):
     assert simulate(seed, revisions=3).statuses["complete"]
+
+
+def test_a_gateway_plays_a_round_again_that_lies_before_the_schedule_in_its_flash():
+    assert simulate(970065, scaled=True).statuses["complete"]

@@ -91,6 +91,8 @@ class Upkeep:
         if not self._charge.waiting(self._link.round):  # A graft that is on its way explains their absence.
             self._shifts.doubt_routes(self._absences.long_lost(self._link.round))
         waits = self._link.in_census and not post.behind
+        # Rounds that are played again can lie before the schedule in its flash, whose age parcels bear.
+        waits |= self._link.round < self._shifts.latest.name[1]
         if self._charge.is_informed(self._link.round) and not (self._forwarder.is_open or waits):
             self._dispatch(plan, post)
             self._forwarder.open(0)
