@@ -2,7 +2,7 @@
 
 **Found by** a model testing the feed.
 
-**How it showed.** A fed folder's `pier.csv` was rotated to `20270108_pier.csv` without a header, and its records were held. A copy of temperatures with such a name was judged as readings.
+**How it showed.** A fed folder's `pier.csv` was rotated to `20270108_pier.csv` without a header, and its records were held.
 
 **Cause.** Only a date behind the name counted as a rotation's.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_folder_s_copies_keep_their_head_though_their_date_comes_first` and `test_temperatures_whose_copy_has_its_date_first_are_no_readings`.
+**Test.** `test_a_folder_s_copies_keep_their_head_though_their_date_comes_first`.

@@ -11,3 +11,6 @@
 **Cost.** Files with such a heading get other times than before.
 
 **Test.** `test_a_heading_s_zone_counts_though_it_is_a_place_or_part_of_a_word`.
+
+**Still open.** Such a heading gives way even to a `time_zone` that it cannot mean, as `EST` does to Athens, and nothing says so. No fix was tried. One could refuse a zone that fits
+no reading of the heading. `test_a_heading_does_not_give_way_to_a_time_zone_that_it_cannot_mean` is expected to fail.

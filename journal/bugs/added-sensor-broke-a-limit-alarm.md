@@ -3,7 +3,6 @@
 **Found by** a model testing under load.
 
 **How it showed.** A revision added a sensor, which joined an active `limit` alarm. After its reset, `/api/sensor` gave 500, and no alert resolved at Alertmanager.
-If a late verdict made the sensor join, `/api/alarms` gave 500 and Alertmanager got no new alarm until a round had that revision.
 
 **Cause.** The alarm's sensors are those of its last rise, but they were named under the revision of its first, or of the last round.
 

@@ -16,4 +16,6 @@
 unless it is the channel's `unit` or a known spelling of the last. A first file has no last label, and an unknown one may be a spelling, so it gets a note.
 The tests are `test_a_next_download_whose_label_may_be_another_unit_is_refused` and `test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of`.
 
+**Still open.** Despite its note, such a first file is played unconverted. `test_a_first_file_in_a_unit_that_is_not_known_to_differ_is_not_played` is expected to fail.
+
 **Attempts that failed.** None.

@@ -11,3 +11,6 @@
 **Cost.** That file dates only the last revision. If several were lost, or the folder was copied without its times, earlier lost rounds go by the restored site.
 
 **Test.** `test_a_zero_is_awaited_though_it_was_lost_before_the_upgraded_feed_first_ran`.
+
+**Still open.** Those earlier rounds get wrong values, even if every lost revision is saved again. No fix was tried. One could hold the readings of each sensor whose zero differs among
+the undated revisions. `test_the_earlier_of_two_zeros_counts_though_both_were_lost_before_the_upgraded_feed_ran` is expected to fail.

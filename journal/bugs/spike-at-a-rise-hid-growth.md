@@ -15,12 +15,4 @@ The size stays, so the rule only adds a reason to page.
 
 **Attempt that failed.** One slight listing after the rise was taken for proof of a spike. Gauges that swing then paged twice more for unchanged damage.
 
-**What stays open.** A model testing this fix found three more cases, for which no attempt was made.
-
-| case | cause | left to try |
-|---|---|---|
-| The blow rings down over several rounds | The new mark is taken while it still rings | Follow the distance while it keeps falling |
-| The value later moves towards other members | A move must still match the spike's size | Lower the size too |
-| The alarm is a limit's | Its mark has no such count | Give it the same one |
-
-`test_growth_after_a_blow_pages_however_either_goes` and `test_a_spike_beyond_a_limit_hides_no_later_growth` are expected to fail.
+**What stays open.** A spike can still hide [a limit alarm's growth](spike-hides-a-limits-growth-open.md), and in two cases [an outlier's](blow-hides-an-outliers-growth-open.md).

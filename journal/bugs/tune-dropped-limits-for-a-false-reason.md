@@ -12,4 +12,7 @@
 
 **Test.** `test_limits_that_a_second_calibration_outdates_are_dropped_for_their_baselines`.
 
+**Still open.** A limit that an engineer has tightened is thus widened again. No fix was tried. The comment could hold the value that `tune` wrote, which would show an edit.
+`test_a_limit_that_was_edited_by_hand_is_kept_though_it_has_tune_s_comment` is expected to fail.
+
 **Attempts that failed.** None.

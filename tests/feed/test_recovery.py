@@ -1266,6 +1266,46 @@ def test_retiring_a_sensor_in_a_wrong_unit_ends_its_warning_and_loses_no_reading
     assert values_of(saved(bench)[0])[7].value == 1 and "H8" not in bench.warning
 
 
+def keep_revisions(bench, kept):
+    KeptRevisions(kept.parent).keep("log", bench.history, [bench.voice])
+    until(kept.exists)
+    os.utime(kept, (bench.now_s, bench.now_s))
+
+
+def restore_and_upgrade(bench, backup):
+    with bench.spool.transaction():
+        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+        bench.spool.db.executescript("DELETE FROM baselines; DELETE FROM memory")
+    bench.restore(backup)
+    bench.restart()
+
+
+@known_issue("a feed's folder of 0.4.0 dates only its last revision")
+def test_the_earlier_of_two_zeros_counts_though_both_were_lost_before_the_upgraded_feed_ran(
+    between_batches, path, tmp_path
+):
+    bench, logger = between_batches
+    backup = bench.backup()
+    revise(bench, tmp_path, 200)
+    append(path, logger.lines([1, 2]))
+    saved(bench, 30)
+    revise(bench, tmp_path, 400)
+    keep_revisions(bench, tmp_path / "feed" / "revisions")
+    append(path, logger.lines([3]))
+    saved(bench, 30)
+    truth = zeros_of_h8(bench, logger)
+    assert truth == [*enumerate([0, 0, 200, 400])]
+    restore_and_upgrade(bench, backup)
+    for zero in 200, 400:
+        revise(bench, tmp_path, zero)
+    saved(bench, 60)
+    saved(bench)
+    found = zeros_of_h8(bench, logger)
+    assert found in (truth, [*enumerate([0, 0, 0, 400])])
+    with symptom():
+        assert found == truth
+
+
 @pytest.mark.parametrize("is_saved_first", [False, True])
 def test_a_zero_is_awaited_though_it_was_lost_before_the_upgraded_feed_first_ran(
     between_batches, path, tmp_path, is_saved_first
@@ -1273,16 +1313,10 @@ def test_a_zero_is_awaited_though_it_was_lost_before_the_upgraded_feed_first_ran
     bench, logger = between_batches
     backup, kept = bench.backup(), tmp_path / "feed" / "revisions"
     revise(bench, tmp_path, 200)
-    KeptRevisions(kept.parent).keep("log", bench.history, [bench.voice])
-    until(kept.exists)
-    os.utime(kept, (bench.now_s, bench.now_s))
+    keep_revisions(bench, kept)
     append(path, logger.lines([1, 2]) + f"{logger.lines([3]).rpartition(',')[0]},\n")
     saved(bench, 3760)
-    with bench.spool.transaction():
-        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
-        bench.spool.db.executescript("DELETE FROM baselines; DELETE FROM memory")
-    bench.restore(backup)
-    bench.restart()
+    restore_and_upgrade(bench, backup)
     if not is_saved_first:
         saved(bench)
         assert "(H8)" in bench.warning

@@ -251,6 +251,21 @@ def test_limits_that_a_second_calibration_outdates_are_dropped_for_their_baselin
     assert re.search("--out drops .*: their comments say that they were for other baselines", tuned()[0])
 
 
+@known_issue("a tuned limit is known by its comment, which does not say what value `tune` wrote")
+def test_a_limit_that_was_edited_by_hand_is_kept_though_it_has_tune_s_comment(tmp_path, tuned):
+    write(tmp_path, noise(DAY))
+    write_roster(tmp_path, H3=1)
+    tuned()
+    toml = tmp_path / "site.toml"
+    toml.write_text(re.sub(r"\nlow = \S+", edited := "\nlow = -4.1", toml.read_text(), count=1))
+    tuned()
+    assert edited in toml.read_text()
+    tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+    tuned()
+    with symptom():
+        assert edited in toml.read_text()
+
+
 @known_issue("readings alone cannot tell a sound gauge's far zero from damage")
 def test_a_sound_gauge_whose_zero_stands_apart_is_not_flagged_without_a_sound_period(tmp_path, tuned):
     write(tmp_path, noise(2 * DAY, 3) / 10 + np.random.default_rng(103).normal(0, 5, len(NAMES)))

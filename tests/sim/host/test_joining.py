@@ -1,7 +1,7 @@
 """Where a readings file joins a log: what is played unasked, what is asked, and that the answers work."""
 
 from collections import Counter
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime, timedelta, timezone
 from functools import reduce
 from itertools import product
@@ -736,6 +736,16 @@ def test_a_file_in_another_common_unit_is_refused(tmp_path, stated, label):
 def test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of(tmp_path, stated, label):
     notices = in_units(tmp_path, range(9), stated, [label] * 3).check()
     assert any(f"in {label}," in each for each in notices)
+
+
+@known_issue("letter case is not trusted, and a lone letter may be a place")
+@pytest.mark.parametrize(("stated", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K")])
+def test_a_first_file_in_a_unit_that_is_not_known_to_differ_is_not_played(tmp_path, stated, label):
+    site, is_played = in_units(tmp_path, range(9), stated, [label] * 3), False
+    with suppress(UserError):
+        is_played = Rig().place(site) is None
+    with symptom():
+        assert not is_played
 
 
 @pytest.mark.parametrize(

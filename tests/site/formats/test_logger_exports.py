@@ -1,6 +1,7 @@
 """Loggers' exports are read rightly, or refused with the setting that settles them."""
 
 import re
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 from numpy import nan
 from numpy.testing import assert_array_equal
 
+from harness.known import known_issue, symptom
 from oddspan.errors import UserError
 
 START = datetime(2027, 3, 16, 8, tzinfo=UTC)
@@ -171,6 +173,16 @@ def test_a_zone_that_could_mean_two_things_needs_the_setting(load, zone):
     with pytest.raises(UserError, match="may mean several zones; set time_zone"):
         load(minute(f"Time ({zone})"))
     assert load(minute(f"Time ({zone})"), time_zone="+03:00").start == START - timedelta(hours=3)
+
+
+@known_issue("a heading that may mean several zones is not held against `time_zone`")
+@pytest.mark.parametrize("zone", ["EST", "UTC-3.5"])
+def test_a_heading_does_not_give_way_to_a_time_zone_that_it_cannot_mean(load, zone):
+    in_athens, start = load(minute("time"), time_zone="Europe/Athens").start, None
+    with suppress(UserError):
+        start = load(minute(f"time ({zone})"), time_zone="Europe/Athens").start
+    with symptom():
+        assert start != in_athens
 
 
 @pytest.mark.parametrize(
