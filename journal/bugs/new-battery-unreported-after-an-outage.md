@@ -12,5 +12,4 @@
 
 **Test.** `test_a_new_battery_that_came_with_a_reboot_is_told_of_again_after_an_outage`.
 
-**Still open.** A stuck gauge that is mended with a reboot, but keeps its battery, gets no repeats either, as flash does not hold that it was stuck. No fix has been tried.
-`test_a_gauge_that_was_mended_with_a_reboot_is_told_of_again_after_an_outage` is expected to fail.
+[A mended gauge](mended-gauge-unreported-after-a-reboot.md) had the same bug.

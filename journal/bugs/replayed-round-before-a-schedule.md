@@ -11,6 +11,6 @@ cannot be negative. A schedule that already serves is not affected, as it starts
 **Fix and cost.** The gateway sends no parcel until its round has reached that date, as a sensor waits with a route that is dated ahead.
 Letters can so wait up to ten rounds after such a start. No other run changes.
 
-**Not checked.** A deputy's graft starts sooner than twelve rounds after its date, and reports bear an age too.
+A deputy's graft starts sooner, and [its reports had the same bug](host-crashed-on-dates-ahead-of-its-round.md).
 
-**Test.** `test_a_gateway_plays_a_round_again_that_lies_before_the_schedule_in_its_flash`
+**Tests.** `test_a_gateway_plays_a_round_again_that_lies_before_the_schedule_in_its_flash` and `test_a_mesh_plays_rounds_again_from_before_its_latest_schedule`.

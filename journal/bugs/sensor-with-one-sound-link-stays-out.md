@@ -1,6 +1,4 @@
-# A sensor that only one neighbour still hears stays out for hours
-
-**Open.**
+# A sensor that only one neighbour still hears stayed out for hours
 
 **Found by.** A model testing the mesh.
 
@@ -17,9 +15,22 @@ A lone sensor gets no knock, and one long absence brings no census.
 
 On a random disc with many dead links, a sensor with one sound link was out from round 200 on. It still had its seat under a gateway that it could not hear,
 and so [went to rest](gateways-cut-neighbours-kept-dropping-out.md) though its helper took its values. That helper's next hail woke it about 160 rounds later.
-It is still out for long now that a dead link ends the gateway's shift, as a resting sensor gets no route.
+It was still out for long once a dead link ended the gateway's shift, as a resting sensor gets no route. That case was not run again with the fix below, which does not change when a sensor rests.
 
-**Test.** `test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour` in `tests/mesh/firmware/test_one_way_links.py` is expected to fail.
+**Fix.** A sensor is installed with its 32 best neighbours and their depths. Once five neighbours have hailed it and none has taken its cargo, it tries them all, three in a round.
+It stays with one that works until its route or a planned way does again. The rules are in `collect/lifelines.py`.
+
+These are the readings lost on the test's site from round 180 to 239, with the cuts in round 40.
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| before | 120 | 0 | 247 | 15 | 138 | 0 | 0 | 136 |
+| after | 1 | 0 | 20 | 2 | 6 | 4 | 0 | 0 |
+
+**Cost.** Up to about 230 bytes of each sensor's flash. No sensor searched in 400 rounds of `traffic`.
+A neighbour beyond those 32, or one that a revision has added or given another rank, is tried only once it has hailed the sensor.
+
+**Tests.** `test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour` and `test_a_sensor_that_was_hailed_in_vain_tries_every_way_and_leaves_a_lifeline_that_fails`.
 
 **Attempts that failed.** All are in `sensor.py`.
 
@@ -39,4 +50,6 @@ These are the readings lost on the test's site, with the cuts in round 60, from 
 | all three | 121 | 154 |
 
 Scan and lifeline help most, but a sensor that misses the right early hail still waits for hours. They also change every run in which a sensor is adrift, and their charge in storms was not measured.
-So they were not kept. A rule that cannot get stuck would let the sensor try all its surveyed neighbours in turn. For that it needs their depths, which it does not hold.
+So they were not kept.
+
+A search among the senders of hails alone lost 503 readings on five seeds, against 520 without it.

@@ -158,13 +158,17 @@ def test_batteries_that_are_changed_long_before_their_first_turns_are_reported(t
         assert len({sensor for each in decisions for sensor, _ in each.charges}) == site.sensors
 
 
-@known_issue("a rebooted sensor has forgotten that its gauge was stuck")
-def test_a_gauge_that_was_mended_with_a_reboot_is_told_of_again_after_an_outage(tmp_path):
+@pytest.mark.parametrize("later", [[0], [0, 3], [14]], ids=["at once", "twice", "after its first reports"])
+def test_a_gauge_that_was_mended_with_a_reboot_is_told_of_again_after_an_outage(tmp_path, later):
     readings, mended = np.random.default_rng(0).normal(0, 20, (200, 3)).round(), 100
     readings[60:mended, 0] = 0
-    site = random_site(tmp_path, "star", 3, readings=readings, loss=0)
-    reboot = power(site, [0], mended, 1, "off") + power(site, [0], mended, 9, "on")
-    told = [dict(each.motions).get(0) for each in played(site, *reboot).decisions]
+    site, reboots = random_site(tmp_path, "star", 3, readings=readings, loss=0), []
+    for rounds in later:
+        reboots += power(site, [0, 1], mended + rounds, 1, "off") + power(
+            site, [0, 1], mended + rounds, 9, "on"
+        )
+    decisions = played(site, *reboots).decisions
+    told, sound = ([dict(each.motions).get(sensor) for each in decisions] for sensor in (0, 1))
     assert True in told[:mended] and False in told[mended:]
-    with symptom():
-        assert False in told[mended + 30 :]
+    assert False in told[mended + later[-1] + 30 :]
+    assert set(sound[mended + later[-1] + 30 :]) == {None}

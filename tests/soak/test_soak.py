@@ -63,6 +63,10 @@ def test_the_end_of_a_thin_strip_with_a_wrong_survey_is_whole_again():
         simulate(930349)
 
 
+def test_a_letter_reaches_a_sensor_whose_short_ways_are_all_cut():
+    assert simulate(960027).letter_rounds
+
+
 def test_hosts_that_meet_again_never_wait_for_each_other():
     fixed = QUICK | CLUSTER_ONLY | {"sensors": 40, "hosts": 3}
     assert sum(simulate(seed, **fixed).faults["kill_host"] for seed in range(8)) >= 8

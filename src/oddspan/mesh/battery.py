@@ -6,7 +6,7 @@ A sensor speaks only in its turn, so that a whole mesh with the same news cannot
 """
 
 from math import exp2, log2
-from typing import Final
+from typing import Final, NamedTuple
 
 from oddspan.mesh.radio import CHARGE, Steps
 from oddspan.mesh.settings import Settings
@@ -65,19 +65,44 @@ def report_step_uc(capacity_uc: float) -> float:
     return min(_STEP_UC, capacity_uc / _LEAST_STEPS)
 
 
-class Reporter:
-    __slots__ = ("_age", "_capacity_uc", "_motion", "_node", "_owed", "_seen_uc", "_spent_uc", "_turns")
+class LastNews(NamedTuple):
+    """What a reporter keeps through a reboot."""
 
-    def __init__(self, node: int, settings: Settings, metered_uc: int = 0) -> None:
+    age: int = _ECHO_ROUNDS.stop
+    stuck: bool = False
+
+
+NO_NEWS: Final = LastNews()
+
+
+class Reporter:
+    __slots__ = (
+        "_age",
+        "_capacity_uc",
+        "_motion",
+        "_node",
+        "_owed",
+        "_seen_uc",
+        "_spent_uc",
+        "_stuck",
+        "_turns",
+    )
+
+    def __init__(self, node: int, settings: Settings, metered_uc: int = 0, news: LastNews = NO_NEWS) -> None:
         """`metered_uc` is the charge spent that its flash holds."""
         self._seen_uc = metered_uc
         self._node, self._capacity_uc = node, settings.capacity_uc
         self._turns = min(_MOST_TURNS, 1 + settings.sensors // _TURN_SENSORS)
         self._spent_uc = self._owed = 0
-        self._age = _ECHO_ROUNDS.stop
+        self._age = news.age
         """The rounds since it had news that raises or ends an alarm."""
-        self._motion: int = Motion.MOVING
+        self._motion: int = Motion.UNKNOWN if news.stuck else Motion.MOVING
         """What the stations take it to be."""
+        self._stuck = news.stuck
+
+    @property
+    def news(self) -> LastNews:
+        return LastNews(self._age, self._stuck)
 
     def rebooted(self) -> None:
         """It cannot know what it last reported."""
@@ -99,7 +124,8 @@ class Reporter:
         age, self._age = self._age, min(self._age + self._turns, _ECHO_ROUNDS.stop)
         is_echo = self._age in _ECHO_ROUNDS and self._age.bit_length() > age.bit_length()
         if motion not in (Motion.UNKNOWN, self._motion):
-            self._age = 0 if Motion.STUCK in (motion, self._motion) else self._age
+            was_stuck, self._stuck = self._stuck, motion == Motion.STUCK
+            self._age = 0 if was_stuck or self._stuck else self._age
             self._motion, self._owed = motion, _NEWS_REPORTS
         if revised_uc not in (0, self._capacity_uc):
             self._capacity_uc, self._owed = revised_uc, _NEWS_REPORTS

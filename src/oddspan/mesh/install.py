@@ -8,6 +8,7 @@ import numpy as np
 
 from oddspan.mesh.baselines.packed import firmware as packed
 from oddspan.mesh.boot import Unrouted, read_flash
+from oddspan.mesh.collect.lifelines import MOST_CONTACTS, pack_contacts
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.config.versions import MeshConfig, MeshConfigs
 from oddspan.mesh.gateway.gateway import Gateway
@@ -79,6 +80,7 @@ class Kit:
                 config.calibration(node),
                 learner=Learner.after(None, config.learning(node)),
                 spares=() if rough else fallback.spares(graph, at),
+                contacts=pack_contacts(fallback.best_neighbours(graph, at, MOST_CONTACTS)),
             )
         return {node: msgspec.msgpack.encode(flash) for node, flash in held.items()}
 

@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from oddspan.detect.bits import Reader, Writer
+from oddspan.mesh.battery import NO_NEWS, LastNews
 from oddspan.mesh.config.letters import Calibration
 from oddspan.mesh.marks import SENSOR_BITS, SENSOR_MASK
 from oddspan.mesh.meter import Meter
@@ -250,3 +251,6 @@ class Flash(Struct, array_like=True):
     """Its gauge. Without that, one that sticks around a reboot would pass for a quiet one."""
     spares: tuple[Neighbour, ...] = ()
     """Beside a gateway: its other neighbours, each with its depth. They stay as installed."""
+    news: LastNews = NO_NEWS
+    contacts: bytes = b""
+    """Its best neighbours with their depths, packed. They stay as installed."""

@@ -14,6 +14,7 @@ from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
 from oddspan.mesh.collect.carrier import Carrier
 from oddspan.mesh.collect.cells import CellReceipt, Child, Parent
 from oddspan.mesh.collect.fallback import Sweeper
+from oddspan.mesh.collect.lifelines import LifelineSearch
 from oddspan.mesh.collect.reports import FIRST_PLAN, UNASKED, Question
 from oddspan.mesh.collect.trunk import call_due
 from oddspan.mesh.collect.values import Kinds
@@ -112,6 +113,7 @@ class Sensor:
         "_recorder",
         "_report_round",
         "_roll_call",
+        "_search",
         "_sweeper",
         "_uncalled",
         "_unheard",
@@ -143,7 +145,7 @@ class Sensor:
         self._backups = Backups(self.link, kinds.count, self._parent, self._child)
         self._sweeper = Sweeper(self.link)
         self._battery, self._forwarder = (
-            Reporter(node, settings, flash.meter.spent_uc),
+            Reporter(node, settings, flash.meter.spent_uc, flash.news),
             Forwarder(self.link, flash.depth, self._apply),
         )
         self._memory = Memory(self.link, self._carrier, self._forwarder)
@@ -165,6 +167,7 @@ class Sensor:
         self._helper: Neighbour | None = None
         """The sender of the last beacon: one more way, until its route works again. It is never
         one whose own way leads through this sensor."""
+        self._search = LifelineSearch(flash.contacts)
         self._waking, self._waking_error = -1, 0
         """The last round in which it sends a wake-up, and for what clocks: others lost theirs when it did."""
         self._bypassing = 0
@@ -180,7 +183,8 @@ class Sensor:
 
     def flash(self) -> bytes:
         plan = self._carrier.relay.plan if self.held.route.cluster else None
-        return msgspec.msgpack.encode(replace(self.held, plan=plan, archive=self._recorder.archive()))
+        held = replace(self.held, plan=plan, archive=self._recorder.archive(), news=self._battery.news)
+        return msgspec.msgpack.encode(held)
 
     def run(self, slot: int | None) -> Steps[None]:
         link, held, standing, start = self.link, self.held, self.standing, slot or 0
@@ -273,6 +277,7 @@ class Sensor:
                 self._child.summons = 0
         if receipt is CellReceipt.CONFIRMED:
             self._helper = None
+            self._search.end()
         if (route.families or route.role) and state is SensorState.ATTACHED:
             self._call_roll()
         return receipt
@@ -314,11 +319,14 @@ class Sensor:
         delivered = role is None or (yield from carrier.relay.standing_pass(role, self._fallback_cells()))
         if role and delivered:
             self._helper = None
+            self._search.end()
         # The top of a trunk that has lost its gateway must pass that on while the rest still listen.
         is_top = role is not None and role.lead == role.gap
         forsaken = is_top and not delivered and self._uncalled >= _SILENT_GATEWAY_ROUNDS
         if not carrier.relay.is_called:
             taken |= yield from self._fall_back(state in TAKING and not forsaken)
+        if taken:
+            self._search.note_takers(carrier.takers, self.held.fallback.ways)
         self._bypassing = self._bypassing + 1 if taken else 0
         if self._bypassing in _LIFELINE_ROUNDS:
             self._notes[Topic.LIFELINES, self.link.node] = encode_neighbours(carrier.takers, self.link.node)
@@ -412,7 +420,7 @@ class Sensor:
         ):
             return False
         ways = [self._helper, *planned] if self._helper else list(planned)
-        ways = [way for way in ways if way.node not in self._unheard] or ways
+        ways = self._search.ways(planned) or [way for way in ways if way.node not in self._unheard] or ways
         if carrier.cargo.reports and (role := self.held.route.role):
             self._sweeper.shun(role.parent)
         # With another rank than its depth, its neighbours have others too, which it does not know.
@@ -561,6 +569,8 @@ class Sensor:
         self.standing.note(Outcome.BEACON)
         self._child.silent_rounds = self._uncalled = 0
         self._roll_call.wake()
+        if beacon.hail:
+            self._search.note_hail(beacon.sender)
         has_failed, helper = self._sweeper.has_failed, self._helper
         is_worse = helper and has_failed(beacon.sender) and not has_failed(helper)
         if not (beacon.hail and (is_worse or self._carrier.may_have_carried(beacon.sender.node))):

@@ -7,9 +7,10 @@ from itertools import combinations
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.scenes import event, played, unreached
 from harness.sites import random_readings, write_site
+from oddspan.mesh.collect.lifelines import LifelineSearch, pack_contacts
+from oddspan.mesh.routes import Neighbour
 
 
 def grid(folder, columns, rows, gateway, rounds):
@@ -39,13 +40,32 @@ def test_one_dead_link_of_the_gateway_ends_one_shift_if_it_lasts(tmp_path, firmw
     assert firmware[60].shifts.latest.name[1] in (range(70, 90) if lasts else range(40))
 
 
-@known_issue("only a hail shows it a further way, and its neighbours hail in turn, ever more rarely")
-def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp_path):
+@pytest.mark.parametrize("seed", [1, 3, 5])
+def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp_path, seed):
     site, links = grid(tmp_path, 34, 3, (-10, 10), 170)
     kept = {13: 21, 25: 33, 37: 42, 49: 59, 61: 66, 73: 81, 85: 93}
     cut = [(a, b) for link in links for a, b in (link, link[::-1]) if kept.get(a, b) != b]
-    decisions = played(site, *(event(site, 40, 3, "one_way_loss", a, b, 1) for a, b in cut), seed=3).decisions
+    decisions = played(
+        site, *(event(site, 40, 3, "one_way_loss", a, b, 1) for a, b in cut), seed=seed
+    ).decisions
     out = set.intersection(*map(unreached, decisions[160:]))
-    assert out <= kept.keys()
-    with symptom():
-        assert not out
+    assert not out
+
+
+def test_a_sensor_that_was_hailed_in_vain_tries_every_way_and_leaves_a_lifeline_that_fails():
+    contacts, planned = [Neighbour(node, 100 + node) for node in range(20)], [Neighbour(30, 60)]
+    search = LifelineSearch(pack_contacts(contacts))
+
+    def tried():
+        return {way for _ in range(10) for way in search.ways(planned)}
+
+    for sender in contacts[:5]:
+        assert not tried()
+        search.note_hail(sender)
+    assert tried() == {*contacts, *planned}
+    search.note_takers([17], planned)
+    search.note_hail(contacts[8])
+    assert search.ways(planned) == [contacts[17]]
+    assert tried() == {*contacts, *planned}
+    search.note_takers([30], planned)
+    assert not tried()

@@ -1,13 +1,16 @@
 """Each cause that has kept sensors out for good after a storm of faults, on its own."""
 
+from itertools import pairwise
 from unittest.mock import Mock, patch
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from harness.known import known_issue, symptom
-from harness.scenes import event, played, power, schedule_of, unreached
+from harness.scenes import check, event, played, power, schedule_of, unreached
 from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.downlink import LATEST_ROUNDS
 from oddspan.mesh.gateway.dispatch import DownlinkDispatch
 from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
@@ -21,6 +24,7 @@ from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.routes import Family, Neighbour, Route, Seat, TrunkRole
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.timetable import CENSUS_PERIOD, Timetable
+from oddspan.sim.local import play
 
 
 def graph_of(site):
@@ -87,6 +91,45 @@ def test_a_sensor_that_takes_no_parcels_is_sought_by_the_links_that_carry_readin
     assert free() == [2, 3]
     tolls.note_blocked(3, [4, 4])
     assert [tolls.by_edge(routes)[graph.edge(node, 4)] for node in range(4)] == [32, 20, 0, 32]
+
+
+def test_an_overdue_letter_goes_a_long_way_round_before_it_has_tried_every_short_one(tmp_path):
+    """S0 has ten neighbours beside the gateway, and its parent lies at the end of a chain."""
+    short, chain = range(1, 11), [0, *range(11, 20)]
+    links = [*((node, end) for node in short for end in (0, 19)), *pairwise(chain)]
+    graph = graph_of(write_site(tmp_path, np.zeros((1, 19)), links))
+    tolls, routes = Tolls(graph), {0: Route(seat=Seat(11, Family(0, 1, 1), 0, 1))}
+    tries, senders = np.ones(len(graph.heads)), []
+    for _ in range(LATEST_ROUNDS + 1):
+        tolls.note_behind([0], ())
+        tolls.note_behind([], [0])
+    while 11 not in senders and len(senders) < len(short):
+        dispatch = DownlinkDispatch(graph, (), tries, tolls.by_edge(routes), Wear(graph), {}, (), {}, 0, None)
+        dispatch.pack({0}, [set()], 1, lambda node: b"update")
+        senders.append(dispatch.senders[0])
+        tolls.note_blocked(senders[-1], [0, 0])
+    assert senders[0] in short and senders[-1] == 11
+
+
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_a_mesh_plays_rounds_again_from_before_its_latest_schedule(tmp_path, firmware, gateways):
+    site = random_site(tmp_path, "strip", 40, rounds=50, degree=10, loss=0, gateways=gateways)
+    played(site, rounds=6)
+    flash = {node: each.flash() for node, each in firmware.items()}
+    decisions = play(site, flash=flash, first_round=3).decisions
+    assert decisions[-1].status == "complete"
+    assert all(firmware[node].held.route.schedule[1] > 0 for node in range(40))
+
+
+def test_a_mesh_plays_rounds_again_from_before_a_takeover(tmp_path, firmware):
+    site = random_site(tmp_path, "strip", 60, rounds=70, degree=10, loss=0, gateways=2)
+    events = power(site, [61], 35, 0, "off")
+    played(site, *events, rounds=41)
+    flash = {node: each.flash() for node, each in firmware.items()}
+    decisions = play(site, events=events, flash=flash, first_round=31).decisions
+    for decision in decisions:
+        check(site, decision)
+    assert decisions[-1].status == "complete"
 
 
 def test_a_sensor_that_nobody_tells_of_a_schedules_start_soon_gets_it(tmp_path, firmware):

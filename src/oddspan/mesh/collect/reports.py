@@ -20,6 +20,7 @@ from oddspan.mesh.routes import ScheduleId, SensorCluster, read_marks, write_mar
 
 QuestionId = tuple[int, int, int]
 """A gateway's row, the round in which it asked, and the call's number: 0 for a standing plan."""
+_OLDEST_ROUNDS: Final = 1 << 31
 FIRST_PLAN: Final = (0, -1, 0)
 """The installer's, which needs no knowledge of the readings."""
 NO_PLAN: Final = (0, -2, 0)
@@ -106,15 +107,24 @@ def combine(
         return [Report(label, NO_PLAN, ()), *others]
 
 
+def _write_round(out: Writer, named: int, number: int, order: int) -> None:
+    """As its age. That can be negative where a restarted host plays some rounds again."""
+    out.number((number - named) % (2 * _OLDEST_ROUNDS), order)
+
+
+def _read_round(source: Reader, number: int, order: int) -> int:
+    age = source.number(order)
+    return number - (age if age < _OLDEST_ROUNDS else age - 2 * _OLDEST_ROUNDS)
+
+
 def _write_name(out: Writer, name: QuestionId, number: int) -> None:
-    """Rounds are written as ages, so none can wrap."""
     out.number(name[0])
-    out.number(number - name[1], 3)
+    _write_round(out, name[1], number, 3)
     out.number(name[2])
 
 
 def _read_name(source: Reader, number: int) -> QuestionId:
-    return source.number(), number - source.number(3), source.number()
+    return source.number(), _read_round(source, number, 3), source.number()
 
 
 def write_question(out: Writer, question: Question, number: int) -> None:
@@ -131,7 +141,7 @@ def read_question(source: Reader, number: int) -> Question:
 def write_report(out: Writer, report: Report, sender: int, number: int) -> None:
     label = report.label
     out.number(label.schedule[0])
-    out.number(number - label.schedule[1], 8)
+    _write_round(out, label.schedule[1], number, 8)
     out.runs(sorted(label.clusters), 0)
     out.rising(label.missing, sender)
     out.rising(label.blank, sender)
@@ -148,7 +158,7 @@ def write_report(out: Writer, report: Report, sender: int, number: int) -> None:
 
 
 def read_report(source: Reader, sender: int, number: int) -> Report:
-    schedule = source.number(), number - source.number(8)
+    schedule = source.number(), _read_round(source, number, 8)
     clusters = frozenset(source.runs(0, _MOST_CLUSTERS))
     missing, blank = (frozenset(source.rising(sender)) for _ in range(2))
     label = Label(

@@ -456,6 +456,7 @@ class Gateway:
             if counted := collector.aggregators.contributors(report.label):
                 shifts.note_report(report.label.schedule, collector.aggregators.of([report]), counted.sensors)
         self._read_notes()
+        shifts.tolls.note_behind(self._post.behind, self.absences.since)
         shifts.cuts.close_round(self.absences.lacking)
         self._earshot.close_round(collector.has_heard, self.absences.since)
         self._post.fetcher.take(link.round, collector.cargo.notes, self._post.config)

@@ -80,6 +80,13 @@ def spares(graph: Graph, at: int) -> tuple[Neighbour, ...]:
     return tuple(Neighbour(graph.addresses[each], int(graph.depths[each])) for each in best)
 
 
+def best_neighbours(graph: Graph, at: int, most: int) -> list[Neighbour]:
+    """By the survey, each with its depth."""
+    edges = graph.edges(at)
+    best = graph.heads[edges][np.argsort(graph.surveyed[edges], kind="stable")[:most]]
+    return list(map(Neighbour, graph.nodes[best].tolist(), graph.depths[best].tolist()))
+
+
 def _escapes(graph: Graph, parents: Ints, hop: Floats, costs: Floats) -> dict[int, int]:
     """Each sensor's best way if its very best is dead. The next cheapest often all lead to that same hub."""
     lost, above, through = parents[graph.tails], graph.heads, np.zeros(len(hop), bool)
