@@ -4,7 +4,6 @@ from collections import Counter
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from harness.soak import planted
 from harness.soak.bridges import TRAITS
@@ -57,10 +56,8 @@ def test_a_bridge_with_several_troubles_breaks_no_promise_and_is_whole_again(see
     assert len(result.faults.keys() & set(TRAITS)) >= 2
 
 
-@known_issue("the end of a thin strip stays out after the faults have stopped")
 def test_the_end_of_a_thin_strip_with_a_wrong_survey_is_whole_again():
-    with symptom(BrokenPromise, "rounds are not complete 150 after the last fault"):
-        simulate(930349)
+    assert simulate(930349).statuses["complete"]
 
 
 def test_a_letter_reaches_a_sensor_whose_short_ways_are_all_cut():

@@ -24,7 +24,9 @@ from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.routes import Family, Neighbour, Route, Seat, TrunkRole
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.timetable import CENSUS_PERIOD, Timetable
+from oddspan.mesh.wire import Finish
 from oddspan.sim.local import play
+from oddspan.sim.medium import Medium
 
 
 def graph_of(site):
@@ -109,6 +111,20 @@ def test_an_overdue_letter_goes_a_long_way_round_before_it_has_tried_every_short
         senders.append(dispatch.senders[0])
         tolls.note_blocked(senders[-1], [0, 0])
     assert senders[0] in short and senders[-1] == 11
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2])
+def test_gateways_whose_every_finish_comes_late_seek_their_missing_and_change_shift(tmp_path, firmware, seed):
+    def late(medium, row, slot, word):
+        delayed = isinstance(word, Finish) and word.round > 5
+        deliver(medium, row, (word.round + 1) * site.round_slots if delayed else slot, word)
+
+    site = write_site(tmp_path, random_readings(10, 70), list(pairwise([10, *range(10), 11])), gateways=2)
+    deliver, events = Medium.deliver, power(site, [3], 8, 0, "off") + power(site, [3], 25, 0, "on")
+    with patch.object(Medium, "deliver", late):
+        missing = [unreached(each) for each in played(site, *events, seed=seed).decisions]
+    assert 3 in missing[20] and not missing[-1]
+    assert all(firmware[node].shifts.latest.name[1] > 0 for node in (10, 11))
 
 
 @pytest.mark.parametrize("gateways", [1, 2])

@@ -59,6 +59,8 @@ _MANY_PART: Final = 60
 """Its neighbours are all made busy only while it lacks one sensor in so many, as that costs each 900 µC."""
 _SLOWEST_SPANS: Final = 3
 """On lossy links, a standing pass can take so many times as long as was planned."""
+_LATE_ROUNDS: Final = 8
+"""After so many running without their Finishes, it acts on late ones. Shorter spells end by themselves."""
 _CLUSTER_STRAIN: Final = 100
 """A cluster whose report has left the trunk, or is lost, counts as so many sensors without their seats."""
 
@@ -86,6 +88,9 @@ class Gateway:
         self._tried_unheard = False
         self._word: Ask | Finish | None = None
         """The one that it has yet to act on."""
+        self._late: Finish | None = None
+        """The last round's, if that came after it had stopped waiting."""
+        self._unfinished_rounds = 0
 
     @property
     def shifts(self) -> Shifts:
@@ -154,7 +159,7 @@ class Gateway:
     def _collect(self) -> Steps[Finish | None]:
         """It answers as soon as it has all whom it expects. Until then no call disturbs the fallback."""
         link, collector = self.link, self.collector
-        self._tried_unheard, self._word = False, None
+        self._tried_unheard, self._word, self._late = False, None, None
         yield from collector.standing_pass(self.shifts.ledger.current.routes, self.shifts.notice)
         self._follow_revisions()
         if not self._charge.is_informed(link.round):
@@ -266,6 +271,8 @@ class Gateway:
             repeated = isinstance(self._word, Finish) and self._word.term == word.term
             if word.round == self.link.round and is_legible(word) and not repeated:
                 self._word = word
+            elif isinstance(word, Finish) and word.round == self.link.round - 1 and is_legible(word):
+                self._late = self._late if self._late and self._late.term == word.term else word
 
     def _await_word(self) -> Steps[Ask | Finish | None]:
         link, timetable, collector = self.link, self.link.timetable, self.collector
@@ -423,7 +430,8 @@ class Gateway:
                 del collector.questions[name]
         stale = self._plan and not collector.is_held(self._plan.name)
         split = self._plan and any(each.question != self._plan.name for each in collector.standing)
-        self._review(finish)
+        self._unfinished_rounds = 0 if finish else self._unfinished_rounds + 1
+        self._review(finish if self._unfinished_rounds < _LATE_ROUNDS else self._stand_in())
         shifts = self.shifts
         self._open_downlink()
         if not collector.feeders.all:  # Calling them would take the time for waking them.
@@ -438,6 +446,13 @@ class Gateway:
         yield from self._upkeep.run(self._census)
         yield from ticks.keep_time(link, shifts.ledger.current.routes[link.node])
         self._charge.deposit(link.round, self.absences.since)
+
+    def _stand_in(self) -> Finish | None:
+        """A slower mesh can make every Finish late, and without any a gateway sends nothing to its sensors.
+
+        One that is still informed has acted on a mandate since the late one was made.
+        """
+        return None if self._charge.is_informed(self.link.round) else self._late
 
     def _review(self, finish: Finish | None) -> None:
         """Learn from the round: who is missing, what needs mending, and whether a new schedule is due."""
