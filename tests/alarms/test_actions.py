@@ -279,7 +279,6 @@ def test_a_shelf_and_works_that_begin_before_a_backlog_keep_their_times(standsti
         assert (alarms, works["state"]) == ({ALARM: "shelved"}, "active")
 
 
-@known_issue("a stated end is not moved by a lag that an earlier action has shown")
 def test_works_end_at_their_stated_time_though_the_records_clock_is_slow(standstill):
     url, slow_s = standstill.urls[0], NEXT_NOON_S - 3600
     save_at(standstill, slow_s)
@@ -290,6 +289,49 @@ def test_works_end_at_their_stated_time_though_the_records_clock_is_slow(standst
     for number in range(2, 40):
         save_at(standstill, slow_s + 30 * number, unreached=[(5, 6)])
     kinds = [each["kind"] for each in answered(f"{url}/api/events")]
+    assert "unreached" in kinds
+
+
+def from_noon(seconds):
+    return datetime.fromtimestamp(NEXT_NOON_S + seconds, UTC)
+
+
+def show_an_hour_s_lag(cluster):
+    save_at(cluster, NEXT_NOON_S - 3660)
+    post(cluster.urls[0], "acknowledge").raise_for_status()
+    save_at(cluster, NEXT_NOON_S - 3630)
+
+
+def plan(cluster, **seconds):
+    """Returns the start and the end that are confirmed."""
+    times = {name: from_noon(each).isoformat() for name, each in seconds.items()}
+    works = http.post(f"{cluster.urls[0]}/api/works", json={"sensors": ["S5"], **times}).raise_for_status()
+    return [datetime.fromisoformat(works.json()[name]) for name in ("start", "end")]
+
+
+def test_a_backlog_that_has_been_caught_up_moves_no_later_works(standstill):
+    show_an_hour_s_lag(standstill)
+    save_at(standstill, NEXT_NOON_S - 50)
+    assert plan(standstill, end=300)[1] == from_noon(300)
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "booked"),
+    [(-60, 7200, (-60, 3600)), (-60, 300, (-3300, -3300)), (86_400, 88_000, (86_400, 88_000))],
+    ids=["begun", "shorter than the lag", "to come"],
+)
+def test_a_lag_that_may_be_a_backlog_excuses_nothing_before_a_stated_start(standstill, start, end, booked):
+    show_an_hour_s_lag(standstill)
+    assert plan(standstill, start=start, end=end) == [*map(from_noon, booked)]
+
+
+@known_issue("works that are still to come keep their dates, as the lag may be a backlog")
+def test_works_that_are_planned_ahead_end_in_time_though_the_records_clock_is_slow(standstill):
+    show_an_hour_s_lag(standstill)
+    plan(standstill, start=60, end=3600)
+    for number in range(30):
+        save_at(standstill, NEXT_NOON_S + 60 + 30 * number, unreached=[(5, 6)])
+    kinds = [each["kind"] for each in answered(f"{standstill.urls[0]}/api/events")]
     with symptom():
         assert "unreached" in kinds
 

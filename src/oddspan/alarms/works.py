@@ -92,7 +92,7 @@ class WorksSchedule(Struct, omit_defaults=True):
 
     def book(self, works_id: int, works: PlanWorks, next_round: int, site: Site) -> Booking:
         self.date(works.stamp or ActionStamp(works.first_round_ms, None))
-        period = works.period(self.earliest_ms(next_round, site, self.clock_ms))
+        period = self._period(works, next_round, site)
         booking = Booking(*period, works.sensors, works.region, []).placed(site)
         self.bookings[works_id] = booking
         self.newly_booked.append(works_id)
@@ -131,6 +131,20 @@ class WorksSchedule(Struct, omit_defaults=True):
         return ranges(
             (), (span for w in works if w.start_ms <= (time_ms or 0) < w.end_ms for span in w.sensors)
         )
+
+    def _period(self, works: PlanWorks, next_round: int, site: Site) -> tuple[int, int]:
+        """Works that begin at once have no longer to run than they have by the true time.
+
+        A stated start stays, since the lag may be a backlog, whose absences came before it.
+        """
+        earliest_ms = self.earliest_ms(next_round, site, self.clock_ms)
+        start_ms, end_ms = works.period(earliest_ms)
+        true_ms = (works.stamp.now_ms if works.stamp else None) or earliest_ms
+        lag_ms = true_ms - earliest_ms
+        if true_ms < start_ms or lag_ms <= _LAG_ROUNDS * self.step(site):
+            return start_ms, end_ms
+        end_ms = works.period(true_ms)[1] - lag_ms
+        return min(start_ms, end_ms), end_ms
 
     def _mind_lag(self, decision: Decision, site: Site) -> None:
         """An action takes its round's lack for a standstill. The next round shows whether it was one."""
