@@ -90,8 +90,11 @@ class LogEnd(Struct, frozen=True, array_like=True):
     """The station leads a pair, so it has missed no placing."""
     vacant: bool = False
     """It would save a new one, as no host plays the last and no verdict is pending."""
-    untallied: tuple[tuple[bytes, bool], ...] = ()
-    """If 0.4.0 made the bookmark: those of the last rounds, each with whether it had every reading."""
+    untallied: tuple[tuple[bytes, bool, int | None], ...] = ()
+    """If 0.4.0 made the bookmark: those of the last rounds, each with whether it had every reading.
+
+    If any sensor told that it had none, there follows how many may have had one.
+    """
 
 
 class Waiting(Struct, frozen=True, array_like=True, tag="waiting"):

@@ -63,7 +63,11 @@ class Thermometers:
         except NoScratchError:
             raise
         except UserError as error:
-            log.error("%s; sensors lack temperatures until that is mended and this host is restarted", error)
+            # A lone record's are read again as it joins the log, which knows how far off they may lie.
+            if self.last_interval_s or not rounds.is_lone:
+                log.error(
+                    "%s; sensors lack temperatures until that is mended and this host is restarted", error
+                )
             return no_readings(len(names))
         return lambda number: plausible(read(number))
 

@@ -33,6 +33,16 @@ SEARCHED_ROUNDS, SHOWN_ROUNDS = 2000, 32
 OTHER_FILE: Final = "its readings are not another host's; restart both on one file"
 
 
+def _as_untallied(decision: Decision) -> tuple[bytes, bool, int | None]:
+    if not decision.no_reading:
+        return decision.bookmark, decision.status == "complete", None
+    return (
+        decision.bookmark,
+        False,
+        decision.covered + sum(stop - start for start, stop in decision.unreached),
+    )
+
+
 class PlacingNotes:
     """What one store holds. Its methods raise StoreError."""
 
@@ -91,7 +101,7 @@ class PlacingNotes:
             return end
         due = (each for each in reversed(pending) if each.placing >= self.count)
         rounds = islice(chain(due, self._backwards(0, saved)), SEARCHED_ROUNDS)
-        marks = ((each.bookmark, each.status == "complete" and not each.no_reading) for each in rounds)
+        marks = map(_as_untallied, rounds)
         return structs.replace(
             end, untallied=tuple(each for each in marks if each[0]) or ((end.bookmark, False),)
         )

@@ -2,7 +2,7 @@
 
 import logging
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 from msgspec import structs
@@ -34,6 +34,8 @@ class FilePlacement:
         self._found: Placing | None = None
         """As a station told it."""
         self._tallied: Joining | None = None
+        self._sites: Sequence[Site] = ()
+        """By revision, with those that came after the file had changed on disk."""
         self._begun = self._in_force = 0
         """So many rounds have begun, and the last under this revision."""
         self.turned: int | None = None
@@ -136,7 +138,10 @@ class FilePlacement:
             return False
         self.placing, self._records = structs.replace(found, file=file), known
         if self._stat() == self._on_disk:
+            self._sites = history.sites
             self._tally_from(self._begun, history)
+        elif self._tallied and self._tallied.has_sensors_of(history.site):
+            self._sites = history.sites  # For these sensors, the copy that was made before the change serves.
         return True
 
     def tally(self) -> None:
@@ -147,7 +152,9 @@ class FilePlacement:
 
     def _tally_from(self, number: int, history: History | None = None) -> None:
         if self._tallied and self._found:
-            joining = self._tallied.later(number, self._in_force, history)
+            joining = self._tallied.later(number, self._sites[self._in_force :], history)
+            if history is None and not joining.hears_as(self._tallied):
+                return  # Its copy is gone, and the file is no longer the played one.
             if not joining.reads_as(self._tallied):
                 joining.keep_tally(self._found)
             self._tallied = joining

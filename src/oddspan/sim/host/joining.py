@@ -1,6 +1,6 @@
 """Where a readings file joins a log: by the last placing, by the last bookmark, or by the operator's word."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import UTC, datetime, timedelta
 from functools import cached_property
 from typing import NamedTuple
@@ -11,7 +11,7 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
-from oddspan.migration.untallied import is_untallied, unproved
+from oddspan.migration.untallied import Spans, is_untallied, played_spans, unproved, within_spans
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
 from oddspan.sim.host.tally import FileRows, FileTallies, FileTally
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks, terms_of_use
@@ -106,11 +106,11 @@ class Joining:
         """For the sensors that are in use."""
         return self._checksums.as_judged(self._history, self._roster, self._in_force)
 
-    def later(self, rounds: int, revision: int, history: History | None = None) -> "Joining":
-        """When so many rounds have begun, and the next is played under that revision."""
+    def later(self, rounds: int, sites: Sequence[Site], history: History | None = None) -> "Joining":
+        """When so many rounds have begun, and the next is played under the first of those revisions."""
         end = structs.replace(self._end, rounds=max(rounds, self._end.rounds))
         later = Joining(history := history or self._history, end, self._checksums, self._tallies)
-        later._in_force = next((site for site in history.sites[revision:] if site.gauges), history.site)
+        later._in_force = next((site for site in sites if site.gauges), history.site)
         return later
 
     def is_placed(self) -> bool:
@@ -126,7 +126,8 @@ class Joining:
             return False
         # The checksums lack the sensors that have been added since.
         has_grown = len(records) > file.records and self._end.marked_by == placing.number
-        if has_grown and (self._backfilled or self._played_ahead(file.records)):
+        # Only a tally counts here, as not every host that joins a placing is sent 0.4.0's rounds.
+        if has_grown and self._tally and (self._backfilled or self._played_ahead(file.records)):
             return False
         return records.begins_with(file.records, file.checksum) and dating == file.datings[-1][1]
 
@@ -220,9 +221,18 @@ class Joining:
 
     def _played_ahead(self, first: int) -> list[int]:
         """The records from `first` whose times were played before the log went back to earlier ones."""
-        if not (self._mark and self._tally and self.records.shares_clock(self._mark)):
+        if not (self._mark and self.records.shares_clock(self._mark)):
             return []
+        if not self._tally:
+            return within_spans(self._logged_spans, self._mark, self.records, first)
         return self._tally.played_ahead(self._mark, self._current, first)
+
+    @cached_property
+    def _logged_spans(self) -> Spans:
+        """The played times that the log's own bookmarks show."""
+        bookmarks = [each[0] for each in self._end.untallied] or [self._end.bookmark]
+        interval_s = _dating(self._history.site, 0, self._last_file).interval_s
+        return played_spans(bookmarks, self.records, 1000 * interval_s)
 
     @property
     def _has_lost_tally(self) -> bool:
@@ -249,8 +259,8 @@ class Joining:
             rounds, stop = tally.untallied, min(stop, self._before_tally(tally))
         if rounds is None or stop <= 0:
             return []
-        is_heard = FileRows.of(self.records).bits()[0].any(1)
-        return [each for each in unproved(rounds, self.records, stop) if is_heard[each]]
+        heard, unusable = FileRows.of(self.records).bits()[:, :stop]
+        return [each for each in unproved(rounds, self.records, heard & ~unusable) if heard[each].any()]
 
     def _before_tally(self, tally: FileTally) -> int:
         """How many records lie before every file that it has."""
@@ -311,9 +321,8 @@ class Joining:
         keeps_times = self._keeps_times(placing.rounds - placing.first_round)
         if not (mark and last and keeps_times):
             units, is_lost = last.units if last else {}, placing.rounds and self._has_lost_tally
-            is_next = keeps_times and self._end.marked_by != placing.number
-            untallied_ms = mark.taken_ms if mark and is_next else None
-            first = FileTally(placing.seal, units, {}, rows, is_whole=not is_lost, untallied_ms=untallied_ms)
+            spans = self._logged_spans if keeps_times and self._end.marked_by != placing.number else ()
+            first = FileTally(placing.seal, units, {}, rows, is_whole=not is_lost, untallied_spans=spans)
             has_former = placing.number > 1 and is_untallied(self._end.bookmark)
             return structs.replace(first, untallied=self._end.untallied) if has_former else first
         repeated = min([(self._overlap or 1) - 1, *self._backfilled])
@@ -334,6 +343,12 @@ class Joining:
 
     def reads_as(self, other: "Joining") -> bool:
         return self._current is other._current
+
+    def hears_as(self, other: "Joining") -> bool:
+        return self._current.heard == other._current.heard
+
+    def has_sensors_of(self, site: Site) -> bool:
+        return self._roster == self._checksums.roster_of(site)
 
     def has_grown(self, placing: Placing) -> bool:
         return len(self._checksums.of(self._history, placing.roster)) > placing.file.records
@@ -425,8 +440,8 @@ class Joining:
 
     def _is_untallied(self, record: int) -> bool:
         """Whether a file without a tally may have played it."""
-        last_ms = self._tally.untallied_ms if self._tally else None
-        return last_ms is not None and self.records.time_ms(record) <= last_ms
+        spans = self._tally.untallied_spans if self._tally else self._logged_spans
+        return any(self.records.time_ms(record) <= last_ms for _, last_ms in spans)
 
     def _unplayed(self, first: int, ahead: list[int]) -> str:
         """What passing over all those records would lose, if anything."""

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
+from oddspan.migration.untallied import Spans, within_spans
 from oddspan.runtime.files import write_whole
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks
 from oddspan.site.formats.timeline import Timeline
@@ -126,18 +127,19 @@ class FileTally(Struct, frozen=True):
     """False if the tally of those files was lost."""
     spent: tuple[str, ...] = ()
     """The sensors whose reading in its first new record has been played from the last file."""
-    untallied_ms: int | None = None
-    """The last time that a file without a tally has played."""
-    untallied: tuple[tuple[bytes, bool], ...] | None = None
+    untallied_spans: Spans = ()
+    """The times that files without a tally have played."""
+    untallied: tuple[tuple[bytes, bool, int | None], ...] | None = None
     """As in `LogEnd`, when the first tally was made. None if 0.4.0 played no file before that one's."""
 
     def timed(self, record: int, time_ms: int) -> Self:
         """With that record at that time, as a revision may have dated the file anew."""
-        by_us = 1000 * int(time_ms - self.own.timeline.time_us(record) / 1000)
+        by_ms = int(time_ms - self.own.timeline.time_us(record) / 1000)
+        by_us = 1000 * by_ms
         return structs.replace(
             self,
             since_us={name: time + by_us for name, time in self.since_us.items()},
-            untallied_ms=self.untallied_ms and self.untallied_ms + by_us // 1000,
+            untallied_spans=tuple((first + by_ms, last + by_ms) for first, last in self.untallied_spans),
             own=self.own.moved(by_us),
             earlier=tuple(each.moved(by_us) for each in self.earlier),
         )
@@ -156,10 +158,9 @@ class FileTally(Struct, frozen=True):
     def played_ahead(self, mark: Bookmark, records: RecordBookmarks, first: int) -> list[int]:
         """Those of the records from `first` that a file played before the bookmark's own had, or may have."""
         now_us = np.array(1000 * mark.time_ms)
-        is_behind = self.untallied_ms is not None and mark.time_ms < self.untallied_ms
-        untallied = range(first, records.until(self.untallied_ms or 0) if is_behind else 0)
+        untallied = within_spans(self.untallied_spans, mark, records, first)
         if not (ahead := [each for each in self.earlier if each.timeline.rounds(now_us) < each.stop - 1]):
-            return [*untallied]
+            return untallied
         found = [(readings & had).any(1) for readings, had, _ in _held_against(ahead, records, len(records))]
         return sorted({*untallied, *map(int, first + np.flatnonzero(np.concatenate(found)[first:]))})
 
@@ -168,8 +169,8 @@ class FileTally(Struct, frozen=True):
         spans = (
             (each.timeline.time_us(each.first), each.timeline.time_us(each.stop - 1)) for each in self.earlier
         )
-        lasts_ms = self.untallied_ms, *(last // 1000 for first, last in spans if first // 1000 <= time_ms)
-        return [min(each, time_ms) for each in lasts_ms if each is not None]
+        spans_ms = *self.untallied_spans, *((first // 1000, last // 1000) for first, last in spans)
+        return [min(last, time_ms) for first, last in spans_ms if first <= time_ms]
 
 
 class FileTallies:

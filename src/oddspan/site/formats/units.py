@@ -111,10 +111,14 @@ def unit_notice(channel: Channel, label: str) -> str | None:
 
 
 def unit_fault(channel: Channel, label: str, stated: ReadingsSettings, last: str = "") -> str | None:
-    """Why a file cannot have that label. The `last` file's counts unless it is the channel's own unit."""
+    """Why a file cannot have that label. The `last` file's counts unless it is the channel's own unit.
+
+    One of the two must be a unit, as a head's row may as well hold a date or a name.
+    """
+    has_unit = unit_of(label) or unit_of(last) or _bare(last) == _bare(channel.unit)
     if differ(label, channel.unit):
         unit, verb = channel.unit, "is"
-    elif last and _may_differ(label, channel.unit) and _may_differ(label, last):
+    elif last and has_unit and _may_differ(label, channel.unit) and _may_differ(label, last):
         unit, verb = last, "has been"
     else:
         return None
