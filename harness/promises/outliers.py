@@ -97,15 +97,19 @@ class Growth:
             self.value, self.distance, self.certain, self.revised = value, distance, True, False
         else:
             distance = min(distance, self.distance + moved)
+        was_spike = False
         if 0 < self.lasted < truth.alarms["on_rounds"]:
             lasting = max(self.least, int(distance))
             self.lasted += -1 / 2 if self._is_double(min(self.paged, self.size), lasting) else 1
-            self.paged = self.paged if self.lasted else lasting
+            if was_spike := not self.lasted:
+                self.paged, self.lasted = lasting, int(lasting > self.least)
         reach, self.number = d * max(number - self.number, 0) / 4, number
         self.baseline += np.clip(value - self.baseline, -reach, reach)
         grown = int(max(distance - self.size, abs(value - self.baseline)))
         grown *= grown >= max(self.size, 4 * d)
         self.is_worse = grown > 0 or self._is_double(distance, self.paged)
+        if was_spike and not self.is_worse:
+            self.size, self.baseline = self.paged, value
         self.distances.append(distance)
         self.worse += [distance] * bool(self.is_worse)
         self.streak = max(self.streak + (1 if self.is_worse else -1 / 2), 0)

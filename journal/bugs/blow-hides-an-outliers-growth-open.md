@@ -1,12 +1,12 @@
-# Open: a blow can still hide an outlier's growth
+# A blow past other members hides an outlier's later move (open)
 
-**Found by** a model testing [the fix for a spike at a rise](spike-at-a-rise-hid-growth.md).
+**Found by** a model testing the alarms.
 
-**How it shows.** A blow raises an outlier's alarm, and in two cases its later growth pages nobody. No attempt was made.
+**How it shows.** A blow takes a member past others in the round of its rise, and its return pages again. A later fast move towards those members pages nobody.
 
-| case | cause | left to try |
-|---|---|---|
-| The blow rings down over several rounds | The new mark is taken while it still rings | Follow the distance while it keeps falling |
-| The value later moves towards other members | A move must still match the spike's size | Lower the size too |
+**Cause.** The way back is longer than the blow's distance. So it counts as a move, and sets a size which the later move must match.
 
-**Test.** `test_growth_after_a_blow_pages_however_either_goes` is expected to fail.
+**Left to try.** Keep the value from before the blow, and count a return to it as no move. That was not tried.
+Forgetting every move at the end of a spike would hide a real one straight after a blow.
+
+**Test.** `test_growth_pages_after_a_blow_that_went_past_other_members` is expected to fail.

@@ -15,4 +15,4 @@ The size stays, so the rule only adds a reason to page.
 
 **Attempt that failed.** One slight listing after the rise was taken for proof of a spike. Gauges that swing then paged twice more for unchanged damage.
 
-**What stays open.** A spike can still hide [a limit alarm's growth](spike-hides-a-limits-growth-open.md), and in two cases [an outlier's](blow-hides-an-outliers-growth-open.md).
+A model testing this fix found two more bugs: [a blow that rings down](ringing-blow-hid-growth.md), and [a spike beyond a limit](spike-hid-growth-beyond-a-limit.md).

@@ -103,7 +103,6 @@ def test_a_distance_that_has_lasted_is_no_spike_though_loads_then_hide_it(tmp_pa
     assert distances_paged(tmp_path, onset + [100, 9000, 9000, 9000] * 20) == [9000]
 
 
-@known_issue("after a spike only the distance gets a new mark, and only once")
 @pytest.mark.parametrize(
     ("ringing", "grown"), [([20_000, 8000], 9000), ([], 1000)], ids=["it rings down", "towards others"]
 )
@@ -112,9 +111,18 @@ def test_growth_after_a_blow_pages_however_either_goes(tmp_path, ringing, grown)
     course = [(4000 + each, each) for each in [1000, 1000, 50_000, *ringing] + [1000] * 50]
     verdicts = (decide(site, tick, {4: each}) for tick, each in enumerate(course + [(13_000, grown)] * 9))
     paged = values(event for each in verdicts for event in panel.take_round(each, site))
+    assert paged == [54_000, 13_000]
+
+
+@known_issue("the way back from a blow counts as a move, and sets the size")
+def test_growth_pages_after_a_blow_that_went_past_other_members(tmp_path):
+    site, panel = small_site(tmp_path), Panel()
+    course = [(5000, 1000)] * 2 + [(54_000, 40_000)] + [(5000, 1000)] * 50 + [(13_000, 1000)] * 9
+    verdicts = (decide(site, tick, {4: each}) for tick, each in enumerate(course))
+    paged = values(event for each in verdicts for event in panel.take_round(each, site))
     assert paged[0] == 54_000
     with symptom():
-        assert paged[1:] == [13_000]
+        assert paged[-1] == 13_000
 
 
 def test_a_gauge_that_swings_from_the_start_soon_stops_paging(tmp_path):

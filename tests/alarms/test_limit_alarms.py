@@ -327,14 +327,35 @@ def test_a_limit_event_names_the_same_furthest_sensor_to_the_last_release(bridge
         assert again.rise.excursion.shown == 3
 
 
-@known_issue("growth beyond a limit is counted from the one reading that paged")
 def test_a_spike_beyond_a_limit_hides_no_later_growth(bridge):
     for value, rounds in (110, 2), (50_000, 1), (110, 30):
         bridge.play({3: value}, rounds)
     assert [each.change for each in bridge.events] == ["raised"]
-    grown = bridge.play({3: 900}, 30)
-    with symptom():
-        assert grown
+    assert bridge.play({3: 900}, 30)
+
+
+def values_paged(bridge, course):
+    for value in course:
+        bridge.play({3: value})
+    return [each.rise.excursion.sample.value for each in bridge.events if each.change == "raised"]
+
+
+def test_a_blow_that_rings_down_beyond_a_limit_hides_no_growth_and_like_spikes_page_once(bridge):
+    blow = [50_000, 20_000, 8000, 3000] + [110] * 12
+    assert values_paged(bridge, [110] * 15 + blow + [900] * 20) == [110, 50_000, 900]
+    assert values_paged(bridge, ([50_000] + [900] * 12) * 4)[3:] == [50_000]
+
+
+@pytest.mark.parametrize("cycle", [[900, 110], [900] * 3 + [110] * 2, [900] * 3 + [110] * 12])
+def test_a_gauge_that_swings_beyond_a_limit_soon_stops_paging(bridge, cycle):
+    assert len(values_paged(bridge, cycle * 20)) in (1, 2)
+
+
+@pytest.mark.parametrize(("then", "paged"), [(310, []), (900, [900])])
+def test_a_new_zero_after_a_spike_is_no_growth_and_hides_none(bridge, then, paged):
+    values_paged(bridge, [50_000] + [110] * 12)
+    bridge.log.edit(sensors=with_cells("zero", S3="-200"))
+    assert values_paged(bridge, [then] * 20)[1:] == paged
 
 
 def test_an_alarm_whose_limit_was_raised_says_that_a_revision_ended_its_condition(bridge):

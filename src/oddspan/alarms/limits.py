@@ -179,7 +179,7 @@ class LimitAlarms(Struct, omit_defaults=True):
             own = _merged({limit: common(each, sensors) for limit, each in due.items()})
             channel = Due(site.channels[index].name, own, worse, shown, site.revision)
             told = self._admit(channel, AlarmId("limit", GROUP, round, index), site, heed, news)
-            self.overshoots.rebase(sensors, common(told, fresh), decision, values, site, latest)
+            self.overshoots.rebase(sensors, common(told, fresh), decision, values, site, latest, at.instant)
         stirred, stale = union(*new.values(), *due.values()), without(union(*self.now.values()), beyond)
         lasting = sensors_of(self.swings.lasting())
         for incident in self.incidents.values():

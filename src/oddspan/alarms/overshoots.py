@@ -4,6 +4,9 @@ A sensor's *overshoot* is how far it lies beyond its channel's narrowest limit o
 once that has doubled, and has grown by the channel's *margin*: half the way from `low` to `high` or, with
 only one of them, half the way from that to zero. This takes `on_rounds`, or one round beyond `low_low` or
 `high_high`.
+
+The reading that made it due may have been a spike. So it must pass the count of `tracks.py`, or give way to
+a later one, which must pass it too. Growth from that one always takes `on_rounds`, so like spikes page once.
 """
 
 from collections.abc import Iterable
@@ -29,7 +32,7 @@ from oddspan.alarms.stretches import (
     value_at,
     without,
 )
-from oddspan.alarms.tracks import GRAVE, PRESENT, Delays, Presence, Tracks
+from oddspan.alarms.tracks import ABSENCES_TO_FORGET, GRAVE, PRESENT, Delays, Presence, Tracks
 from oddspan.detect.limits import LimitName
 from oddspan.log.decision import Decision, Ranges, members, ranges
 from oddspan.site.model import Channel, Site
@@ -41,6 +44,26 @@ Shown = tuple[int, StoredSample]
 Values = list[tuple[int, int, int]]
 
 
+class Plateau(Struct, array_like=True):
+    """Where a sensor has come to lie since it was last due."""
+
+    since: int
+    value: int
+    floor: int | None = None
+    """The nearest of the readings whose count made it due. So much has lasted already."""
+    score: int = ABSENCES_TO_FORGET
+    worse: int | None = None
+    """The nearest of those that count towards its next rise."""
+
+    def follow(self, value: int, channel: Channel, on_rounds: int) -> None:
+        if self.score < ABSENCES_TO_FORGET * on_rounds:
+            if self.floor is not None:
+                value = max(value, self.floor, key=partial(_overshoot, channel=channel))
+            self.score += -1 if _is_much_worse(self.value, value, channel) else ABSENCES_TO_FORGET
+            if not self.score:
+                self.value, self.score = value, ABSENCES_TO_FORGET
+
+
 class Overshoots(Struct, omit_defaults=True):
     """Its values are under the `latest` revision, and a verdict's are under `site`."""
 
@@ -49,6 +72,7 @@ class Overshoots(Struct, omit_defaults=True):
     tracks: Tracks = field(default_factory=Tracks)
     unread: Ranges = field(default_factory=list)
     """Those whose values did not come. Their first may lie nearer."""
+    plateaus: dict[int, Plateau] = field(default_factory=dict)
 
     def take(
         self,
@@ -68,14 +92,29 @@ class Overshoots(Struct, omit_defaults=True):
             size = max(_overshoot(value if shown is None else shown, channel), 0)
             if shown is None or (is_among(sensor, self.unread) and _overshoot(value, channel) < size):
                 put_in(self.shown, _converted([(sensor, sensor + 1, value)], site, latest))
-            elif _overshoot(value, channel) - size >= max(size, _margin(channel)):
-                present.append((sensor, sensor + 1, Presence(GRAVE if is_among(sensor, wider) else PRESENT)))
+                continue
+            is_worse = _is_much_worse(value, shown, channel)
+            if is_worse and is_among(sensor, wider):
+                present.append((sensor, sensor + 1, Presence(GRAVE)))
+                if sensor in self.plateaus:
+                    self.plateaus[sensor].worse = None
+            elif self._leaves_plateau(sensor, value, site, latest, at) or is_worse:
+                present.append((sensor, sensor + 1, Presence(PRESENT)))
         self.unread = without(self.unread, ranges(values)) if self.unread else []
         self.tracks.take(present, ranges(each[0] for each in present), at, rule := _delays(site))
         self.tracks.tell(worse := sensors_of(self.tracks.due()))
         self.tracks.untell(worse)  # Each growth is counted from nothing.
         self.tracks.rest(at, rule)
         return worse
+
+    def _leaves_plateau(self, sensor: int, read: int, site: Site, latest: Site, at: Placement) -> bool:
+        own, value = self.plateaus.get(sensor), _converted_one(sensor, read, site, latest)
+        if own is None or value is None or at.instant <= own.since:
+            return False
+        own.follow(value, channel := latest.channels[latest.channel_of[sensor]], site.alarms.on_rounds)
+        if is_worse := _is_much_worse(value, own.value, channel):
+            own.worse = _nearest(channel, value, own.worse)
+        return is_worse
 
     def rebase(
         self,
@@ -85,6 +124,7 @@ class Overshoots(Struct, omit_defaults=True):
         values: dict[int, StoredSample],
         site: Site,
         latest: Site,
+        instant: int,
     ) -> None:
         """They grow from this verdict on. Only those whose newest reading is `told` may begin further out."""
         for channel, verdict in zip(site.channels, decision.channels, strict=False):
@@ -100,18 +140,24 @@ class Overshoots(Struct, omit_defaults=True):
             )
             kept = ((a, b, old) for a, b, old, is_told in olds if old is not None and not is_told)
             for start, stop, new, old in overlay(found, [*kept]):
-                nearest = min(
-                    (each for each in (new, old) if each is not None),
-                    key=partial(_overshoot, channel=channel),
-                )
-                put_in(self.shown, _converted([(start, stop, nearest)], site, latest))
+                put_in(self.shown, _converted([(start, stop, _nearest(channel, new, old))], site, latest))
+        for sensor in members(common(due, ranges({*values, *self.plateaus}))):
+            own, value = self.plateaus.get(sensor), value_at(sensor, self.shown)
+            if value is not None and (own is None or is_among(sensor, told)):
+                self.plateaus[sensor] = Plateau(instant, value, own.worse if own else None)
 
     def revise(self, old: Site, new: Site) -> None:
         self.shown = _converted(self.shown, old, new)
+        plateaus, self.plateaus = self.plateaus, {}
+        for sensor, own in plateaus.items():
+            if (value := _converted_one(sensor, own.value, old, new)) is not None:
+                floor, worse = (_converted_one(sensor, each, old, new) for each in (own.floor, own.worse))
+                self.plateaus[sensor] = Plateau(own.since, value, floor, own.score, worse)
 
     def drop(self, sensors: Ranges) -> None:
         take_out(self.shown, sensors)
         self.tracks.drop(sensors)
+        self.plateaus = {each: own for each, own in self.plateaus.items() if not is_among(each, sensors)}
 
 
 def by_gravity(readings: Iterable[Shown | None], site: Site) -> list[Shown]:
@@ -146,6 +192,19 @@ def _converted(shown: Values, old: Site, new: Site) -> Values:
         beyond = ((value_at(sensor, shown) or 0) - before.limits[0].steps) * _margin(now) // _margin(before)
         found.append((sensor, sensor + 1, value if now.unit == before.unit else now.limits[0].steps + beyond))
     return joined(found)
+
+
+def _converted_one(sensor: int, value: int | None, old: Site, new: Site) -> int | None:
+    return None if value is None else value_at(sensor, _converted([(sensor, sensor + 1, value)], old, new))
+
+
+def _nearest(channel: Channel, *values: int | None) -> int:
+    return min((each for each in values if each is not None), key=partial(_overshoot, channel=channel))
+
+
+def _is_much_worse(value: int, before: int, channel: Channel) -> bool:
+    size = max(_overshoot(before, channel), 0)
+    return _overshoot(value, channel) - size >= max(size, _margin(channel))
 
 
 def _overshoot(value: int, channel: Channel) -> int:

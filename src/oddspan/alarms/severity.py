@@ -7,6 +7,7 @@
    `tracks.py`, a listing that shows less takes back half of one. The same goes for the distance that its
    last rise showed, which after a move can be far below its size. If that distance has doubled one of the
    listings that made the rise, it must pass the same count, or it was a *spike*, and what followed counts.
+   That must pass the count in its turn, as a blow may ring down.
 4. What a revision does to its value or its distance is no growth, and hides none.
 5. An alarm that sensors share has severity 1 for up to nine of them, and one more for each power of ten.
 
@@ -320,13 +321,16 @@ class Course(Struct, array_like=True):
         count = ABSENCES_TO_FORGET * (len(distances) - len(lesser))
         own.risen_from, own.on_trial = (min(lesser), count) if lesser else (0, 0)
 
-    def _follow_trial(self, own: Stride, on_rounds: int) -> None:
+    def _follow_trial(self, own: Stride, on_rounds: int) -> bool:
+        """Returns whether its mark was a spike's, and is now lower."""
         lasting = max(own.risen_from, int(own.trusted))
         own.on_trial += -1 if self._is_doubled(own.risen_at or own.size, lasting) else ABSENCES_TO_FORGET
         if not own.on_trial:
-            own.risen_at = lasting
-        elif own.on_trial >= ABSENCES_TO_FORGET * on_rounds:
+            own.risen_at, own.on_trial = lasting, ABSENCES_TO_FORGET * (lasting > own.risen_from)
+            return True
+        if own.on_trial >= ABSENCES_TO_FORGET * on_rounds:
             own.on_trial = 0
+        return False
 
     def _read(self, own: Stride, earlier: Stride, on_rounds: int) -> None:
         """Rules 1 to 4. A certain listing corrects the size, for missing sensors and for revisions."""
@@ -345,12 +349,13 @@ class Course(Struct, array_like=True):
                 own.size = max(own.size + added, 1)
                 own.risen_at = own.risen_at and max(own.risen_at + added, 1)
         own.footing = footing if own.certain else old
-        if own.on_trial:
-            self._follow_trial(own, on_rounds)
+        has_fallen = bool(own.on_trial) and self._follow_trial(own, on_rounds)
         growth = int(max(own.trusted - own.size, abs(own.value - own.baseline)))
         has_grown = bool(own.size) and growth >= max(own.size, self._least)
         is_further = bool(own.risen_at) and self._is_doubled(own.trusted, own.risen_at)
         is_worse = has_grown or is_further
+        if has_fallen and not is_worse:
+            own.size, own.baseline = own.risen_at, own.value
         own.score = max(own.score + (ABSENCES_TO_FORGET if is_worse else -1), 0)
         if is_worse and own.score >= ABSENCES_TO_FORGET * on_rounds:
             own.size = max(own.size + growth * has_grown, distance := max(int(own.trusted), 1))
