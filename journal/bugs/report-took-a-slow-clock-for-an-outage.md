@@ -1,4 +1,4 @@
-# The report took a logger's slow clock for an outage
+# The report took a logger's slow clock for an outage (open)
 
 **Found by.** A model testing the clients.
 
@@ -6,10 +6,8 @@
 
 **Cause.** It held the last round's time, which is the logger's, against the station's clock.
 
-**Fix.** If the station is well and has saved a round within two intervals, the period ends with that round.
+**Test.** `test_a_logger_s_slow_clock_is_no_outage_while_rounds_come`, an expected failure.
 
-**Cost.** While a feed works off a backlog, the report ends with the last judged record and shows no gap after it.
-
-**Test.** `test_a_logger_s_slow_clock_is_no_outage_while_rounds_come`.
-
-**Attempts that failed.** None.
+**An attempt that was undone.** If the station had just saved a round, the period ended with that round. But old rounds that have just been saved
+can also be a backlog. The report then gave 100% though the time since had no round, and
+`test_an_outage_that_has_not_ended_counts_up_to_the_true_time_and_no_further` failed. That false comfort is the worse bug.

@@ -11,6 +11,7 @@ import pytest
 from msgspec import structs
 
 import oddspan
+from harness.known import cases, known_issue, symptom
 from harness.sites import with_cells, write_site
 from harness.web import dashboard
 from harness.web.fake import START, as_watched, decide_exactly, served
@@ -341,13 +342,20 @@ def test_a_station_that_no_gateway_reaches_is_no_outage_while_rounds_come(
         assert ("had not resumed" in words(cluster)) == stopped
 
 
-@pytest.mark.parametrize(("since_saved_s", "stopped"), [(10, False), (300, True), (None, True)])
+SLOW_CLOCK = known_issue("a slow clock cannot be told from a backlog")
+
+
+@pytest.mark.parametrize(
+    ("since_saved_s", "stopped"), cases([(10, False), (300, True), (None, True)], SLOW_CLOCK, (10, False))
+)
 def test_a_logger_s_slow_clock_is_no_outage_while_rounds_come(cluster, since_saved_s, stopped):
     cluster.save(times=6)
     now = f"{START + timedelta(minutes=20):%FT%TZ}"
     status = Status("a", "a", ["a", "b"], 5, True, True, since_saved_s=since_saved_s, pace_s=30, now=now)
     with patch.object(oddspan.Results, "status", return_value=status):
-        assert ("had not resumed" in words(cluster)) == stopped
+        said = words(cluster)
+    with symptom():
+        assert ("had not resumed" in said) == stopped
 
 
 def test_an_earlier_versions_run_does_not_say_whether_a_channel_was_small_or_blind(tmp_path):

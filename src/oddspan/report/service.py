@@ -234,9 +234,7 @@ def _site_time_s(status: Status, end_s: float, usual_s: float) -> float:
     # Only the leader needs the gateways. Another's reason counts if no round comes.
     overdue = not status.now and (status.since_saved_s is None or missed > STANDSTILL)
     stopped = not status.saving or (status.reason is not None and (status.leader == status.name or overdue))
-    # A round that has just been saved bears a logger's time, which may be slow.
-    is_fresh = status.since_saved_s is not None and status.since_saved_s < 2 * usual_s
-    if status.now and (stopped or not is_fresh):
+    if status.now:
         return max(seconds(status.now), end_s + stopped * usual_s)
     return end_s + stopped * max(1, status.pending, missed) * usual_s
 
