@@ -6,8 +6,11 @@
 
 **Cause.** The setting counted for every table.
 
-**Fix.** Dated records just above `first_row` are read. A single one is held instead, as it may be a row of zeros that the setting is meant to skip.
+**Fix.** Dated records above `first_row` are held with their cause, and judged once a revision takes the setting out. A wide table that has every sensor skips them, as the setting is its own.
 
-**Cost.** `first_row` no longer skips dated records of a fed file. `--from` does that. A dated row of zeros is counted among the held lines.
+**Cost.** Any other table's dated rows of zeros are counted among the held lines.
 
-**Test.** `test_one_logger_s_first_row_hides_no_records_of_another` and `test_a_single_record_above_first_row_is_held`.
+**Test.** `test_records_above_another_logger_s_first_row_are_held_until_that_is_taken_out`.
+
+**Still open.** The records are not judged while the setting stays. Reading them was tried, and [judged a logger's dated checks](dated-checks-above-first-row-were-judged.md).
+A second logger that also has every sensor still loses them. Both need settings for each source. `test_one_logger_s_first_row_hides_no_records_of_another` is expected to fail.

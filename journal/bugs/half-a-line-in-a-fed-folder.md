@@ -6,8 +6,11 @@
 
 **Cause.** A folder's file counted as finished after five quiet seconds, and nothing took that back.
 
-**Fix.** A held half line is dropped once the line comes again. If the file has been growing for over five seconds, its unended line counts only if it ends like those above, whatever `uneven_rows` says.
+**Fix.** A held half line is dropped once the line comes again.
 
-**Cost.** In such a file, a last line that is whole but short is held until it is ended or the file is renamed. The spool has two more columns.
+**Cost.** The spool has one more column.
 
 **Test.** `test_a_line_that_a_folder_s_logger_ends_much_later_counts_only_then`.
+
+**Still open.** With `uneven_rows = "whole"`, the cut number is still judged, and that test's cases with the setting are expected to fail. The whole line gives a late verdict when it comes.
+Holding the line if its file had been growing was tried and undone. It [held whole last lines for good](a-whole-last-line-was-held-for-good.md), as the bytes do not tell the two apart.

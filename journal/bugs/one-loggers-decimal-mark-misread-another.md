@@ -6,9 +6,9 @@
 
 **Cause.** The setting counted for every table.
 
-**Fix.** It does not count for a table whose cells are parted by commas, unless a quoted number there has one.
+**Fix.** Where commas part the cells, a point is decimal in TOA5 and in temperatures. In other such tables, `601.234` is held until its logger shows its own mark, unless the table has every sensor.
 
-**Cost.** None.
+**Cost.** A CSV logger that always writes three decimals can stay held while the setting stays. Taking its point for decimal was tried, and [misread a German logger](a-stated-decimal-comma-was-dropped.md).
 
 **Test.** `test_a_stated_decimal_comma_makes_no_thousands_where_commas_part_the_cells`.
 

@@ -3,11 +3,15 @@
 import os
 import random
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from harness.feeds import append, readings
+from harness.known import cases, known_issue, symptom
 from oddspan.feed import files
+from oddspan.feed.sources import FeedOptions
+from oddspan.feed.spool import FeedSpool, Layer
 
 
 def assert_all_judged(bench, logger, count):
@@ -142,7 +146,11 @@ def test_lines_are_kept_though_their_file_goes_before_any_station_is_up(begin, p
     assert "pier.csv: No such file" in bench.warning
 
 
-@pytest.mark.parametrize("more", ["", '[readings]\nuneven_rows = "whole"'], ids=["by default", "whole"])
+WHOLE = '[readings]\nuneven_rows = "whole"'
+TAKEN_AS_WHOLE = known_issue("a line that rests without its end looks like a finished file's last")
+
+
+@pytest.mark.parametrize("more", cases(["", WHOLE], TAKEN_AS_WHOLE, WHOLE), ids=["by default", "whole"])
 @pytest.mark.parametrize("cuts", [[2], [6], [30, 11, 3]], ids=str)
 def test_a_line_that_a_folder_s_logger_ends_much_later_counts_only_then(begin, path, monkeypatch, cuts, more):
     monkeypatch.setattr(files, "SETTLED_S", 0)
@@ -154,8 +162,52 @@ def test_a_line_that_a_folder_s_logger_ends_much_later_counts_only_then(begin, p
         bench.run()
         bench.restart()
         append(path, text[path.stat().st_size : len(text) - cut])
+    bench.run()
+    with symptom():
+        assert readings(bench.verdicts()[2]) == logger.values(2)
     assert_all_judged(bench, logger, 3)
     assert not bench.warning
+
+
+def test_a_grown_file_s_unended_line_counts_if_the_site_says_that_it_is_whole(begin, path, monkeypatch):
+    monkeypatch.setattr(files, "SETTLED_S", 0)
+    bench, logger = begin(path.parent, at=1, more=WHOLE)
+    append(path, logger.header + logger.lines([0]))
+    os.utime(path, (earlier_s := path.stat().st_mtime - 60, earlier_s))
+    bench.run()
+    append(path, f"{logger.stamp(1)}{',60' * 8}")
+    assert [*map(readings, bench.run())] == [[60] * 8]
+
+
+def layers_read(tmp_path, fed, temperatures):
+    """By name, as what each file is taken in."""
+    spool = FeedSpool(tmp_path)
+    for source in files.file_sources(FeedOptions((str(fed),), (str(temperatures),)), spool, Mock()):
+        source.poll()
+        source.close()
+    found = {
+        (os.path.basename(x), layer) for x, layer in spool.db.execute("SELECT origin, layer FROM pieces")
+    }
+    spool.close()
+    return found
+
+
+TABLE = "time,H1\n2027-03-25T08:00:00Z,20\n"
+
+
+@pytest.mark.parametrize("name", ["20270325_080000_readings.csv", "readings_20270325.csv"])
+@pytest.mark.parametrize("is_fed", [False, True])
+def test_a_file_named_readings_gives_temperatures_in_a_folder_of_only_those(tmp_path, path, name, is_fed):
+    append(path.with_name(name), TABLE)
+    found = layers_read(tmp_path, path.parent if is_fed else tmp_path / "pier.csv", path.parent)
+    assert found == {(name, Layer.READINGS if is_fed else Layer.TEMPERATURES)}
+
+
+def test_a_link_s_earlier_temperatures_are_no_readings_though_named_only_by_their_time(tmp_path, path):
+    for name in "20270325_080000.csv", "20270325_090000.csv":
+        append(path.with_name(name), TABLE)
+    (link := tmp_path / "warm.csv").symlink_to(path.with_name(name))
+    assert layers_read(tmp_path, path.parent, link) == {("warm.csv", Layer.TEMPERATURES)}
 
 
 def test_a_dropped_file_s_unended_line_counts_if_the_site_says_that_it_is_whole(begin, path, monkeypatch):

@@ -205,14 +205,38 @@ TOA5 = "TOA5,South\nTIMESTAMP,H5\nTS,\n,Smp\n"
 
 @pytest.mark.parametrize("form", ["csv", "toa5", "message"])
 def test_a_stated_decimal_comma_makes_no_thousands_where_commas_part_the_cells(begin, path, form):
-    bench, _ = begin(path.parent, more=COMMA)
+    bench, logger = begin(path.parent, more=COMMA)
     append(path, f"time;H1;H2\n{TIME};601,234;1.234\n")
     append(path.with_name("quoted.csv"), f'time,H3,H4\n{TIME},"603,234",1.235\n')
     if form == "message":
         bench.hear(("south", f"time,H5\n{TIME},605.325\n"))
     else:
         append(path.with_name("south.csv"), (TOA5 if form == "toa5" else "time,H5\n") + f"{TIME},605.325\n")
-    assert readings(bench.run(15)[0]) == [601, 1234, 603, 1235, 605]
+    assert readings(bench.run(15)[0]) == [601, 1234, 603, 1235] + [605] * (form == "toa5")
+    if form != "toa5":
+        assert "in '605.325' the point may mark thousands" in bench.warning
+        line = f"{logger.stamp(1)},606.25\n"
+        if form == "message":
+            bench.hear(("south", f"time,H5\n{line}"))
+        else:
+            append(path.with_name("south.csv"), line)
+        assert {605, 606} <= {x for each in bench.run(60) for x in readings(each)}
+    assert "thousands" not in bench.warning
+
+
+def test_a_stated_decimal_comma_counts_for_a_logger_that_has_every_sensor(begin, path):
+    bench, logger = begin(more=COMMA)
+    append(path, f"{logger.header}{TIME}{',1.002' * 8}\n")
+    assert [*map(readings, bench.run(15))] == [[1002] * 8]
+
+
+def test_a_logger_that_shows_the_stated_decimal_comma_has_it_in_earlier_and_later_lines(begin, path):
+    bench, logger = begin(path.parent, at=4, more=COMMA)
+    for n, cell in enumerate(["1.001", '"999,25"', "998", "1.002"]):
+        append(path.with_name(f"de_{n}.csv"), f"time,H1\n{logger.stamp(n)},{cell}\n")
+        bench.run(15)
+        bench.restart()
+    assert {x for each in bench.verdicts() for x in readings(each)} == {1001, 999, 998, 1002}
 
 
 @known_issue("a site has one set of settings for all its loggers")
@@ -225,26 +249,45 @@ def test_a_setting_that_one_logger_needs_misreads_no_other(begin, path, more, de
         assert readings(verdict) == [605, 606]
 
 
+def south(logger, records):
+    return "".join(f"{logger.stamp(n)},{600 + n},{'ERR' if n == 1 else 600 + n}\n" for n in records)
+
+
+@pytest.mark.parametrize("between", ["", "\n", "# battery low\n"])
 @pytest.mark.parametrize("size", [1, 3, 6])
-def test_one_logger_s_first_row_hides_no_records_of_another(begin, path, size):
+def test_records_above_another_logger_s_first_row_are_held_until_that_is_taken_out(
+    begin, path, tmp_path, size, between
+):
     bench, logger = begin(path.parent, at=5, more="[readings]\nfirst_row = 5")
-    append(path, f"{logger.header}{',ue' * 8}\nfactor{',2.1' * 8}\nohms{',120' * 8}\n{logger.lines([-1])}")
     for first in range(0, 6, size):
-        append(path.with_name(f"tower_{first}.csv"), logger.header + logger.lines(range(first, first + size)))
-    assert [*map(readings, bench.run(15))] == [*map(logger.values, range(-1, 6))] and not bench.warning
-
-
-def test_a_single_record_above_first_row_is_held(begin, path, tmp_path):
-    bench, logger = begin(path.parent, at=3, more="[readings]\nfirst_row = 3")
-    for first in 0, 2:
-        append(path.with_name(f"tower_{first}.csv"), logger.header + logger.lines([first, first + 1]))
-    assert [*map(readings, bench.run(15))] == [logger.values(1), [], logger.values(3)]
+        lines = south(logger, [first]) + between + south(logger, range(first + 1, first + size))
+        append(path.with_name(f"tower_{first}.csv"), f"time,H5,H6\n{lines}")
+    assert 600 not in {x for each in bench.run(15) for x in readings(each)}
+    bench.restart()
+    bench.run()
     assert "take first_row out" in bench.warning
     bench.revise(wired_site(tmp_path / "revised"))
-    assert [*map(readings, bench.run(15))] == [logger.values(0), logger.values(2)]
+    bench.run(30)
+    assert {x for each in bench.verdicts() for x in readings(each)} == {*range(600, 606)}
+    assert "first_row out" not in bench.warning
 
 
-def test_a_failed_gauge_hides_no_record_above_first_row(begin, path):
-    bench, logger = begin(at=1, more="[readings]\nfirst_row = 5")
-    append(path, f"{logger.header}{logger.lines([0])}{logger.stamp(1)},ERR{',600' * 7}\n")
-    assert [*map(readings, bench.run(15))] == [logger.values(0), [600] * 7]
+@known_issue("a site has one set of settings for all its loggers")
+def test_one_logger_s_first_row_hides_no_records_of_another(begin, path):
+    bench, logger = begin(path.parent, at=5, more="[readings]\nfirst_row = 5")
+    append(path, f"time,H1\n,ue\nfactor,2.1\nohms,120\n{logger.stamp(5)},605\n")
+    append(path.with_name("tower.csv"), f"time,H5,H6\n{south(logger, range(6))}")
+    found = {x for each in bench.run(15) for x in readings(each)}
+    with symptom():
+        assert found == {*range(600, 606)}
+
+
+@pytest.mark.parametrize("sensors", [4, 8])
+@pytest.mark.parametrize("checks", [[0], [0, 5000]], ids=str)
+def test_dated_checks_above_first_row_are_not_judged(begin, path, checks, sensors):
+    bench, logger = begin(at=2, more=f"[readings]\nfirst_row = {len(checks) + 2}")
+    append(path, f"time,{','.join((NORTH + SOUTH)[:sensors])}\n")
+    for n, value in *enumerate(checks), (2, 600):
+        append(path, f"{logger.stamp(n)}{f',{value}' * sensors}\n")
+    assert [*map(readings, bench.run(15))] == [[600] * sensors]
+    assert ("first_row" in bench.warning) == (sensors < 8)

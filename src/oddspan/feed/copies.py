@@ -59,8 +59,6 @@ class Cursor(Struct):
     """Where the file really is, if its name is a link."""
     line_bytes: int = 0
     """Of its longest line."""
-    began_ns: int = 0
-    """Its `modified_ns` when it was first read under its present name."""
 
     def mark_in(self, file: IO[bytes]) -> bytes:
         return mark_of(file, self.offset, self.line_bytes)

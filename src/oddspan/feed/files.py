@@ -53,7 +53,7 @@ _TABLE: Final = re.compile(
     rf"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))([._-](\d[\d:_T-]*|bak|backup|old))*{PACKING}", re.I
 )
 _ALSO_A_TABLE: Final = re.compile(r"(?P<base>[^.].*?\.(csv|dat|log|toa5|tsv|txt))[._-]\d[\w.:-]*", re.I)
-_DATED: Final = re.compile(rf"^{LEADING_DATE}(?=.+\.)|{DATE}(?=\.\w+$)")
+_DATED: Final = re.compile(rf"{DATE}(?=\.\w+$)|^{LEADING_DATE}(?=.+\.)")
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}")
 
 
@@ -66,8 +66,9 @@ def file_sources(options: FeedOptions, spool: FeedSpool, notices: Notices) -> li
     ]
     beside = [path.with_name("temperatures.csv") for path, *_ in given if path.name.lower() == "readings.csv"]
     given += [(path, Layer.TEMPERATURES, False) for path in beside if not options.temperatures]
+    fed = [path for path, layer, _ in given if layer == Layer.READINGS]
     return [
-        FileSource(*each, {path: layer for path, layer, _ in given if path != each[0]}, spool, notices)
+        FileSource(*each, {path: layer for path, layer, _ in given if path != each[0]}, fed, spool, notices)
         for each in given
     ]
 
@@ -87,7 +88,10 @@ def _is_named(name: str, word: str) -> bool:
 
 
 class FileSource:
-    """It leaves the `others` to their own sources. Unless it is `needed`, it may be absent."""
+    """It leaves the `others` to their own sources. Unless it is `needed`, it may be absent.
+
+    `fed` has all files and folders that give readings.
+    """
 
     def __init__(
         self,
@@ -95,12 +99,14 @@ class FileSource:
         layer: Layer,
         needed: bool,
         others: dict[Path, Layer],
+        fed: list[Path],
         spool: FeedSpool,
         notices: Notices,
     ) -> None:
         self._path, self._layer, self._spool, self._notices = path, layer, spool, notices
         self._needed, self._key = needed, bytes([layer]) + os.fsencode(path.absolute())
         self._others, self._opener, self._folder = others, Opener(spool.path.parent), path.parent
+        self._fed = fed
         stored = spool.db.execute("SELECT name, body FROM cursors WHERE source = ?", (self._key,))
         self._cursors = {os.fsdecode(name): msgpack.decode(body, type=Cursor) for name, body in stored}
         self._by_undated = {_undated(name): each for name, each in self._cursors.items()}
@@ -230,8 +236,11 @@ class FileSource:
         targets = {
             _undated(x.resolve().name) for x in unlike if x.is_symlink() and x.resolve().parent == home
         }
+        is_shared = self._layer == Layer.TEMPERATURES and any(
+            home in (x.resolve(), x.resolve().parent, x.parent.resolve()) for x in self._fed
+        )
         for name, stat in sorted(listed(folder).items()):
-            if foreign.fullmatch(name) or (self._layer and _is_named(name, "readings")):
+            if foreign.fullmatch(name) or (is_shared and _is_named(name, "readings")):
                 continue
             if doubted.fullmatch(_base(name) or name) or _undated(name) in targets:
                 cause = "may belong to a source of another kind; if not, give it to the feed by its name"
@@ -343,7 +352,7 @@ class FileSource:
             if fitting := next(
                 (x for x in sorted(own, key=lambda x: -x.offset) if self._fits(name, x)), None
             ):
-                self._keep(name, structs.replace(fitting, done=(), began_ns=0))
+                self._keep(name, structs.replace(fitting, done=()))
         finished = {*gone, *filter(self._is_copy, self._cursors.keys() - changed.keys())}
         gone = sorted(filterfalse(self._is_followed, finished), key=lambda x: self._cursors[x].modified_ns)
         origins = {*map(self._origin, found)} if len(gone) > KEPT_CURSORS else ()
@@ -389,7 +398,7 @@ class FileSource:
                 before.first = before.offset = first
                 before.mark, before.dated = before.mark_in(file), False
             cursor = structs.replace(before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns)
-            cursor.target, cursor.began_ns = target_of(path), before.began_ns or stat.st_mtime_ns
+            cursor.target = target_of(path)
             text, pieces, start = Text(file, cursor.first), list[tuple[int, str]](), cursor.offset
             lines = ""
             while cursor.offset - before.offset < room:
@@ -416,8 +425,7 @@ class FileSource:
             origin, source = _shown(path), _shown(self._path.absolute())
             piece = Piece(self._layer_of(name), origin, cursor.stream, row, text.body(lines), source)
             if lines[-1:] not in "\r\n":
-                growing = stat.st_mtime_ns - cursor.began_ns > SETTLED_S * 1e9
-                piece = piece._replace(unended=cursor.row, growing=growing)
+                piece = piece._replace(unended=cursor.row)
             self._spool.add(piece)
         self._keep(name, cursor)
         return max(cursor.offset - before.offset, 0)

@@ -201,7 +201,7 @@ class Heads:
                 source = LiveSource([*table.opening], layout, table.made, thermometer)
             except Exception as error:
                 return cause_of(error)
-        if (source.has_records and not source.hidden) or table.made:
+        if source.has_records or table.made:
             self._sources[key] = table.opening[: source.head_lines + 1], source
         if len(self._sources) > KEPT_HEADS:
             del self._sources[next(iter(self._sources))]

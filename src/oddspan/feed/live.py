@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, timedelta, tzinfo
 from functools import cached_property
-from itertools import chain, takewhile
+from itertools import chain
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -55,7 +55,11 @@ _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or
 _REPEAT: Final = "a record is the same as one that had been dated ahead, so it is not judged either"
 _UNSET: Final = "is from a clock that has not been set"
 _UNDATED: Final = f"a live record needs its date and time; {how_to_set('time_column', 'start_time')}"
-_ABOVE: Final = "this line lies above first_row; if it is a record, take first_row out of site.toml"
+ABOVE: Final = "this line lies above first_row; if it is a record, take first_row out of site.toml"
+_WHOSE_MARK: Final = (
+    "decimal_mark may be meant for another logger, as commas part this one's cells;"
+    " have it write a number with more or fewer than three decimals"
+)
 A_STAMP: Final = re.compile(r"\d:\d\d|\d{8}")
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}|^[\s\d.,]+$")
 _BRACKETED: Final = re.compile(r"[(\[]\s*(.*?)\s*[)\]]")
@@ -209,14 +213,11 @@ class LiveSource(CsvSource):
         super().__init__(layout.held(opening), sensors, stated)
         if not self.columns.clock:
             raise UserError(_UNDATED)
-        above = opening[self._table.header_row : self._table.head_lines] if stated.first_row else []
-        self.hidden = [*takewhile(self._is_a_dated_record, reversed(above))]
-        """The records above `first_row`, which may have been set for another logger."""
-        self._doubted = None
-        if self.hidden:
-            first_row = self._table.head_lines + 1 - len(self.hidden)
-            self._doubted = self.hidden[0] if first_row + 1 == stated.first_row else None
-            super().__init__(layout.held(opening), sensors, structs.replace(stated, first_row=first_row))
+        self._is_alone = not self.columns.long and len(self.columns.of_sensors) == len(layout.gauges.names)
+        """It has every sensor, so the settings are meant for it."""
+        above = range(self._table.header_row, self._table.head_lines) if stated.first_row else ()
+        self.hidden = [n for n in above if not self._is_alone and self._is_a_dated_record(opening[n])]
+        """Where its opening has records above `first_row`, which may have been set for another logger."""
         if not self.columns.values:
             raise UserError(f"no column is named as a sensor; it has {', '.join(self._table.own_header[:8])}")
         self._head = opening[: self._table.head_lines]
@@ -306,9 +307,15 @@ class LiveSource(CsvSource):
             self.is_record(line) or any(is_number(cells.get(n, "")) for n in self.columns.values)
         )
 
-    def _stated_mark(self, lines: Sequence[str]) -> str | None:
-        """A decimal comma is another logger's, if commas part this one's cells and no cell has one."""
-        if self.stated.decimal_mark == self.separator and not self._made:
+    @property
+    def _may_group(self) -> bool:
+        """Whether a point may mark thousands. No TOA5 file has such a mark, and no temperature needs one."""
+        return not (self._kind or self._layout.temperatures)
+
+    def _stated_mark(self, lines: Sequence[str], shown_mark: str | None = None) -> str | None:
+        """A decimal comma may be another logger's, if commas part this one's cells and it has shown none."""
+        is_own = self._may_group and (self._is_alone or shown_mark == ",")
+        if self.stated.decimal_mark == self.separator and not (self._made or is_own):
             rows = chain(self._sample, (self.cells(line) for line in lines if '"' in line))
             return "," if any("," in cell and is_number(cell) for row in rows for cell in row) else None
         return self.stated.decimal_mark
@@ -331,21 +338,17 @@ class LiveSource(CsvSource):
         rows = (self.cells(line) for line in lines)
         return [row[column].strip() for column in self.columns.names for row in rows if column < len(row)]
 
-    def doubt_of_the_end(self, lines: Sequence[str], row: int, growing: bool) -> str | None:
-        """Why the last of these lines, which lacks its end, may not be whole.
-
-        No setting vouches for a line that a logger may still be writing.
-        """
+    def doubt_of_the_end(self, lines: Sequence[str], row: int) -> str | None:
+        """Why the last of these lines, which lacks its end, may not be whole."""
         numerals = _Lenient(self.separator, self._stated_mark(lines), self.stated.missing or ())
         self._table.go_on_with(self._layout.held([*self._head, *lines]), row, numerals)
-        last, table = row + len(lines) - 1, self._table.without_uneven_rows() if growing else self._table
+        last = row + len(lines) - 1
         try:
-            if any(last in rows.numbers for rows in list(table.batches())):
+            if any(last in rows.numbers for rows in list(self._table.batches())):
                 return None
         except UserError as error:
             return str(error)
-        fate = "is read once it has one" if growing else "has been cut"
-        return str(self.error(last, f"the last line has no line end, and {fate}"))
+        return str(self.error(last, "the last line has no line end, and has been cut"))
 
     def read(self, lines: Sequence[str], row: int, task: Task) -> Iterator[ReadLines | Refused]:
         """`row` is the number of the first line."""
@@ -393,10 +396,8 @@ class LiveSource(CsvSource):
 
     def _read(self, lines: Sequence[str], row: int, task: Task) -> list[ReadLines | Refused]:
         table, stated, habits = self._table, self.stated, task.habits or Habits()
-        if above := [n for n, line in enumerate(lines, row) if line == self._doubted]:
-            refused = Refused(above, str(self.error(above[0], _ABOVE)))
-            return [refused, *self._read(_without(lines, row, {*above}), row, task)]
-        numerals = _Lenient(table.separator, mark := self._stated_mark(lines), stated.missing or ())
+        mark = self._stated_mark(lines, habits.decimal_mark)
+        numerals = _Lenient(table.separator, mark, stated.missing or ())
         if habits.decimal_mark and not mark:
             numerals.parse([f"0{habits.decimal_mark}5"])  # As an earlier line of the file, not as a setting.
         table.go_on_with(self._layout.held([*self._head, *lines]), row, numerals)
@@ -409,6 +410,8 @@ class LiveSource(CsvSource):
         batches, found = list(self.batches()), list[ReadLines | Refused]()
         if doubt := numerals.unproved():
             raise self.error(row, f"{doubt}; {SET_MARK}")
+        if stated.decimal_mark and self._may_group and (doubt := numerals.unproved(even_in_csv=True)):
+            raise self.error(row, f"{doubt}; {_WHOSE_MARK}")
         rows = np.concatenate([np.zeros(0, np.int64), *(batch.rows for batch in batches)])
         if len(rows):
             stamps, order = self._stamps(batches, habits, task)

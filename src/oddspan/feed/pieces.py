@@ -28,6 +28,7 @@ from oddspan.feed.eras import Eras
 from oddspan.feed.heads import LIKE_A_RECORD, HeadedLines, Heads
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.live import (
+    ABOVE,
     LiveLayout,
     LiveSource,
     NeedsHabits,
@@ -152,7 +153,7 @@ class PieceReader:
             if not isinstance(source := self._heads.any_source(piece, table), str):
                 row = max(table.row, (table.start or 0) + source.head_lines)
                 own = lines[row - piece.row :]
-                if own and (doubt := source.doubt_of_the_end(own, row % FILE_ROWS, piece.growing)):
+                if own and (doubt := source.doubt_of_the_end(own, row % FILE_ROWS)):
                     return self._hold(piece, self._layouts[piece.layer].worded(doubt, piece.origin))
             tables = [table._replace(lines=[f"{lines[-1]}\n"], row=last)]
         # Held lines keep their bytes, which another `encoding` may read better.
@@ -211,8 +212,16 @@ class PieceReader:
                 return []
             return self._refusal(piece, piece.layer, table, source)
         row = max(table.row, table.start + source.head_lines if table.start else 0)
+        own = range(table.row, table.row + len(table.lines))
+        hidden = [table.start + n for n in source.hidden if table.start and table.start + n in own]
+        hidden = [n for n in hidden if table.lines[n - table.row].strip()]
         table = table._replace(lines=table.lines[row - table.row :], row=row)
         left = self._under(source, piece, piece.layer, table, alone, perusal)
+        if hidden:
+            self._habits.setdefault(piece.layer, Habits())  # This roster has found a table.
+            cause = str(source.error(hidden[0] % FILE_ROWS, ABOVE))
+            cause = self._layouts[piece.layer].worded(cause, piece.origin)
+            left.append(_Left(piece.layer, Refused(hidden, cause, _columns(piece), _bearings(piece))))
         if piece.layer == Layer.READINGS and (warmth := self._warmth(perusal.heads, piece, table, source)):
             piece = piece._replace(columns=b"")
             whole = {row for each in left if not each.refused.columns for row in each.refused.rows}

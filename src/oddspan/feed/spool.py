@@ -120,7 +120,6 @@ _SCHEMAS: Final = (
     """
     CREATE TABLE logged_blank (place INTEGER, sensors BLOB);
     ALTER TABLE pieces ADD unended INTEGER DEFAULT 0;
-    ALTER TABLE pieces ADD growing INTEGER DEFAULT 0;
     CREATE INDEX half_lines ON pieces (stream, unended) WHERE unended;
     """,
 )
@@ -159,8 +158,6 @@ class Piece(NamedTuple):
     """When it came, by the clock that nobody can set."""
     unended: int = 0
     """The row of its last line, if that came without its end."""
-    growing: bool = False
-    """Its file has been seen to grow, so a logger may yet go on with that line."""
 
 
 _ADD: Final = (

@@ -9,12 +9,9 @@ cut falls anywhere, so cuts do not leave several rows that all end with a whole 
 import re
 from collections import deque
 from collections.abc import Iterator, Sequence
-from copy import copy
 from itertools import chain
 from statistics import median_low
 from typing import Final
-
-from msgspec import structs
 
 from oddspan.site import limits
 from oddspan.site.formats.head import SAMPLE_ROWS, Headed
@@ -53,12 +50,6 @@ class Records(Headed):
         habit = (len(self._short) >= HABIT_ROWS or ends_short) and self._last_cut < 0
         if self._short and not habit:
             raise self.error(self._short[0], _SHORT)
-
-    def without_uneven_rows(self) -> "Records":
-        """The same table, as `uneven_rows = "cut"` reads it."""
-        table = copy(self)
-        table._stated = structs.replace(self._stated, uneven_rows="cut")
-        return table
 
     def _lines(self, lines: Iterator[str]) -> Iterator[str]:
         for number, line in enumerate(lines, self.first_row):
