@@ -4,6 +4,6 @@
 
 **How it showed.** "S12 grew to 5950 by tick 182, and no rise showed as much." The same records give that rise when they come in time.
 
-**Cause.** It has not been traced, and no fix has been tried.
+**Cause.** It is not known, and no fix has been tried. On 4600314, a page for records out of order showed 2,750 at a distance of 2,547, where the last timely one showed 1,550. The move to 5,950 then raised nothing. On the other two, the timely rise shows a value that lasted one record, -950 or 20,600. That record first came in an uncertain listing, among false ones that fuller verdicts overruled.
 
 **Test.** `test_growth_that_rises_in_time_is_shown_though_records_come_late` is marked as a known issue, with a case for each seed.
