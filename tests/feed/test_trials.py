@@ -52,7 +52,7 @@ def test_an_old_folder_repeats_no_verdict_after_a_restore(tmp_path):
 @pytest.mark.parametrize(("seed", "reading"), [(4800442, "H2's 602527"), (4801160, "H5's 604799")])
 def test_no_reading_is_judged_under_another_round_s_zero(tmp_path, seed, reading):
     with symptom(AssertionError, f"{reading} is under another round's zero"):
-        Trial(seed, tmp_path, works=True, setbacks=True).play()
+        Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0).play()
 
 
 @known_issue("readings wait for a revision for good; the cause is not traced")
