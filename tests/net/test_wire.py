@@ -12,12 +12,7 @@ from harness import wire
 from oddspan.net.admission import PROTOCOL_VERSION
 
 RECORDS = {int(path.stem): json.loads(path.read_text()) for path in wire.RECORDS.glob("*.json")}
-DROPPED = {
-    (1, "checkpoint"): [
-        ("panel", "late"),
-        ("panel", "streaks"),
-    ]
-}
+DROPPED = {}
 """By version and message, the fields that the next version has dropped on purpose."""
 
 

@@ -17,7 +17,7 @@ from oddspan.net.keys import revoked_keys
 
 log = logging.getLogger(__name__)
 
-PROTOCOL_VERSION: Final = 2
+PROTOCOL_VERSION: Final = 3
 REVOKED_S: Final = {"station": 1.0, "host": 60.0, "gateway": 60.0}
 """How often a process reads its list of revoked keys."""
 TAKEN: Final = b"taken"
@@ -59,10 +59,6 @@ class Admission:
         if not greeting[head:].startswith(self._agreement):
             return "has another length of round, or another cluster file"
         return None if greeting[head:] == own[head:] else "simulates the firmware of another release"
-
-    def turning_away(self, greeting: bytes) -> bytes | None:
-        """What tells the peer with this greeting that its name is taken. Protocol 1 has no word for that."""
-        return TAKEN if int.from_bytes(greeting[len(_MAGIC) : len(_MAGIC) + 2]) > 1 else None
 
     async def await_revocation(self) -> None:
         """Returns once the list has a new key. It forgets none until the process is restarted."""
