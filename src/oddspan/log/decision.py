@@ -31,12 +31,14 @@ _MOTIONS: Final = 32
 _LINES: Final = 64
 """A seventh. What sensors have learned follows those."""
 _RIVALS: Final = 128
-"""An eighth. Those sensors follow the explanation, where 0.4.0 stops reading."""
+"""An eighth. Those sensors follow the explanation, and then any awaited ones, where 0.4.1 stops reading."""
 
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
 LACKS_RECORDS: Final = "some records of this time had not reached the feed"
 """The reason of a `partial` verdict which a fuller one may yet follow."""
+PEAKS: Final = "these are the peaks beyond a limit among a logger's further records of this round"
+"""The reason of a late verdict that counts only for the limits. It compares no readings."""
 
 ChannelVerdict = StepVerdict
 Status = Literal["complete", "partial", "incomplete", "refused"]
@@ -122,6 +124,8 @@ class Decision(Struct, frozen=True):
     """What sensors have learned of their baselines, by rising sensor. The log does not look inside."""
     rivals: Ranges = []
     """The sensors for which it has a second reading of its time. It repeats the others' first."""
+    awaited: Ranges = []
+    """Those of the unreached whose records were not yet due, as a reading beyond a limit ended the wait."""
 
     @property
     def tick(self) -> int:
@@ -152,7 +156,8 @@ class Decision(Struct, frozen=True):
         breached = any(channel.beyond for channel in self.channels)
         if self.version > 1:
             extras = _RECALLS * bool(self.earlier) | _WITHHOLDS * bool(self.withheld)
-            extras |= _MOTIONS * bool(self.motions) | _LINES * bool(self.lines) | _RIVALS * bool(self.rivals)
+            extras |= _MOTIONS * bool(self.motions) | _LINES * bool(self.lines)
+            extras |= _RIVALS * bool(self.rivals or self.awaited)
             out.fixed(_REVISED * (self.revision > 0) | _BREACHES * breached | extras, 8)
             for byte in self.revision.to_bytes(_REVISION_BYTES) if self.revision else ():
                 out.fixed(byte, 8)
@@ -197,8 +202,10 @@ class Decision(Struct, frozen=True):
         for each in self.explanation.passes:
             out.number(each.query_bytes, 6)
             out.number(each.summary_bytes, 8)
-        if self.rivals:
+        if self.rivals or self.awaited:
             _write_ranges(out, self.rivals)
+        if self.awaited:
+            _write_ranges(out, self.awaited)
         return dated(out.to_bytes(), self.time_ms)
 
     @staticmethod
@@ -251,7 +258,11 @@ class Decision(Struct, frozen=True):
             decision = _read_origin(source, decision)
         if explained or flags & _RIVALS:
             decision = structs.replace(decision, explanation=_read_explanation(source))
-        return structs.replace(decision, rivals=_read_ranges(source)) if flags & _RIVALS else decision
+        if flags & _RIVALS:
+            rivals = _read_ranges(source)
+            awaited = _read_ranges(source) if source.bits_left() >= 8 else []  # Any range takes over a byte.
+            decision = structs.replace(decision, rivals=rivals, awaited=awaited)
+        return decision
 
 
 def dated(body: bytes, time_ms: int | None) -> bytes:

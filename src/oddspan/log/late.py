@@ -36,6 +36,7 @@ def verdict_digest(decision: Decision) -> bytes:
         motions=[],
         lines=[],
         rivals=[],
+        awaited=[],
         values=b"",
         earlier=[],
         after=(),
