@@ -391,7 +391,7 @@ def _status(client: httpx.Client, url: str) -> Status:
         status = msgspec.json.decode(response.content, type=Status)
     except msgspec.DecodeError:
         raise UserError(f"{_shown(url)} is not a station") from None
-    if not status.serving:
+    if not (status.serving or status.indexing):
         raise httpx.HTTPError("this station has not caught up")
     return status
 

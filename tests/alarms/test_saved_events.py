@@ -170,3 +170,29 @@ def test_every_paged_id_fits_a_note_however_many_sensors_its_alarm_has(tmp_path)
     notes = paging.notes(list(paging.kept), history)
     told = [rise.alarm for note in notes for rise in msgspec.msgpack.decode(note, type=Paged).rises]
     assert told == [rise.alarm for rise in rises] and max(map(len, notes)) < MAX_NOTE_BYTES
+
+
+def test_a_list_that_lacks_a_served_round_s_alarm_is_marked_as_stale(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(outliers=[4], times=2)
+        url = f"{cluster.urls[0]}/api/alarms"
+        assert not answered(url)["stale"]
+        cluster.saving = False  # It still names its pair, as in the first moments of a failover.
+        cluster.save(outliers=[4])
+        answer = eventually(lambda: (each := http.get(url)).is_success and each)
+        assert (answer.json()["round"], answer.json()["alarms"]) == (1, [])
+        assert answer.json()["stale"] and answer.headers["Oddspan-Stale"] == "true"
+
+
+def test_a_station_is_not_said_to_serve_until_it_serves_alarms(tmp_path, monkeypatch):
+    judging, advance = threading.Event(), AlarmIndex.advance
+    monkeypatch.setattr(AlarmIndex, "advance", lambda *all: judging.wait(0.01) and advance(*all))
+    with closing(Cluster(small_site(tmp_path), tmp_path, 1)) as cluster:
+        cluster.save(outliers=[4], times=3)
+        cluster.start(0)
+        status = get(f"{(url := cluster.urls[0])}/api/status")
+        assert (status["serving"], status["reason"]) == (False, "working out its alarms")
+        assert len([*Results(url).rounds()]) == 3
+        judging.set()
+        eventually(lambda: get(f"{url}/api/status")["serving"])
+        assert len(get(f"{url}/api/alarms")["alarms"]) == 1

@@ -108,6 +108,8 @@ class AlarmIndexer:
         self._indexing = Delay()
         self.feeding = Delay()
         """The webhook tells this when it is held up here. A refusing receiver does not count."""
+        self.has_started = False
+        """It has been abreast of a log that had caught up, and has not been rebuilt since."""
         self.needed = False
         """The station is alone and must page by its own log, even if that has not caught up."""
 
@@ -244,24 +246,28 @@ class AlarmIndexer:
         while True:
             if self._damage:
                 raise self._damage
-            rounds, notes = self._watch.rounds, self._watch.status.notes
+            rounds, notes, is_whole = self._watch.rounds, self._watch.status.notes, self._watch.serving
             if self._wanted and sum(self._place.taken) < rounds + notes:
                 self._indexing.begin(_BEHIND)
                 await self._advance(methodcaller("advance", self._backend, rounds, notes))
                 if self._place.taken == (rounds, notes):
-                    self._indexing.end()
+                    self._caught_up(is_whole)
             elif self._wanted and self._place.history_rounds < self._place.taken[0]:
-                self._indexing.end()
+                self._caught_up(is_whole)
                 await self._advance(lambda index: index.file_histories(self._backend))
             elif time.monotonic() >= self._snapshot_s and self._kept != self._place and not self._place.owes:
                 self._snapshot_s = time.monotonic() + SNAPSHOT_S
                 await self._on_thread(self._save)
             else:
-                self._indexing.end()
+                self._caught_up(is_whole)
                 if self._watch.serving:
                     self._trouble.end()
                 self._advanced.fire()  # It may have become able to save, or unable.
                 await self._watch.changed.wait()
+
+    def _caught_up(self, is_whole: bool) -> None:
+        self._indexing.end()
+        self.has_started |= is_whole
 
     async def _start(self) -> None:
         """Opens the index, and makes sure that it was made from a beginning of this log."""
@@ -295,7 +301,7 @@ class AlarmIndexer:
 
     async def _recover(self, error: Exception) -> None:
         error = self._damage or error
-        self._opened = False
+        self._opened = self.has_started = False
         self._place = _Place()
         self._indexing.blame(f"{_BEHIND}: {str(error) or type(error).__name__}")
         await self._on_thread(self._close)

@@ -43,7 +43,7 @@ class Stalls:
         stalls = status.stalls | self._of_the_web()
         # A standstill is already the status's `reason`.
         warnings = [status.warning, *(cause for cause in stalls.values() if cause != status.reason)]
-        # It is no `Part`, as a client of 0.4.0 refuses a status with one that it does not know.
+        # It is no `Part`, as released clients refuse a status with one that they do not know.
         warnings += [each.stall for each in self._alertmanagers]
         return replace(status, stalls=stalls, warning="; ".join(filter(None, warnings)) or None)
 

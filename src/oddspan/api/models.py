@@ -35,7 +35,7 @@ class Problem:
 class Status:
     """One station's view of the cluster.
 
-    `saving`: the cluster can save rounds now. `serving`: this station has caught up and answers for rounds.
+    `saving`: the cluster can save rounds now. `serving`: this station has caught up, and serves its alarms.
     `reason` says why either is false, and `awaiting` names the stations that it needs to hear from.
     If both are true, `reason` may still say why no round is made.
     `log` names the log. In another one, rounds and events are numbered afresh.
@@ -46,6 +46,7 @@ class Status:
     `now` is the true time, if rounds are dated by it. `cannot_alarm` warns of the channels on whose readings
     the latest revision can raise no alarm, and of sensors whose rounds keep having too few readings, in a
     channel with `due_seconds`. `late` counts the saved late verdicts.
+    `indexing`: it answers for rounds already, and `serving` only waits for its alarms to be worked out.
     """
 
     name: str
@@ -67,6 +68,7 @@ class Status:
     now: str | None = None
     cannot_alarm: tuple[str, ...] = ()
     late: int = 0
+    indexing: bool = False
 
 
 @dataclass(frozen=True)

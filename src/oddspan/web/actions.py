@@ -75,15 +75,14 @@ async def saving(
 
 async def save_once(
     station: WebService, note: Action, check: Callable[[], Awaitable[None]] | None = None
-) -> bool:
+) -> None:
     """`check` may refuse a note that is not saved yet. The index may refuse one that is.
 
-    The note's `operator` is the name that the request claims. Returns whether the answer is stale.
+    The note's `operator` is the name that the request claims.
     """
     last_round = station.watch.timed_status().last_saved
-    stale = False
     if saved := await _saved_before(station, note, check):
-        stale = await catch_up_or_mark(station)
+        await catch_up_or_mark(station)
     else:
         stamp = await asyncio.to_thread(_stamp, station, last_round)
         saved = await _save(station, structs.replace(note, stamp=stamp))
@@ -92,7 +91,6 @@ async def save_once(
         raise HTTPException(422, KEY_IS_TAKEN)
     if refusal:
         raise HTTPException(422 if isinstance(note, Pin) else 409, f"nothing was changed, because {refusal}")
-    return stale
 
 
 async def _saved_before(

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Annotated, Final, Literal
 
 import msgspec
@@ -20,7 +21,7 @@ from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_
 from oddspan.web.mistakes import Moment
 from oddspan.web.pages import streamed
 from oddspan.web.routes_rounds import MAX_PAGE
-from oddspan.web.service import Stale, Station, WebService, answer
+from oddspan.web.service import Station, WebService, answer, is_stale
 
 router = APIRouter(prefix="/api")
 
@@ -59,7 +60,6 @@ class Shelving(Acknowledgement):
 @router.get("/alarms", response_model=AlarmList)
 async def alarms(
     station: Station,
-    stale: Stale,
     state: Literal["new", "returned", "standing", "shelved"] | None = None,
     offset: Number = 0,
     limit: Limit = LISTED,
@@ -69,7 +69,7 @@ async def alarms(
     resettable: Annotated[bool | None, Query(description="Only those that can be reset, or cannot")] = None,
 ) -> Response:
     """The alarms that are active, or that nobody has acknowledged."""
-    return await _list(station, state, offset, limit, after, resettable, stale=stale)
+    return await _list(station, state, offset, limit, after, resettable)
 
 
 @router.post("/alarms/acknowledge", response_model=AlarmList, responses=OUTDATED)
@@ -169,18 +169,18 @@ async def _list(
     after: str | None = None,
     resettable: bool | None = None,
     to_reset: tuple[str, ...] = (),
-    stale: bool = False,
 ) -> Response:
-    def listing(index: AlarmIndex) -> Response:
+    def listing(index: AlarmIndex) -> AlarmList:
         listed = [
             station.views.alarm(episode) for episode in index.listed(state, offset, limit, after, resettable)
         ]
         ready = len(index.tracker.resettable())
         left = [name for name in to_reset if (alarm := index.alarm(name)) and alarm.cleared is None]
         place = _last_round(index), index.settled.notes
-        return answer(AlarmList(*place, index.counts(), listed, ready, left, stale))
+        return AlarmList(*place, index.counts(), listed, ready, left)
 
-    return await station.ask(listing)
+    found = await station.ask(listing)
+    return answer(replace(found, stale=is_stale()))
 
 
 async def _act(
@@ -198,8 +198,8 @@ async def _act(
         partial=isinstance(request, Reset) and request.partial,
         seen_notes=station.watch.timed_status().notes if is_unguarded else request.notes,
     )
-    stale = await save_once(station, act, lambda: _require_alarms(station, act.alarms))
-    return await _list(station, None, 0, LISTED, to_reset=alarms if act.partial else (), stale=stale)
+    await save_once(station, act, lambda: _require_alarms(station, act.alarms))
+    return await _list(station, None, 0, LISTED, to_reset=alarms if act.partial else ())
 
 
 async def _require_alarms(station: WebService, alarms: tuple[str, ...]) -> None:

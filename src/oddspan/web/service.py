@@ -163,8 +163,15 @@ class WebService:
         )
 
     async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
+        """A station that cannot save gives the alarms as far as they are saved, and marks that as stale."""
         self.require_serving()
-        return await self.alerting.indexer.ask(question, yielding=_only_reading.get())
+        records, state = self.watch.rounds + self.watch.status.notes, _state.get({})
+        settled, found = await self.alerting.indexer.ask(
+            lambda index: (index.settled, question(index)), yielding=_only_reading.get()
+        )
+        if STALE in state and settled.records < records:
+            state[STALE] = True
+        return found
 
     def reports(self) -> list[HostHealth]:
         reports = self.backend.health()
@@ -221,7 +228,7 @@ async def _service(request: Request) -> WebService:
 Station = Annotated[WebService, Depends(_service)]
 
 
-async def catch_up_or_mark(station: WebService) -> bool:
+async def catch_up_or_mark(station: WebService) -> None:
     """Any answer that a later record could change has all that was saved anywhere, or says that it may not.
 
     A station without a pair does not wait for the others, so that its operators are served at once.
@@ -232,17 +239,17 @@ async def catch_up_or_mark(station: WebService) -> bool:
             await station.catch_up()
             stale = False
     _state.get()[STALE] = stale
-    return stale
 
 
-async def mark_if_stale(request: Request, station: Station) -> bool:
+async def mark_if_stale(request: Request, station: Station) -> None:
     """An action catches up as it is saved, or calls `catch_up_or_mark` if it was saved before."""
-    if request.method != "GET" or request.scope["route"].path in NEVER_STALE:
-        return False
-    return await catch_up_or_mark(station)
+    if request.method == "GET" and request.scope["route"].path not in NEVER_STALE:
+        await catch_up_or_mark(station)
 
 
-Stale = Annotated[bool, Depends(mark_if_stale)]
+def is_stale() -> bool:
+    """Whether the answer is marked. Ask after the last wait, in which the station may lose its pair."""
+    return bool(_state.get().get(STALE))
 
 
 def is_event_source(request: Request) -> bool:

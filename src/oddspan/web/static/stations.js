@@ -48,7 +48,7 @@ function fitness({ status, behind }) {
   if (!status.serving) return 1;
   if (behind && performance.now() - behind.since > LAG_PATIENCE_MS) return 2;
   if (!status.saving) return 3;
-  return status.stalls.alarms ? 4 : 5;
+  return status.stalls.alarms || status.indexing ? 4 : 5;
 }
 
 export class Stations {
@@ -117,6 +117,7 @@ export class Stations {
     try {
       const signal = AbortSignal.timeout(STATUS_PATIENCE_MS);
       station.status = await (await open(`${station.url}/api/status`, signal)).json();
+      station.status.serving ||= station.status.indexing; // Its rounds can be shown already.
       station.name ??= station.status.name;
       station.locked = false;
     } catch (error) {
