@@ -35,9 +35,10 @@ from oddspan.feed.copies import (
 )
 from oddspan.feed.live import lines_of
 from oddspan.feed.notices import Notices
-from oddspan.feed.sources import Broker, FeedOptions
+from oddspan.feed.sources import FeedOptions
 from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece
 from oddspan.feed.text import Opener, Text, first_byte, version_of
+from oddspan.site.brokers import Broker
 
 POLL_S: Final = 0.1
 STEP_BYTES: Final = 1 << 22

@@ -5,15 +5,14 @@ import ssl
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
-from typing import Final, NamedTuple
-from urllib.parse import quote, unquote, urlsplit
+from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.runtime.files import write_whole
+from oddspan.site.brokers import Broker
 from oddspan.site.model import Site
 
 PASSWORD: Final = "ODDSPAN_MQTT_PASSWORD"
-_PORTS: Final = {"mqtt": 1883, "mqtts": 8883}
 
 
 def require_feedable(site: Site) -> None:
@@ -22,42 +21,6 @@ def require_feedable(site: Site) -> None:
     if (stated_s := site.settings.readings.interval_seconds) not in (None, site.round_seconds):
         cure = f"set round_seconds = {stated_s:g}, or take interval_seconds out"
         raise UserError(f"{site.paths['site.toml']}: live rounds last as long as they stand for; {cure}")
-
-
-class Broker(NamedTuple):
-    scheme: str
-    host: str
-    port: int
-    topic: str
-    user: str | None
-    password: str | None
-
-    @classmethod
-    def of(cls, source: str) -> "Broker | None":
-        """None for a path. A `#` in the topic is MQTT's wildcard."""
-        if "://" not in source:
-            return None
-        unfit = UserError(
-            "a source is a file, a folder, mqtt://[USER@]HOST[:PORT]/TOPIC, or mqtts:// for TLS"
-        )
-        try:
-            url = urlsplit(source.replace("#", "%23").replace("?", "%3F"))
-            port, topic = url.port or _PORTS[url.scheme], unquote(url.path[1:])
-        except (ValueError, KeyError):
-            raise unfit from None
-        if url.scheme not in _PORTS or not url.hostname or not topic:
-            raise unfit
-        levels = topic.split("/")
-        if "#" in topic[:-1] or any(len(level) > 1 and {"#", "+"} & set(level) for level in levels):
-            raise UserError(f"in the topic {topic!r}, + and # must each be a whole level, and # the last")
-        user, password = (each and unquote(each) for each in (url.username, url.password))
-        return cls(url.scheme, url.hostname, port, topic, user, password)
-
-    def __str__(self) -> str:
-        """Without the password."""
-        user = f"{quote(self.user, safe='')}@" if self.user else ""
-        host = f"[{self.host}]" if ":" in self.host else self.host
-        return f"{self.scheme}://{user}{host}:{self.port}/{self.topic.replace('%', '%25')}"
 
 
 @dataclass(frozen=True)

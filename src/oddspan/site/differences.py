@@ -34,11 +34,23 @@ def _settings(old: Site, new: Site) -> Iterator[str]:
     if old.name != new.name:
         yield f"the site's name: from {old.name!r} to {new.name!r}"
     for table in vars(new.settings):
-        if table not in ("name", "round_slots", "channels", "learning"):
+        if table not in ("name", "round_slots", "channels", "learning", "sources"):
             before, after = (_fields(getattr(site.settings, table)) for site in (old, new))
             yield from _changed(f"[{table}]", before, after)
+    yield from _sources(old, new)
     if old.settings.learning != new.settings.learning:
         yield f"learning baselines: from {_learners(old)} to {_learners(new)}"
+
+
+def _sources(old: Site, new: Site) -> Iterator[str]:
+    before, after = ({each.name: each.table for each in site.settings.sources} for site in (old, new))
+    for name in before | after:
+        if name in before and name in after:
+            yield from _changed(f"[sources.{name}]", before[name], after[name])
+        else:
+            yield f"source {name} {'added' if name in after else 'removed'}"
+    if [name for name in before if name in after] != [name for name in after if name in before]:
+        yield "the sources are listed in another order"
 
 
 def _learners(site: Site) -> str:

@@ -24,6 +24,8 @@ USUAL_K: Final = 10
 READINGS_PER_K: Final = 20
 LEAST_PEERS: Final = 3
 """Of two sensors that disagree, each is as far out as the other."""
+TABLE_FORMATS: Final = "csv", "toa5"
+JSON_FORMATS: Final = "json", "chirpstack", "things-stack", "csijson", "senml"
 NO_TIMES: Final = "none"
 _MARKER_SIZES: Final = (999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 32_767, 99_999, 999_999)
 _OF_ONE_SIGN: Final = (-999.25, -32_768, 65_535)
@@ -162,6 +164,47 @@ class ReadingsSettings(Struct, frozen=True):
         return [marker for marker in USUAL_MARKERS if marker not in readings]
 
 
+class Declaration(Struct, frozen=True):
+    """A live source, as `[sources.NAME]` describes it. docs/feed.md explains each setting."""
+
+    name: str = ""
+    """One that the feed has proposed has none."""
+    paths: tuple[str, ...] = ()
+    """Globs, which are absolute or begin in the site's folder."""
+    whole_files: bool = False
+    topic: str | None = None
+    """With its broker, as in mqtt://HOST/TOPIC."""
+    client_id: str | None = None
+    late_seconds: float | None = None
+    format: str = "csv"
+    quantity: str = "readings"
+    records: str | None = None
+    separator: str = ","
+    header: tuple[str, ...] = ()
+    """For a table that has none."""
+    sensor_column: str | None = None
+    value_column: str | None = None
+    unit_column: str | None = None
+    temperature_column: str | None = None
+    unit: str = ""
+    sensors: dict[str, str] = {}
+    """By the name that the logger writes."""
+    thermometers: dict[str, list[str]] = {}
+    """By the name that the logger writes, the sensors whose temperature it gives."""
+    only: dict[str, list[str | float | bool]] = {}
+    """By column, the cells with which a record counts."""
+    spare: tuple[str, ...] = ()
+    """Columns that may become sensors, and say nothing of the others."""
+    stated: ReadingsSettings = ReadingsSettings()
+    """The settings that it shares with `[readings]`. It takes none from there."""
+
+    @property
+    def table(self) -> dict[str, Any]:
+        """As site.toml has it."""
+        own, usual = (structs.asdict(x) | structs.asdict(x.stated) for x in (self, Declaration()))
+        return {key: own[key] for key in own if own[key] != usual[key] and key not in ("name", "stated")}
+
+
 @dataclass(frozen=True)
 class SiteSettings:
     name: str
@@ -174,6 +217,7 @@ class SiteSettings:
     readings: ReadingsSettings
     feed: FeedSettings
     learning: Learning | None = None
+    sources: tuple[Declaration, ...] = ()
 
 
 def usual_k(readings: int) -> int:

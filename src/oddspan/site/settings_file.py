@@ -12,20 +12,26 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, Final
 
+import jmespath
+
 from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.errors import UserError
 from oddspan.site import limits
+from oddspan.site.brokers import Broker
 from oddspan.site.settings import (
     CALENDARS,
     DATE_ORDERS,
     DRIFT_PPM,
+    JSON_FORMATS,
     SLOTS_PER_SECOND,
     STEP_RANGE,
+    TABLE_FORMATS,
     TIME_UNITS_US,
     AlarmSettings,
     BatterySettings,
     Bridge,
     Channel,
+    Declaration,
     FeedSettings,
     Learning,
     Radio,
@@ -38,6 +44,9 @@ from oddspan.site.settings import (
 _LONG_KEY: Final = re.compile(
     rf"""(?:\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+){{{limits.MAX_KEY_PARTS}}}"""
 )
+_OF_A_SITE: Final = "interval_seconds", "due_seconds", "temperatures"
+"""The keys of `[readings]` that no source has."""
+_WHOSE: Final = "needs sensor_column, to say whose value_column it is"
 
 
 class _Section:
@@ -66,6 +75,25 @@ class _Section:
         if not isinstance(value, str):
             raise UserError(f"{self.where} {key} must be text in quotes, not {value}")
         return value
+
+    def flag(self, key: str, default: bool = False) -> bool:
+        if not isinstance(value := self.values.get(key, default), bool):
+            raise UserError(f"{self.where} {key} must be true or false, without quotes")
+        return value
+
+    def choice(self, key: str, *known: str) -> str:
+        """The first is the default."""
+        if (value := self.text(key, known[0]).lower()) not in known:
+            raise UserError(f"{self.where} {key} is {value!r}; it must be {' or '.join(map(repr, known))}")
+        return value
+
+    def lists(self, key: str, example: str, *kinds: type) -> dict[str, list[Any]]:
+        """A table of lists, under keys of the user's choice."""
+        if not isinstance(table := self.values.get(key, {}), dict):
+            raise UserError(f"{self.where} {key} must be a table, such as {example}")
+        own = _Section(f"{self.where} {key}:", {}, "")
+        own.values = table
+        return {name: own.listed(name, f"as in {example}", *kinds) or [] for name in table}
 
     def listed(self, key: str, rule: str, *kinds: type) -> list[Any] | None:
         """One value stands for a list of it."""
@@ -119,9 +147,8 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
         table = tomllib.loads(text, parse_float=Decimal)
     except (ValueError, ArithmeticError, RecursionError) as error:
         raise UserError(f"{path} is not valid TOML: {error}") from None
-    top = _Section(
-        f"{path}:", table, "name round_seconds radio battery channels alarms readings feed bridge learning"
-    )
+    keys = "name round_seconds radio battery channels alarms readings feed sources bridge learning"
+    top = _Section(f"{path}:", table, keys)
     least_s, most_s = limits.MIN_ROUND_SECONDS, limits.MAX_ROUND_SECONDS
     seconds = top.exact("round_seconds", least_s, limits.MAX_WIRED_ROUND_SECONDS) or Fraction(30)
     if seconds > most_s and top.values.keys() & {"radio", "bridge"}:
@@ -152,6 +179,7 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
         alarms=_alarms(path, top.values.get("alarms", {})),
         bridge=_bridge(path, top.values["bridge"]) if "bridge" in top.values else None,
         learning=_learning(path, top.values["learning"], channels) if "learning" in top.values else None,
+        sources=_sources(path, top.values.get("sources", {})),
     )
 
 
@@ -224,9 +252,63 @@ def _alarms(path: Path, table: Any) -> AlarmSettings:
 
 def _feed(path: Path, table: Any) -> FeedSettings:
     section = _Section(f"{path}: [feed]", table, "late_seconds save_values")
-    if not isinstance(save_values := section.values.get("save_values", True), bool):
-        raise UserError(f"{section.where} save_values must be true or false, without quotes")
-    return FeedSettings(section.number("late_seconds", 0, 10**6), save_values)
+    return FeedSettings(section.number("late_seconds", 0, 10**6), section.flag("save_values", True))
+
+
+def _sources(path: Path, tables: Any) -> tuple[Declaration, ...]:
+    if not isinstance(tables, dict):
+        raise UserError(f"{path}: each source needs a table of its own, such as [sources.pier]")
+    return tuple(declaration(f"{path}: [sources.{name}]", name, table) for name, table in tables.items())
+
+
+def declaration(where: str, name: str, table: Any) -> Declaration:
+    own = [key for key in Declaration.__struct_fields__ if key not in ("name", "stated")]
+    shared = [key for key in ReadingsSettings.__struct_fields__ if key not in _OF_A_SITE]
+    section = _Section(where, table, " ".join(own + shared))
+    texts = "topic", "client_id", "records", "sensor_column", "value_column", "unit_column"
+    given: dict[str, Any] = {key: section.text(key, "") or None for key in (*texts, "temperature_column")}
+    for key in "paths", "header", "spare":
+        given[key] = tuple(section.listed(key, "a list of texts in quotes", str) or ())
+    sensors = section.lists("sensors", '{"Strain(1)" = "H1"}', str)
+    found = Declaration(
+        name,
+        whole_files=section.flag("whole_files"),
+        late_seconds=section.number("late_seconds", 0, 10**6),
+        format=section.choice("format", *TABLE_FORMATS, *JSON_FORMATS),
+        quantity=section.choice("quantity", "readings", "temperatures"),
+        separator=section.text("separator", ","),
+        unit=section.text("unit", ""),
+        sensors={key: each[0] for key, each in sensors.items() if len(each) == 1},
+        thermometers=section.lists("thermometers", '{"T1" = ["H1", "H2"]}', str),
+        only=section.lists("only", '{quality = "good"}', str, int, Decimal, bool),
+        stated=readings_settings(where, {key: x for key, x in section.values.items() if key in shared}),
+        **given,
+    )
+    is_a_table, by_number = found.format in TABLE_FORMATS, int in map(type, found.stated.time_column or ())
+    for is_so, rule in (
+        (name, "needs a name"),
+        (bool(found.paths) != bool(found.topic), "needs either paths or a topic"),
+        (all(found.paths) and "\0" not in "".join(found.paths), "has a path that no file can have"),
+        (len(found.separator) == 1 and found.separator not in '"\r\n', "separator must be one character"),
+        (len(found.sensors) == len(sensors), "sensors must give one sensor for each name"),
+        (not (found.records and is_a_table), "records is for JSON; set format"),
+        (is_a_table or not by_number, "time_column must name a key"),
+        (not by_number or found.header or found.stated.header_row, "needs header_row for that time_column"),
+        (
+            found.sensor_column or not found.value_column or found.format not in (*TABLE_FORMATS, "json"),
+            _WHOSE,
+        ),
+    ):
+        if not is_so:
+            raise UserError(f"{where} {rule}")
+    try:
+        if found.topic and Broker.at(found.topic).password:
+            raise UserError("every user can read the site; give the password to the feed's --password-file")
+        if found.records:
+            jmespath.compile(found.records)
+    except (UserError, ValueError) as error:
+        raise UserError(f"{where}: {error}") from None
+    return found
 
 
 def _learning(path: Path, table: Any, known: Iterable[str]) -> Learning:
@@ -329,13 +411,11 @@ def _time_format(pattern: str) -> None:
 
 def _bridge(path: Path, table: Any) -> Bridge:
     section = _Section(f"{path}: [bridge]", table, "spans sensors_per_span rounds seed baselines")
-    if not isinstance(baselines := section.values.get("baselines", False), bool):
-        raise UserError(f"{section.where} baselines must be true or false, without quotes")
     sensors = section.whole("sensors_per_span", limits.MIN_SPAN_SENSORS, limits.MAX_SPAN_SENSORS)
     return Bridge(
         spans=section.whole("spans", 1, limits.MAX_SPANS) or Bridge.spans,
         sensors_per_span=sensors or Bridge.sensors_per_span,
         rounds=section.whole("rounds", 1, limits.MAX_ROUNDS),
         seed=section.whole("seed", 0, 2**63) or Bridge.seed,
-        baselines=baselines,
+        baselines=section.flag("baselines"),
     )
