@@ -24,7 +24,9 @@ class Broker(NamedTuple):
     @classmethod
     def at(cls, source: str) -> "Broker":
         """A `#` in the topic is MQTT's wildcard."""
-        unfit = UserError("a broker's source is mqtt://[USER@]HOST[:PORT]/TOPIC, or mqtts:// for TLS")
+        unfit = UserError(
+            "a source is a file, a folder, mqtt://[USER@]HOST[:PORT]/TOPIC, or mqtts:// for TLS"
+        )
         try:
             url = urlsplit(source.replace("#", "%23").replace("?", "%3F"))
             port, topic = url.port or _PORTS[url.scheme], unquote(url.path[1:])

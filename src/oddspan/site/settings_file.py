@@ -46,7 +46,6 @@ _LONG_KEY: Final = re.compile(
 )
 _OF_A_SITE: Final = "interval_seconds", "due_seconds", "temperatures"
 """The keys of `[readings]` that no source has."""
-_WHOSE: Final = "needs sensor_column, to say whose value_column it is"
 
 
 class _Section:
@@ -285,6 +284,7 @@ def declaration(where: str, name: str, table: Any) -> Declaration:
         **given,
     )
     is_a_table, by_number = found.format in TABLE_FORMATS, int in map(type, found.stated.time_column or ())
+    is_preset = not is_a_table and found.format != "json"
     for is_so, rule in (
         (name, "needs a name"),
         (bool(found.paths) != bool(found.topic), "needs either paths or a topic"),
@@ -294,10 +294,7 @@ def declaration(where: str, name: str, table: Any) -> Declaration:
         (not (found.records and is_a_table), "records is for JSON; set format"),
         (is_a_table or not by_number, "time_column must name a key"),
         (not by_number or found.header or found.stated.header_row, "needs header_row for that time_column"),
-        (
-            found.sensor_column or not found.value_column or found.format not in (*TABLE_FORMATS, "json"),
-            _WHOSE,
-        ),
+        (found.sensor_column or is_preset or not found.value_column, "needs sensor_column for its values"),
     ):
         if not is_so:
             raise UserError(f"{where} {rule}")
