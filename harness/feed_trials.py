@@ -8,7 +8,7 @@ With `works`, revisions also retire sensors, move the `range`, give all sensors 
 of their own to sensors in another unit.
 
 With `setbacks`, the feed also runs on a restored log, and under a revision that mends nothing, before the
-operator saves what was lost. Its folder may come back as an old copy, and it may be restarted as it reads
+operator recovers the lost ones. Its folder may come back as an old copy, and it may be restarted as it reads
 the log. Messages that lay ahead are sent again once their time is near.
 """
 
@@ -76,9 +76,7 @@ class Trial:
         ]
         self._zeros |= dict.fromkeys(self._channels, 0)
         self._listed = self._zeros.keys() - self._unlisted
-        self._has_begun, self._restored_s, self._forgotten_s = False, 0, 0
-        self._recalled = set()
-        """The retired sensors that have been back for an instant."""
+        self._has_begun = False
         self._meant = []
         """Each site that the operator has meant, whatever the log has kept: since when, and its terms."""
         self.truth, self._unfit = {}, 0
@@ -101,17 +99,6 @@ class Trial:
         for _ in range(2):
             self._has_begun |= bool(self.bench.run())
             self.bench.save()
-
-    def _free_what_waits(self):
-        """While the status asks for lost terms, the operator saves earlier ones, each for an instant."""
-        for _, zeros, low, _ in self._meant[:] if self.bench.losses else ():
-            if "that a restore has lost" in self.bench.warning:
-                back = zeros.keys() - self._listed if "ends their retirement" in self.bench.warning else set()
-                self._recalled |= back
-                zeros = {name: zeros.get(name, self._zeros[name]) for name in self._listed | back}
-                self.bench.revise(self._site(zeros, low, self._channels), dated=self._dated)
-                self._revise()
-                self._settle()
 
     def _values(self, logger, record):
         """No two are alike. The first shows its logger's decimal mark, and all do if it may be forgotten."""
@@ -190,7 +177,6 @@ class Trial:
             for _ in range(3):
                 bench.run(4 * self._round_s)
                 bench.save()
-                self._free_what_waits()
             self._check()
 
     def _send_ahead(self, record):
@@ -237,20 +223,19 @@ class Trial:
             return bench.backup()
         elif 0.16 < chance < 0.2:
             bench.restore(backup)
-            self._restored_s = bench.now_s
             if draw.random() < 0.5:
                 bench.restart()
             if self._setbacks:
                 self._dawdle()
-            self._revise()  # The operator saves the lost revisions again, as one.
+            bench.recover(keep_newer=False)
         elif chance > 0.93 and self._loses_folder:
             bench.run(60)
             bench.now_s -= 60
             bench.save()
-            self._free_what_waits()
             if bench.losses:  # A verdict under a later revision waits until its round is saved.
                 self._settle()
             self._lose_folder()
+            bench.recover(keep_newer=False)  # An old copy has its revisions under their former numbers.
             bench.run()
             self._unfit, self._snapshot = 0, bench.snapshot()
             self._resent.clear()
@@ -267,7 +252,7 @@ class Trial:
             self._settle()
 
     def _lose_folder(self):
-        bench, draw, self._forgotten_s = self.bench, self._setbacks, self._restored_s
+        bench, draw = self.bench, self._setbacks
         bench.lose_folder(self._snapshot if draw and draw.random() < 0.6 else None)
         if draw and draw.random() < 0.5:
             for _ in range(draw.randint(1, 3)):
@@ -281,8 +266,6 @@ class Trial:
         """The site of that time. Later ones count too, if it lacks the sensor's unit or they bear no date."""
         first = self._meant_at(time_s)
         _, zeros, _, channels = self._meant[first]
-        if name not in zeros and name not in self._listed:  # The log may have lost its retirement.
-            return self._meant
         is_settled = self._dated and name in zeros and channels.get(name) == UNITS.get(name)
         return self._meant[first : first + 1 if is_settled else None]
 
@@ -297,15 +280,11 @@ class Trial:
 
     def _is_due(self, name, raw, revisions):
         """Whether a verdict must have that reading, and whether one may."""
-        at, answers, is_sure = self.truth[name, raw], [], True
+        at, answers = self.truth[name, raw], []
         for time_ms in [x for x in revisions if abs(at - x / 1000) <= self._round_s / 2] or [min(revisions)]:
             site = self._taker(name, revisions[time_ms])
             answers.append(site and (name in UNITS or raw >= (site.channels[0].range or [0])[0] * PER_UNIT))
-            if self.bench.losses or name in self._recalled:  # What it has read in retirement is never due.
-                is_sure &= any(name in x[1] for x in self._meant[self._meant_at(time_ms / 1000) :])
-            if self.bench.losses and site and name not in UNITS:  # The log may have lost its time's range.
-                answers += [raw >= low * PER_UNIT for _, _, low, _ in self._meant_for(name, time_ms / 1000)]
-        return all(answers) and is_sure, any(answers)
+        return all(answers), any(answers)
 
     def _check(self):
         bench, judged, zeros_used = self.bench, set(), {}
@@ -325,16 +304,10 @@ class Trial:
                 assert self._taker(name, named.revision) is named, f"{name}'s {raw} is in a wrong channel"
                 assert zero == named.zeros([sensor])[0], f"{name}'s {raw} is not under its verdict's zero"
                 site = self._taker(name, revisions.get(verdict.time_ms, verdict.revision))
-                zeros = [site.zeros([sensor])[0]]
-                if bench.losses:
-                    # Neither the log nor the spool knows of a lost zero, once the folder has been lost too.
-                    zeros *= (
-                        verdict.time_ms / 1000 <= self._forgotten_s
-                        and zeros_used.get((name, raw), zero) == zero
-                    )
-                    zeros += [own.get(name) for _, own, *_ in self._meant_for(name, verdict.time_ms / 1000)]
-                assert zero in zeros, f"{name}'s {raw} is under another round's zero"
-                assert zeros_used.setdefault((name, raw), zero) == zero or bench.losses
+                meant = [own.get(name) for _, own, *_ in self._meant_for(name, verdict.time_ms / 1000)]
+                assert zero == site.zeros([sensor])[0], f"{name}'s {raw} is under another round's zero"
+                assert zero in meant, f"{name}'s {raw} is under a zero that was not meant for its time"
+                assert zeros_used.setdefault((name, raw), zero) == zero
                 found.add((name, raw))
             blank = (sites[-1].names[n] for each in verdict.no_reading for n in range(*each))
             found |= {(name, ("no reading", verdict.time_ms)) for name in blank}

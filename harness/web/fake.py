@@ -228,7 +228,7 @@ class FakeBackend:
     def history(self):
         return self.log.history
 
-    async def revise(self, files, base, comment, operator="", bar=None):
+    async def revise(self, files, base, comment, operator="", bar=None, saved_ms=None):
         await self.await_pair()
         with self.log._lock:
             self._heed(bar)

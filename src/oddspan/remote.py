@@ -5,6 +5,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from datetime import datetime
 from pathlib import Path
 from typing import Final, Literal, TypeVar
 
@@ -42,9 +43,17 @@ class Remote(StationSource):
     def preview(self, files: SiteFiles) -> Preview:
         return self._post("revisions/preview", Preview, folder=files.folder_name, files=files.packed)
 
-    def revise(self, files: SiteFiles, base: int, comment: str, operator: str | None = None) -> Revision:
+    def revise(
+        self,
+        files: SiteFiles,
+        base: int,
+        comment: str,
+        operator: str | None = None,
+        first_saved: datetime | None = None,
+    ) -> Revision:
+        """`first_saved` is for a revision that a restore has lost."""
         body = {"folder": files.folder_name, "files": files.packed, "base": base, "comment": comment}
-        return self._post("revisions", Revision, **body, operator=operator)
+        return self._post("revisions", Revision, **body, operator=operator, first_saved=first_saved)
 
     def works(self) -> list[Works]:
         with self._reading() as client:

@@ -264,12 +264,39 @@ def test_a_record_that_was_dated_ahead_does_not_come_true_in_a_later_upload(begi
     assert judged(bench) == [logger.values(n) for n in range(16)] and "lies ahead" in bench.warning
 
 
-def test_a_corrected_logger_may_append_the_very_line_that_had_lain_ahead(begin, path):
+def test_the_very_line_that_had_lain_ahead_is_held_until_it_is_released(begin, path):
     bench, logger = begin()
     append(path, logger.header + logger.lines([20]))
     assert bench.run(600) == []
     append(path, logger.lines([20]))
+    assert bench.run() == [] and "release them" in bench.warning
+    bench.release("the very values")
     assert [readings(each) for each in bench.run()] == [logger.values(20)]
+    assert "release them" not in bench.warning and "lies ahead" in bench.warning
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_a_repeat_stays_held_through_restarts_though_the_first_is_dropped(begin, path, is_dropped):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([20]))
+    assert bench.run(600) == []
+    if is_dropped:
+        bench.release("lies ahead", drop=True)
+    for _ in range(3):
+        assert bench.run() == [] and ("lies ahead" in bench.warning) != is_dropped
+        bench.restart()
+        bench.hear(("pier", f"H2,{logger.values(20)[1]},{logger.stamp(20)}"))
+    assert bench.run(15) == [] and "release them" in bench.warning
+
+
+def test_a_time_zone_that_ends_the_lead_holds_none_of_a_steady_gauge_s_later_records(begin, path, tmp_path):
+    bench, _ = begin(round_seconds=3600)
+    append(path, f"{LONG}2027-03-25 09:00:00,H1,600\n")
+    assert bench.run() == []
+    bench.revise(wired_site(tmp_path / "revised", 8, 3600, BERLIN))
+    assert len(bench.run(3600)) == 1
+    append(path, "2027-03-25 10:00:00,H1,600\n")
+    assert len(bench.run(100)) == 1 and "kept" not in bench.warning
 
 
 def test_another_logger_s_like_line_is_no_repeat_of_one_that_lay_ahead(begin, path):
@@ -281,15 +308,12 @@ def test_another_logger_s_like_line_is_no_repeat_of_one_that_lay_ahead(begin, pa
     assert [each.covered for each in bench.run(15)] == [4]
 
 
-@known_issue("a corrected logger may write so small a record again, so its repeat is not known as one")
 def test_a_single_reading_that_was_dated_ahead_does_not_come_true_in_a_later_upload(begin, path):
     bench, logger = begin(path.parent)
     append(path, text := f"{LONG}{logger.stamp(12)},H4,400\n")
     assert bench.run(360) == [] and "lies ahead" in bench.warning
     append(path.with_name("again.csv"), text)
-    verdicts = bench.run(15)
-    with symptom():
-        assert verdicts == []
+    assert bench.run(15) == []
 
 
 @pytest.mark.parametrize("dated", [False, True])
@@ -359,16 +383,14 @@ def test_a_feed_whose_clock_alone_is_set_back_tells_of_the_standstill(begin, pat
     assert len(bench.run(1)) == 13 and not bench.feed.standstill
 
 
-@known_issue("it has the very bytes of the earlier message sent again")
-def test_a_corrected_logger_s_message_is_judged_though_its_like_had_lain_ahead(begin):
+def test_a_corrected_logger_s_message_whose_like_had_lain_ahead_is_judged_once_released(begin):
     bench, logger = begin()
     bench.hear(steady := ("pier", f"time,H1,H2,H3\n{logger.stamp(12)},600,600,600\n"))
     assert bench.run(360) == []
     bench.hear(steady)
-    verdicts = bench.run(15)
-    assert verdicts or "had been dated ahead" in bench.warning
-    with symptom():
-        assert verdicts
+    assert bench.run(15) == []
+    bench.release("the very values")
+    assert [*map(readings, bench.run(15))] == [[600] * 3]
 
 
 def steady_message(logger, record, form):
@@ -378,7 +400,7 @@ def steady_message(logger, record, form):
 
 @pytest.mark.parametrize("size", [1, 6], ids=["one by one", "together"])
 @pytest.mark.parametrize("form", ["table", "wide", "lines"])
-def test_a_corrected_logger_s_steady_messages_are_all_judged(begin, form, size):
+def test_a_corrected_logger_s_steady_messages_are_all_judged_once_released(begin, form, size):
     bench, logger = begin()
     bench.hear(*(steady_message(logger, n, form) for n in (12, 13, 14)))
     assert bench.run(270) == []
@@ -387,7 +409,9 @@ def test_a_corrected_logger_s_steady_messages_are_all_judged(begin, form, size):
         bench.hear(*(steady_message(logger, n, form) for n in range(first, first + size)))
         bench.run(0)
     bench.run(15)
-    assert judged(bench) == [logger.values(99)] * 6
+    bench.release("the very values")
+    bench.run(15)
+    assert [*filter(None, judged(bench))] == [logger.values(99)] * 6
 
 
 def test_steady_messages_that_were_dated_ahead_do_not_make_each_other_true(begin):
@@ -396,7 +420,7 @@ def test_steady_messages_that_were_dated_ahead_do_not_make_each_other_true(begin
     bench.run(420)
     bench.hear(*messages)
     bench.run(15)
-    assert [*filter(None, judged(bench))] == [logger.values(99)] and "had been dated ahead" in bench.warning
+    assert [*filter(None, judged(bench))] == [logger.values(99)] and "release them" in bench.warning
 
 
 @pytest.mark.parametrize("count", [2, 3, 4])

@@ -1,11 +1,12 @@
 """Every line gives its records or is held, and a held one's cause stays in the status."""
 
 import json
+import re
 
 import pytest
 
 from harness.feeds import Bench, append, readings, wired_site
-from harness.known import known_issue, symptom
+from harness.processes import oddspan
 from oddspan.feed import live, notices
 
 TIME = "2027-03-25T08:00:00Z"
@@ -196,14 +197,31 @@ def test_a_station_s_right_clock_frees_what_a_slow_one_held_before_a_reboot(ahea
     assert [readings(each) for each in bench.run()] == [logger.values(100)]
 
 
-@known_issue("after a reboot, a clock that has been set looks like time that has passed")
-def test_records_that_a_slow_clock_held_are_judged_though_a_reboot_sets_it(ahead):
+def test_records_that_a_slow_clock_held_until_a_reboot_set_it_are_judged_once_released(ahead):
     bench, logger = ahead
     bench.set_clock(3000)
     bench.reboot()
-    judged = [readings(each) for each in bench.run()]
-    with symptom():
-        assert judged == [logger.values(100)]
+    assert bench.run() == []
+    bench.release("lies ahead")
+    assert [readings(each) for each in bench.run()] == [logger.values(100)] and "kept" not in bench.warning
+
+
+def test_a_record_that_is_released_too_early_is_held_again(ahead):
+    bench, _ = ahead
+    bench.release("lies ahead")
+    assert bench.run(3000) == [] and "lies ahead" in bench.warning
+
+
+def test_the_command_lists_held_lines_by_cause_and_drops_those_of_one(ahead, path, tmp_path):
+    bench, logger = ahead
+    append(path, logger.lines([101]) + "1999-01-01T00:00:00Z" + ",600" * 8 + "\n")
+    bench.run()
+    listed = oddspan("held", tmp_path / "feed").stdout
+    (name,) = re.findall(r"(\w+)  lines: 2\n.*lies ahead.*\n +such as: 2027", listed)
+    assert "lines: 1" in listed and "not 123" in oddspan("held", tmp_path / "feed", "--drop", "123").stderr
+    assert oddspan("held", tmp_path / "feed", "--drop", name, "--yes").returncode == 0
+    assert bench.run(4000) == [] and "lies ahead" not in bench.warning and "not been set" in bench.warning
+    assert "has no feed.sqlite" in oddspan("held", path.parent).stderr
 
 
 @pytest.mark.parametrize(

@@ -90,7 +90,7 @@ def test_readings_may_pass_through_a_marker_s_number(begin, path):
     ("line", "warning"),
     [
         (f"yesterday,{CELLS}", "row 22: the time 'yesterday' is not a date"),
-        (f"2099-01-01T00:00:00Z,{CELLS}", "row 22: the time '2099-01-01T00:00:00Z' lies ahead"),
+        (f"2099-01-01T00:00:00Z,{CELLS}", "row 22: the time 2099-01-01 00:00:00 UTC lies ahead"),
         ("2027-03-25T08:10:00Z,601,602", "row 22: this short row may have been cut"),
         (f"2027-03-25T08:10:00Z,601,602027-03-25T08:10:30Z,{CELLS}", "row 22"),
     ],

@@ -1,6 +1,5 @@
 """Each record is judged once, and by its own time's baseline, across revisions, restores and new folders."""
 
-import os
 import re
 import shutil
 
@@ -8,11 +7,9 @@ import pytest
 
 from harness.feeds import Bench, Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
-from harness.processes import until
 from oddspan.errors import UserError
 from oddspan.feed import cells, reports
 from oddspan.log.values import values_of
-from oddspan.port.kept import KeptRevisions
 from oddspan.site.load import load_site
 
 BATCHES = "[feed]\nlate_seconds = 3700"
@@ -128,6 +125,7 @@ def test_readings_of_a_sensor_that_a_restore_lost_are_judged_once_it_is_added_ag
     append(path, long(logger, range(3), range(9)) + f"{logger.stamp(0)},H9,900\n")
     judged = [readings(each) for each in saved(bench)]
     bench.restore(backup)
+    bench.recover(discard=True)
     assert {each.covered for each in saved(bench)} == {8} and "(H9)" in bench.warning
     bench.restart()
     assert saved(bench) == [] and "(H9)" in bench.warning
@@ -150,6 +148,7 @@ def test_a_restore_that_numbers_added_sensors_anew_gives_each_its_own_readings(b
     saved(bench)
     bench.restore(backup)
     bench.revise(roster("A", "Z"))
+    bench.recover()
     (verdict,) = saved(bench)
     names = bench.history.site.names
     assert {names[n]: each.value for n, each in values_of(verdict).items()} == {"A": 600, "Z": 400}
@@ -379,22 +378,6 @@ def test_a_retired_sensor_s_later_readings_wait_for_nothing(begin, path, tmp_pat
     assert saved(bench, 70)[-1].covered == 7 and not bench.warning
 
 
-def test_a_feed_does_not_give_up_on_the_log_s_values_while_it_has_no_station(begin, path, monkeypatch):
-    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
-    bench, logger = begin(at=2)
-    for text in logger.header + logger.lines([0]), logger.lines([1]):
-        append(path, text)
-        saved(bench)
-    append(path, set_back(logger, 2))
-    bench.feed.gather(bench.now_s, at_once=True)
-    bench.feed.read(bench.now_s)
-    bench.feed.judge(bench.now_s, (), (), 256)
-    assert bench.feed.recalls
-    bench.now_s += 70
-    bench.feed.judge(bench.now_s, (), (), 256)  # A station is back, and has yet to hear the question.
-    assert [readings(each) for each in saved(bench, 0)] == [logger.values(2)]
-
-
 @pytest.mark.parametrize("was_alive", [False, True])
 def test_a_dead_gauge_is_awaited_only_once_through_restarts_and_revisions(begin, path, tmp_path, was_alive):
     bench, logger = begin(more=BATCHES, round_seconds=3600)
@@ -528,6 +511,7 @@ def test_held_readings_that_get_their_own_channel_are_not_compared_in_the_old_on
     assert (late.revision, readings(late)) == (1, [601, 602, 603, 1])
     site = bench.history.site
     bench.restore((bench.saved[:1], bench.history.first(1)))
+    bench.recover(discard=True)
     assert saved(bench) == [] and "a channel of their unit" in bench.warning
     bench.revise(site, dated=True)
     assert saved(bench) == [late] and "their unit" not in bench.warning
@@ -545,35 +529,6 @@ def test_a_backlog_in_two_units_goes_by_the_revision_that_has_each(begin, path, 
     for record, unit, revision in (7, "mm/m", 1), (1, "um/m", 0), (2, "mm/m", 1):
         assert deliver(record, unit) == [(revision, logger.values(record))]
     assert deliver(8, "um/m") == [] and "compares different units" in bench.warning
-
-
-@pytest.mark.parametrize("zeros", [[100, 200], [200], [300]], ids=["each again", "the last", "another"])
-def test_readings_wait_for_the_zeros_that_a_restore_has_lost(between_batches, path, tmp_path, zeros):
-    def revise(zero):
-        site = wired_site(tmp_path / f"{zero}", columns={"zero": 0})
-        bench.revise(edited(site, r"(H8,.*,)0", rf"\g<1>{zero}"), dated=True)
-
-    bench, logger = between_batches
-    backup = bench.backup()
-    for record in 2, 3:
-        revise(100 * record - 100)
-        append(path, logger.lines([record]))
-        saved(bench, 40)
-    bench.restore(backup)
-    bench.restart()
-    append(path, logger.lines([4]))
-    verdicts = [each for each in saved(bench, 3700) if each.covered]
-    assert [*map(readings, verdicts)] == [logger.values(n)[:7] for n in (2, 3, 4)] and "(H8)" in bench.warning
-    for zero in zeros:
-        revise(zero)
-        saved(bench)
-    wanted = [less(logger, n, zeros[-(n > 2)])[7] for n in (2, 3, 4) if n > 2 or 100 in zeros]
-    assert [readings(each)[7] for each in bench.late] == wanted
-    assert ("(H8)" in bench.warning) == (100 not in zeros)  # Record 2 is of the gauge before.
-    revise(100)
-    saved(bench)
-    wanted += [less(logger, 2, 100)[7]] * (100 not in zeros)
-    assert [readings(each)[7] for each in bench.late] == wanted and "(H8)" not in bench.warning
 
 
 def test_an_old_copy_of_the_folder_judges_no_record_again(begin, path, tmp_path):
@@ -643,73 +598,6 @@ def zeros_of_h8(bench, logger):
     """By record, the zero of each saved verdict that has H8's reading."""
     found = [(round(x.time_ms / 1000 - logger.start_s) // 30, values_of(x).get(7)) for x, _ in bench.saved]
     return sorted((record, logger.values(record)[7] - own.value) for record, own in found if own)
-
-
-def test_a_revision_that_has_no_newer_zero_frees_no_reading_that_waits(between_batches, path, tmp_path):
-    bench, logger = between_batches
-    append(path, logger.lines([1]))
-    backup = bench.backup()
-    for zero in 100, 200:
-        revise(bench, tmp_path, zero)
-    append(path, logger.lines([2]))
-    saved(bench, 30)
-    bench.restore(backup)
-    for record, zero in enumerate([0, 100, 200, 0], 3):
-        saved(bench, 0)
-        assert ("(H8)" in bench.warning) == (record < 6)
-        revise(bench, tmp_path, zero, "high = 5000")
-        append(path, logger.lines([record]))
-        saved(bench, 30)
-    assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0), (2, 200), (3, 200), (4, 200), (5, 200), (6, 0)]
-
-
-def test_a_from_after_the_restore_gives_up_the_lost_zeros(between_batches, path, tmp_path):
-    bench, logger = between_batches
-    backup = bench.backup()
-    revise(bench, tmp_path, 200)
-    saved(bench, 0)
-    bench.restore(backup)
-    saved(bench, 0)
-    for records, covered in ([1, 2], 7), ([3], 8):
-        bench.restart(since=logger.stamp(records[0]))
-        append(path, logger.lines(records))
-        assert saved(bench, 30)[-1].covered == covered
-
-
-def test_a_restore_finds_the_zeros_of_the_eras_that_a_spool_has_learnt_from_the_log(begin, path, tmp_path):
-    bench, logger = begin()
-    backup = bench.backup()
-    for record in range(3):
-        append(path, logger.header + logger.lines([record]))
-        saved(bench, 0)
-        revise(bench, tmp_path, 200, f"high = {5000 + record}")
-        bench.now_s += 30
-    with bench.spool.transaction():
-        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
-        bench.spool.db.execute("DELETE FROM baselines")
-    bench.restart()
-    saved(bench, 0)
-    bench.restore(backup)
-    saved(bench, 0)
-    assert zeros_of_h8(bench, logger) == [(0, 0)]
-
-
-def test_a_reading_that_only_a_lost_range_admits_waits_for_that(begin, path, tmp_path):
-    bench, logger = begin(more="range = [0, 700]")
-    logger = Logger(bench.history.site, logger.start_s, overloads=[1, 2])
-    append(path, logger.header + logger.lines([0]))
-    saved(bench)
-    backup = bench.backup()
-    revise(bench, tmp_path, more="range = [0, 2000]")
-    append(path, logger.lines([1]))
-    saved(bench, 30)
-    bench.restore(backup)
-    append(path, logger.lines([2, 3]))
-    assert [each.covered for each in saved(bench, 60)] == [7, 7, 8]
-    for more in "range = [0, 700]\nhigh = 650", "range = [0, 1000]":
-        revise(bench, tmp_path, more=more)
-        saved(bench)
-    assert [readings(each) for each in bench.late] == [logger.values(n) for n in (1, 2)]
 
 
 def test_an_old_folder_that_has_missed_only_late_verdicts_judges_no_record_again(begin, path):
@@ -814,39 +702,10 @@ def test_a_new_zero_just_after_a_restore_does_not_reach_back_to_the_lost_rounds(
     saved(bench, 30)
     bench.restore(backup)
     revise(bench, tmp_path, 200)
+    bench.recover()
     append(path, logger.lines([2]))
     saved(bench, 30)
     assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0), (2, 200)]
-
-
-def test_a_new_folder_after_a_restore_gives_no_reading_its_outdated_zero(begin, path, tmp_path):
-    bench, logger = begin(path.parent)
-    append(path, long(logger, [0]))
-    saved(bench)
-    backup = bench.backup()
-    revise(bench, tmp_path, 200)
-    append(path, long(logger, [1], range(4, 8)))
-    saved(bench, 30)
-    bench.restore(backup)
-    saved(bench)
-    revise(bench, tmp_path, 200)
-    saved(bench)
-    bench.lose_folder()
-    append(path.with_name("south.csv"), long(logger, [1], range(4)))
-    assert saved(bench) and zeros_of_h8(bench, logger) == [(0, 0), (1, 200)]
-
-
-def test_readings_wait_for_their_sensor_s_return_that_a_restore_has_lost(begin, path, tmp_path):
-    bench, logger = begin()
-    bench.revise(wired_site(tmp_path / "retired", 7))
-    backup, site = bench.backup(), wired_site(tmp_path / "back")
-    bench.revise(site)
-    append(path, logger.header + logger.lines([0]))
-    saved(bench)
-    bench.restore(backup)
-    assert saved(bench)[0].covered == 7 and "(H8)" in bench.warning
-    bench.revise(site, dated=True)
-    assert [*map(readings, saved(bench))] == [logger.values(0)]
 
 
 def test_what_an_ignored_gauge_logged_is_not_judged_once_it_is_back(between_batches, path, tmp_path):
@@ -904,6 +763,7 @@ def test_the_only_logger_s_column_for_a_sensor_that_the_site_lacks_is_held(begin
     bench.revise(site)
     bench.run()
     bench.restore(backup)
+    bench.recover(discard=True)
     append(path, (toa5(logger) if is_toa5 else logger.header) + logger.lines([0]))
     assert saved(bench)[0].covered == 8 and name in bench.warning
     bench.revise(site, dated=True)
@@ -957,21 +817,6 @@ def test_an_old_range_blanks_no_reading_that_came_before_its_round_s_revision(be
     assert (readings(verdict), verdict.no_reading) == ([*logger.values(1)[:6], 900], [(6, 7)])
 
 
-@known_issue("the reading is judged at once, as waiting would hide it from the other queries")
-def test_a_reading_beyond_a_lost_limit_is_listed_once_that_is_saved_again(begin, path, tmp_path):
-    bench, logger = begin()
-    backup = bench.backup()
-    revise(bench, tmp_path, more="high = 100")
-    append(path, logger.header + logger.lines([0]))
-    assert saved(bench)[0].channels[0].beyond
-    bench.restore(backup)
-    assert [*map(readings, saved(bench))] == [logger.values(0)]
-    revise(bench, tmp_path, more="high = 100")
-    saved(bench)
-    with symptom():
-        assert any(each.channels[0].beyond for each, _ in bench.saved)
-
-
 @known_issue("nothing tells a new gauge's column from a spare channel's")
 def test_the_only_logger_s_new_column_is_judged_once_its_sensor_is_added(begin, path, tmp_path):
     bench, logger = begin()
@@ -981,115 +826,6 @@ def test_the_only_logger_s_new_column_is_judged_once_its_sensor_is_added(begin, 
     verdicts = saved(bench)
     with symptom():
         assert verdicts
-
-
-def test_a_zero_that_was_saved_again_at_once_is_awaited_after_a_second_restore(begin, path, tmp_path):
-    bench, logger = begin()
-    append(path, logger.header + logger.lines([0]))
-    saved(bench)
-    backup = bench.backup()
-    for record, zero in (1, 200), (2, 210):
-        bench.restore(backup)
-        revise(bench, tmp_path, zero)
-        append(path, logger.lines([record]))
-        saved(bench, 30)
-    revise(bench, tmp_path, 400)
-    saved(bench, 0)
-    bench.restore(backup)
-    revise(bench, tmp_path, 400)
-    saved(bench, 0)
-    saved(bench, 0)
-    assert zeros_of_h8(bench, logger) == [(0, 0)] and "(H8)" in bench.warning
-
-
-def test_a_from_gives_up_the_zeros_that_were_lost_while_the_feed_was_down(between_batches, path, tmp_path):
-    bench, logger = between_batches
-    backup = bench.backup()
-    revise(bench, tmp_path, 200)
-    append(path, logger.lines([1]))
-    saved(bench, 30)
-    bench.restore(backup)
-    bench.restart(since=logger.stamp(2))
-    append(path, logger.lines([2]))
-    assert readings(saved(bench, 3700)[-1]) == logger.values(2)
-
-
-def lose_an_ignored_sensor(bench, tmp_path, was):
-    """Returns the site of the lost revision."""
-    site, name = wired_site(tmp_path / "revised", 9), "H9" if "ignored" in was else "Battery"
-    if "retired" in was:
-        bench.revise(site)
-    bench.revise(wired_site(tmp_path / "without", more=f'[readings]\nignore = ["{name}"]'))
-    backup = bench.backup()
-    bench.revise(site)
-    bench.run()
-    bench.restore(backup)
-    return site
-
-
-@pytest.mark.parametrize("form", ["long", "wide", "toa5"])
-@pytest.mark.parametrize("was", ["ignored", "retired", "retired and ignored"])
-def test_an_added_sensor_s_readings_wait_though_the_restored_site_ignores_it(
-    begin, path, tmp_path, was, form
-):
-    bench, logger = begin()
-    logger = Logger(site := lose_an_ignored_sensor(bench, tmp_path, was), logger.start_s)
-    head = toa5(logger) if form == "toa5" else logger.header
-    append(path, long(logger, [0], range(9)) if form == "long" else head + logger.lines([0]))
-    assert saved(bench)[0].covered == 8 and "H9" in bench.warning
-    bench.restart()
-    bench.revise(site, dated=True)
-    assert [*map(readings, saved(bench))] == [logger.values(0)] and "kept" not in bench.warning
-
-
-@pytest.mark.parametrize("was", ["ignored", "retired", "unknown"])
-def test_a_lost_sensor_is_given_up_as_the_status_says(begin, path, tmp_path, was):
-    bench, logger = begin()
-    logger = Logger(lose_an_ignored_sensor(bench, tmp_path, was), logger.start_s)
-    append(path, logger.header + logger.lines([0]))
-    saved(bench, 30)
-    assert ("--from" if was == "ignored" else "ignore") in bench.warning
-    if was == "ignored":
-        bench.restart(since=logger.stamp(2))
-    else:
-        bench.revise(wired_site(tmp_path / "given-up", more='[readings]\nignore = ["H9"]'), dated=True)
-    append(path, logger.lines([2]))
-    assert saved(bench, 100)[-1].covered == 8 and "kept" not in bench.warning
-
-
-@pytest.mark.parametrize("last", [400, 500], ids=["the lost one", "a new one"])
-def test_a_replaced_zero_that_is_saved_after_its_successor_gets_no_live_reading(
-    between_batches, path, tmp_path, last
-):
-    bench, logger = between_batches
-    backup = bench.backup()
-    for record, zero in enumerate([200, 400, last, 200, last, 200], 2):
-        if record == 4:
-            bench.restore(backup)
-            saved(bench, 0)
-        revise(bench, tmp_path, zero)
-        append(path, logger.lines(range(1, record + 1)[-1 - (record == 2) :]))
-        saved(bench, 30)
-    assert zeros_of_h8(bench, logger) == [*enumerate([0, 0, 200, last, last, last, last, 200])]
-
-
-@pytest.mark.parametrize("high", [700, 1000], ids=["the lost one", "a new one"])
-def test_a_reading_that_only_a_lost_range_blanks_waits_for_a_range(begin, path, tmp_path, high):
-    bench, logger = begin(more="range = [0, 2000]")
-    logger = Logger(bench.history.site, logger.start_s, overloads=[1])
-    append(path, logger.header + logger.lines([0]))
-    saved(bench)
-    backup = bench.backup()
-    revise(bench, tmp_path, more="range = [0, 700]")
-    saved(bench, 30)
-    bench.restore(backup)
-    append(path, logger.lines([1, 2]))
-    assert [each.covered for each in saved(bench, 60)] == [7, 8] and "wait" in bench.warning
-    revise(bench, tmp_path, more=f"range = [0, {high}]")
-    saved(bench)
-    assert any(max(readings(each), default=0) > 700 for each, _ in bench.saved) == (high > 700)
-    bench.restart()
-    assert saved(bench, 0) == [] and "wait" not in bench.warning
 
 
 def test_catching_up_on_the_gauges_does_not_go_through_a_whole_long_history(begin, path, monkeypatch):
@@ -1102,145 +838,6 @@ def test_catching_up_on_the_gauges_does_not_go_through_a_whole_long_history(begi
     monkeypatch.setattr(reports.GaugeReports, "_take", lambda _, this: taken.append(this.place))
     append(path, logger.lines([300]))
     assert len(saved(bench)) == 1 and len(taken) == 151
-
-
-def test_a_lost_ignore_that_is_saved_again_drops_no_reading_of_a_later_sensor(begin, path, tmp_path):
-    bench, logger = begin()
-    backup = bench.backup()
-    spare = wired_site(tmp_path / "spare", more='[readings]\nignore = ["H9"]')
-    for site in (sites := (spare, wired_site(tmp_path / "added", 9))):
-        bench.revise(site, dated=True)
-        saved(bench, 30)
-    bench.restore(backup)
-    append(path, long(Logger(sites[1], logger.start_s), [3], range(9)))
-    assert saved(bench, 100)[0].covered == 8 and "H9" in bench.warning
-    for site in sites:
-        bench.revise(site, dated=True)
-        saved(bench)
-    assert [*map(readings, bench.late)] == [Logger(sites[1], logger.start_s).values(3)]
-
-
-@pytest.mark.parametrize("is_retired", [False, True])
-def test_readings_that_wait_for_a_lost_zero_outlast_their_sensor_s_retirement(
-    between_batches, path, tmp_path, is_retired
-):
-    bench, logger = between_batches
-    backup = bench.backup()
-    revise(bench, tmp_path, 200)
-    append(path, logger.lines([1, 2]))
-    saved(bench, 30)
-    assert (2, 200) in zeros_of_h8(bench, logger)
-    bench.restore(backup)
-    saved(bench)
-    assert "(H8)" in bench.warning
-    if is_retired:
-        bench.revise(wired_site(tmp_path / "retired", 7), dated=True)
-        saved(bench)
-        bench.restart()
-        saved(bench)
-        assert "ends their retirement" in bench.warning
-        assert "(H8)" in bench.warning
-    revise(bench, tmp_path, 200)
-    saved(bench)
-    assert (2, 200) in zeros_of_h8(bench, logger)
-    assert "readings wait" not in bench.warning
-
-
-@pytest.mark.parametrize("is_late", [False, True])
-def test_a_lost_zero_frees_its_readings_though_the_next_revision_retires_the_sensor(
-    between_batches, path, tmp_path, is_late
-):
-    bench, logger = between_batches
-    backup, retired = bench.backup(), wired_site(tmp_path / "retired", 7)
-    revise(bench, tmp_path, 200)
-    append(path, logger.lines([1, 3] if is_late else [1, 2, 3]))
-    saved(bench, 120)
-    bench.restore(backup)
-    saved(bench)
-    if is_late:
-        bench.revise(retired, dated=True)
-        append(path, logger.lines([2]))
-        saved(bench, 30)
-    revise(bench, tmp_path, 200)
-    bench.revise(retired, dated=True)
-    saved(bench, 30)
-    assert (2, 200) in zeros_of_h8(bench, logger)
-    append(path, logger.lines([8]))
-    saved(bench, 180)
-    assert "readings wait" not in bench.warning
-
-
-RETURN = known_issue("a revision does not say whether a zero is meant for old readings or for live ones")
-
-
-@pytest.mark.parametrize("last", [201, pytest.param(200, marks=RETURN)])
-def test_a_gauge_can_go_back_to_the_earlier_of_two_lost_zeros(between_batches, path, tmp_path, last):
-    bench, logger = between_batches
-    backup = bench.backup()
-    for record, zero in enumerate([200, 400, 400, last, last], 2):
-        if record == 4:
-            bench.restore(backup)
-            saved(bench, 0)
-        revise(bench, tmp_path, zero)
-        append(path, logger.lines(range(1, record + 1)[-1 - (record == 2) :]))
-        saved(bench, 30)
-    found = zeros_of_h8(bench, logger)
-    assert (4, 400) in found
-    assert (6, last) in found or "a new one will do for live readings" in bench.warning
-    with symptom():
-        assert (6, last) in found
-
-
-def lose_a_zero_and_a_retirement(bench, logger, path, tmp_path, more=""):
-    """H8 has the zero 200 for record 2, and is retired for record 3. Returns the site without it."""
-    backup, retired = bench.backup(), wired_site(tmp_path / "retired", 7, more=more)
-    revise(bench, tmp_path, 200)
-    append(path, logger.lines([1, 2]))
-    saved(bench, 30)
-    bench.revise(retired, dated=True)
-    append(path, logger.lines([3]))
-    saved(bench, 30)
-    bench.restore(backup)
-    return retired
-
-
-@pytest.mark.parametrize("more", ["", '[readings]\nignore = ["H8"]'], ids=["retired", "and ignored"])
-@pytest.mark.parametrize("zero", [200, 300], ids=["the lost one", "a new one"])
-def test_a_sensor_whose_retirement_was_lost_too_waits_for_its_last_zero(
-    between_batches, path, tmp_path, zero, more
-):
-    bench, logger = between_batches
-    lose_a_zero_and_a_retirement(bench, logger, path, tmp_path, more)
-    for record in 4, 5:
-        append(path, logger.lines([record]))
-        saved(bench, 30)
-        revise(bench, tmp_path, more=f"high = {5000 + record}")
-        bench.restart()
-    saved(bench)
-    assert zeros_of_h8(bench, logger) == [(0, 0), (1, 0)] and "(H8)" in bench.warning
-    revise(bench, tmp_path, zero)
-    saved(bench)
-    assert zeros_of_h8(bench, logger)[2:] == [(2, 200), (4, 200)] * (zero == 200) + [(5, zero)]
-
-
-@pytest.mark.parametrize("was_retired", [False, True])
-def test_nothing_waits_once_a_lost_zero_and_retirement_are_saved_again(
-    between_batches, path, tmp_path, was_retired
-):
-    bench, logger = between_batches
-    if was_retired:
-        bench.revise(wired_site(tmp_path / "before", 7), dated=True)
-    retired = lose_a_zero_and_a_retirement(bench, logger, path, tmp_path)
-    append(path, logger.lines([4]))
-    saved(bench, 30)
-    assert "kept" not in bench.warning
-    revise(bench, tmp_path, 200)
-    bench.revise(retired, dated=True)
-    append(path, logger.lines([5]))
-    assert saved(bench, 30)[-1].status == "complete"
-    saved(bench)
-    assert zeros_of_h8(bench, logger)[2:] == [(2, 200)] + [(4, 200)] * (not was_retired)
-    assert "H8" not in bench.warning
 
 
 @pytest.mark.parametrize("is_shared", [False, True], ids=["its own file", "a shared one"])
@@ -1264,65 +861,3 @@ def test_retiring_a_sensor_in_a_wrong_unit_ends_its_warning_and_loses_no_reading
     append(site.folder / "site.toml", "[channels.coarse]\nresolution = 1\nhigh = 5\n")
     bench.revise(edited(site, "H8,strain", "H8,coarse"), dated=True)
     assert values_of(saved(bench)[0])[7].value == 1 and "H8" not in bench.warning
-
-
-def keep_revisions(bench, kept):
-    KeptRevisions(kept.parent).keep("log", bench.history, [bench.voice])
-    until(kept.exists)
-    os.utime(kept, (bench.now_s, bench.now_s))
-
-
-def restore_and_upgrade(bench, backup):
-    with bench.spool.transaction():
-        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
-        bench.spool.db.executescript("DELETE FROM baselines; DELETE FROM memory")
-    bench.restore(backup)
-    bench.restart()
-
-
-@known_issue("a feed's folder of 0.4.0 dates only its last revision")
-def test_the_earlier_of_two_zeros_counts_though_both_were_lost_before_the_upgraded_feed_ran(
-    between_batches, path, tmp_path
-):
-    bench, logger = between_batches
-    backup = bench.backup()
-    revise(bench, tmp_path, 200)
-    append(path, logger.lines([1, 2]))
-    saved(bench, 30)
-    revise(bench, tmp_path, 400)
-    keep_revisions(bench, tmp_path / "feed" / "revisions")
-    append(path, logger.lines([3]))
-    saved(bench, 30)
-    truth = zeros_of_h8(bench, logger)
-    assert truth == [*enumerate([0, 0, 200, 400])]
-    restore_and_upgrade(bench, backup)
-    for zero in 200, 400:
-        revise(bench, tmp_path, zero)
-    saved(bench, 60)
-    saved(bench)
-    found = zeros_of_h8(bench, logger)
-    assert found in (truth, [*enumerate([0, 0, 0, 400])])
-    with symptom():
-        assert found == truth
-
-
-@pytest.mark.parametrize("is_saved_first", [False, True])
-def test_a_zero_is_awaited_though_it_was_lost_before_the_upgraded_feed_first_ran(
-    between_batches, path, tmp_path, is_saved_first
-):
-    bench, logger = between_batches
-    backup, kept = bench.backup(), tmp_path / "feed" / "revisions"
-    revise(bench, tmp_path, 200)
-    keep_revisions(bench, kept)
-    append(path, logger.lines([1, 2]) + f"{logger.lines([3]).rpartition(',')[0]},\n")
-    saved(bench, 3760)
-    restore_and_upgrade(bench, backup)
-    if not is_saved_first:
-        saved(bench)
-        assert "(H8)" in bench.warning
-    revise(bench, tmp_path, 200)
-    saved(bench, 60)
-    append(path, logger.lines([3, 4]))
-    saved(bench, 60)
-    saved(bench)
-    assert zeros_of_h8(bench, logger) == [*enumerate([0, 0, 200, 200, 200])] and "H8" not in bench.warning

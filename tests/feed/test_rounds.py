@@ -205,6 +205,7 @@ def test_an_unsaved_verdict_is_judged_again_if_the_log_loses_its_revision(begin,
     (before,) = bench.run(30 * saved)
     assert before.revision == 1 and before.channels[0].beyond
     bench.history = bench.history.first(1)
+    bench.recover(discard=True)
     bench.run()
     (after,) = bench.verdicts()
     assert (after.time_ms, after.revision, readings(after)) == (before.time_ms, 0, logger.values(saved))

@@ -4,7 +4,6 @@ import pytest
 
 from harness.feed_damage import damage
 from harness.feed_trials import Trial
-from harness.known import known_issue, symptom
 
 
 @pytest.mark.parametrize(
@@ -48,17 +47,9 @@ def test_an_old_folder_repeats_no_verdict_after_a_restore(tmp_path):
     Trial(3501905, tmp_path, works=True, setbacks=True).play()
 
 
-@known_issue("a reading gets the wrong zero; the cause is not traced")
-@pytest.mark.parametrize(("seed", "reading"), [(4800442, "H2's 602527"), (4801160, "H5's 604799")])
-def test_no_reading_is_judged_under_another_round_s_zero(tmp_path, seed, reading):
-    with symptom(AssertionError, f"{reading} is under another round's zero"):
-        Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0).play()
-
-
-@known_issue("readings wait for a revision for good; the cause is not traced")
-def test_no_reading_is_left_waiting_for_its_sensor(tmp_path):
-    with symptom(AssertionError, r"5 records were not judged.*adds their sensors again; sensors: 1 \(H7\)"):
-        Trial(4800730, tmp_path, works=True, setbacks=True).play()
+@pytest.mark.parametrize("seed", [13, 4800442, 4801160, 4800730])
+def test_no_restore_gives_a_reading_another_round_s_zero_or_leaves_it_waiting(tmp_path, seed):
+    Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0).play()
 
 
 @pytest.mark.parametrize("seed", range(40))

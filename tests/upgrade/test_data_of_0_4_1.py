@@ -21,6 +21,7 @@ Keys, logs and the webhook's URL were taken out of all three.
 """
 
 import json
+import re
 
 import msgspec
 import numpy as np
@@ -122,6 +123,8 @@ def test_a_feed_of_1ce651b1_goes_on_with_its_unsaved_held_and_waiting_records(pr
     until(lambda: "H2" in (fed.status.get("warning") or ""))
     revised = tmp_path / "revised"
     assert commands.oddspan("revise", revised, "--to", fed.url, "--yes").returncode == 0
+    (held,) = re.findall(r"(\w+)  sensors: H2\n", commands.oddspan("held", fed.data).stdout)
+    assert commands.oddspan("held", fed.data, "--release", held).returncode == 0
     with (revised / "site.toml").open("a") as settings:
         settings.write('[readings]\ndate_order = "dmy"\n')
     with (revised / "sensors.csv").open("a") as roster:

@@ -60,12 +60,18 @@ class Backend(Protocol):
         """The saved revisions, with that of every round that has been saved or is pending here."""
 
     async def revise(
-        self, files: SiteFiles, base: int, comment: str, operator: str = "", bar: str | None = None
+        self,
+        files: SiteFiles,
+        base: int,
+        comment: str,
+        operator: str = "",
+        bar: str | None = None,
+        saved_ms: int | None = None,
     ) -> SiteRevision:
         """Saves the files as the revision after `base`. The caller cancels this when it has waited enough.
 
         Raises Conflict if there is one already, and UserError if the files are unfit or change nothing.
-        `bar` is as in `submit`.
+        `bar` is as in `submit`. `saved_ms` is the time of one that a restore has lost.
         """
 
     def status(self) -> Status:

@@ -19,6 +19,7 @@ from oddspan.cli import (
     operate,
     sites,
     snapshots,
+    spool,
     store,
     tuning,
     users,
@@ -41,6 +42,7 @@ COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     ],
     "Users": [users.add_user, users.users, users.revoke_user],
     "Several machines": [cluster.keys, cluster.init, cluster.station, host.host, feed.feed],
+    "Look after a feed": [spool.held, spool.recover_revisions],
     "Look after a store": [store.verify, store.backup, store.replace_station],
 }
 

@@ -1,75 +1,89 @@
-"""Records that are held as lying ahead. Their repeats in later files or messages must not come true."""
+"""Records that are dated ahead. They are held, and so is each repeat, though its time has come by then.
+
+A record is a sensor, a time and a value, whichever file or message brings it. A corrected logger may send the
+very same one truly. Nothing tells that from a repeat, so an operator can release it.
+"""
 
 import hashlib
 import sqlite3
-from collections.abc import Callable, Iterator, Sequence
-from itertools import groupby
+from collections.abc import Sequence
+from enum import IntEnum
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.repeated_hour import LEAST_VALUES
-from oddspan.site.formats.times import SECOND_US, Times
+from oddspan.site.formats.times import SECOND_US, Times, as_datetime
+from oddspan.site.settings import how_to_set
 
 AHEAD_US: Final = 300 * SECOND_US
 """A logger's clock may be so far ahead. One record from further on would make all that follow late."""
-_DIGEST_BYTES: Final = 16
+_AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or {how_to_set('time_zone')}"
+_REPEAT: Final = "has the very values that came when it lay ahead; if they are true, release them"
+
+Ints = NDArray[np.int64]
 
 
-class DatedLines(NamedTuple):
-    times: Times
-    texts: Sequence[str]
-    rows: NDArray[np.int64]
-    headings: Sequence[str]
-    """Of their values, as another logger's lines may be the same."""
-    undated: Callable[[str], str]
-    """A line without its time."""
+class Remembered(IntEnum):
+    """Why the table `ahead` has a row."""
 
-    def _digest(self, texts: Iterator[str]) -> bytes:
-        return hashlib.sha256("\n".join([*self.headings, *texts]).encode()).digest()[:_DIGEST_BYTES]
-
-    def digest_of_values(self, run: list[int]) -> bytes:
-        return self._digest(self.undated(self.texts[index]) for index in run)
-
-    def records(
-        self, chosen: NDArray[np.bool_], starts: Sequence[int]
-    ) -> Iterator[tuple[int, bytes, list[int]]]:
-        """Each run of lines with one time, and its digest. A small one may well be repeated by chance."""
-        runs = np.cumsum(np.diff(self.times, prepend=0) != 0) + np.searchsorted(starts, self.rows, "right")
-        for _, group in groupby(np.flatnonzero(chosen).tolist(), runs.item):
-            if len(run := list(group)) * len(self.headings) >= LEAST_VALUES:
-                yield int(self.times[run[0]]), self._digest(self.texts[n].strip() for n in run), run
+    HELD = 0
+    STALE = 1
+    """Its lines are being read again, which gives a new row if they still lie ahead."""
+    DROPPED = 2
 
 
 class AheadRecords(NamedTuple):
+    """For lines that came at one time."""
+
     db: sqlite3.Connection
-    file: str
-    """Stands for the content that is being read. A line that is appended to the same is no repeat."""
-    starts: Sequence[int] = ()
-    """If several messages are read together, the row with which each begins."""
+    came_us: int
+    is_again: bool
+    is_released: bool
 
-    def keep(self, lines: DatedLines, ahead: NDArray[np.bool_]) -> None:
-        """Each is kept as its own digest, followed by that of its values."""
-        records = lines.records(ahead, self.starts)
-        rows = [(time_us, own + lines.digest_of_values(run), self.file) for time_us, own, run in records]
-        self.db.executemany("INSERT OR IGNORE INTO ahead VALUES (?, ?, ?)", rows)
-
-    def repeats(self, lines: DatedLines, ahead: NDArray[np.bool_]) -> list[int]:
-        """The indices of those that no longer lie `ahead`.
-
-        A kept record is forgotten once a true one has its values, at most `AHEAD_US` before its time. That
-        one was taken after it came, so the gauges are steady, and will give the same record again.
-        """
-        span = int(lines.times.min()), int(lines.times.max()) + AHEAD_US
-        if not self.db.execute("SELECT 1 FROM ahead WHERE time_us BETWEEN ? AND ? LIMIT 1", span).fetchall():
-            return []
-        same = f"SELECT 1 FROM ahead WHERE time_us = ? AND substr(digest, 1, {_DIGEST_BYTES}) = ?"
-        forget = f"DELETE FROM ahead WHERE time_us > ? AND time_us <= ? AND substr(digest, -{_DIGEST_BYTES})"
-        found = []
-        for time_us, digest, run in lines.records(~ahead, self.starts):
-            if self.db.execute(f"{same} AND file != ?", (time_us, digest, self.file)).fetchall():
-                found += run
-            else:
-                self.db.execute(f"{forget} = ?", (time_us, time_us + AHEAD_US, lines.digest_of_values(run)))
+    def unfit(
+        self,
+        layer: int,
+        names: Sequence[str],
+        sensors: Ints,
+        times: Times,
+        values: NDArray[np.float64],
+        lines: Ints,
+    ) -> dict[int, str]:
+        """The lines to hold, each with its cause. A line is a repeat if all its readings are."""
+        ahead, span = (
+            times > self.came_us + AHEAD_US,
+            (int(times.min(initial=2**62)), int(times.max(initial=0))),
+        )
+        sql = "SELECT time_us, keys FROM ahead WHERE time_us BETWEEN ? AND ? AND layer = ? AND state != ?"
+        ignored = Remembered.STALE if self.is_again else -1
+        kept = [] if self.is_released else self.db.execute(sql, (*span, layer, ignored)).fetchall()
+        if not (kept or ahead.any()):
+            return {}
+        valued, keys = (sensors >= 0) & ~np.isnan(values), _keys(names, sensors, times, values)
+        is_known = np.isin(keys, np.frombuffer(b"".join(each for _, each in kept), "<u8"))
+        repeats = valued & ~ahead & ~np.isin(lines, lines[valued & ~is_known])
+        if len(new := np.flatnonzero(ahead & valued)):
+            new = new[np.argsort(times[new], kind="stable")]
+            own, starts = np.unique(times[new], return_index=True)
+            parts = zip(own.tolist(), np.split(keys[new], starts[1:]), strict=True)
+            rows = ((time_us, layer, self.came_us, part.tobytes()) for time_us, part in parts)
+            self.db.executemany(f"INSERT INTO ahead VALUES (?, ?, ?, ?, {Remembered.HELD})", rows)
+        found = {}
+        for chosen, cause in (repeats, _REPEAT), (ahead, _AHEAD):
+            for line, time_us in dict(
+                zip(lines[chosen].tolist(), times[chosen].tolist(), strict=True)
+            ).items():
+                found[line] = f"the time {as_datetime(time_us):%F %T} UTC {cause}"
         return found
+
+
+def _keys(
+    names: Sequence[str], sensors: Ints, times: Times, values: NDArray[np.float64]
+) -> NDArray[np.uint64]:
+    """Eight bytes for each record. A sensor goes by its name, as a restore can give its number to another."""
+    own, rows = np.unique(sensors, return_inverse=True)
+    digests = b"".join(hashlib.sha256(names[each].encode()).digest()[:24] for each in own.tolist())
+    salt, first, second = np.frombuffer(digests, "<u8").reshape(-1, 3)[rows].T
+    bits = np.ascontiguousarray(values + 0.0, "<f8").view("<u8").byteswap()
+    return np.asarray(salt + bits * (first | 1) + times.astype("<u8") * (second | 1), "<u8")

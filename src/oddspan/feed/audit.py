@@ -55,13 +55,14 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
     if not (page.rounds or page.late):
         if last and not state.reached:
             state.uncharted = None
-            _add_inherited(spool, history, _place(cells, last[1]) + 1)
+            _add_inherited(spool, cells, history, _place(cells, last[1]) + 1)
         _end(spool, cells, last)
 
 
-def _add_inherited(spool: FeedSpool, history: History, head: int) -> None:
+def _add_inherited(spool: FeedSpool, cells: RoundRecords, history: History, head: int) -> None:
     """The last era of 0.4.0, if the log has lost all its rounds."""
-    place, digest = spool.recall("inherited", tuple[int, bytes]) or (0, b"")
+    saved_ms, digest = spool.recall("last saved", tuple[int, bytes]) or (0, b"")
+    place = (1000 * saved_ms - cells.time_us(0)) // cells.round_us + 1
     earlier = history.digests[: history.digests.index(digest)] if digest in history.digests else ()
     if spool.state.eras and spool.state.eras[-1][1] in earlier:
         spool.state.eras.append((max(place, head), digest))

@@ -267,6 +267,12 @@ class RoundRecords:
             cells,
         )
 
+    def reopen(self, place: int, columns: NDArray[np.bool_]) -> None:
+        """For these sensors' readings, which no verdict has taken."""
+        if own := [(place, column) for column in np.flatnonzero(columns).tolist()]:
+            self._spool.db.execute("UPDATE rounds SET opened_s = touched_s WHERE place = ?", (place,))
+            self._spool.db.executemany("UPDATE rivals SET came_s = 0 WHERE place = ? AND sensor = ?", own)
+
     def unpacked(self, bits: bytes) -> NDArray[np.bool_]:
         covered = np.frombuffer(zlib.decompress(bits) if bits else b"\0", np.uint8)
         return np.unpackbits(covered, count=self.width) > 0

@@ -4,11 +4,9 @@
    A round goes by the revision of its era. So a gauge's old readings never get its successor's zero.
 2. A reading goes by the first revision from that one on which *takes* it: one that has its sensor, in a
    channel of its unit. If that is a later one, the reading gives a late verdict under it.
-   `lost.py` says which revisions take it after a restore.
 3. Such a verdict has the round's other readings too, but for those that it would measure otherwise.
 """
 
-import sys
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
@@ -18,8 +16,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.feed.cells import OpenRound, RoundRecords, Taken
+from oddspan.feed.held_sensors import NEVER, HeldSensors
 from oddspan.feed.judge import CentralJudge
-from oddspan.feed.lost import LostBaselines
 from oddspan.feed.spool import FeedSpool
 from oddspan.feed.units import KEPT_REVISIONS, Units
 from oddspan.log.decision import Decision
@@ -101,7 +99,7 @@ class Hearing(NamedTuple):
 
 
 class Eras:
-    """Under one history. A revision that it lacks was lost in a restore."""
+    """Under one history."""
 
     def __init__(self, spool: FeedSpool, history: History, cells: RoundRecords, now_s: float) -> None:
         self._state, self._cells, self.units = spool.state, cells, Units(spool, history)
@@ -114,10 +112,8 @@ class Eras:
         self._gauging = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
         self.latest = self._gauging(history.site.revision)
         self._taking: dict[int, tuple[int, Chosen]] = {}
-        self.lost = LostBaselines(spool, history, cells, now_s)
+        self.held_sensors = self._held_sensors()
         self.begin(now_s)
-        self.lost.keep()
-        self.missed_names = self.lost.missed_names()
 
     def begin(self, now_s: float) -> None:
         """Gives the further revisions their eras. Before the first round, only the latest counts."""
@@ -126,30 +122,16 @@ class Eras:
         if first and last and not state.eras:
             state.uncharted = 0, first
         state.eras = [each for each in state.eras if each[0] < first] or [(first, self.digests[-1])]
-        place, digest = state.eras[-1]
-        begun = self._numbers.get(digest)
-        is_own = begun is not None and (place, digest) not in state.stand_ins
-        kept = last if is_own else self.lost.stand_ins(place)[0]
-        # A new revision that stands in for a lost one has an era of its own too, as it may be lost in turn.
-        for number in range(min(kept + 1, last) if begun is None else begun + (begun <= kept), last + 1):
-            # It was saved before the feed first heard of it, whatever the station's clock says.
-            saved_us, digest = 1000 * min(self._saved_ms[number], round(1000 * now_s)), self.digests[number]
-            place = (saved_us - self._cells.time_us(0)) // self._cells.round_us + 1
-            first = max(first, min(place, starts.get(digest, place)))
-            state.eras.append((first, digest))
-            if begun is None and number == kept:
-                state.stand_ins.append((first, digest))
-
-    def replace_lost(self) -> None:
-        """The rounds of a lost revision are judged again under another, and so are their late records."""
-        state, number = self._state, len(self.digests) - 1
-        for index, (place, digest) in reversed([*enumerate(state.eras)]):
-            if digest in self._numbers:
-                number = self._numbers[digest]
-            else:
-                number = min(number, self.lost.stand_ins(place)[-1])
-                state.eras[index] = place, self.digests[number]
-                state.stand_ins.append(state.eras[index])
+        numbers, places = range(self._number(first) + 1, last + 1), []
+        latest_ms = round(1000 * now_s)
+        for number in reversed(numbers):
+            # Whatever a station's clock says, it was saved before the next, and before the feed heard of it.
+            saved_ms = min(self._saved_ms[number], latest_ms)
+            latest_ms = saved_ms or latest_ms
+            place = (1000 * saved_ms - self._cells.time_us(0)) // self._cells.round_us + 1
+            places.append(min(place, starts.get(self.digests[number], place)))
+        for number, place in zip(numbers, reversed(places), strict=True):
+            state.eras.append((first := max(first, place), self.digests[number]))
 
     def _number(self, place: int) -> int:
         eras = self._state.eras
@@ -178,23 +160,45 @@ class Eras:
             self._taking[revision] = units.changes, np.column_stack([*map(self._cells.spread, own)])
         return self._taking[revision][1]
 
-    def _takers(
-        self, places: Ints, columns: Ints, values: NDArray[np.float64], labels: NDArray[np.uint16]
-    ) -> Ints:
+    def _takers(self, places: Ints, columns: Ints, labels: NDArray[np.uint16]) -> Ints:
         """The revision that each reading goes by."""
         firsts, takers = self._revisions(places), np.full(len(columns), UNTAKEN)
+        firsts = np.maximum(firsts, self.earliest(places, columns))
         for revision in range(firsts.min(initial=len(self.sites)), len(self.sites)):
             if not (left := takers == UNTAKEN).any():
                 break
-            left &= ~self.lost.bar(revision, places, columns, values)
             takers[left & (firsts <= revision) & self._takes(revision)[columns, labels]] = revision
         return takers
 
-    def awaited(self) -> Chosen:
-        """The sensors for which the latest revision lacks what a restore has lost."""
-        columns = np.arange(width := self._cells.width)
-        places, values = np.full(width, sys.maxsize), np.full(width, np.nan)
-        return self.lost.bar(self.latest.site.revision, places, columns, values)
+    def _held_sensors(self) -> HeldSensors | None:
+        """The table `unlisted` of 0.4.1 does not say why a reading waits, so all do if any was lost."""
+        spool, cells = self.spool, self._cells
+        if spool.db.execute("DELETE FROM memory WHERE name = 'setbacks'").rowcount:
+            waiting = dict(spool.db.execute("SELECT place, sensors FROM unlisted"))
+            columns = np.flatnonzero(
+                np.any([cells.unpacked(each) for each in (b"", *waiting.values())], axis=0)
+            )
+            if names := [cells.names[each] for each in columns if cells.names[each] in self.names]:
+                HeldSensors(min(waiting), names).save(spool)
+        if (
+            (own := HeldSensors.of(spool))
+            and own.revision != NEVER
+            and not 0 <= own.revision < len(self.sites)
+        ):
+            own.revision = len(self.sites) - 1
+            own.save(spool)
+        return own
+
+    def earliest(self, places: Ints, columns: Ints) -> Ints:
+        """The first revision that may take each reading, where 0.4.1 has left one that is not its round's."""
+        found, span = np.zeros(len(columns), np.int64), (places.min(initial=2**62), places.max(initial=0))
+        if own := self.held_sensors:
+            whose = np.isin(self._cells.names, own.names)[columns]
+            found[whose & (places >= own.first) & (places < own.stop)] = own.revision
+        sql = "SELECT * FROM logged_under WHERE place BETWEEN ? AND ? ORDER BY revision DESC"
+        for place, revision, bits in self.spool.db.execute(sql, [*map(int, span)]):
+            found[(places == place) & self._cells.unpacked(bits)[columns]] = revision
+        return found
 
     @cached_property
     def _last_uses(self) -> Ints:
@@ -208,14 +212,6 @@ class Eras:
         """The sensors that were in use in that round or since."""
         return self._last_uses >= self._number(place)
 
-    def barred(self, this: OpenRound) -> Chosen:
-        """The round's readings for which a revision from its own on lacks what a restore has lost."""
-        columns, values = np.arange(width := self._cells.width), this.cells["value"][:, 0]
-        places, barred = np.full(width, this.place), np.zeros(width, bool)
-        for revision in range(self._number(this.place), len(self.sites)):
-            barred |= self.lost.bar(revision, places, columns, values)
-        return barred
-
     def in_range(self, taken: Taken) -> NDArray[np.float64]:
         """Its values, with NaN for each that is outside the `range` of the revision that it goes by.
 
@@ -223,11 +219,11 @@ class Eras:
         """
         times, sensors, values, labels, _ = taken
         places, columns = self._cells.timeline.rounds(times), self._cells.columns[sensors]
-        firsts, takers = self._revisions(places), self._takers(places, columns, values, labels)
+        firsts, takers = self._revisions(places), self._takers(places, columns, labels)
         values = values.copy()
         for revision in np.unique(firsts[takers > firsts]).tolist():
             ignored = (firsts == revision) & self._gauging(revision).ignored[columns]
-            values[ignored & ~self.lost.bar(revision, places, columns, values)] = np.nan
+            values[ignored] = np.nan
         for revision in np.unique(takers[takers != UNTAKEN]).tolist():
             site, own = self.sites[revision], takers == revision
             values[own] = in_range(values[own], site.channels, site.channels_of(sensors[own]))
@@ -238,8 +234,7 @@ class Eras:
         first, records = self.at(this.place), this.cells[:, 0]
         number, read = first.site.revision, np.flatnonzero(~np.isnan(records["value"]))
         takers = np.where(first.in_use, number, UNTAKEN)
-        values, labels = records["value"][read], records["label"][read]
-        takers[read] = self._takers(np.full(len(read), this.place), read, values, labels)
+        takers[read] = self._takers(np.full(len(read), this.place), read, records["label"][read])
         found = [Hearing(first, this.only(takers == number), takers == number)]
         for revision in sorted({*takers[takers > number].tolist()}):
             gauging, own = self._gauging(revision), takers == revision

@@ -1,20 +1,24 @@
 """Lines and messages that cannot be read. They stay in the spool, and their causes in the status.
 
 They are read again at each start and revision. That is as of when they came, so a time that lay ahead then
-does not come true by waiting.
+does not come true by waiting. An operator can release them, which dates them anew, or drop them.
 """
 
+import json
 import logging
+import zlib
 from enum import IntEnum
 from itertools import islice
-from typing import Final
+from typing import Final, NamedTuple
 
+from oddspan.feed.ahead import Remembered
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.spool import FeedSpool, Piece
 
 log = logging.getLogger(__name__)
 
 SHOWN_CAUSES: Final = 3
+SAMPLE_BYTES: Final = 200
 
 
 class Stage(IntEnum):
@@ -30,10 +34,13 @@ class Held:
 
     def __init__(self, spool: FeedSpool, notices: Notices) -> None:
         self._spool, self._db, self._notices = spool, spool.db, notices
-        self._causes: dict[str, tuple[int, str]] = {}
-        """By gist, the number of lines and the latest text."""
         self._logged: set[str] = set()
         self._anew = False
+        self.recount()
+
+    def recount(self) -> None:
+        self._causes: dict[str, tuple[int, str]] = {}
+        """By gist, the number of lines and the latest text."""
         for cause, lines in self._db.execute("SELECT cause, lines FROM pieces WHERE lines ORDER BY id"):
             self.count(cause, lines)
 
@@ -57,6 +64,10 @@ class Held:
         """All, or those of one file, folder or topic."""
         sql = "UPDATE pieces SET held = ?1 WHERE held = ?2 AND (?3 IS NULL OR ?3 IN (source, origin))"
         self._anew |= self._db.execute(sql, (Stage.AGAIN, Stage.HELD, source)).rowcount > 0
+        if source is None:
+            self._db.execute(
+                "UPDATE ahead SET state = ? WHERE state = ?", (Remembered.STALE, Remembered.HELD)
+            )
 
     def begins_anew(self) -> bool:
         """Whether any that had been tried are to be tried again, since this was last asked."""
@@ -78,8 +89,51 @@ class Held:
         self._db.execute(f"DELETE {old}", values)
 
     def tell(self) -> None:
+        """After each reading."""
+        if not self._db.execute("SELECT 1 FROM pieces WHERE held = ?", (Stage.AGAIN,)).fetchone():
+            with self._spool.transaction():
+                self._db.execute("DELETE FROM ahead WHERE state = ?", (Remembered.STALE,))
         counts = self._causes.values()
         texts = [text for _, text in islice(reversed(counts), SHOWN_CAUSES)]
         texts += [f"Its log has {len(counts) - len(texts):,} further causes"] * (len(counts) > len(texts))
         total = f"Lines that are kept, and read again once the site is revised: {sum(n for n, _ in counts):,}"
-        self._notices.held = ". ".join([*texts, total]) if texts else None
+        self._notices.held = ". ".join([*texts, "See `oddspan held`", total]) if texts else None
+
+
+class HeldLines(NamedTuple):
+    """Those with one cause, as `oddspan held` shows them."""
+
+    cause: str
+    """Of the latest."""
+    lines: int
+    sample: bytes
+    keys: list[int]
+
+    def release(self, spool: FeedSpool, now_us: int) -> None:
+        """A running feed then reads all held lines again."""
+        sql = "UPDATE pieces SET released = 1, read_us = ?, boot = '' WHERE held AND id = ?"
+        self._change(spool, sql, now_us)
+
+    def drop(self, spool: FeedSpool) -> None:
+        came = "SELECT read_us FROM pieces WHERE id IN (SELECT value FROM json_each(?))"
+        sql = f"UPDATE ahead SET state = ? WHERE came_us IN ({came})"
+        spool.db.execute(sql, (Remembered.DROPPED, json.dumps(self.keys)))
+        self._change(spool, "DELETE FROM pieces WHERE held AND id = ?")
+
+    def _change(self, spool: FeedSpool, sql: str, *values: int) -> None:
+        spool.db.executemany(sql, [(*values, key) for key in self.keys])
+
+
+def by_cause(spool: FeedSpool) -> dict[str, HeldLines]:
+    """Each under a short name that stays the same as further lines come."""
+    found: dict[str, HeldLines] = {}
+    sql = "SELECT id, cause, lines, substr(body, 1, ?) FROM pieces WHERE held ORDER BY read_us, id"
+    for key, cause, lines, body in spool.db.execute(sql, (SAMPLE_BYTES,)):
+        before = found.get(name := name_of(cause), HeldLines("", 0, b"", []))
+        before.keys.append(key)
+        found[name] = HeldLines(cause, before.lines + lines, body, before.keys)
+    return found
+
+
+def name_of(cause: str) -> str:
+    return f"{zlib.crc32(gist_of(cause).encode(errors='replace')):08x}"

@@ -19,7 +19,7 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
-from oddspan.feed.ahead import AHEAD_US, AheadRecords, DatedLines
+from oddspan.feed.ahead import AHEAD_US, AheadRecords
 from oddspan.feed.cells import Taken
 from oddspan.feed.eras import Eras
 from oddspan.feed.notices import gist_of
@@ -51,8 +51,6 @@ PARTS: Final = 16
 _HOUR_US: Final = 3600 * SECOND_US
 _UNIX_DIGITS: Final = 10
 _YEAR_US: Final = 366 * 24 * _HOUR_US
-_AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or {how_to_set('time_zone')}"
-_REPEAT: Final = "a record is the same as one that had been dated ahead, so it is not judged either"
 _UNSET: Final = "is from a clock that has not been set"
 _UNDATED: Final = f"a live record needs its date and time; {how_to_set('time_column', 'start_time')}"
 ABOVE: Final = "this line lies above first_row; if it is a record, take first_row out of site.toml"
@@ -152,7 +150,7 @@ class LiveLayout:
         self.name = "temperatures.csv" if temperatures else "readings.csv"
         self.markers = Markers(self.stated, self.gauges.roster.channel_of)
         self._unused = gauges.retired.union(self.stated.ignore or ())
-        self.others = self._unused - eras.missed_names
+        self.others = self._unused
         """The names that are passed over."""
         self.sensors = self.index()
 
@@ -169,12 +167,10 @@ class LiveLayout:
         The latter counts only for temperatures. A spare channel's readings are no gauge's, and would alarm.
         """
         is_new = name not in self.eras.names and (gist := gist_of(name)) != name and gist in self._gists
-        is_lost = name in self.eras.lost_names or name in self.eras.missed_names
+        is_lost = name in self.eras.lost_names
         return (is_new and self.temperatures) or is_lost
 
     def how_to_pass(self, name: str) -> str:
-        if name in (self.stated.ignore or ()):
-            return "give up the revisions that a restore has lost, by --from with a later time"
         return how_to_add(self.stated, ignore=[name])
 
     def held(self, lines: Sequence[str]) -> HeldFile:
@@ -293,9 +289,6 @@ class LiveSource(CsvSource):
 
     def cells(self, line: str) -> list[str]:
         return split_row([line], self._table.separator)[0]
-
-    def _undated(self, line: str) -> str:
-        return repr([cell.strip() for n, cell in enumerate(self.cells(line)) if n not in self.columns.clock])
 
     def is_record(self, line: str) -> bool:
         return self._table.is_record(self.cells(line))
@@ -417,16 +410,11 @@ class LiveSource(CsvSource):
             stamps, order = self._stamps(batches, habits, task)
             own = np.concatenate([batch.stamps for batch in batches])
             first_us, second_us = stamps.first[own], stamps.second[own]
-            ahead = first_us > task.now_us + AHEAD_US
-            texts = [lines[n - row] for n in rows.tolist()]
-            if task.ahead:
-                headings = [self.header[n] for n in self.columns.values]
-                dated = DatedLines(first_us, texts, rows, headings, self._undated)
-                if repeats := task.ahead.repeats(dated, ahead):
-                    self._layout.warn(self._layout.worded(_REPEAT, task.origin))
-                    return self._read(_without(lines, row, {*rows[repeats].tolist()}), row, task)
-                task.ahead.keep(dated, ahead)
-            for unfit, cause in (ahead, _AHEAD), (first_us < UNSET_US, _UNSET):
+            texts, unfit = [lines[n - row] for n in rows.tolist()], first_us < UNSET_US
+            if causes := self._ahead(batches, first_us, task):
+                held = [Refused([n], str(self.error(n, cause))) for n, cause in causes.items()]
+                return [*held, *self._read(_without(lines, row, {*causes}), row, task)]
+            for cause in (_UNSET,):
                 if unfit.any():
                     cell, left = list(self.stamps)[own[unfit][0]], {*rows[unfit].tolist()}
                     refused = Refused([*left], str(self.error(min(left), f"the time {shown(cell)} {cause}")))
@@ -467,6 +455,13 @@ class LiveSource(CsvSource):
         for notice in self.notices:
             self._layout.warn(self._layout.worded(notice, task.origin))
         return found
+
+    def _ahead(self, batches: list[Batch], times: Times, task: Task) -> dict[int, str]:
+        assert task.ahead
+        parts = zip(batches, np.split(times, np.cumsum([len(each.rows) for each in batches])), strict=False)
+        tables = [np.broadcast_arrays(x.sensors, own[:, None], x.values, np.c_[x.rows]) for x, own in parts]
+        sensors, *rest = (np.concatenate([each.ravel() for each in own]) for own in zip(*tables, strict=True))
+        return task.ahead.unfit(self._layout.temperatures, self._layout.gauges.names, sensors.clip(-1), *rest)
 
     def _check_units(self, batches: list[Batch], revisions: list[int]) -> None:
         units, headed = self._layout.eras.units, []

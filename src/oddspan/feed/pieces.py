@@ -43,7 +43,7 @@ from oddspan.feed.messages import MadeLine, parts_of
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.repeated_hour import Bearing, Bearings, Trail
 from oddspan.feed.rosters import LiveRosters
-from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Habits, Layer, Piece, draw_id
+from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Habits, Layer, Piece
 from oddspan.feed.units import KEPT_REVISIONS
 from oddspan.site.formats.text import as_text
 
@@ -264,9 +264,9 @@ class PieceReader:
         perusal: _Perusal,
     ) -> list[_Left]:
         task, left = Task(piece.origin, None, self._now_us, _columns(piece), _bearings(piece)), []
-        if self._stage == Stage.NEW:
-            number = draw_id() if piece.stream == MESSAGE else piece.row // FILE_ROWS
-            task = task._replace(ahead=AheadRecords(self._db, f"{piece.stream} {number}", table.starts))
+        task = task._replace(
+            ahead=AheadRecords(self._db, self._now_us, self._stage == Stage.AGAIN, piece.released)
+        )
         for found in self._found(source, piece, layer, table, task, alone) if table.lines else ():
             if isinstance(found, Refused):
                 cause = re.sub(r", row \d+", "", found.cause, count=1) if table.made else found.cause

@@ -5,6 +5,7 @@
     cells.py, rounds.py  put the records on rounds, and have `judge.py` judge those
     link.py              hands the verdicts to the stations, until they are saved
     audit.py             asks what the log covers, if the spool is new or the log has been restored
+    recovery.py          stops the judging while the log lacks revisions that the feed has
 
 A feed keeps no radio clock. Its rounds go by the records' own times, so a stop of the feed or of the stations
 only delays them. See journal/feed.md.
@@ -25,16 +26,15 @@ from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.files import POLL_S, FileSource, file_sources
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.link import FeedLink
-from oddspan.feed.lost import inherit
 from oddspan.feed.mqtt import MqttSource, mqtt_sources
 from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
 from oddspan.feed.recall import Recalls
+from oddspan.feed.recovery import RevisionCopy
 from oddspan.feed.rounds import Rounds
 from oddspan.feed.sources import FeedOptions, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.net.config import Cluster
-from oddspan.port.kept import KeptRevisions
 from oddspan.port.messages import StationToGateway
 from oddspan.port.names import Names
 from oddspan.runtime.files import exclusive
@@ -86,15 +86,17 @@ class Feed:
         self._heard_s = 0.0
         """When it last heard of the revisions, by the later of its own clock and the station's."""
         self._last_late = b""
-        self._kept = KeptRevisions(spool.path.parent) if spool.state.head and not spool.state.eras else None
-        """All that 0.4.0 has noted of its revisions. It is read before any station can take them back."""
+        with spool.transaction():
+            self._revisions = RevisionCopy(spool)
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
 
     @property
     def standstill(self) -> str | None:
+        if self._revisions.standstill:
+            return self._revisions.standstill
         if self._spool.state.asks:
-            return "the feed is reading the log, which needs a leader that runs its release or a later one"
+            return "the feed is reading the log, which needs a leader"
         if self._digest and self._rounds.is_stalled:
             return "the feed's clock is behind its last round, and it gets no record that it can use"
         return "no record has reached the feed yet" if self._spool.state.phase_us is None else None
@@ -157,10 +159,13 @@ class Feed:
             if not state.log:
                 state.log, state.last_loss = voice.log, voice.last_loss
                 state.asks = (0, 0) if voice.saved else None
-            if digest != self._digest:
+            if not self._revisions.admits(history, voice.leads):
+                return False
+            if was_visited := self._spool.was_visited():
+                self._held.recount()
+            if digest != self._digest or was_visited:
                 self._revise(history, now_s)
             if voice.digest and voice.saved and not (state.asks or self._spool.knows_round(voice.saved[0])):
-                self._rounds.eras.lost.end_by(state.reached)
                 audit.begin_outrun(self._spool, self._rounds.cells, voice.saved)
             if voice.leads and voice.digest == digest:
                 self._compare(history, voice)
@@ -171,8 +176,6 @@ class Feed:
     def _revise(self, history: History, now_s: float) -> None:
         if not self._digest:
             self._rounds = Rounds(self._spool, self.notices, now_s, self._ways_to_miss)
-            if self._kept and (own := self._kept.history_beside(history)):
-                inherit(self._spool, self._rounds.cells, own, self._kept.written_s, history, self._heard_s)
         self.notices.forget()
         self._digest = history.digests[-1]
         state, saved_ms = self._spool.state, history.revisions[-1].saved_ms or 0
@@ -214,11 +217,9 @@ class Feed:
         if not (page and (page.asked, page.last_loss) == (spool.state.question, voice.last_loss)):
             return
         if not spool.state.asks:
-            audit.chart(spool, self._rounds.cells, history, page)
-            return self._rounds.eras.lost.keep()
+            return audit.chart(spool, self._rounds.cells, history, page)
         audit.take(spool, self._rounds.cells, history, page, voice.saved)
         if not spool.state.asks:
-            self._rounds.eras.replace_lost()
             self._chart(history)
 
     def read(self, now_s: float) -> bool:

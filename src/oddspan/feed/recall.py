@@ -1,7 +1,6 @@
 """Asking the log for readings that the spool no longer has, so that late records are judged among them."""
 
 import sqlite3
-from typing import Final
 
 import numpy as np
 
@@ -11,11 +10,6 @@ from oddspan.log.values import values_of
 from oddspan.port.fed import RECALLED_LATE, Recalled
 from oddspan.site.model import Site, within
 
-PATIENCE_S: Final = 60.0
-"""A station of 0.4.0 gives no answer."""
-PAUSE_S: Final = 10.0
-"""A feed that has not tried for so long has had no station to ask."""
-
 Recalls = tuple[int, list[bytes]]
 """The time from which the log's rounds are wanted, and the digests of the late verdicts that are."""
 
@@ -24,7 +18,6 @@ class Recall:
     def __init__(self, db: sqlite3.Connection, cells: RoundRecords) -> None:
         self._db, self._cells = db, cells
         self.wanted: Recalls | None = None
-        self._asked_s = self._tried_s = 0.0
         self._span_ms = range(0)
         self._rounds: dict[int | None, Decision] = {}
         """Those that the log has within that span, by their times."""
@@ -37,7 +30,7 @@ class Recall:
             last_ms = max(filter(None, [answer.asked_ms, *self._rounds]))
             self._span_ms, self.wanted = range(answer.asked_ms, last_ms + 1), None
 
-    def fill(self, this: OpenRound, site: Site, now_s: float) -> bool:
+    def fill(self, this: OpenRound, site: Site) -> bool:
         """Gives the round its forgotten readings under `site`. Returns False while that is awaited."""
         forgotten, time_ms = (
             this.covered & np.isnan(this.cells["value"][:, 0]),
@@ -48,13 +41,11 @@ class Recall:
         sql = "SELECT verdict FROM late WHERE place BETWEEN ? AND ? ORDER BY place, rowid"
         own = [digest for (digest,) in self._db.execute(sql, (this.place, this.place))]
         if time_ms not in self._span_ms or own - self._late.keys():
-            if self.wanted is None or now_s - self._tried_s > PAUSE_S:
-                self._asked_s = now_s
             near = [digest for (digest,) in self._db.execute(sql, (this.place, this.place + RECALLED_LATE))]
             self._late = {digest: self._late[digest] for digest in near if digest in self._late}
             lacking = [digest for digest in near if digest not in self._late]
-            self.wanted, self._tried_s = (time_ms, lacking[:RECALLED_LATE]), now_s
-            return not 0 <= now_s - self._asked_s < PATIENCE_S
+            self.wanted = time_ms, lacking[:RECALLED_LATE]
+            return False
         late = [Decision.decode(self._late[digest]) for digest in own if self._late[digest]]
         this.recalled = np.full(self._cells.width, np.nan)
         for decision in reversed([self._rounds.get(time_ms), *late]):

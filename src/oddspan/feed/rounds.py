@@ -72,8 +72,7 @@ class Rounds:
         blanked = self.cells.blanked()
         fits = ~np.isnan(self.eras.in_range(blanked))
         self.cells.take(Layer.READINGS, Taken._make(each[fits] for each in blanked), self.cells.news_s)
-        ignored = {*(site.settings.readings.ignore or ())} - self.eras.missed_names
-        self._unlisted.revise(ignored, self.eras.latest.in_use, self.eras.awaited())
+        self._unlisted.revise(self.eras)
         self._reports.revise(site)
         valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
         self._valued = np.pad(valued, (0, self.cells.width - len(valued)))
@@ -103,7 +102,7 @@ class Rounds:
             return True
         if timely and not db.execute("SELECT 1 FROM outbox").fetchone():
             cells.prune()
-        had_late = self._judge_late(late, now_s)
+        had_late = self._judge_late(late)
         hearings = [self.eras.hearings(this) for this in timely]
         decisions = self._verdicts([own[0] for own in hearings])
         for this, (own, *later), decision in zip(timely, hearings, decisions, strict=True):
@@ -122,7 +121,7 @@ class Rounds:
             self._spool.remember("valued", self._valued.tobytes())
         return bool(had_late or timely or rivalled)
 
-    def _judge_late(self, rounds: list[OpenRound], now_s: float) -> bool:
+    def _judge_late(self, rounds: list[OpenRound]) -> bool:
         """Returns whether it has dealt with any."""
         late, due = [], list[tuple[Hearing, NDArray[np.bool_]]]()
         for this in rounds:
@@ -134,7 +133,7 @@ class Rounds:
         had_any, closing = len(late) < len(rounds), []
         if not late:
             self.recall.wanted = None
-        for this in takewhile(lambda x: self.recall.fill(x, self.eras.at(x.place).site, now_s), late):
+        for this in takewhile(lambda x: self.recall.fill(x, self.eras.at(x.place).site), late):
             hearings = self.eras.hearings(this)
             count = 1 if hearings[1:] and self._is_unsaved(this.place) else len(hearings)
             changed = hearings[0].gauging.differing(hearings[0].records)
@@ -188,7 +187,7 @@ class Rounds:
                 if (each.judged & whose).any():
                     digest = self._send_late(due.place, self._with_rivals(decision, each.own & whose))
                 whose &= ~each.own
-            self._unlisted.keep(this, whose, self.eras)
+            self._unlisted.keep(this.place, whose)
             due.judged(db, digest)
             had_any = True
         return had_any
@@ -242,7 +241,7 @@ class Rounds:
             this.doubted &= ~judged
         for each in *hearings, *put_off:
             untaken &= ~each.own
-        self._unlisted.keep(this, untaken & ~this.covered, self.eras)
+        self._unlisted.keep(this.place, untaken & ~this.covered)
         this.unheard &= (unheard := np.isnan(this.cells["offset_s"][:, 0]))
         np.putmask(self._valued, (self._valued == 0) & ~unheard, this.place - self.eras.latest.pace)
         np.maximum(self._valued, this.place * this.covered, out=self._valued)

@@ -11,7 +11,7 @@ therefore loses no record, and repeats none.
 import secrets
 import sqlite3
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from enum import IntEnum
 from pathlib import Path
 from typing import Final, NamedTuple, TypeVar
@@ -122,6 +122,16 @@ _SCHEMAS: Final = (
     ALTER TABLE pieces ADD unended INTEGER DEFAULT 0;
     CREATE INDEX half_lines ON pieces (stream, unended) WHERE unended;
     """,
+    """
+    CREATE TABLE revisions (number INTEGER PRIMARY KEY, digest BLOB, body BLOB);
+    DELETE FROM memory WHERE name = 'digests' OR (name = 'setbacks' AND length(body) = 1);
+    DROP TABLE ahead;
+    CREATE TABLE ahead (time_us INTEGER, layer INTEGER, came_us INTEGER, keys BLOB, state INTEGER);
+    CREATE INDEX ahead_at ON ahead (time_us);
+    CREATE INDEX ahead_as ON ahead (state);
+    ALTER TABLE pieces ADD released INTEGER DEFAULT 0;
+    DROP TABLE baselines;
+    """,
 )
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
@@ -158,6 +168,8 @@ class Piece(NamedTuple):
     """When it came, by the clock that nobody can set."""
     unended: int = 0
     """The row of its last line, if that came without its end."""
+    released: bool = False
+    """An operator has said that it is true, though it may look like the repeat of a held record."""
 
 
 _ADD: Final = (
@@ -208,8 +220,6 @@ class FeedState(Struct):
     reached: int = 0
     """The furthest that the head has been. A restore takes the head back."""
     eras: list[Era] = []
-    stand_ins: list[Era] = []
-    """Those of them whose own revision has been lost."""
     uncharted: tuple[int, int] | None = None
     """0.4.0 kept no eras. Until the log has told them: how many rounds are read, and where its own begin."""
     newest: int = 0
@@ -239,8 +249,10 @@ class FeedSpool:
         """At which a piece that is added has come, if that is known."""
         self.boot, self.uptime_us = "", 0
         self.db = sqlite3.connect(self.path)
+        self._version: int | None = None
         try:
             self._open()
+            self.was_visited()
         except BaseException:
             self.db.close()
             raise
@@ -303,5 +315,26 @@ class FeedSpool:
     def remember(self, name: str, content: object) -> None:
         self.db.execute("REPLACE INTO memory VALUES (?, ?)", (name, msgpack.encode(content)))
 
+    def was_visited(self) -> bool:
+        """Whether a command has changed it since this was last asked."""
+        before, (self._version,) = self._version, self.db.execute("PRAGMA data_version").fetchone()
+        return bool(before != self._version)
+
     def close(self) -> None:
         self.db.close()
+
+
+def visit(folder: Path) -> FeedSpool:
+    """For a command, beside a feed that may be running. It must leave `state` alone."""
+    path = next((each for each in (folder / FILE, folder / "gateway_0" / FILE) if each.is_file()), None)
+    if path is None:
+        raise UserError(f"{folder} has no {FILE}; name the feed's data folder, on the feed's machine")
+    try:
+        with closing(sqlite3.connect(path)) as db:
+            if db.execute("PRAGMA user_version").fetchone()[0] < len(_SCHEMAS):
+                raise UserError(
+                    f"{path} is from an earlier version of oddspan; start this version's feed first"
+                )
+        return FeedSpool(path.parent)
+    except sqlite3.Error as error:
+        raise UserError(f"cannot use {path} ({error})") from None

@@ -1,10 +1,11 @@
-"""Readings that no revision takes, as after a restore that has lost their sensors. They wait for one."""
+"""Readings that no revision takes, for lack of their sensor or of its unit. They wait for one that does."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import OpenRound, RoundRecords, packed
+from oddspan.feed.cells import RoundRecords, packed
 from oddspan.feed.eras import Eras
+from oddspan.feed.held_sensors import CAUSE, NEVER
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool
 from oddspan.site.formats.roster import some
@@ -14,29 +15,26 @@ class Unlisted:
     def __init__(self, spool: FeedSpool, cells: RoundRecords, notices: Notices) -> None:
         self._db, self._since_us, self._cells, self._notices = spool.db, spool.since_us, cells, notices
 
-    def revise(self, ignored: set[str], in_use: NDArray[np.bool_], awaited: NDArray[np.bool_]) -> None:
+    def revise(self, eras: Eras) -> None:
         """Reopens the rounds whose readings a revision may now take. Call this before anything else too."""
-        db, self._waiting, self._in_use = self._db, np.zeros_like(in_use), in_use
-        self._barred = np.zeros_like(in_use)
-        """Of those that wait, the ones that do so for a restore. The others only lack their unit."""
-        self._lost = np.ones_like(in_use)
-        """A restore has taken them out, and no operator."""
+        db, self._eras, self._waiting = self._db, eras, np.zeros(self._cells.width, bool)
+        self._lost = np.ones_like(self._waiting)
+        """They were only in revisions that have been given up."""
         self._lost[self._cells.columns] = False
-        self._lost |= awaited & ~in_use
-        self._ignored = np.isin(self._cells.names, [*ignored] or [""])
         for place, bits in db.execute("SELECT place, sensors FROM unlisted").fetchall():
             own = self._cells.unpacked(bits) & (self._cells.time_us(place) >= self._since_us)
             db.execute("DELETE FROM unlisted WHERE place = ?", (place,))
             self._add(place, own & self._lost)
-            if back := [(place, column) for column in np.flatnonzero(own & ~self._lost).tolist()]:
-                db.execute("UPDATE rounds SET opened_s = touched_s WHERE place = ?", (place,))
-                db.executemany("UPDATE rivals SET came_s = 0 WHERE place = ? AND sensor = ?", back)
+            self._cells.reopen(place, own & ~self._lost)
         self._tell()
 
-    def keep(self, this: OpenRound, columns: NDArray[np.bool_], eras: Eras) -> None:
+    def keep(self, place: int, columns: NDArray[np.bool_]) -> None:
         if columns.any():
-            self._barred |= (barred := columns & eras.barred(this))
-            self._add(this.place, columns & (self._lost | barred | eras.used_since(this.place)))
+            if (own := self._eras.held_sensors) and not own.is_held:  # It may have been dropped.
+                columns = columns & (
+                    self._eras.earliest(np.full(len(columns), place), np.arange(len(columns))) < NEVER
+                )
+            self._add(place, columns & (self._lost | self._eras.used_since(place)))
             self._tell()
 
     def _add(self, place: int, columns: NDArray[np.bool_]) -> None:
@@ -47,17 +45,16 @@ class Unlisted:
             self._waiting |= columns
 
     def _tell(self) -> None:
-        lost = (
-            "the baseline, channel or range that a restore has lost"
-            " (a new one will do for live readings; --from with a later time gives that up)"
-            ", or a channel of their unit"
+        latest, own = self._eras.latest, self._eras.held_sensors
+        held = np.isin(self._cells.names, own.names if own and own.is_held else [""])
+        names = held.any() and some(self._cells.names, held)
+        self._notices.state(
+            (self, CAUSE), f"{CAUSE} with `oddspan held`; sensors: {names}" if names else None
         )
         for cure, whose in (
-            ("adds their sensors again", self._lost & ~self._ignored),
-            (f"gives them {lost}", self._barred & self._in_use),
-            (f"ends their retirement, with {lost}", self._barred & ~(self._lost | self._in_use)),
-            ("gives them a channel of their unit", ~self._barred & self._in_use),
+            ("adds their sensors again", self._lost & ~latest.ignored),
+            ("gives them a channel of their unit", latest.in_use & ~held),
         ):
-            names = (own := self._waiting & whose).any() and some(self._cells.names, own)
+            names = (waiting := self._waiting & whose).any() and some(self._cells.names, waiting)
             text = f"readings wait for a revision that {cure}; sensors: {names}"
             self._notices.state((self, cure), text if names else None)

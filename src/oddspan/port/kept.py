@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from oddspan.port.messages import Notice, StationToGateway
 from oddspan.port.names import FIRST_CLOCK, Names, RoundName, Tick
-from oddspan.port.revisions import Follower, slim
+from oddspan.port.revisions import slim
 from oddspan.runtime.files import write_whole
 from oddspan.runtime.threads import Threads
 from oddspan.site.history import History, SiteRevision
@@ -155,15 +155,9 @@ class KeptRevisions(_Kept[Content]):
         with suppress(OSError):
             self.written_s = self._path.stat().st_mtime
 
-    def history_beside(self, history: History) -> History | None:
-        """The kept history, if it has this one's first revision."""
-        held = self._held
-        if held.digests[:1] != history.digests[:1]:
-            return None
-        follower = Follower(history.local)
-        follower.history = history.first(1)
-        follower.take(StationToGateway(revisions=[Notice(each, 0) for each in held.revisions]))
-        return follower.history
+    @property
+    def content(self) -> Content:
+        return self._held
 
     @property
     def last_loss(self) -> int:

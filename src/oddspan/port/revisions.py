@@ -7,7 +7,7 @@ tell that from having missed some, so it borrows them.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Final
@@ -16,7 +16,7 @@ from msgspec import structs
 
 from oddspan.errors import DecodeError, UserError
 from oddspan.port.messages import GatewayToStation, Notice, StationToGateway
-from oddspan.site.files import SiteFiles
+from oddspan.site.files import FileName, SiteFiles
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.model import Site
 
@@ -36,6 +36,12 @@ def slim(revisions: Sequence[SiteRevision], number: int) -> SiteRevision:
     return structs.replace(revisions[number], files=SiteFiles(files.folder_name, packed))
 
 
+def whole(revision: SiteRevision, before: Mapping[FileName, bytes]) -> SiteRevision:
+    """Undoes `slim`, given the packed files of the one before."""
+    packed = {name: data or before.get(name, b"") for name, data in revision.files.packed.items()}
+    return structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
+
+
 def _batch(revisions: Sequence[SiteRevision], first: int) -> Iterator[SiteRevision]:
     """As many as fit in a message."""
     size = 0
@@ -50,11 +56,9 @@ def _batch(revisions: Sequence[SiteRevision], first: int) -> Iterator[SiteRevisi
 def _taken(history: History, revision: SiteRevision) -> History:
     """With this one of a batch as its last, unless it has that already. Raises DecodeError."""
     number = revision.number
-    before = history.revisions[number - 1].files.packed if number else {}
-    packed = {name: data or before.get(name, b"") for name, data in revision.files.packed.items()}
-    if number < len(history.revisions) and packed == history.revisions[number].files.packed:
+    revision = whole(revision, history.revisions[number - 1].files.packed if number else {})
+    if number < len(history.revisions) and revision.files.packed == history.revisions[number].files.packed:
         return history
-    revision = structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
     try:
         return history.first(number).then(revision) if number else History.begin(history.local, revision)
     except UserError as error:

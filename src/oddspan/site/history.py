@@ -63,7 +63,7 @@ class History:
         first = first or SiteRevision(0, local.files)
         unedited = first.files.packed == local.files.packed
         site = local if unedited else RevisedSite(first.files, None, local)
-        return cls(local, (first,), (site,), (_digest(site.fingerprint.encode(), first),))
+        return cls(local, (first,), (site,), (digest_after(site.fingerprint.encode(), first),))
 
     @classmethod
     def played(cls, local: Site, files: SiteFiles | None = None) -> Self:
@@ -131,7 +131,7 @@ class History:
         revision = structs.replace(revision, files=SiteFiles(revision.files.folder_name, packed))
         site, digest = (
             RevisedSite(revision.files, self.site, self.local, effect=revision.effect),
-            _digest(self.digests[-1], revision),
+            digest_after(self.digests[-1], revision),
         )
         return type(self)(
             self.local, (*self.revisions, revision), (*self.sites, site), (*self.digests, digest)
@@ -246,7 +246,7 @@ class History:
         return None
 
 
-def _digest(before: bytes, revision: SiteRevision) -> bytes:
+def digest_after(before: bytes, revision: SiteRevision) -> bytes:
     return hashlib.sha256(before + revision.files.digest).digest()[:16]
 
 

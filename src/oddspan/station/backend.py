@@ -98,9 +98,17 @@ class StationBackend:
         return self._pair.revisions.history()
 
     async def revise(
-        self, files: SiteFiles, base: int, comment: str, operator: str = "", bar: str | None = None
+        self,
+        files: SiteFiles,
+        base: int,
+        comment: str,
+        operator: str = "",
+        bar: str | None = None,
+        saved_ms: int | None = None,
     ) -> SiteRevision:
-        saved = await asyncio.to_thread(self._pair.revisions.propose, files, base, comment, operator, bar)
+        saved = await asyncio.to_thread(
+            self._pair.revisions.propose, files, base, comment, operator, bar, saved_ms
+        )
         self._pair.wake()
         return await asyncio.wrap_future(saved)
 

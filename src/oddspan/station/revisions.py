@@ -60,12 +60,19 @@ class Revisions:
             return self.known
 
     def propose(
-        self, files: SiteFiles, base: int, comment: str, operator: str = "", bar: str | None = None
+        self,
+        files: SiteFiles,
+        base: int,
+        comment: str,
+        operator: str = "",
+        bar: str | None = None,
+        saved_ms: int | None = None,
     ) -> Future[SiteRevision]:
         """Save these files as the revision after `base`. One whose future is cancelled may still be saved.
 
         Raises UserError if they are unfit or change nothing. Conflict comes at once or from the future.
         The future raises Barred if the note with the id `bar` is saved first.
+        With `saved_ms` it is one that a restore has lost. That keeps its time, and need change nothing.
         """
         history = self.history()
         if base >= self.saved:
@@ -74,9 +81,12 @@ class Revisions:
             raise _conflict(history.revisions[base + 1])
         self._require_playable()
         revision = structs.replace(history.draft(files, comment), operator=operator)
-        if not revision.changes:
+        if not revision.changes and saved_ms is None:
             raise UserError(f"nothing differs from revision {base}")
-        return self._save(self._dated(revision), bar)
+        revision = self._dated(revision)
+        if saved_ms is not None:
+            revision = structs.replace(revision, saved_ms=min(saved_ms, revision.saved_ms or 0))
+        return self._save(revision, bar)
 
     def tend(self, horizon: int, folder_as: int | None = None) -> History | None:
         """Propose what is due, and return the history if rounds may be judged under it.

@@ -4,7 +4,7 @@ import asyncio
 from typing import Any, Final
 
 from fastapi import APIRouter, HTTPException, Response
-from pydantic import Base64Bytes, BaseModel, ConfigDict, Field
+from pydantic import AwareDatetime, Base64Bytes, BaseModel, ConfigDict, Field
 
 from oddspan.api.backend import Conflict
 from oddspan.api.models import Preview, Problem, Revision
@@ -40,6 +40,10 @@ class Folder(BaseModel):
 
 class Proposal(Folder, Signed):
     base: int = Field(ge=0, description="The revision that these files were compared with")
+    first_saved: AwareDatetime | None = Field(
+        None,
+        description="For a revision that a restore has lost. A feed's records go by it from that time on",
+    )
 
 
 @router.get("", response_model=list[Revision])
@@ -80,7 +84,10 @@ async def revise(station: Station, request: Proposal) -> Response:
 
     async def save(caller: Admitted) -> None:
         operator = caller.signature(request.operator)
-        await station.backend.revise(request.site_files, request.base, request.comment, operator, caller.bar)
+        saved_ms = round(1000 * request.first_saved.timestamp()) if request.first_saved else None
+        await station.backend.revise(
+            request.site_files, request.base, request.comment, operator, caller.bar, saved_ms
+        )
 
     if not await repeated():
         await station.previews.check(await _history(station), request.site_files)

@@ -1,0 +1,200 @@
+"""Revisions that a restore has lost come back whole or not at all. Until then the feed only spools."""
+
+import os
+import time
+
+import pytest
+
+from harness.feeds import Fed, Logger, append, readings, wired_site
+from harness.processes import oddspan, until
+from oddspan.log.values import values_of
+from oddspan.port.kept import KeptRevisions
+
+
+class Pier:
+    """A logger's records, each judged as it comes, under zeros that change."""
+
+    def __init__(self, bench, logger, path, folder):
+        self.bench, self.logger, self._path, self._folder, self._records = bench, logger, path, folder, 0
+        append(path, logger.header)
+
+    def record(self):
+        append(self._path, self.logger.lines([self._records]))
+        self._records += 1
+        verdicts = self.bench.run(15)
+        self.bench.save()
+        self.bench.now_s += 15
+        return verdicts
+
+    def revise(self, zero, more="", dated=True, sensors=8):
+        """A second before the next record. The same terms give the same files."""
+        site = wired_site(self._folder / "revised", sensors, more=more, columns={"zero": zero})
+        self.bench.now_s -= 1
+        self.bench.revise(site, dated=dated)
+        self.bench.now_s += 1
+
+    @property
+    def zeros(self):
+        """Those of the log's verdicts, once the feed has done all that it can."""
+        self.bench.run(0)
+        self.bench.save()
+        verdicts = (each for each, _ in self.bench.saved)
+        return [self.logger.values(each.tick)[0] - values_of(each)[0].value for each in verdicts]
+
+
+@pytest.fixture
+def pier(begin, path, tmp_path):
+    return Pier(*begin(), path, tmp_path)
+
+
+@pytest.fixture
+def restored(pier):
+    """The log has record 0. It has lost records 1 and 2, and their zeros of 100 and 200."""
+    pier.record()
+    backup = pier.bench.backup()
+    for zero in 100, 200:
+        pier.revise(zero)
+        pier.record()
+    pier.bench.restore(backup)
+    return pier
+
+
+def test_a_feed_judges_nothing_and_says_so_while_the_log_lacks_its_revisions(restored, path):
+    for _ in range(2):
+        assert restored.record() == []
+        assert "lacks the site's revisions 1 to 2" in restored.bench.feed.standstill
+        restored.bench.restart()
+    path.unlink()
+    times = [each.saved_ms for each in restored.bench.recover()]
+    assert restored.zeros == [0, 100, 200, 200, 200] and not restored.bench.feed.standstill
+    assert [each / 1000 - restored.logger.start_s for each in times] == [29, 59]
+
+
+def test_recovered_revisions_date_a_backlog_though_the_feed_s_folder_is_then_lost(restored):
+    restored.bench.recover()
+    restored.bench.lose_folder()
+    assert restored.zeros == [0, 100, 200]
+
+
+def test_discarded_revisions_leave_their_rounds_to_the_log_s(restored):
+    restored.bench.recover(discard=True)
+    restored.record()
+    assert restored.zeros == [0, 0, 0, 0]
+
+
+def test_a_discard_does_not_count_for_the_next_restore(restored):
+    backup = restored.bench.backup()
+    restored.bench.recover(discard=True)
+    restored.revise(300)
+    restored.record()
+    restored.bench.restore(backup)
+    assert restored.record() == [] and restored.bench.lacks_revisions
+
+
+@pytest.mark.parametrize("loses_folder", [False, True])
+@pytest.mark.parametrize(
+    ("newer", "choice", "zeros"),
+    [
+        (200, {}, [0, 100, 200, 200]),
+        (300, {"keep_newer": True}, [0, 100, 200, 300]),
+        (300, {"keep_newer": False}, [0, 100, 200, 200]),
+        (300, {"discard": True}, [0, 0, 0, 300]),
+    ],
+)
+def test_a_revision_from_after_the_restore_frees_no_record_and_does_not_reach_back(
+    restored, newer, choice, zeros, loses_folder
+):
+    restored.revise(newer)
+    assert restored.record() == []
+    restored.bench.recover(**choice)
+    if loses_folder:
+        restored.bench.lose_folder()
+    assert restored.zeros == zeros
+
+
+@pytest.mark.parametrize("has_newer", [False, True])
+@pytest.mark.parametrize("saved", [1, 2])
+def test_a_recovery_that_is_cut_short_goes_on_where_it_stopped(restored, has_newer, saved):
+    bench = restored.bench
+    if has_newer:
+        restored.revise(300)
+    count = len(bench.history.revisions)
+    revisions = bench.recover()
+    bench.history = bench.history.first(count + saved)
+    assert bool(restored.record()) == (saved == len(revisions))
+    assert bench.recover() == revisions[saved:]
+    assert restored.zeros == [0, 100, 200, 300 if has_newer else 200]
+
+
+def test_a_gauge_can_go_back_to_the_earlier_of_two_lost_zeros(restored):
+    restored.bench.recover()
+    restored.revise(100)
+    restored.record()
+    assert restored.zeros == [0, 100, 200, 100]
+
+
+@pytest.mark.parametrize(
+    "terms",
+    [{"more": "high = 100"}, {"more": "range = [0, 600]"}, {"sensors": 7}],
+    ids=["a limit", "a range", "a retirement"],
+)
+def test_the_lost_rounds_come_back_as_they_were(pier, terms):
+    backup = pier.bench.backup()
+    pier.record()
+    pier.revise(0, **terms)
+    pier.record()
+    before = [(each.revision, each.channels, readings(each)) for each in pier.bench.rounds]
+    pier.bench.restore(backup)
+    assert pier.zeros == []
+    pier.bench.recover()
+    pier.bench.run()
+    assert [(each.revision, each.channels, readings(each)) for each in pier.bench.verdicts()] == before
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.4.1"])
+@pytest.mark.parametrize("is_lost", [False, True], ids=["its rounds", "its revision too"])
+def test_a_zero_counts_though_a_restore_came_before_the_upgraded_feed_first_ran(
+    pier, tmp_path, release, is_lost
+):
+    bench, kept = pier.bench, tmp_path / "feed" / "revisions"
+    pier.record()
+    saved, history = bench.backup()
+    pier.record()
+    pier.revise(200, dated=release == "0.4.1")
+    KeptRevisions(kept.parent).keep("log", bench.history, [bench.voice])
+    until(kept.exists)
+    os.utime(kept, (bench.now_s - 1, bench.now_s - 1))
+    pier.record()
+    with bench.spool.transaction():
+        bench.spool.db.execute("DELETE FROM revisions")
+        if release == "0.4.0":
+            bench.spool.state.eras, bench.spool.state.reached = [], 0
+    bench.restore((saved, history if is_lost else bench.history))
+    bench.restart()
+    assert bool(bench.recover()) == is_lost
+    assert pier.zeros == [0, 0, 200]
+
+
+def test_one_command_brings_back_what_a_real_restore_has_lost(processes, tmp_path, path):
+    site = wired_site(tmp_path / "site", round_seconds=2)
+    logger, backup = Logger(site, int(time.time()) - 4), tmp_path / "backup"
+    append(path, logger.header + logger.lines([0]))
+    fed = Fed(processes, site, "--feed", path)
+    fed.await_records(logger, 1)
+    assert oddspan("backup", fed.data / "a", backup).returncode == 0
+    revised = wired_site(tmp_path / "revised", round_seconds=2, columns={"zero": 200}).folder
+    assert oddspan("revise", revised, "--to", fed.url, "--yes", "--comment", "new gauges").returncode == 0
+    record = int(time.time() - logger.start_s) // 2 + 2
+    append(path, logger.lines([record]))
+    until(lambda: [each for each in fed.verdicts() if each["covered"] and each["revision"] == 1])
+    fed.kill(*"abc")
+    fed.restore(backup)
+    until(lambda: "recover-revisions" in fed.status.get("stalls", {}).get("rounds", ""))
+    fed.kill("gateway_0")
+    fed.start("gateway_0")
+    done = oddspan("recover-revisions", fed.data, "--to", fed.url, "--yes")
+    assert "(new gauges)" in done.stdout and "Saved revision 1 again" in done.stdout, done.stderr
+    (verdict,) = until(lambda: [each for each in fed.verdicts() if each["covered"] and each["tick"]])
+    top = verdict["channels"]["strain"]["top"][0]
+    assert top["value"] == logger.values(record)[logger.names.index(top["sensor"])] - 200
+    assert "knows of no lost revision" in oddspan("recover-revisions", fed.data, "--to", fed.url).stdout
