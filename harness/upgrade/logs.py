@@ -38,6 +38,6 @@ def answers(log, index):
         "works": views.works(index, index.works(0, 1000), None),
         "pins": list(index.pins()),
         "batteries": views.batteries(index),
-        "ended": [index.ended_by(each.number) for each in log.history.revisions],
+        "ended": [[*index.ended_by(each.number)] for each in log.history.revisions],
     }
     return msgspec.json.decode(msgspec.json.encode(served))

@@ -190,7 +190,7 @@ def test_the_life_shown_is_no_longer_than_the_metered_one_and_none_once_a_batter
     cluster.health = [gauge.report(0, 90, 1000, radio_uc, radio_uc + 100)]
     cluster.save()
     life = figure(visit(cluster.urls[0]), "battery life")
-    expect(life).to_contain_text("1.7 yearsS39 · 1.7 years from full at its rate so far; 3 years are needed")
+    expect(life).to_contain_text("1.7 years1.7 years from full at its rate so far; 3 years are needed")
     expect(life).to_contain_text("too early to tell")
     expect(life).not_to_contain_class("warning")
     assert "oddspan_life_too_short 0.0" in http.get(f"{cluster.urls[0]}/metrics").text

@@ -141,10 +141,12 @@ class Episodes:
         body: bytes | None = self._value("SELECT body FROM acts WHERE note = ?", note)
         return body
 
-    def ended_by(self, revision: int) -> list[str]:
-        query = """SELECT id FROM alarms WHERE ended_by = ?
+    def ended_by(self, revision: int) -> dict[str, Ranges]:
+        """By id, the sensors that raised each alarm."""
+        query = """SELECT body FROM alarms WHERE ended_by = ?
             ORDER BY cleared, (SELECT min(number) FROM events WHERE alarm = id)"""
-        return [alarm for (alarm,) in self._db.execute(query, (revision,))]
+        alarms = (_ALARM.decode(body) for (body,) in self._db.execute(query, (revision,)))
+        return {each.id: each.origin.sensors for each in alarms}
 
     def has_alarm(self, alarm: str) -> bool:
         return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))

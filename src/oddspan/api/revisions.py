@@ -1,11 +1,13 @@
 """The revisions of a log, and when each took effect."""
 
 from collections.abc import Callable, Sequence
+from itertools import islice
 from typing import Final
 
 from oddspan.api import models
 from oddspan.api.backend import Unavailable
 from oddspan.api.views import Views
+from oddspan.log.decision import Ranges
 from oddspan.log.record import RoundRecord
 from oddspan.log.revisions import first_round
 from oddspan.site.history import SiteRevision
@@ -21,12 +23,12 @@ class RevisionViews:
         self._firsts: dict[int, int] = {}
 
     def revision(
-        self, revision: SiteRevision, saved_rounds: int, ended: list[str] | None = None
+        self, revision: SiteRevision, saved_rounds: int, ended: dict[str, Ranges] | None = None
     ) -> models.Revision:
         first, site = self._first(revision.number, saved_rounds), self._views.under(revision.number)
-        shown = (ended or [])[:SHOWN_ENDINGS]
-        outliers = [each for each in shown if each.startswith("outlier-")]
-        places = site.places([int(each.split("-")[1]) for each in outliers])
+        shown = dict(islice((ended or {}).items(), SHOWN_ENDINGS))
+        firsts = {alarm: sensors[0][0] for alarm, sensors in shown.items() if sensors}
+        places = site.places([*firsts.values()])
         return models.Revision(
             revision=revision.number,
             round=first,
@@ -43,9 +45,9 @@ class RevisionViews:
             dead_limits=site.dead_limits,
             value_ranges=site.value_ranges,
             operator=revision.operator,
-            ended_alarms=None if ended is None else shown,
+            ended_alarms=None if ended is None else [*shown],
             ended_count=None if ended is None else len(ended),
-            ended_sensors={alarm: place.name for alarm, place in zip(outliers, places, strict=True)},
+            ended_sensors={alarm: place.name for alarm, place in zip(firsts, places, strict=True)},
         )
 
     def _first(self, revision: int, saved_rounds: int) -> int | None:

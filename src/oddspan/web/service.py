@@ -27,6 +27,7 @@ from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
 from oddspan.diagnostics.atlas import ChartCache
 from oddspan.log.database import StoreError
+from oddspan.log.decision import Ranges
 from oddspan.runtime.process import together
 from oddspan.site.history import History, SiteRevision
 from oddspan.telemetry.health import HostHealth
@@ -154,7 +155,7 @@ class WebService:
         return history
 
     async def revision_views(self, saved: Sequence[SiteRevision]) -> list[models.Revision]:
-        ended: Sequence[list[str] | None] = [None] * len(saved)
+        ended: Sequence[dict[str, Ranges] | None] = [None] * len(saved)
         with suppress(Unavailable):  # Revisions are served even while alarms are not.
             ended = await self.ask(lambda index: [index.ended_by(each.number) for each in saved])
         show, rounds = self.revisions.revision, self.watch.rounds

@@ -73,9 +73,19 @@ function namedSensors({ id, sensors }) {
   return [names.map((name, at) => [at > 0 && ", ", sensorLink(name, id)]), more, names.length > 0 && " · "];
 }
 
-function aboutLimit(alarm, { newest }) {
-  const { id, beyond, beyond_now: now, sensors, settings } = alarm;
+/** Those of a limit alarm's sensors that are no longer beyond a limit. */
+function others({ sensors, beyond_now: now }, roster) {
+  const rest = sensors.count - now.sensors.count;
+  if (roster.sampled || !sensors.exact) return rest > 0 && ` · ${count(rest)} more had been`;
+  const back = roster.within(sensors).length - roster.within(now.sensors).length;
+  const words = (many, what) => many > 0 && ` · ${plural(many, "other")} ${many === 1 ? "is" : "are"} ${what}`;
+  return [words(back, "back"), words(rest - back, "retired")];
+}
+
+function aboutLimit(alarm, { newest, roster }) {
+  const { id, beyond, beyond_now: now, channel } = alarm;
   const still = now?.sensors.count > 0;
+  const settings = newest?.channels[channel]?.settings ?? alarm.settings;
   const again = beyond.round > alarm.raised_round;
   const latest = alarm.cleared === null && aboutSample("Latest", alarm, newest);
   return [
@@ -85,7 +95,7 @@ function aboutLimit(alarm, { newest }) {
       namedSensors(still ? { id, sensors: now.sensors } : alarm),
       "Raised ",
       ago(alarm.raised_round, alarm.raised, newest, id),
-      still && sensors.count > now.sensors.count && ` · ${count(sensors.count - now.sensors.count)} others are back`,
+      still && others(alarm, roster),
     ],
     [again && [h("strong", null, "Raised again"), " ", ago(beyond.round, beyond.time, newest, id), ": "], limitWords(alarm)],
     latest && beyond.furthest && [`${beyond.furthest.sensor}: `, latest],

@@ -38,16 +38,16 @@ const YEAR_S = 365 * 86_400;
 
 const years = (life) => (life >= 1 ? `${life.toFixed(1)} years` : duration(life * YEAR_S));
 
-/** Early on the figure is far too short, so a short one is not yet a warning. */
+/** Early on the figure is far too short, and is that of whichever relay has its turn. So it neither warns nor names one. */
 function life({ worst, empty, assumes_turns, life_too_short }) {
   const label = "Least battery life left";
   if (empty > 0) return figure(label, "None", `By the meters, ${count(empty)} ${empty === 1 ? "is" : "are"} empty`, "warning");
   if (!worst) return null;
   const rate = assumes_turns ? " at its rate so far" : "";
   const doubt = worst.life_years < LEAST_LIFE_YEARS && !life_too_short ? ". It is too early to tell, as relays may yet take turns" : "";
-  const detail = ` · ${years(worst.life_years)} from full${rate}; ${LEAST_LIFE_YEARS} years are needed${doubt}`;
+  const detail = `${years(worst.life_years)} from full${rate}; ${LEAST_LIFE_YEARS} years are needed${doubt}`;
   const kind = life_too_short ? "warning" : "";
-  return figure(label, years(worst.years_left), [sensorLink(worst.place.name), detail], kind);
+  return figure(label, years(worst.years_left), [!assumes_turns && [sensorLink(worst.place.name), " · "], detail], kind);
 }
 
 function figures(health) {

@@ -117,7 +117,7 @@ function episode(alarm, rises) {
       severityTag(alarm),
       doubtTag(alarm),
       why && h("div", { class: "remark" }, why),
-      remarks(alarm),
+      remarks(own ? { ...alarm, actions: alarm.actions.filter(({ round }) => round >= own.round) } : alarm),
     ),
   );
 }

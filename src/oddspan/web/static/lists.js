@@ -75,15 +75,20 @@ function flaggedIn(channel, { scene, selected, changed }) {
   );
 }
 
-function beyondLimits(channel, { scene, selected }) {
+/** A round has the values of the furthest alone. */
+function beyondLimits(channel, { scene, roster, selected, changed }) {
   return (scene.view.channels[channel.name]?.beyond ?? []).map(({ limit, sensors, furthest }) => {
     const line = ({ sensor, value }) =>
-      row([sensorLink(sensor), reading(value, channel)], sensor === selected);
+      row([sensorLink(sensor), value === undefined ? "–" : reading(value, channel)], sensor === selected);
+    const nearer = roster.within(sensors).filter(({ name }) => !furthest.some(({ sensor }) => sensor === name));
+    const all = [...furthest, ...nearer.map(({ name }) => ({ sensor: name }))];
+    const [shown, turner] = pages(`beyond ${limit} ${channel.name}`, all, changed);
     return section(
       `${channel.name}: ${plural(sensors.count, "reading")} beyond a limit`,
       `${limit} = ${measure(channel.limits[limit], channel)}`,
-      table([["Sensor"], ["Value", "right"]], furthest.map(line)),
-      unlisted(sensors.count, furthest.length, scene.view),
+      turner,
+      table([["Sensor"], ["Value", "right"]], shown.map(line)),
+      unlisted(sensors.count, all.length, scene.view),
     );
   });
 }

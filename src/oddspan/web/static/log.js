@@ -1,4 +1,4 @@
-// The log: every change of alarms and works, with who, when and why, the newest first. The address holds its filter.
+// The log: every change of alarms, works and the site, with who, when and why, the newest first. The address holds its filter.
 
 import { amend, link, roundLink, sensorLink } from "./address.js";
 import { byId, h, note, row, section, table } from "./dom.js";
@@ -13,7 +13,7 @@ const NEWEST = Number.MAX_SAFE_INTEGER;
 const DAY_MS = 86_400_000;
 const FIELDS = ["from", "to", "about"];
 
-/** For the filter in force, where each page that the operator has turned to ends. */
+/** For the filter in force, the last event of each page that the operator has turned from. */
 let turned = { filter: null, ends: [] };
 /** The last filter that the station knew no sensor by. */
 let inexact = null;
@@ -22,7 +22,7 @@ function logPath({ from, to, about }) {
   const filter = JSON.stringify([from, to, about]);
   if (turned.filter !== filter) turned = { filter, ends: [] };
   // One more than a page tells whether there is another.
-  const query = new URLSearchParams({ limit: PAGE_EVENTS + 1, before: turned.ends.at(-1) ?? NEWEST });
+  const query = new URLSearchParams({ limit: PAGE_EVENTS + 1, before: turned.ends.at(-1)?.number ?? NEWEST });
   if (from) query.set("since", `${from}T00:00:00Z`);
   if (to) query.set("until", `${to}T23:59:59.999999Z`);
   if (about) query.set("sensor", about);
@@ -60,7 +60,29 @@ function unknown(typed, roster) {
   return [note(`Several sensors match ${typed}. Choose one:`), matchList(names, choice)];
 }
 
-export function logList({ chosen, roster, events, works, act, changed }) {
+/** What has happened without an event: revisions, the pins that stand, and works that ran their time. */
+function otherEntries(revisions, watched, works, isAbout) {
+  const revised = ({ revision, round, time, changes, operator, comment }) => ({
+    ...{ round, time, title: `Revision ${revision}` },
+    words: [actionWords({ change: "revised", operator, comment }), changes.map((change) => note(sentence(change)))],
+  });
+  const pinned = ({ place, pin }) => ({ time: pin.time, title: sensorLink(place.name, "pin"), words: actionWords({ change: "pinned", ...pin }) });
+  const ranOut = ({ id, sensors, end }) => ({ time: end, title: alarmTitle({ works: { id }, sensors }), words: "Ran out" });
+  return [
+    ...revisions.filter(({ revision, round }) => revision > 0 && round !== null).map(revised),
+    ...watched.filter(({ place, pin }) => pin && isAbout({ ranges: [[place.number, place.number + 1]] })).map(pinned),
+    ...works.filter(({ state, ended }) => state === "over" && !ended).map(ranOut),
+  ];
+}
+
+/** Events keep their own order, which their times need not have. Each other entry goes before the first that is older. */
+function merged(events, others) {
+  const left = others.toSorted((a, b) => Date.parse(b.time) - Date.parse(a.time));
+  const newerThan = ({ time }) => left.splice(0, left.filter((each) => Date.parse(each.time) > Date.parse(time)).length);
+  return [...events.flatMap((event) => [...newerThan(event), event]), ...left];
+}
+
+export function logList({ chosen, roster, events, revisions, watched, works, act, changed }) {
   // As typed first: it may be the whole name of a sensor that the roster lacks.
   const typed = chosen.about;
   const about = typed && typed === inexact ? (roster.meant(typed) ?? typed) : typed;
@@ -70,28 +92,38 @@ export function logList({ chosen, roster, events, works, act, changed }) {
     changed();
   } else if (missing) return unknown(typed, roster);
   if (!value) return note("Loading.");
-  const shown = value.toReversed().slice(0, PAGE_EVENTS);
+  const page = value.toReversed().slice(0, PAGE_EVENTS);
+  const sensor = about && roster.find(about);
+  const isAbout = (sensors) => !about || holds(sensors, sensor?.number);
   const turn = (words, ends) => {
     const onclick = () => {
       turned.ends = ends;
       byId("list").scrollTop = 0;
       changed();
     };
-    return h("button", { "data-key": words, "data-ends": ends.join(), onclick }, words);
+    return h("button", { "data-key": words, "data-ends": ends.map(({ number }) => number).join(), onclick }, words);
   };
-  const line = (event) =>
-    row([
-      roundLink(event.round, clock(event.time), event.number),
-      event.reading ? sensorLink(alarmTitle(event), event.number) : alarmTitle(event),
-      happened(event),
-    ]);
+  const entry = (event) => ({
+    ...event,
+    title: event.reading ? sensorLink(alarmTitle(event), event.number) : alarmTitle(event),
+    words: happened(event),
+  });
+  const line = ({ round, time, number, title, words }) =>
+    row([round === undefined ? clock(time) : roundLink(round, clock(time), number), title, words]);
   const headings = [
     ["UTC", "time"],
     ["Alarm", "subject"],
     ["What happened", "words"],
   ];
-  const its = works?.filter(({ sensors }) => !about || holds(sensors, roster.find(about)?.number));
+  const its = works?.filter(({ sensors }) => isAbout(sensors));
   const until = chosen.to ? Date.parse(chosen.to) + DAY_MS : Infinity;
+  // A page reaches from its oldest event up to the oldest of the page before.
+  const first = value.length > PAGE_EVENTS ? Date.parse(page.at(-1).time) + 1 : Date.parse(chosen.from ?? "") || -Infinity;
+  const stop = turned.ends.length > 0 ? Date.parse(turned.ends.at(-1).time) + 1 : until;
+  const others = otherEntries(revisions().value ?? [], watched ?? [], its ?? [], isAbout);
+  // A shared alarm may have had events before this sensor joined it.
+  const own = page.filter(({ sensors }) => !sensor || !sensors.exact || isAbout(sensors));
+  const shown = merged(own.map(entry), others.filter(({ time }) => first <= Date.parse(time) && Date.parse(time) < stop));
   return [
     chosen.from && its && worksDuring(its, Date.parse(chosen.from), until, act),
     shown.length === 0 && note(chosen.from || chosen.to || about ? "No events match the filter." : "No events."),
@@ -102,7 +134,7 @@ export function logList({ chosen, roster, events, works, act, changed }) {
       "div",
       { class: "actions" },
       turned.ends.length > 0 && turn("Newer", turned.ends.slice(0, -1)),
-      value.length > PAGE_EVENTS && turn("Older", [...turned.ends, shown.at(-1).number]),
+      value.length > PAGE_EVENTS && turn("Older", [...turned.ends, page.at(-1)]),
     ),
   ];
 }

@@ -136,7 +136,7 @@ function renderSensor(site, name, version, held) {
       : name
         ? "Loading."
         : "Choose a sensor to see more of it.";
-  const alarm = !held && history?.alarms.find(({ kind, cleared }) => kind === "outlier" && cleared === null);
+  const alarm = !held && history?.alarms.find(({ kind, cleared }) => ["outlier", "limit"].includes(kind) && cleared === null);
   showWhy(scene, place, instead, alarm);
   const shared = history?.alarms.find(({ kind, raised_for: raisedFor }) => kind === "limit" && raisedFor > 1);
   const query = shared && new URLSearchParams({ alarm: shared.id, limit: MOST_ALARMS });
@@ -251,8 +251,8 @@ function render() {
   if (roster && stations.status?.serving) becomeReady();
   showControls(chosen.round, newestRound());
   showStations(stations);
-  if (stations.status) showCaller(want("your role", "/api/me", `${token()} ${stations.status.notes}`).value);
-  else if (stations.current.locked) showCaller(undefined, true);
+  if (stations.status) showCaller(stations, want("your role", "/api/me", `${token()} ${stations.status.notes}`).value);
+  else if (stations.current.locked) showCaller(stations, undefined, true);
   showBanners({ ...shown, stations, site: roster?.site ?? site, failures, stale, behind, round: chosen.round, newest: stream.newest });
   if (roster) openAtLink(shown.loaded);
 }

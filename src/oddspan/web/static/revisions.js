@@ -9,7 +9,7 @@ const MOST_ENDED = 20;
 
 /** An id begins with the alarm's kind. */
 function ended({ ended_alarms: ids, ended_count: all, ended_sensors: names }) {
-  const title = (id) => (id in names ? sensorLink(names[id], id) : `sensors ${ABSENCES[id.split("-")[0]]}`);
+  const title = (id) => [id in names ? sensorLink(names[id], id) : id, id.split("-")[0] in ABSENCES && ` (${ABSENCES[id.split("-")[0]]})`];
   const titles = ids.slice(0, MOST_ENDED).map((id, at) => [at > 0 && ", ", title(id)]);
   const count = h("strong", null, `It ended ${plural(all, "alarm")}: `);
   return h("p", { class: "change" }, count, titles, all > titles.length && " and more");

@@ -58,9 +58,12 @@ export class Scene {
     this.omissions = roster.sampled
       ? [`grey and blue sensors are a sample of all ${count(site.sensors)}`]
       : [];
-    const placesOf = ({ kind, place, sensors, cleared, beyond_now: now }) => {
+    // An overload may last a single round, so a limit alarm also marks the sensor that last raised it.
+    const placesOf = ({ kind, place, sensors, cleared, beyond, beyond_now: now }) => {
       if (cleared !== null) return [];
-      return kind === "limit" ? roster.within(now?.sensors ?? sensors) : kind === "outlier" ? [place] : [];
+      if (kind !== "limit") return kind === "outlier" ? [place] : [];
+      const newest = roster.within(sensors).filter(({ name }) => name === beyond.newest?.sensor);
+      return now?.sensors.count > 0 ? [...roster.within(now.sensors), ...newest] : roster.within(sensors);
     };
     for (const state of alarms ? ["new", "standing", "shelved"] : []) {
       const listed = alarms.alarms.filter((alarm) => alarm.state === state);

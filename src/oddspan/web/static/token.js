@@ -31,10 +31,11 @@ export function signIn() {
   dialog.showModal();
 }
 
-/** Loading the page again leaves nothing on it that the token had fetched. */
-export function forgetToken() {
+/** Loading the page again leaves nothing on it that the token had fetched. `url` is that of a station that answers. */
+export function forgetToken(url) {
   sessionStorage.removeItem(KEY);
-  location.reload();
+  if (location.href.startsWith(`${url}/`)) location.reload();
+  else location.replace(`${url}/${location.hash}`);
 }
 
 /** Encoding changes no real token, and turns a mistyped one into a header that can be sent and refused. */

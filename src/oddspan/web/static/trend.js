@@ -80,10 +80,10 @@ export function timeAxis(pen, [first, last], toX, left, right, y) {
 }
 
 /** A reading with none beside it is a dot, as it would make no line. None leads to a point that `breaks` marks. */
-function stroke(pen, xs, ys, place, breaks) {
-  pen.strokeStyle = pen.fillStyle = colour(place ? "refined" : "ink");
-  pen.lineWidth = place ? 1.25 : 2;
-  pen.setLineDash(DASHES[place]);
+function stroke(pen, xs, ys, place, breaks, isTwin) {
+  pen.strokeStyle = pen.fillStyle = colour(isTwin ? "absent" : place ? "refined" : "ink");
+  pen.lineWidth = place && !isTwin ? 1.25 : 2;
+  pen.setLineDash(isTwin ? [] : DASHES[place]);
   pen.beginPath();
   ys.forEach((y, at) => {
     if (y === null) return;
@@ -96,7 +96,7 @@ function stroke(pen, xs, ys, place, breaks) {
 }
 
 /** Returns the map to heights. `also` are values that the scale must hold. A line passes over an undefined one. */
-export function lines(pen, xs, columns, { title, left, right, top, floor, breaks, also = [] }) {
+export function lines(pen, xs, columns, { title, left, right, top, floor, breaks, twin, also = [] }) {
   const known = [...columns.flat(), ...also].filter((value) => value != null);
   const [low, high] = [Math.min(...known), Math.max(...known)];
   const toY = scale(low, high, floor - 3, top + 3);
@@ -108,7 +108,7 @@ export function lines(pen, xs, columns, { title, left, right, top, floor, breaks
   for (const [place, column] of [...columns.entries()].reverse()) {
     const own = (all) => all.filter((_, at) => column[at] !== undefined);
     const ys = own(column).map((value) => (value === null ? null : toY(value)));
-    stroke(pen, own(xs), ys, place, own(breaks));
+    stroke(pen, own(xs), ys, place, own(breaks), place === twin);
   }
   return toY;
 }
@@ -119,7 +119,7 @@ function changes(values) {
   return values.map((value) => (value == null ? value : value - first));
 }
 
-function draw(pen, width, height, { series, rounds, times, thresholds, after_standstill, channel, asChange }) {
+function draw(pen, width, height, { series, rounds, times, thresholds, after_standstill, channel, asChange, twin }) {
   const [left, right, floor] = [MARGIN.left, width - MARGIN.right, height - MARGIN.bottom];
   const moments = times.map(Date.parse);
   const breaks = rounds.map((round) => after_standstill.includes(round));
@@ -128,8 +128,8 @@ function draw(pen, width, height, { series, rounds, times, thresholds, after_sta
   const [xs, middle] = [moments.map(toX), floor * VALUE_SHARE];
   const [values, distances] = ["values", "distances"].map((name) => series.map((each) => each[name]));
   const title = `${asChange ? "Change since each one’s first value" : "Value"}${inUnits(channel)}`;
-  lines(pen, xs, asChange ? values.map(changes) : values, { title, left, right, top: MARGIN.top, floor: middle, breaks });
-  const lower = { title: "Distance, where it is known", left, right, top: middle + MARGIN.between, floor, breaks };
+  lines(pen, xs, asChange ? values.map(changes) : values, { title, left, right, top: MARGIN.top, floor: middle, breaks, twin });
+  const lower = { title: "Distance, where it is known", left, right, top: middle + MARGIN.between, floor, breaks, twin };
   const toY = lines(pen, xs, distances, { ...lower, also: [0, ...thresholds] });
   // Each d reaches from the first point that was judged by it up to the next change.
   const steps = [...thresholds.keys()].filter((at) => thresholds[at] !== thresholds[at - 1]);
@@ -144,13 +144,13 @@ function draw(pen, width, height, { series, rounds, times, thresholds, after_sta
 const show = chart(byId("trend-chart"), draw);
 
 /** Each series in words: its first and last value in the span. An old last value has its time. */
-function entry({ place, values }, at, channel, times) {
+function entry({ place, values }, at, channel, times, twin) {
   const known = values.filter((value) => value != null).map((value) => reading(value, channel));
   const course = known.length > 1 ? `${known[0]} → ${known.at(-1)}` : (known[0] ?? "no values");
   const last = values.findLastIndex((value) => value != null);
   const age = last >= 0 && last < values.length - 1 && ` as of ${moment(times[last])}`;
   const name = at ? sensorLink(place.name, "trend") : h("strong", { class: "name" }, place.name);
-  return h("li", null, h("span", { class: `stroke dash-${at}`, "aria-hidden": "true" }), name, " ", course, age);
+  return h("li", null, h("span", { class: at === twin ? "stroke twin" : `stroke dash-${at}`, "aria-hidden": "true" }), name, " ", course, age);
 }
 
 /** Why a sensor is on the watch list. */
@@ -187,20 +187,21 @@ export function showTrend(place, { trend, snapshots, watched, pinned, chosen: { 
   fill(byId("trend-pin"), watched && pinButton(place.name, own?.why === "pinned", act));
   const unwatched = "Not watched, so it has values only from rounds in which they came anyway.";
   const drawn = trend?.series.some(({ values }) => values.some((value) => value != null));
+  const twin = trend?.series.findIndex((each) => each.place.name === pinned.drawn);
   fill(
     byId("trend-notes"),
     drawn &&
       h(
         "ul",
         { class: "legend" },
-        trend.series.map((each, at) => entry(each, at, place.channel, trend.times)),
+        trend.series.map((each, at) => entry(each, at, place.channel, trend.times, twin)),
       ),
     !drawn && note(trend ? ["No round in this span has saved its value.", inSnapshots(trend, snapshots)] : "Loading."),
     watched && note(round !== null && "Now, not in the round shown: ", own ? ["Watched in every round. ", whyWatched(own)] : unwatched),
     drawn && trend.step > 1 && note(`One round in ${count(trend.step)} is drawn, and each reading that raised an alarm.`),
   );
   byId("trend-chart").hidden = !drawn;
-  if (drawn) show({ ...trend, channel: place.channel, asChange: plot === "change" });
+  if (drawn) show({ ...trend, channel: place.channel, asChange: plot === "change", twin });
 }
 
 export function watchTrendControls() {

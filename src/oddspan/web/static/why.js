@@ -64,9 +64,12 @@ function unflagged(scene, place, verdict) {
 
 /** Not being flagged does not clear an alarm: damage can look ordinary beside other damage. */
 const standing = (alarm) =>
-  alarm.resettable
-    ? [" ", h("strong", null, "Its alarm stands"), `: ${alarm.reason}.`]
-    : " Its alarm stands until someone resets it, which is possible once enough rounds in a row have not listed it.";
+  h(
+    "p",
+    null,
+    h("strong", null, alarm.kind === "limit" ? "Its limit alarm stands" : "Its alarm stands"),
+    alarm.resettable ? `: ${alarm.reason}.` : " until someone resets it, which is possible once enough rounds in a row have not listed it.",
+  );
 
 /** `place` has its `channel`. Without a place, `instead` says why there is none. `alarm` is its active one. */
 export function showWhy(scene, place, instead, alarm) {
@@ -83,7 +86,10 @@ export function showWhy(scene, place, instead, alarm) {
   fill(
     byId("why"),
     place ? note(`${place.channel.name} at ${where(place)}`) : note(instead),
-    place && scene && (flag ? flagged(flag) : h("p", null, unflagged(scene, place, verdict), alarm && standing(alarm))),
+    place && scene && [
+      alarm && !flag?.threshold && standing(alarm),
+      flag ? flagged(flag) : h("p", null, unflagged(scene, place, verdict)),
+    ],
     passed && h("p", null, `It also read ${passed}`),
   );
   showHistogram(place?.channel, verdict, flag, scene?.view.passes);

@@ -74,6 +74,8 @@ const ACTIONS = {
   reset: "Reset",
   works_planned: "Planned",
   works_ended: "Ended",
+  revised: "Saved",
+  pinned: "Pinned",
 };
 
 /** Who did what, and what they wrote. A program may act without a name. */
